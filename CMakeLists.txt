@@ -1,0 +1,20 @@
+cmake_minimum_required(VERSION 3.22)
+project(rangesort VERSION 1.0.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+
+option(RANGESORT_BUILD_TESTS "Build unit tests, the simulator and benchmarks" OFF)
+set(RANGESORT_SANITIZER "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
+
+include(cmake/targets.cmake)
+
+# Each directory is one target and depends only on those listed before it.
+foreach(directory base rpc storage sort dataset shuffle scheduler worker coordinator cli)
+  add_subdirectory(src/${directory})
+endforeach()

@@ -1,0 +1,18 @@
+#include "base/logging.h"
+
+#include <spdlog/logger.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+namespace rangesort {
+
+void write_log_line(LogLevel level, std::string_view line) {
+  // Never destroyed: detached threads may log during exit.
+  static spdlog::logger* const logger = [] {
+    auto* created = new spdlog::logger("", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+    created->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l pid=%P %v", spdlog::pattern_time_type::utc);
+    return created;
+  }();
+  logger->log(level == LogLevel::kInfo ? spdlog::level::info : spdlog::level::warn, line);
+}
+
+}  // namespace rangesort

@@ -1,0 +1,75 @@
+// How a worker divides --memory, and how many records a task can hold. The planner and the
+// worker both use these functions, so a planned task always fits.
+//
+// A worker has `slot_count` slots. A running task occupies one slot and computes on one thread.
+// There are more slots than --threads, so that one task's I/O overlaps another's computation.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace rangesort {
+
+inline constexpr uint64_t kKiB = 1024;
+inline constexpr uint64_t kMiB = 1024 * kKiB;
+inline constexpr uint64_t kGiB = 1024 * kMiB;
+inline constexpr uint64_t kMinWorkerMemoryBytes = 16 * kMiB;
+
+// Sort entries and their temporary copy.
+inline constexpr uint64_t kSortBytesPerRecord = 32;
+// Slice descriptor and merge state of one run in a reducer, not counting one copy of its key.
+inline constexpr uint64_t kMergeBytesPerRun = 96;
+
+constexpr uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+struct MemoryLayout {
+  uint32_t slot_count = 0;
+  // Per slot: a map's records, sort entries and staging, or a reducer's window and staging.
+  uint64_t slot_bytes = 0;
+  // Per slot: the buffer of a pending output file. A reducer keeps it while it lends its slot.
+  uint64_t output_buffer_bytes = 0;
+  // Once: the fetch server's buffers, cached run indexes and connections.
+  uint64_t serving_bytes = 0;
+};
+
+// Requires: memory_bytes >= kMinWorkerMemoryBytes and thread_count >= 1.
+constexpr MemoryLayout compute_memory_layout(uint64_t memory_bytes, uint32_t thread_count) {
+  const uint64_t serving_bytes = memory_bytes / 10;
+  const uint64_t task_bytes = memory_bytes - serving_bytes;
+  const uint64_t slot_count =
+      std::min<uint64_t>(thread_count + std::max(1U, thread_count / 4), task_bytes / (7 * kMiB));
+  const uint64_t share_bytes = task_bytes / slot_count;
+  const uint64_t output_bytes = std::min(share_bytes / 7 / (64 * kKiB) * (64 * kKiB), 64 * kMiB);
+  return {static_cast<uint32_t>(slot_count), (share_bytes - output_bytes) / 4096 * 4096,
+          output_bytes, serving_bytes};
+}
+
+// Returns the part of a slot that holds blocks being encoded, written, received or decoded.
+constexpr uint64_t get_staging_bytes(uint64_t slot_bytes) {
+  return std::clamp(slot_bytes / 16 / 4096 * 4096, kMiB, 16 * kMiB);
+}
+
+// Returns the number of records that a map sorts at once. A larger split is sorted in chunks,
+// which the map then merges.
+constexpr uint64_t get_chunk_capacity(uint64_t slot_bytes, uint32_t record_size) {
+  const uint64_t record_count =
+      (slot_bytes - get_staging_bytes(slot_bytes)) / (record_size + kSortBytesPerRecord);
+  return std::min<uint64_t>(record_count, UINT32_MAX);
+}
+
+// Returns the largest number of chunks that a map can merge in one pass.
+constexpr uint64_t get_max_merge_fan_in(uint64_t slot_bytes) {
+  return std::min<uint64_t>((slot_bytes - get_staging_bytes(slot_bytes)) / (144 * kKiB), 128);
+}
+
+// Returns the number of records in the largest window, or 0 if `run_count` leaves no room.
+constexpr uint64_t get_window_capacity(uint64_t slot_bytes, uint32_t record_size, uint32_t key_size,
+                                       uint64_t run_count) {
+  const uint64_t overhead_bytes =
+      get_staging_bytes(slot_bytes) + run_count * (kMergeBytesPerRun + key_size);
+  return overhead_bytes >= slot_bytes ? 0 : (slot_bytes - overhead_bytes) / record_size;
+}
+
+}  // namespace rangesort

@@ -1,0 +1,62 @@
+#include "base/status.h"
+
+#include <absl/strings/cord.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+
+namespace rangesort {
+namespace {
+
+constexpr char kPathPayload[] = "rangesort/path";
+
+StatusCode get_status_code(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+      return StatusCode::kNotFound;
+    case EEXIST:
+    case ENOTEMPTY:
+      return StatusCode::kAlreadyExists;
+    case EACCES:
+    case EPERM:
+    case EROFS:
+      return StatusCode::kPermissionDenied;
+    case ENOSPC:
+    case EDQUOT:
+    case EFBIG:
+      return StatusCode::kResourceExhausted;
+    case ESTALE:
+    case ETIMEDOUT:
+      return StatusCode::kUnavailable;
+    default:
+      return StatusCode::kInternal;
+  }
+}
+
+}  // namespace
+
+Status make_errno_error(int error_number, std::string_view operation, std::string_view path) {
+  const char* name = strerrorname_np(error_number);
+  return attach_path(
+      make_error(get_status_code(error_number), "{} failed: path={}: {} ({})", operation, path,
+                 std::strerror(error_number), name != nullptr ? name : "unknown errno"),
+      path);
+}
+
+Status attach_path(Status status, std::string_view path) {
+  status.SetPayload(kPathPayload, absl::Cord(std::string(path)));
+  return status;
+}
+
+std::string get_attached_path(const Status& status) {
+  return std::string(status.GetPayload(kPathPayload).value_or(absl::Cord()));
+}
+
+void abort_on_failed_check(const char* condition, const char* file, int line) {
+  std::fprintf(stderr, "%s:%d: check failed: %s\n", file, line, condition);
+  std::abort();
+}
+
+}  // namespace rangesort

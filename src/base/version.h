@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace rangesort {
+
+// Peers with different values refuse each other.
+inline constexpr uint32_t kProtocolVersion = 1;
+
+std::string_view get_program_version();
+
+}  // namespace rangesort

@@ -1,0 +1,80 @@
+// What the scheduler asks its host (the coordinator server or the simulator) to do.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/status.h"
+#include "rpc/client.pb.h"
+#include "rpc/state.pb.h"
+#include "rpc/worker.pb.h"
+
+namespace rangesort {
+
+// Chosen by the host, nonzero and never reused within an epoch.
+using SessionId = uint64_t;
+using RequestId = uint64_t;
+
+// Consecutive effects may share `message`; the host then serializes it once.
+struct SendMessage {
+  SessionId session_id;
+  std::shared_ptr<const proto::CoordinatorMessage> message;
+};
+
+// Close after sending earlier messages. The scheduler ignores later events of the session.
+struct CloseSession {
+  SessionId session_id;
+};
+
+struct SendReply {
+  RequestId request_id;
+  proto::ClientReply reply;
+};
+
+// Records are numbered from 1 in each epoch. Answer with Scheduler::handle_log_durable.
+struct AppendRecord {
+  uint64_t sequence;
+  proto::LogRecord record;
+};
+
+// A worker has seen `highest_epoch`, which is above ours. Log an epoch above it at the next
+// segment number and start a new scheduler; if that append fails, become a standby.
+struct RaiseEpoch {
+  uint64_t highest_epoch;
+};
+
+// A storage operation on a job's output. Answer with Scheduler::handle_output_result. A job has
+// at most one in flight. Each first reads the output's manifest: if that is this job's, the
+// result is kPublished (after making it durable), and only kCleanUp has more to do.
+struct OutputOperation {
+  enum class Kind {
+    kPrepare,  // Prepare the staging directory.
+    kCheck,    // Find accepted files that are absent or of the wrong size, and late input files.
+    kPublish,  // Publish the accepted files. If one is absent, answer as for kCheck.
+    kCleanUp,  // Delete the staged files that the manifest does not list.
+  };
+  Kind kind;
+  // kCheck and kPublish get the whole record; the others, job_id, request and staging_url.
+  proto::JobRecord job;
+};
+
+struct OutputResult {
+  enum class Manifest { kAbsent, kPublished, kForeign };  // kForeign: other data is in OUTPUT.
+  Status status;  // kUnavailable: outcome unknown; the scheduler repeats the operation.
+  Manifest manifest = Manifest::kAbsent;
+  std::vector<uint32_t> missing_range_indexes;
+  std::vector<std::string> late_files;
+};
+
+// A line for the process log.
+struct WriteLogLine {
+  std::string line;
+};
+
+using Effect = std::variant<SendMessage, CloseSession, SendReply, AppendRecord, RaiseEpoch,
+                            OutputOperation, WriteLogLine>;
+
+}  // namespace rangesort

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "scheduler/effects.h"
+#include "scheduler/scheduler_options.h"
+
+namespace rangesort {
+
+// Interval at which the host calls Scheduler::handle_tick.
+inline constexpr int64_t kTickIntervalMs = 50;
+
+// A request together with what the host found in storage for it.
+struct Submission {
+  proto::JobRequest request;
+  std::string job_id;       // Random; used if the request starts a new job.
+  std::string staging_url;  // For `job_id`.
+  // The validated listing, or the refusal. A refusal does not prevent attaching to a running job.
+  Result<std::vector<proto::InputFile>> inputs = std::vector<proto::InputFile>();
+  std::vector<std::string> notices;
+
+  // Set if OUTPUT holds a manifest: its job_id, request, inputs, input_bytes and timestamps.
+  std::optional<proto::JobRecord> published_job;
+  // Why OUTPUT cannot take a new job (not empty, not writable), if it holds no manifest.
+  Status output_status;
+};
+
+// The coordinator's decisions as a deterministic state machine: events and time in, effects out.
+// One instance serves one epoch. It performs no I/O and is not thread-safe.
+class Scheduler {
+ public:
+  // `now_ms` is Unix time, here and in set_time.
+  Scheduler(SchedulerOptions options, proto::PersistentState state, int64_t now_ms);
+  ~Scheduler();
+
+  // Sets the time of the following events. Requires: `now_ms` never decreases.
+  void set_time(int64_t now_ms);
+  void handle_tick();
+
+  // The first message of a session must be Hello.
+  void handle_worker_message(SessionId session_id, const proto::WorkerMessage& message);
+  void handle_session_closed(SessionId session_id);
+
+  // Each request gets one SendReply, once all that the reply states is durable.
+  void handle_submission(RequestId request_id, Submission submission);
+  // Any request but `submit` and `dry_run`.
+  void handle_request(RequestId request_id, const proto::ClientRequest& request);
+  // The client disconnected: drops its batch or wait.
+  void handle_request_abandoned(RequestId request_id);
+
+  // All records up to `sequence` are durable.
+  void handle_log_durable(uint64_t sequence);
+  // Reports why appends are being retried; shown as blocked_reason until the next durable record.
+  void handle_log_error(const Status& status);
+  void handle_output_result(const std::string& job_id, const OutputResult& result);
+
+  // Assigns tasks and returns the effects of all events since the last call, in order.
+  std::vector<Effect> take_effects();
+
+  // Returns the state after every record emitted so far. Call directly after take_effects.
+  proto::PersistentState get_snapshot() const;
+
+  // Fills all of a dry run's reply but `sampled_keys` and `probes`.
+  Result<proto::DryRunReply> plan_dry_run(const Submission& submission) const;
+
+  std::vector<proto::JobStatus> get_job_statuses() const;
+  std::vector<proto::WorkerStatus> get_worker_statuses() const;
+  std::optional<proto::JobDetails> get_job_details(const std::string& job_id) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace rangesort

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace rangesort {
+
+struct SchedulerOptions {
+  uint64_t epoch = 1;
+  std::string epoch_id;  // Random; the prefix of attempt ids.
+  int64_t retain_failed_ms = int64_t{48} * 3600 * 1000;
+  // Makes every sampled key equal, so that tests can show that balance survives a useless sample.
+  bool discard_sample = false;
+};
+
+}  // namespace rangesort

@@ -1,0 +1,122 @@
+// Durable storage: a POSIX directory tree or an S3-compatible store. A URL is an absolute path or
+// s3://bucket/key. All calls block and are thread-safe. Errors carry the URL (attach_path).
+// Transient errors are retried with backoff and then returned as kUnavailable; for a write, that
+// means that the outcome is unknown.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+
+namespace rangesort {
+
+struct FileInfo {
+  std::string url;
+  uint64_t size_bytes = 0;
+  std::string version;  // Modification time on POSIX, ETag on S3.
+};
+
+// A file that appears under its URL only when finish() succeeds. Destroying it earlier removes
+// what was written. The caller fills the file's own buffer, so no data is copied, and writes
+// proceed in the background. Not thread-safe.
+class PendingFile {
+ public:
+  virtual ~PendingFile() = default;
+
+  // Returns contiguous space for the next bytes, at least 64 KiB. Blocks while the buffer is full.
+  virtual Result<std::span<std::byte>> acquire_buffer() = 0;
+
+  // Appends the first `size_bytes` bytes of the span last returned by acquire_buffer().
+  virtual Status append_buffer(size_t size_bytes) = 0;
+
+  // Makes content and name durable.
+  virtual Status finish() = 0;
+};
+
+struct PublishRequest {
+  struct DataFile {
+    std::string staged_url;
+    std::string published_path;  // From Storage::get_published_path.
+  };
+  struct MetadataFile {
+    std::string published_path;
+    std::string content;
+  };
+  std::string output_url;
+  std::string staging_url;   // From Storage::get_staging_url.
+  std::string publisher_id;  // Unique per coordinator epoch.
+  std::vector<DataFile> data_files;
+  // Written before the manifest. A path's content is the same for every publisher of a job.
+  std::vector<MetadataFile> metadata_files;
+  MetadataFile manifest;
+};
+
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  // Returns all files below `directory_url`, recursively, in bytewise order of URL. An absent
+  // directory gives an empty list.
+  virtual Result<std::vector<FileInfo>> list_files(const std::string& directory_url) = 0;
+
+  // Returns kNotFound if `url` is absent or is a directory.
+  virtual Result<FileInfo> get_file_info(const std::string& url) = 0;
+
+  // Fills `buffer` from `offset`. Returns kFailedPrecondition unless the file still has the size
+  // and version in `file`.
+  virtual Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) = 0;
+
+  // Returns a whole file, or kDataLoss if it exceeds `max_size_bytes`.
+  virtual Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) = 0;
+
+  // Starts a file of exactly `size_bytes` in an existing directory. `url` must be private to the
+  // caller. `buffer` is page-aligned, at least 512 KiB, and outlives the result; it is the only
+  // data buffer used.
+  virtual Result<std::unique_ptr<PendingFile>> create_pending_file(const std::string& url,
+                                                                   uint64_t size_bytes,
+                                                                   std::span<std::byte> buffer) = 0;
+
+  // Returns the size of the largest pending file that a buffer of `buffer_bytes` supports.
+  virtual uint64_t get_max_file_size(uint64_t buffer_bytes) = 0;
+
+  // Atomically and durably creates `url` in an existing directory. Returns kAlreadyExists if it
+  // exists, which may be the effect of this call's own retry.
+  virtual Status create_if_absent(const std::string& url, std::string_view content) = 0;
+
+  // Durably creates a directory and its parents. On S3, instead probes once that the store
+  // enforces If-None-Match, and returns kInvalidArgument if it does not.
+  virtual Status prepare_directory(const std::string& directory_url) = 0;
+
+  // Succeeds if `url` is absent.
+  virtual Status delete_file(const std::string& url) = 0;
+
+  // Returns the directory in which the attempts of a job write: below a hidden sibling of
+  // `output_url` on POSIX, OUTPUT/_data/JOB_ID on S3.
+  virtual std::string get_staging_url(const std::string& output_url, const std::string& job_id) = 0;
+
+  // Returns the path, relative to `output_url`, that a staged file has once published:
+  // `preferred_name` on POSIX; on S3, where nothing moves, the path of `staged_url`.
+  virtual std::string get_published_path(const std::string& output_url,
+                                         const std::string& staged_url,
+                                         const std::string& preferred_name) = 0;
+
+  // Atomically and durably makes the output visible, and never replaces one. Returns
+  // kAlreadyExists if an output is there, possibly from an earlier call with the same request.
+  virtual Status publish(const PublishRequest& request) = 0;
+
+  // Deletes unfinished writes and all files below `staging_url` except `retained_urls`, and on
+  // POSIX the staging directories that this leaves empty.
+  virtual Status delete_staging(const std::string& staging_url,
+                                const std::vector<std::string>& retained_urls) = 0;
+};
+
+// Returns the process-wide back end for `url`.
+Result<Storage*> get_storage(std::string_view url);
+
+}  // namespace rangesort
