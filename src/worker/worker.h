@@ -1,0 +1,36 @@
+// The `worker` command: runs the tasks that a coordinator assigns and serves its own runs.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/memory_layout.h"
+#include "base/status.h"
+
+namespace rangesort {
+
+struct WorkerOptions {
+  std::string coordinator_addresses;  // HOST:PORT[,HOST:PORT]..., tried in turn.
+  std::string secret_file;            // Empty: RANGESORT_SECRET_FILE, or the loopback default.
+  // Created if absent. Workers may share a directory: each locks a numbered subdirectory.
+  std::vector<std::string> scratch_directories;
+  std::optional<uint64_t> scratch_limit_bytes;  // Summed over scratch_directories.
+  uint64_t memory_bytes = 256 * kMiB;
+  uint32_t thread_count = 1;
+  // HOST:PORT of the fetch server. Empty: any port of the address that reaches the coordinator.
+  std::string listen_address;
+  std::string advertise_address;  // Empty: derived from listen_address.
+  // Runs of a plan that no coordinator has named for this long are deleted.
+  std::chrono::seconds run_retention = std::chrono::hours(72);
+};
+
+// Blocks until the worker is drained or the process receives SIGTERM or SIGINT, and then returns
+// OK. Waits indefinitely for a coordinator. Returns kInvalidArgument for invalid options, and
+// another error for an unusable scratch directory, a wrong secret or another protocol version.
+// Call it before the process starts any thread, so that every thread blocks the two signals.
+Status run_worker(const WorkerOptions& options);
+
+}  // namespace rangesort
