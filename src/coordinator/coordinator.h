@@ -1,0 +1,29 @@
+// The `coordinator` command: the server that hosts the scheduler.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/status.h"
+
+namespace rangesort {
+
+struct CoordinatorOptions {
+  std::string state_url;       // --state: an absolute path or s3://bucket/prefix.
+  std::string listen_address;  // --listen HOST:PORT. Port 0 selects a free port.
+  std::string secret;          // The content of the cluster secret file.
+  std::string http_address;    // --http HOST:PORT. Empty: no HTTP server.
+  // --http-token-file. Empty: a per-user file with mode 0600, created on first use.
+  std::string http_token_file;
+  // --address-file. Once the ports are bound, this file is atomically replaced by one that holds
+  // the line "HOST:PORT" of --listen and, with --http, a second line with that of --http.
+  std::string address_file;
+  bool standby = false;                                  // --standby
+  int64_t retain_failed_ms = int64_t{48} * 3600 * 1000;  // --retain-failed
+};
+
+// Serves as leader or standby until SIGTERM or SIGINT, then returns OK. Returns an error if a port
+// cannot be bound or the state cannot be used. Installs handlers for those two signals.
+Status run_coordinator(const CoordinatorOptions& options);
+
+}  // namespace rangesort
