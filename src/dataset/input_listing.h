@@ -1,0 +1,31 @@
+// Expands a job's input URLs (files, directories, globs) into an ordered list of pinned files.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "rpc/job.pb.h"
+
+namespace rangesort {
+
+struct InputListing {
+  // In input order: order of the URLs, then bytewise path order (manifest order for the output of
+  // a job). Includes empty files.
+  std::vector<proto::InputFile> files;
+  uint64_t total_bytes = 0;
+  std::vector<std::string> notices;  // Skipped names, for standard error.
+};
+
+// Lists and validates `request.input_urls`. Also uses record_size, expected_record_count,
+// allow_empty and, unless it is empty, output_url. Every refusal is kInvalidArgument and names the
+// file and the cause; kUnavailable means that storage could not be reached.
+Result<InputListing> list_inputs(const proto::JobRequest& request);
+
+// Returns the URLs of the files that `request.input_urls` match now and that are not in
+// `pinned_files`, in input order. Validates nothing: a URL may match no file any more.
+Result<std::vector<std::string>> find_late_files(const proto::JobRequest& request,
+                                                 const std::vector<proto::InputFile>& pinned_files);
+
+}  // namespace rangesort
