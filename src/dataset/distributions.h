@@ -12,11 +12,12 @@ namespace rangesort {
 
 inline constexpr std::string_view kDefaultDistribution = "scan-events";
 
-// All that the records of a dataset depend on, besides the distribution.
+// All that a record depends on, besides the distribution and its index.
 struct DatasetParameters {
   uint64_t seed = 0;
   uint32_t record_size = 0;
   uint64_t total_record_count = 0;
+  uint32_t file_index = 0;
 };
 
 struct Distribution {
