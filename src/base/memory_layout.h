@@ -16,7 +16,7 @@ inline constexpr uint64_t kGiB = 1024 * kMiB;
 inline constexpr uint64_t kMinWorkerMemoryBytes = 16 * kMiB;
 
 // Sort entries and their temporary copy.
-inline constexpr uint64_t kSortBytesPerRecord = 32;
+inline constexpr uint64_t kSortBytesPerRecord = 16;
 // Slice descriptor and merge state of one run in a reducer, not counting one copy of its key.
 inline constexpr uint64_t kMergeBytesPerRun = 96;
 

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <list>
+#include <mutex>
+#include <span>
+#include <vector>
+
+namespace rangesort {
+
+// Index pages and located cuts of a worker's runs, with least-recently-used eviction. Thread-safe.
+class RunIndexCache {
+ public:
+  using Key = std::array<uint64_t, 3>;
+
+  // `limit_bytes` bounds the heap memory of the cache, bookkeeping included.
+  explicit RunIndexCache(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  // Fills `output` from `offset` of the value of `key`. Returns false if `key` is absent.
+  bool read_value(const Key& key, size_t offset, std::span<std::byte> output);
+
+  // Does nothing if `key` is present.
+  void insert_value(const Key& key, std::span<const std::byte> value);
+
+  size_t get_used_bytes() const;
+
+ private:
+  struct Entry {
+    Key key;
+    std::vector<std::byte> value;
+  };
+
+  const size_t limit_bytes_;
+  mutable std::mutex mutex_;
+  size_t used_bytes_ = 0;
+  std::list<Entry> entries_;  // Most recently used first.
+  absl::flat_hash_map<Key, std::list<Entry>::iterator> entries_by_key_;
+};
+
+}  // namespace rangesort

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "sort/record_layout.h"
+
+namespace rangesort {
+
+// A position in the total order (normalized key, run id, ordinal in the sorted run). Records that
+// compare below the cut are on its left.
+struct Cut {
+  std::string key;
+  uint32_t run_id = 0;
+  uint64_t ordinal = 0;
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): false positive on the defaulted operator.
+  std::strong_ordering operator<=>(const Cut&) const = default;
+};
+
+// Returns the number of `records` on the left of `cut`. `records` are consecutive records of
+// sorted run `run_id`, of which the first has `first_ordinal`.
+size_t count_records_left_of_cut(const RecordLayout& layout, std::span<const std::byte> records,
+                                 uint32_t run_id, uint64_t first_ordinal, const Cut& cut);
+
+}  // namespace rangesort

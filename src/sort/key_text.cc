@@ -1,0 +1,132 @@
+#include "sort/key_text.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace rangesort {
+namespace {
+
+bool has_hex_prefix(std::string_view text) {
+  return text.starts_with("0x") || text.starts_with("0X");
+}
+
+// `bytes` holds the field as it is stored in a record.
+std::string format_stored_bytes(const KeyField& field, std::string bytes) {
+  if (field.type == FieldType::kBytes) {
+    std::string text = bytes.substr(0, bytes.find_last_not_of('\0') + 1);
+    const bool is_text = std::ranges::all_of(
+        text, [](char character) { return absl::ascii_isprint(character) && character != ','; });
+    if (is_text && !text.empty() && !has_hex_prefix(text)) return text;
+    return "0x" + absl::BytesToHexString(bytes);
+  }
+  if (!field.is_little_endian()) std::ranges::reverse(bytes);
+  uint64_t value = 0;
+  std::memcpy(&value, bytes.data(), bytes.size());
+  if (!field.is_signed()) return std::to_string(value);
+  const uint32_t unused_bits = 64 - 8 * field.length;
+  return std::to_string(static_cast<int64_t>(value << unused_bits) >> unused_bits);
+}
+
+Result<std::string> parse_bytes(const KeyField& field, const std::string& text) {
+  std::string bytes = text;
+  if (has_hex_prefix(text)) {
+    const std::string digits = text.substr(2);
+    if (digits.size() % 2 != 0 || !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "key value \"{}\": expected an even number of hex digits after 0x", text);
+    }
+    bytes = absl::HexStringToBytes(digits);
+  }
+  if (bytes.size() > field.length) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "key value \"{}\": size_bytes={} exceeds the field's length={}", text,
+                      bytes.size(), field.length);
+  }
+  return bytes;
+}
+
+// Returns the integer's big-endian bytes. Hex digits give the two's complement representation.
+Result<std::string> parse_integer(const KeyField& field, const std::string& text) {
+  const uint64_t unsigned_max = UINT64_MAX >> (64 - 8 * field.length);
+  const auto signed_max = static_cast<int64_t>(unsigned_max / 2);
+  uint64_t value = 0;
+  bool is_valid = false;
+  if (has_hex_prefix(text)) {
+    is_valid = absl::SimpleHexAtoi(text, &value) && value <= unsigned_max;
+  } else if (field.is_signed()) {
+    int64_t signed_value = 0;
+    is_valid = absl::SimpleAtoi(text, &signed_value) && signed_value <= signed_max &&
+               signed_value >= -signed_max - 1;
+    value = static_cast<uint64_t>(signed_value);
+  } else {
+    is_valid = absl::SimpleAtoi(text, &value) && value <= unsigned_max;
+  }
+  if (!is_valid) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "key value \"{}\": expected an integer from {} to {}", text,
+                      field.is_signed() ? -signed_max - 1 : 0,
+                      field.is_signed() ? unsigned_max / 2 : unsigned_max);
+  }
+  std::string bytes(reinterpret_cast<const char*>(&value), field.length);
+  std::ranges::reverse(bytes);
+  return bytes;
+}
+
+// Converts concatenated big-endian fields to a normalized key, or the reverse.
+std::string apply_xor_masks(const RecordLayout& layout, std::string key) {
+  for (size_t index = 0; index < key.size(); ++index) {
+    key[index] = static_cast<char>(key[index] ^ layout.get_key_bytes()[index].xor_mask);
+  }
+  return key;
+}
+
+}  // namespace
+
+std::string format_field(const KeyField& field, const std::byte* record) {
+  return format_stored_bytes(field,
+                             {reinterpret_cast<const char*>(record + field.offset), field.length});
+}
+
+std::vector<std::string> format_key_fields(const RecordLayout& layout, std::string_view key) {
+  RS_CHECK(key.size() == layout.get_key_size());
+  const std::string big_endian_fields = apply_xor_masks(layout, std::string(key));
+  std::vector<std::string> values;
+  size_t key_offset = 0;
+  for (const KeyField& field : layout.get_fields()) {
+    std::string bytes = big_endian_fields.substr(key_offset, field.length);
+    if (field.is_little_endian()) std::ranges::reverse(bytes);
+    values.push_back(format_stored_bytes(field, std::move(bytes)));
+    key_offset += field.length;
+  }
+  return values;
+}
+
+std::string format_key(const RecordLayout& layout, std::string_view key) {
+  return absl::StrJoin(format_key_fields(layout, key), ",");
+}
+
+Result<std::string> parse_key_prefix(const RecordLayout& layout, std::string_view text) {
+  const std::vector<std::string> values = absl::StrSplit(std::string(text), ',');
+  if (values.size() > layout.get_fields().size()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "key \"{}\": value_count={} exceeds field_count={} of key \"{}\"", text,
+                      values.size(), layout.get_fields().size(), layout.format_specification());
+  }
+  std::string big_endian_fields;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const KeyField& field = layout.get_fields()[index];
+    const auto parse_value = field.type == FieldType::kBytes ? parse_bytes : parse_integer;
+    RS_ASSIGN_OR_RETURN(std::string bytes, parse_value(field, values[index]));
+    if (index + 1 < values.size()) bytes.resize(field.length);
+    big_endian_fields += bytes;
+  }
+  return apply_xor_masks(layout, std::move(big_endian_fields));
+}
+
+}  // namespace rangesort

@@ -1,0 +1,32 @@
+// Conversion between keys and the text that users read and type.
+//
+// An integer is written in decimal. A `bytes` field is written as text without its trailing NUL
+// bytes if the rest is printable ASCII with no comma and no leading "0x"; otherwise as "0x" and
+// hex digits. Formatted keys parse back to the same key.
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "sort/record_layout.h"
+
+namespace rangesort {
+
+// Returns the value of `field` in `record`.
+std::string format_field(const KeyField& field, const std::byte* record);
+
+// Returns the value of each field. Requires: key.size() == layout.get_key_size().
+std::vector<std::string> format_key_fields(const RecordLayout& layout, std::string_view key);
+
+// Returns format_key_fields joined by commas.
+std::string format_key(const RecordLayout& layout, std::string_view key);
+
+// Parses comma-separated field values (text, decimal or 0x hex) into a prefix of a normalized key.
+// Trailing fields may be omitted. A short `bytes` value is padded with NUL bytes unless it is the
+// last value, in which case the prefix ends with it. Returns kInvalidArgument naming the value.
+Result<std::string> parse_key_prefix(const RecordLayout& layout, std::string_view text);
+
+}  // namespace rangesort
