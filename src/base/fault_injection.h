@@ -1,8 +1,9 @@
 // Named points at which a test makes a real process fail.
 //
-// RANGESORT_FAULTS holds comma-separated rules POINT=ACTION[@N]. A rule applies to the N-th time
-// (from 1) that this process reaches POINT, or to every time if N is omitted. ACTION is `kill`
-// (SIGKILL), `stop` (SIGSTOP), `sleep:MILLISECONDS`, `eio` or `enospc`. Each injection first logs
+// RANGESORT_FAULTS holds comma-separated rules POINT=ACTION[@N[+]]. A rule applies to the N-th time
+// (from 1) that this process reaches POINT, with `+` also to all later times, or to every time if N
+// is omitted. ACTION is `kill` (SIGKILL), `stop` (SIGSTOP), `sleep:MILLISECONDS`, `block:PATH`
+// (blocks the calling thread while PATH exists), `eio` or `enospc`. Each injection first logs
 // "fault injected point=POINT action=ACTION", so that a test can assert that it happened.
 #pragma once
 
