@@ -1,0 +1,1 @@
+"""Fixtures and checks for tests that run rangesort as real processes."""
