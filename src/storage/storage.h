@@ -20,6 +20,8 @@ struct FileInfo {
   std::string url;
   uint64_t size_bytes = 0;
   std::string version;  // Modification time on POSIX, ETag on S3.
+  // Set by list_files if a symbolic link below the listed directory leads to the file.
+  std::string resolved_url;
 };
 
 // A file that appears under its URL only when finish() succeeds. Destroying it earlier removes
@@ -62,7 +64,9 @@ class Storage {
   virtual ~Storage() = default;
 
   // Returns all files below `directory_url`, recursively, in bytewise order of URL. An absent
-  // directory gives an empty list.
+  // directory gives an empty list. Follows symbolic links, except to an enclosing directory. A
+  // broken link, an unreadable directory or a special file is an error, unless its name or that of
+  // a directory between starts with `.` or `_`.
   virtual Result<std::vector<FileInfo>> list_files(const std::string& directory_url) = 0;
 
   // Returns kNotFound if `url` is absent or is a directory.
@@ -75,6 +79,10 @@ class Storage {
   // Returns a whole file, or kDataLoss if it exceeds `max_size_bytes`.
   virtual Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) = 0;
 
+  // Returns read_file of each URL, or one of the errors. S3 sends the requests concurrently.
+  virtual Result<std::vector<std::string>> read_files(const std::vector<std::string>& urls,
+                                                      uint64_t max_size_bytes);
+
   // Starts a file of exactly `size_bytes` in an existing directory. `url` must be private to the
   // caller. `buffer` is page-aligned, at least 512 KiB, and outlives the result; it is the only
   // data buffer used.
@@ -86,7 +94,7 @@ class Storage {
   virtual uint64_t get_max_file_size(uint64_t buffer_bytes) = 0;
 
   // Atomically and durably creates `url` in an existing directory. Returns kAlreadyExists if it
-  // exists, which may be the effect of this call's own retry.
+  // exists, which may be the effect of this call's own retry; it is then durable too.
   virtual Status create_if_absent(const std::string& url, std::string_view content) = 0;
 
   // Durably creates a directory and its parents. On S3, instead probes once that the store
@@ -106,9 +114,16 @@ class Storage {
                                          const std::string& staged_url,
                                          const std::string& preferred_name) = 0;
 
+  // Returns kAlreadyExists if `output_url` holds anything but staged files, and kInvalidArgument
+  // if publish cannot create it (a regular file or a mount point). Call it before any work.
+  virtual Status check_output_unused(const std::string& output_url) = 0;
+
   // Atomically and durably makes the output visible, and never replaces one. Returns
   // kAlreadyExists if an output is there, possibly from an earlier call with the same request.
   virtual Status publish(const PublishRequest& request) = 0;
+
+  // Makes a visible output durable: its publisher may have crashed before doing so.
+  virtual Status sync_output(const std::string& output_url) = 0;
 
   // Deletes unfinished writes and all files below `staging_url` except `retained_urls`, and on
   // POSIX the staging directories that this leaves empty.

@@ -1,0 +1,31 @@
+// System calls on local files that complete short transfers and return errors naming `path`.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+
+namespace rangesort {
+
+// Calls open(2) with `flags` | O_CLOEXEC and mode 0666.
+Result<FileDescriptor> open_file(const std::string& path, int flags);
+
+// Fills `buffer` from `offset`. Returns kDataLoss if the file ends first.
+Status read_fully(int descriptor, std::span<std::byte> buffer, uint64_t offset,
+                  std::string_view path);
+
+Status write_fully(int descriptor, std::span<const std::byte> data, uint64_t offset,
+                   std::string_view path);
+
+// Calls fsync if `make_durable`, then close, and checks both.
+Status close_written_file(FileDescriptor file, bool make_durable, std::string_view path);
+
+// Makes the entries of a directory durable.
+Status sync_directory(const std::string& path);
+
+}  // namespace rangesort

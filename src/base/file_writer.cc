@@ -1,0 +1,71 @@
+#include "base/file_writer.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+#include "base/fault_injection.h"
+#include "base/file_io.h"
+#include "base/memory_layout.h"
+
+namespace rangesort {
+namespace {
+
+constexpr size_t kAlignmentBytes = 4096;
+constexpr size_t kMaxChunkBytes = 2 * kMiB;
+
+size_t align_up(size_t size_bytes) {
+  return divide_rounding_up(size_bytes, kAlignmentBytes) * kAlignmentBytes;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& path,
+                                                            std::span<std::byte> buffer,
+                                                            const FileWriterOptions& options) {
+  std::unique_ptr<FileWriter> writer(new FileWriter);
+  writer->path_ = path;
+  writer->fault_point_ = options.fault_point;
+  RS_ASSIGN_OR_RETURN(writer->file_, open_file(path, O_WRONLY | O_CREAT | O_EXCL));
+  const int descriptor = writer->file_.get();
+  // A file system without O_DIRECT, such as tmpfs before Linux 6.6, refuses the flag.
+  writer->is_direct_ = options.use_direct_io && ::fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
+  if (writer->is_direct_ && options.expected_size_bytes > 0 &&
+      ::fallocate(descriptor, 0, 0, align_up(options.expected_size_bytes)) != 0 &&
+      errno != EOPNOTSUPP) {
+    const Status error = make_errno_error(errno, "fallocate", path);
+    ::unlink(path.c_str());
+    return error;
+  }
+  const size_t quarter_bytes =
+      (buffer.size() - options.min_span_bytes) / 4 / kAlignmentBytes * kAlignmentBytes;
+  const size_t chunk_bytes =
+      std::max(std::min(quarter_bytes, kMaxChunkBytes), align_up(options.min_span_bytes));
+  writer->stream_ = std::make_unique<BackgroundWriter>(
+      buffer,
+      BackgroundWriter::Options{chunk_bytes, options.min_span_bytes, writer->is_direct_ ? 2U : 1U},
+      [self = writer.get()](uint64_t offset, std::span<std::byte> chunk, const std::stop_token&) {
+        return self->write_chunk(offset, chunk);
+      });
+  return writer;
+}
+
+Status FileWriter::write_chunk(uint64_t offset, std::span<std::byte> chunk) {
+  RS_RETURN_IF_ERROR(inject_fault(fault_point_, path_));
+  const size_t padded_bytes = is_direct_ ? align_up(chunk.size()) : chunk.size();
+  std::memset(chunk.data() + chunk.size(), 0, padded_bytes - chunk.size());
+  return write_fully(file_.get(), {chunk.data(), padded_bytes}, offset, path_);
+}
+
+Status FileWriter::close_file(bool make_durable) {
+  RS_RETURN_IF_ERROR(stream_->flush_chunks());
+  if (is_direct_ && ::ftruncate(file_.get(), stream_->get_size_bytes()) != 0) {
+    return make_errno_error(errno, "ftruncate", path_);
+  }
+  return close_written_file(std::move(file_), make_durable, path_);
+}
+
+}  // namespace rangesort

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/background_writer.h"
+#include "base/file_descriptor.h"
+#include "base/status.h"
+
+namespace rangesort {
+
+struct FileWriterOptions {
+  // Bypasses the page cache where the file system supports O_DIRECT.
+  bool use_direct_io = true;
+  // The least space that acquire_buffer returns. At most a quarter of the buffer.
+  size_t min_span_bytes = size_t{64} * 1024;
+  // If known, the final size; preallocation lets direct writes run concurrently.
+  uint64_t expected_size_bytes = 0;
+  // Passed to inject_fault before each write.
+  std::string fault_point;
+};
+
+// Writes a new local file sequentially from background threads, in aligned chunks, whatever the
+// sizes of the appends. Not thread-safe. Never deletes the file.
+class FileWriter {
+ public:
+  // Creates `path`, which must not exist. `buffer` is page-aligned, at least 64 KiB, and outlives
+  // the result.
+  static Result<std::unique_ptr<FileWriter>> create_file(const std::string& path,
+                                                         std::span<std::byte> buffer,
+                                                         const FileWriterOptions& options);
+
+  // Offers acquire_buffer, append_buffer, append_copy and get_size_bytes.
+  BackgroundWriter& get_stream() { return *stream_; }
+
+  // Writes the remaining bytes, calls fsync if `make_durable`, and closes the file.
+  Status close_file(bool make_durable);
+
+ private:
+  FileWriter() = default;
+  Status write_chunk(uint64_t offset, std::span<std::byte> chunk);
+
+  std::string path_;
+  std::string fault_point_;
+  FileDescriptor file_;
+  bool is_direct_ = false;
+  std::unique_ptr<BackgroundWriter> stream_;
+};
+
+}  // namespace rangesort

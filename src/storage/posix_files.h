@@ -1,0 +1,26 @@
+// File system operations shared by the parts of PosixStorage.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "storage/storage.h"
+
+namespace rangesort {
+
+FileInfo make_file_info(std::string path, const struct stat& attributes);
+
+// Returns the names in a directory, or none if it is absent or is not a directory.
+Result<std::vector<std::string>> read_directory(const std::string& path);
+
+// Creates `path`, which must not exist, and makes its content (not its name) durable.
+Status write_new_file(const std::string& path, std::string_view content);
+
+// Calls link(2), and tolerates the error that NFS reports for a retransmitted, applied request.
+Status link_file(const std::string& source_path, const std::string& target_path);
+
+}  // namespace rangesort

@@ -1,0 +1,198 @@
+// The directory operations of PosixStorage. A job's attempts write into the hidden sibling
+// .OUTPUT.rangesort-JOB_ID; a publisher assembles the output in a subdirectory of it.
+#include <fcntl.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+#include <set>
+
+#include "base/fault_injection.h"
+#include "base/file_io.h"
+#include "base/random_id.h"
+#include "storage/posix_files.h"
+#include "storage/posix_storage.h"
+#include "storage/storage_errors.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+constexpr std::string_view kStagingInfix = ".rangesort-";
+constexpr std::string_view kAssemblyPrefix = "publish-";
+constexpr size_t kMaxStagingStemBytes = 128;
+constexpr int kMaxDeletePassCount = 8;
+
+bool is_staging_directory(const std::string& path) {
+  const std::string name = get_base_name(path);
+  return name.starts_with('.') && name.find(kStagingInfix) != std::string::npos;
+}
+
+// Renames an assembly directory before its files are deleted, so that a paused publisher cannot
+// publish what is left of it, and the deletion cannot follow it into OUTPUT.
+Status discard_assembly(const std::string& path) {
+  const std::string new_path = join_url(get_parent_url(path), "discarded-" + generate_random_id());
+  if (std::rename(path.c_str(), new_path.c_str()) == 0 || errno == ENOENT) return {};
+  return make_errno_error(errno, "rename", path);
+}
+
+// Gives the assembly the permissions of an empty OUTPUT that it will replace.
+Status copy_permissions(const std::string& output_path, const std::string& assembly_path) {
+  struct stat attributes {};
+  if (::stat(output_path.c_str(), &attributes) != 0) return {};
+  const char* path = assembly_path.c_str();
+  // Only root can change the owner, and only a member the group. No other group gains access.
+  if (::chown(path, attributes.st_uid, attributes.st_gid) != 0 &&
+      ::chown(path, -1, attributes.st_gid) != 0 && (attributes.st_mode & S_IRWXO) == 0) {
+    attributes.st_mode &= ~S_IRWXG;
+  }
+  if (::chmod(path, (attributes.st_mode & ALLPERMS) | S_IRWXU) != 0) {
+    return make_errno_error(errno, "chmod", assembly_path);
+  }
+  return {};
+}
+
+Status assemble_output(const PublishRequest& request, const std::string& assembly_path) {
+  RS_RETURN_IF_ERROR(discard_assembly(assembly_path));
+  if (::mkdir(assembly_path.c_str(), ACCESSPERMS) != 0) {
+    return make_errno_error(errno, "mkdir", assembly_path);
+  }
+  RS_RETURN_IF_ERROR(copy_permissions(request.output_url, assembly_path));
+  for (const PublishRequest::DataFile& file : request.data_files) {
+    RS_RETURN_IF_ERROR(inject_fault("publish.link", file.staged_url));
+    RS_RETURN_IF_ERROR(link_file(file.staged_url, join_url(assembly_path, file.published_path)));
+  }
+  RS_RETURN_IF_ERROR(inject_fault("publish.metadata", assembly_path));
+  for (const PublishRequest::MetadataFile& file : request.metadata_files) {
+    RS_RETURN_IF_ERROR(write_new_file(join_url(assembly_path, file.published_path), file.content));
+  }
+  RS_RETURN_IF_ERROR(inject_fault("publish.manifest", assembly_path));
+  RS_RETURN_IF_ERROR(write_new_file(join_url(assembly_path, request.manifest.published_path),
+                                    request.manifest.content));
+  RS_RETURN_IF_ERROR(inject_fault("publish.sync_directory", assembly_path));
+  return sync_directory(assembly_path);
+}
+
+// Deletes all but `retained_paths` without following links. Returns whether `path` is gone.
+Result<bool> delete_tree(const std::string& path, const std::set<std::string>& retained_paths) {
+  if (retained_paths.contains(path)) return false;
+  if (::unlink(path.c_str()) == 0 || errno == ENOENT) return true;
+  if (errno != EISDIR) return make_errno_error(errno, "unlink", path);
+  // A stale attempt may add an entry until the directory is gone, but cannot create it again.
+  for (int pass_count = 0; pass_count < kMaxDeletePassCount; ++pass_count) {
+    RS_ASSIGN_OR_RETURN(const std::vector<std::string> names, read_directory(path));
+    bool has_retained_entry = false;
+    for (const std::string& name : names) {
+      const std::string entry_path = join_url(path, name);
+      RS_RETURN_IF_ERROR(inject_fault("cleanup.delete", entry_path));
+      if (name.starts_with(kAssemblyPrefix)) {
+        RS_RETURN_IF_ERROR(discard_assembly(entry_path));
+        continue;
+      }
+      RS_ASSIGN_OR_RETURN(const bool is_deleted, delete_tree(entry_path, retained_paths));
+      has_retained_entry |= !is_deleted;
+    }
+    if (has_retained_entry) return false;
+    if (::rmdir(path.c_str()) == 0 || errno == ENOENT) return true;
+    if (errno != ENOTEMPTY) return make_errno_error(errno, "rmdir", path);
+  }
+  return make_storage_error(StatusCode::kUnavailable, path,
+                            "directory is still not empty after pass_count={}",
+                            kMaxDeletePassCount);
+}
+
+}  // namespace
+
+Status PosixStorage::prepare_directory(const std::string& directory_url) {
+  const std::string parent_path = get_parent_url(directory_url);
+  if (parent_path == directory_url) return {};
+  RS_RETURN_IF_ERROR(prepare_directory(parent_path));
+  // Staged data must not be more readable than an OUTPUT that its owner restricted.
+  const mode_t mode = is_staging_directory(directory_url) ? S_IRWXU : ACCESSPERMS;
+  if (::mkdir(directory_url.c_str(), mode) == 0) return sync_directory(parent_path);
+  const int error_number = errno;
+  std::error_code ignored;
+  if (!std::filesystem::is_directory(directory_url, ignored)) {
+    if (error_number != EEXIST) return make_errno_error(error_number, "mkdir", directory_url);
+    return make_storage_error(StatusCode::kInvalidArgument, directory_url, "not a directory");
+  }
+  // Its creator may have crashed before syncing. That is possible only where we can write.
+  return ::access(parent_path.c_str(), R_OK | W_OK) == 0 ? sync_directory(parent_path) : Status();
+}
+
+std::string PosixStorage::get_staging_url(const std::string& output_url,
+                                          const std::string& job_id) {
+  const std::string name = get_base_name(output_url);
+  return join_url(get_parent_url(output_url),
+                  fmt::format(".{}{}{}", name.size() <= kMaxStagingStemBytes ? name : "output",
+                              kStagingInfix, job_id));
+}
+
+std::string PosixStorage::get_published_path(const std::string& /*output_url*/,
+                                             const std::string& /*staged_url*/,
+                                             const std::string& preferred_name) {
+  return preferred_name;
+}
+
+Status PosixStorage::check_output_unused(const std::string& output_url) {
+  struct statx attributes {};
+  if (::statx(AT_FDCWD, output_url.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &attributes) != 0) {
+    if (errno == ENOENT) return {};
+    if (errno != ENOTDIR) return make_errno_error(errno, "stat", output_url);
+    return make_storage_error(StatusCode::kInvalidArgument, output_url,
+                              "a parent of the output is not a directory");
+  }
+  if (!S_ISDIR(attributes.stx_mode)) {
+    return make_storage_error(StatusCode::kInvalidArgument, output_url,
+                              "the output exists and is not a directory");
+  }
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> names, read_directory(output_url));
+  if (!names.empty()) {
+    return make_storage_error(StatusCode::kAlreadyExists, output_url,
+                              "the output is not empty: it contains name={}", names[0]);
+  }
+  if ((attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+    return make_storage_error(StatusCode::kInvalidArgument, output_url,
+                              "the output is a mount point, which cannot be replaced atomically; "
+                              "use a directory below it");
+  }
+  return {};
+}
+
+Status PosixStorage::publish(const PublishRequest& request) {
+  const std::string& output_path = request.output_url;
+  const std::string assembly_path =
+      join_url(request.staging_url, std::string(kAssemblyPrefix) + request.publisher_id);
+  RS_RETURN_IF_ERROR(inject_fault("publish.start", output_path));
+  Status status = assemble_output(request, assembly_path);
+  if (status.ok()) {
+    RS_RETURN_IF_ERROR(inject_fault("publish.rename", output_path));
+    if (std::rename(assembly_path.c_str(), output_path.c_str()) != 0) {
+      status = make_errno_error(errno, "rename", output_path);
+    }
+  }
+  // Another publisher may have won and cleaned up, or NFS may report an applied rename as failed.
+  if (!status.ok()) {
+    Status output_status = check_output_unused(output_path);
+    if (!absl::IsAlreadyExists(output_status)) return status;
+    status = std::move(output_status);
+  }
+  RS_RETURN_IF_ERROR(sync_output(output_path));
+  RS_RETURN_IF_ERROR(inject_fault("publish.done", output_path));
+  return status;
+}
+
+Status PosixStorage::sync_output(const std::string& output_url) {
+  RS_RETURN_IF_ERROR(inject_fault("publish.sync_parent", output_url));
+  return sync_directory(get_parent_url(output_url));
+}
+
+Status PosixStorage::delete_staging(const std::string& staging_url,
+                                    const std::vector<std::string>& retained_urls) {
+  if (!is_staging_directory(staging_url)) {
+    return make_storage_error(StatusCode::kInvalidArgument, staging_url, "not a staging directory");
+  }
+  return delete_tree(staging_url, {retained_urls.begin(), retained_urls.end()}).status();
+}
+
+}  // namespace rangesort

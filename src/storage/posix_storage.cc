@@ -1,0 +1,170 @@
+#include "storage/posix_storage.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+
+#include <cerrno>
+#include <cstdio>
+
+#include "base/fault_injection.h"
+#include "base/file_io.h"
+#include "base/file_writer.h"
+#include "base/random_id.h"
+#include "storage/posix_files.h"
+#include "storage/storage_errors.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+constexpr int kMaxStaleHandleAttemptCount = 3;
+
+std::string make_temporary_path(const std::string& path) {
+  return join_url(get_parent_url(path), fmt::format(".{}.tmp", generate_random_id()));
+}
+
+// Repeats `operation`, which opens its file by path, after a stale NFS file handle.
+template <typename Operation>
+Status retry_stale_handle(const Operation& operation) {
+  Status status = operation();
+  for (int count = 1; count < kMaxStaleHandleAttemptCount && absl::IsUnavailable(status); ++count) {
+    status = operation();
+  }
+  return status;
+}
+
+// O_NONBLOCK keeps a FIFO from blocking the call.
+Result<FileDescriptor> open_for_reading(const std::string& path) {
+  return open_file(path, O_RDONLY | O_NONBLOCK);
+}
+
+Result<FileInfo> get_open_file_info(const FileDescriptor& file, const std::string& path) {
+  struct stat attributes {};
+  if (::fstat(file.get(), &attributes) != 0) return make_errno_error(errno, "stat", path);
+  return make_file_info(path, attributes);
+}
+
+class PosixPendingFile final : public PendingFile {
+ public:
+  PosixPendingFile(std::string path, std::string temporary_path, uint64_t size_bytes,
+                   std::unique_ptr<FileWriter> writer)
+      : path_(std::move(path)),
+        temporary_path_(std::move(temporary_path)),
+        size_bytes_(size_bytes),
+        writer_(std::move(writer)) {}
+
+  ~PosixPendingFile() override {
+    writer_.reset();
+    ::unlink(temporary_path_.c_str());
+  }
+
+  Result<std::span<std::byte>> acquire_buffer() override {
+    return writer_->get_stream().acquire_buffer();
+  }
+
+  Status append_buffer(size_t size_bytes) override {
+    return writer_->get_stream().append_buffer(size_bytes);
+  }
+
+  Status finish() override {
+    RS_RETURN_IF_ERROR(
+        check_written_size(path_, writer_->get_stream().get_size_bytes(), size_bytes_));
+    RS_RETURN_IF_ERROR(inject_fault("output.fsync", path_));
+    RS_RETURN_IF_ERROR(writer_->close_file(/*make_durable=*/true));
+    RS_RETURN_IF_ERROR(inject_fault("output.rename", path_));
+    if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+      return make_errno_error(errno, "rename", path_);
+    }
+    RS_RETURN_IF_ERROR(inject_fault("output.sync_directory", path_));
+    return sync_directory(get_parent_url(path_));
+  }
+
+ private:
+  std::string path_;
+  std::string temporary_path_;
+  uint64_t size_bytes_;
+  std::unique_ptr<FileWriter> writer_;
+};
+
+}  // namespace
+
+Result<FileInfo> PosixStorage::get_file_info(const std::string& url) {
+  struct stat attributes {};
+  if (::stat(url.c_str(), &attributes) != 0) {
+    if (errno != ENOENT && errno != ENOTDIR) return make_errno_error(errno, "stat", url);
+    // NFS caches absence. Opening the directory revalidates it, which drops that cache entry.
+    if (!open_file(get_parent_url(url), O_RDONLY | O_DIRECTORY).ok() ||
+        ::stat(url.c_str(), &attributes) != 0) {
+      return make_errno_error(ENOENT, "stat", url);
+    }
+  }
+  if (S_ISDIR(attributes.st_mode)) {
+    return make_storage_error(StatusCode::kNotFound, url, "is a directory, expected a file");
+  }
+  if (!S_ISREG(attributes.st_mode)) {
+    return make_storage_error(StatusCode::kInvalidArgument, url, "not a regular file");
+  }
+  return make_file_info(url, attributes);
+}
+
+Status PosixStorage::read_range(const FileInfo& file, uint64_t offset,
+                                std::span<std::byte> buffer) {
+  RS_RETURN_IF_ERROR(check_read_bounds(file, offset, buffer.size()));
+  RS_RETURN_IF_ERROR(inject_fault("input.read", file.url));
+  return retry_stale_handle([&]() -> Status {
+    RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_for_reading(file.url));
+    Status read_status = read_fully(descriptor.get(), buffer, offset, file.url);
+    // A write updates the modification time before the data, so this one check covers changes
+    // both before and during the read.
+    RS_ASSIGN_OR_RETURN(const FileInfo current, get_open_file_info(descriptor, file.url));
+    RS_RETURN_IF_ERROR(check_pinned_version(file, current));
+    return read_status;
+  });
+}
+
+Result<std::string> PosixStorage::read_file(const std::string& url, uint64_t max_size_bytes) {
+  std::string content;
+  RS_RETURN_IF_ERROR(retry_stale_handle([&]() -> Status {
+    RS_RETURN_IF_ERROR(get_file_info(url).status());
+    RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_for_reading(url));
+    RS_ASSIGN_OR_RETURN(const FileInfo file, get_open_file_info(descriptor, url));
+    RS_RETURN_IF_ERROR(check_size_limit(url, file.size_bytes, max_size_bytes));
+    content.resize(file.size_bytes);
+    return read_fully(descriptor.get(), std::as_writable_bytes(std::span(content)), 0, url);
+  }));
+  return content;
+}
+
+Result<std::unique_ptr<PendingFile>> PosixStorage::create_pending_file(
+    const std::string& url, uint64_t size_bytes, std::span<std::byte> buffer) {
+  RS_RETURN_IF_ERROR(inject_fault("output.create", url));
+  const std::string temporary_path = make_temporary_path(url);
+  RS_ASSIGN_OR_RETURN(
+      std::unique_ptr<FileWriter> writer,
+      FileWriter::create_file(temporary_path, buffer,
+                              {.expected_size_bytes = size_bytes, .fault_point = "output.write"}));
+  return std::make_unique<PosixPendingFile>(url, temporary_path, size_bytes, std::move(writer));
+}
+
+uint64_t PosixStorage::get_max_file_size(uint64_t /*buffer_bytes*/) { return INT64_MAX; }
+
+Status PosixStorage::create_if_absent(const std::string& url, std::string_view content) {
+  const std::string temporary_path = make_temporary_path(url);
+  const absl::Cleanup delete_temporary_file = [&] { ::unlink(temporary_path.c_str()); };
+  RS_RETURN_IF_ERROR(inject_fault("create.write", url));
+  RS_RETURN_IF_ERROR(write_new_file(temporary_path, content));
+  RS_RETURN_IF_ERROR(inject_fault("create.link", url));
+  Status link_status = link_file(temporary_path, url);
+  if (!link_status.ok() && !absl::IsAlreadyExists(link_status)) return link_status;
+  RS_RETURN_IF_ERROR(inject_fault("create.sync_directory", url));
+  RS_RETURN_IF_ERROR(sync_directory(get_parent_url(url)));
+  RS_RETURN_IF_ERROR(inject_fault("create.done", url));
+  return link_status;
+}
+
+Status PosixStorage::delete_file(const std::string& url) {
+  if (::unlink(url.c_str()) == 0 || errno == ENOENT) return {};
+  return make_errno_error(errno, "unlink", url);
+}
+
+}  // namespace rangesort

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "storage/storage.h"
+
+namespace rangesort {
+
+// Storage in a local or shared POSIX file system that supports hard links.
+class PosixStorage final : public Storage {
+ public:
+  Result<std::vector<FileInfo>> list_files(const std::string& directory_url) override;
+  Result<FileInfo> get_file_info(const std::string& url) override;
+  Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) override;
+  Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override;
+  Result<std::unique_ptr<PendingFile>> create_pending_file(const std::string& url,
+                                                           uint64_t size_bytes,
+                                                           std::span<std::byte> buffer) override;
+  uint64_t get_max_file_size(uint64_t buffer_bytes) override;
+  Status create_if_absent(const std::string& url, std::string_view content) override;
+  Status prepare_directory(const std::string& directory_url) override;
+  Status delete_file(const std::string& url) override;
+  std::string get_staging_url(const std::string& output_url, const std::string& job_id) override;
+  std::string get_published_path(const std::string& output_url, const std::string& staged_url,
+                                 const std::string& preferred_name) override;
+  Status check_output_unused(const std::string& output_url) override;
+  Status publish(const PublishRequest& request) override;
+  Status sync_output(const std::string& output_url) override;
+  Status delete_staging(const std::string& staging_url,
+                        const std::vector<std::string>& retained_urls) override;
+};
+
+}  // namespace rangesort

@@ -1,0 +1,49 @@
+// Errors that all back ends report in the same words.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <utility>
+
+#include "base/status.h"
+#include "storage/storage.h"
+
+namespace rangesort {
+
+// Returns "url=URL: MESSAGE" with `url` attached.
+template <typename... Args>
+Status make_storage_error(StatusCode code, std::string_view url, fmt::format_string<Args...> format,
+                          Args&&... args) {
+  return attach_path(
+      make_error(code, "url={}: {}", url, fmt::format(format, std::forward<Args>(args)...)), url);
+}
+
+inline Status check_pinned_version(const FileInfo& pinned, const FileInfo& current) {
+  if (pinned.size_bytes == current.size_bytes && pinned.version == current.version) return {};
+  return make_storage_error(
+      StatusCode::kFailedPrecondition, pinned.url,
+      "file changed: size_bytes={} version={}, expected size_bytes={} version={}",
+      current.size_bytes, current.version, pinned.size_bytes, pinned.version);
+}
+
+inline Status check_read_bounds(const FileInfo& file, uint64_t offset, uint64_t length) {
+  if (offset <= file.size_bytes && length <= file.size_bytes - offset) return {};
+  return make_storage_error(StatusCode::kOutOfRange, file.url,
+                            "offset={} length={} exceeds size_bytes={}", offset, length,
+                            file.size_bytes);
+}
+
+inline Status check_size_limit(std::string_view url, uint64_t size_bytes, uint64_t max_size_bytes) {
+  if (size_bytes <= max_size_bytes) return {};
+  return make_storage_error(StatusCode::kDataLoss, url, "size_bytes={} exceeds max_size_bytes={}",
+                            size_bytes, max_size_bytes);
+}
+
+inline Status check_written_size(std::string_view url, uint64_t written_bytes,
+                                 uint64_t size_bytes) {
+  if (written_bytes == size_bytes) return {};
+  return make_storage_error(StatusCode::kDataLoss, url, "written_bytes={}, expected size_bytes={}",
+                            written_bytes, size_bytes);
+}
+
+}  // namespace rangesort

@@ -1,0 +1,103 @@
+#include "storage/url.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <system_error>
+#include <vector>
+
+#include "storage/storage_errors.h"
+
+namespace rangesort {
+namespace {
+
+constexpr int kMaxSymbolicLinkCount = 40;
+
+Status make_url_error(std::string_view url, std::string_view reason) {
+  return make_storage_error(StatusCode::kInvalidArgument, url, "{}", reason);
+}
+
+bool is_bucket_character(char character) {
+  return absl::ascii_isalnum(character) || character == '.' || character == '-' || character == '_';
+}
+
+Result<std::string> normalize_s3_url(std::string_view text, std::string location) {
+  while (location.ends_with('/')) location.pop_back();
+  const std::vector<std::string> components = absl::StrSplit(location, '/');
+  if (components[0].empty() || !std::ranges::all_of(components[0], is_bucket_character)) {
+    return make_url_error(text, "the bucket name is empty or has an invalid character");
+  }
+  for (const std::string& component : components) {
+    if (component.empty() || component == "." || component == "..") {
+      return make_url_error(text, "an S3 key must not have an empty, '.' or '..' component");
+    }
+  }
+  return std::string(kS3Scheme) + location;
+}
+
+// Unlike weakly_canonical, also resolves links whose target is absent and links that follow a
+// `..`, so that the result is the same before and after the path is created.
+Result<std::string> resolve_path(std::string resolved, const std::string& path, int& link_count) {
+  if (path.starts_with('/')) resolved = "/";
+  const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
+  for (const std::string& component : components) {
+    if (component == ".") continue;
+    const std::string next =
+        component == ".." ? get_parent_url(resolved) : join_url(resolved, component);
+    std::error_code error;
+    const std::string target = std::filesystem::read_symlink(next, error);
+    if (error) {
+      resolved = next;
+    } else if (++link_count > kMaxSymbolicLinkCount) {
+      return make_url_error(next, "too many levels of symbolic links");
+    } else {
+      RS_ASSIGN_OR_RETURN(resolved, resolve_path(resolved, target, link_count));
+    }
+  }
+  return resolved;
+}
+
+}  // namespace
+
+std::string join_url(std::string_view directory_url, std::string_view relative_path) {
+  return fmt::format("{}{}{}", directory_url, directory_url.ends_with('/') ? "" : "/",
+                     relative_path);
+}
+
+std::string get_parent_url(std::string_view url) {
+  const size_t slash = url.rfind('/');
+  if (is_s3_url(url) && slash < kS3Scheme.size()) return std::string(url);
+  return std::string(url.substr(0, std::max<size_t>(slash, 1)));
+}
+
+std::string get_base_name(std::string_view url) {
+  return std::string(url.substr(url.rfind('/') + 1));
+}
+
+bool is_below_url(std::string_view url, std::string_view directory_url) {
+  return url.size() > directory_url.size() && url.starts_with(join_url(directory_url, ""));
+}
+
+Result<std::string> normalize_url(std::string_view text) {
+  if (text.empty()) return make_url_error(text, "must not be empty");
+  if (text.find('\0') != std::string_view::npos) return make_url_error(text, "contains a NUL byte");
+  std::string path(text);
+  const size_t scheme_size = path.find("://");
+  if (scheme_size != std::string::npos && path.find('/') > scheme_size) {
+    const std::string scheme = absl::AsciiStrToLower(path.substr(0, scheme_size));
+    path.erase(0, scheme_size + 3);
+    if (scheme == "s3" || scheme == "s3a") return normalize_s3_url(text, path);
+    if (scheme != "file" || !path.starts_with('/')) {
+      return make_url_error(text, "expected a path, file:///path or s3://bucket/prefix");
+    }
+  }
+  std::error_code error;
+  path = std::filesystem::absolute(path, error);
+  if (error) return make_errno_error(error.value(), "getcwd", text);
+  int link_count = 0;
+  return resolve_path("/", path, link_count);
+}
+
+}  // namespace rangesort

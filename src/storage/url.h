@@ -1,0 +1,34 @@
+// Storage URLs: absolute POSIX paths and s3://bucket/key. They are bytes, never percent-encoded.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace rangesort {
+
+inline constexpr std::string_view kS3Scheme = "s3://";
+
+inline bool is_s3_url(std::string_view url) { return url.starts_with(kS3Scheme); }
+
+// Returns DIRECTORY_URL/RELATIVE_PATH.
+std::string join_url(std::string_view directory_url, std::string_view relative_path);
+
+// Returns `url` without its last component. "/" and s3://bucket are their own parents.
+std::string get_parent_url(std::string_view url);
+
+// Returns the text after the last slash.
+std::string get_base_name(std::string_view url);
+
+// Returns whether `url` is strictly below `directory_url`. Both must be normalized.
+bool is_below_url(std::string_view url, std::string_view directory_url);
+
+// Returns the canonical form of a path or URL as a user typed it, without a trailing slash. A path
+// (or file:// URL) becomes absolute, with `.`, `..` and symbolic links resolved; it need not
+// exist, and glob characters are kept. s3a:// and S3:// become s3://. Returns kInvalidArgument for
+// empty text, another scheme, an invalid bucket name, or an S3 key with an empty, `.` or `..`
+// component.
+Result<std::string> normalize_url(std::string_view text);
+
+}  // namespace rangesort
