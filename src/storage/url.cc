@@ -40,7 +40,7 @@ Result<std::string> normalize_s3_url(std::string_view text, std::string location
 // Unlike weakly_canonical, also resolves links whose target is absent and links that follow a
 // `..`, so that the result is the same before and after the path is created.
 Result<std::string> resolve_path(std::string resolved, const std::string& path, int& link_count) {
-  if (path.starts_with('/')) resolved = "/";
+  if (path.starts_with('/')) resolved.assign(1, '/');
   const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
   for (const std::string& component : components) {
     if (component == ".") continue;

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "storage/storage.h"
+
+namespace rangesort {
+
+// Publishing for stores without rename: attempts write below OUTPUT/_data/JOB_ID, where the files
+// stay, and the commit is one create_if_absent of the manifest.
+class ObjectStorage : public Storage {
+ public:
+  std::string get_staging_url(const std::string& output_url, const std::string& job_id) override;
+  std::string get_published_path(const std::string& output_url, const std::string& staged_url,
+                                 const std::string& preferred_name) override;
+  Status check_output_unused(const std::string& output_url) override;
+  Status publish(const PublishRequest& request) override;
+  Status sync_output(const std::string& output_url) override;
+  Status delete_staging(const std::string& staging_url,
+                        const std::vector<std::string>& retained_urls) override;
+
+ protected:
+  // Deletes staged files, and the unfinished writes that they stand for.
+  virtual Status delete_staged_files(const std::vector<std::string>& urls) = 0;
+};
+
+}  // namespace rangesort
