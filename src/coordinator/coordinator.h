@@ -11,7 +11,7 @@ namespace rangesort {
 struct CoordinatorOptions {
   std::string state_url;       // --state: an absolute path or s3://bucket/prefix.
   std::string listen_address;  // --listen HOST:PORT. Port 0 selects a free port.
-  std::string secret;          // The content of the cluster secret file.
+  std::string secret_file;     // --secret-file; see ClusterSecret::load.
   std::string http_address;    // --http HOST:PORT. Empty: no HTTP server.
   // --http-token-file. Empty: a per-user file with mode 0600, created on first use.
   std::string http_token_file;
@@ -23,7 +23,8 @@ struct CoordinatorOptions {
 };
 
 // Serves as leader or standby until SIGTERM or SIGINT, then returns OK. Returns an error if a port
-// cannot be bound or the state cannot be used. Installs handlers for those two signals.
+// cannot be bound or the state cannot be used. Call it before starting any thread: it blocks those
+// two signals. Ends the process itself if a storage call is still blocked 2 s after the signal.
 Status run_coordinator(const CoordinatorOptions& options);
 
 }  // namespace rangesort

@@ -1,10 +1,11 @@
 #include "coordinator/status_json.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/time/time.h>
 #include <nlohmann/json.hpp>
 
 #include <map>
+
+#include "base/units.h"
 
 namespace rangesort {
 namespace {
@@ -33,11 +34,6 @@ std::string get_job_state_name(proto::JobState state) {
 
 std::string get_phase_name(proto::Phase phase) {
   return absl::AsciiStrToLower(proto::Phase_Name(phase));
-}
-
-std::string format_timestamp(int64_t unix_ms) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(unix_ms),
-                          absl::UTCTimeZone());
 }
 
 Json convert_to_json(const proto::JobError& error) {

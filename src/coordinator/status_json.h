@@ -3,7 +3,6 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include <cstdint>
 #include <string>
 
 #include "rpc/client.pb.h"
@@ -15,9 +14,6 @@ std::string get_job_state_name(proto::JobState state);
 
 // Returns "plan", "sample", "map", "reduce", "commit" or "done".
 std::string get_phase_name(proto::Phase phase);
-
-// Returns RFC 3339 in UTC with milliseconds, such as "2026-01-02T03:04:05.678Z".
-std::string format_timestamp(int64_t unix_ms);
 
 // Strings in the results may be invalid UTF-8: serialize them with serialize_json.
 nlohmann::ordered_json convert_to_json(const proto::JobStatus& status);
