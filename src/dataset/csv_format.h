@@ -6,9 +6,9 @@
 #include <span>
 #include <string>
 
-namespace rangesort {
+#include "sort/record_layout.h"
 
-class RecordLayout;
+namespace rangesort {
 
 // Returns the header line, with its line end.
 std::string format_csv_header(const RecordLayout& layout);

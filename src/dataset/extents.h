@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
+#include <string>
 
 #include "base/status.h"
 #include "rpc/job.pb.h"
@@ -16,6 +16,15 @@ using ExtentList = google::protobuf::RepeatedPtrField<proto::Extent>;
 
 FileInfo make_file_info(const proto::InputFile& file);
 proto::InputFile make_input_file(const FileInfo& file);
+
+proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes, uint64_t size_bytes);
+
+// Storage::get_file_info on the back end of `url`.
+Result<proto::InputFile> pin_file(const std::string& url);
+
+// Returns the largest multiple of `record_size` up to `max_bytes` that, if possible, is also a
+// multiple of the page size. Requires: record_size <= max_bytes.
+uint64_t get_read_size(uint64_t max_bytes, uint32_t record_size);
 
 uint64_t get_total_bytes(const ExtentList& extents);
 

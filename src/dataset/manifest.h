@@ -2,12 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/status.h"
 #include "rpc/job.pb.h"
+#include "sort/record_layout.h"
 
 namespace rangesort {
 
@@ -43,20 +45,45 @@ struct Manifest {
   bool operator==(const Manifest&) const = default;
 };
 
+// Returns the name of a range file on POSIX. Name order is range order.
+std::string format_range_name(size_t range_index, size_t range_count);
+
+// Returns whether `next_key` has the value of the first key field that `previous_key` has.
+bool continues_first_field(const RecordLayout& layout, std::string_view previous_key,
+                           std::string_view next_key);
+
+// Returns the current version of a range's file, or kDataLoss if it is absent or of the wrong size.
+Result<proto::InputFile> pin_range_file(const std::string& output_url, const ManifestRange& range);
+
+// Calls pin_range_file for all `ranges`, concurrently.
+Result<std::vector<proto::InputFile>> pin_range_files(const std::string& output_url,
+                                                      std::span<const ManifestRange> ranges);
+
+// Returns kDataLoss unless `checksum`, computed from the file at `url`, is that of `range`.
+Status check_range_checksum(const ManifestRange& range, const std::string& url, uint64_t checksum);
+
+// Returns kDataLoss if a path could leave the output directory, or if totals, sizes, keys or
+// continues_previous flags contradict each other.
+Status validate_manifest(const Manifest& manifest);
+
 std::string serialize_manifest(const Manifest& manifest);
 
-// Returns kDataLoss unless `content` is a well-formed manifest whose totals, keys and
-// continues_previous flags agree with its ranges, and kInvalidArgument for a newer format_version.
+// Returns kDataLoss for a malformed or invalid manifest, kInvalidArgument for a newer
+// format_version, and kNotFound for another program's JSON, which has neither `ranges` nor
+// `job_id`.
 Result<Manifest> parse_manifest(std::string_view content);
 
 // The result depends only on `files`.
 std::string serialize_input_list(const std::vector<proto::InputFile>& files);
 
-// Returns the same errors as parse_manifest.
+// Returns kDataLoss if `content` is malformed, and kInvalidArgument for a newer format_version.
 Result<std::vector<proto::InputFile>> parse_input_list(std::string_view content);
 
 // Returns kNotFound if `output_url` holds no manifest. Errors name the file.
 Result<Manifest> read_manifest(const std::string& output_url);
+
+// As read_manifest, for a URL that a user gave as an output: absence is kInvalidArgument.
+Result<Manifest> read_required_manifest(const std::string& output_url);
 
 Result<std::vector<proto::InputFile>> read_input_list(const std::string& output_url,
                                                       const Manifest& manifest);

@@ -11,10 +11,9 @@
 
 #include "base/status.h"
 #include "dataset/manifest.h"
+#include "sort/record_layout.h"
 
 namespace rangesort {
-
-class RecordLayout;
 
 struct Shard {
   uint32_t index = 0;  // From 0.
