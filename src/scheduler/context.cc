@@ -1,0 +1,102 @@
+#include "scheduler/context.h"
+
+#include "scheduler/persistent_state.h"
+
+namespace rangesort {
+namespace {
+
+constexpr int kMaxEventsPerJob = 2000;
+constexpr int64_t kOutputRetryDelayMs = 500;
+
+}  // namespace
+
+void Context::send_message(SessionId session_id, proto::CoordinatorMessage message) {
+  add_effect(SendMessage{session_id,
+                         std::make_shared<const proto::CoordinatorMessage>(std::move(message))});
+}
+
+void Context::send_error(RequestId request_id, const Status& status) {
+  proto::ClientReply reply;
+  reply.set_error_code(static_cast<int32_t>(status.code()));
+  reply.set_error_message(get_message(status));
+  add_effect(SendReply{request_id, std::move(reply)});
+}
+
+uint64_t Context::append_record(proto::LogRecord record) {
+  apply_log_record(record, state_);
+  add_effect(AppendRecord{++last_sequence_, std::move(record)});
+  return last_sequence_;
+}
+
+uint64_t Context::update_job(const proto::JobRecord& job, proto::JobRecord update) {
+  proto::LogRecord record;
+  update.set_job_id(job.job_id());
+  *record.mutable_job() = std::move(update);
+  return append_record(std::move(record));
+}
+
+void Context::record_event(const proto::JobRecord& job, std::string type, std::string message) {
+  add_effect(WriteLogLine{fmt::format("{} job_id={} {}", type, job.job_id(), message)});
+  if (job.events_size() >= kMaxEventsPerJob && !type.starts_with("job_")) return;
+  proto::JobRecord update;
+  proto::JobEvent& event = *update.add_events();
+  event.set_unix_ms(now_ms_);
+  event.set_type(std::move(type));
+  event.set_message(std::move(message));
+  update_job(job, std::move(update));
+}
+
+void Context::run_when_durable(std::function<void()> action) {
+  if (is_durable(last_sequence_) && deferred_actions_.empty()) return action();
+  deferred_actions_.emplace_back(last_sequence_, std::move(action));
+}
+
+void Context::handle_log_durable(uint64_t sequence) {
+  durable_sequence_ = std::max(durable_sequence_, sequence);
+  log_error_ = Status();
+  while (!deferred_actions_.empty() && is_durable(deferred_actions_.front().first)) {
+    const std::function<void()> action = std::move(deferred_actions_.front().second);
+    deferred_actions_.pop_front();
+    action();
+  }
+}
+
+std::optional<OutputResult> Context::poll_output_operation(const proto::JobRecord& job,
+                                                           OutputOperation::Kind kind) {
+  OutputState& state = output_states_[job.job_id()];
+  if (state.result && state.kind == kind) {
+    return std::move(output_states_.extract(job.job_id()).mapped().result);
+  }
+  if (state.in_flight || now_ms_ < state.retry_ms) return std::nullopt;
+  state.kind = kind;
+  state.in_flight = true;
+  state.result.reset();
+  OutputOperation operation{kind};
+  if (kind == OutputOperation::Kind::kCheck || kind == OutputOperation::Kind::kPublish) {
+    operation.job = job;
+  } else {
+    operation.job.set_job_id(job.job_id());
+    operation.job.set_staging_url(job.staging_url());
+    *operation.job.mutable_request() = job.request();
+  }
+  add_effect(std::move(operation));
+  return std::nullopt;
+}
+
+void Context::handle_output_result(const std::string& job_id, const OutputResult& result) {
+  OutputState& state = output_states_.at(job_id);
+  state.in_flight = false;
+  if (result.status.code() == StatusCode::kUnavailable) {
+    state.last_error = result.status;
+    state.retry_ms = now_ms_ + kOutputRetryDelayMs;
+  } else {
+    state.result = result;
+  }
+}
+
+Status Context::get_storage_error(const std::string& job_id) const {
+  const auto state = output_states_.find(job_id);
+  return log_error_.ok() && state != output_states_.end() ? state->second.last_error : log_error_;
+}
+
+}  // namespace rangesort

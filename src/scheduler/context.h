@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "scheduler/effects.h"
+#include "scheduler/scheduler_options.h"
+
+namespace rangesort {
+
+// What all parts of the scheduler share: the time, the persistent state and the pending effects.
+// The state changes only through append_record, so it always equals a replay of the log.
+class Context {
+ public:
+  Context(SchedulerOptions options, proto::PersistentState state, int64_t now_ms)
+      : options_(std::move(options)), state_(std::move(state)), now_ms_(now_ms) {}
+
+  const SchedulerOptions& get_options() const { return options_; }
+  const proto::PersistentState& get_state() const { return state_; }
+  int64_t get_time() const { return now_ms_; }
+  void set_time(int64_t now_ms) { now_ms_ = now_ms; }
+
+  void add_effect(Effect effect) { effects_.push_back(std::move(effect)); }
+  std::vector<Effect> take_effects() { return std::exchange(effects_, {}); }
+  void send_message(SessionId session_id, proto::CoordinatorMessage message);
+  void send_error(RequestId request_id, const Status& status);
+
+  // Both apply the record at once and return its sequence number.
+  uint64_t append_record(proto::LogRecord record);
+  uint64_t update_job(const proto::JobRecord& job, proto::JobRecord update);
+
+  // Writes to the process log and, up to a limit, to the job's events.
+  void record_event(const proto::JobRecord& job, std::string type, std::string message);
+
+  uint64_t get_last_sequence() const { return last_sequence_; }
+  bool is_durable(uint64_t sequence) const { return sequence <= durable_sequence_; }
+  // Calls `action` once every record appended so far is durable.
+  void run_when_durable(std::function<void()> action);
+  void handle_log_durable(uint64_t sequence);
+
+  // Starts the operation unless the job has one in flight, and returns its result in a later
+  // call. An operation with an unknown outcome is repeated, and never returns a result.
+  std::optional<OutputResult> poll_output_operation(const proto::JobRecord& job,
+                                                    OutputOperation::Kind kind);
+  void handle_output_result(const std::string& job_id, const OutputResult& result);
+
+  void set_log_error(const Status& status) { log_error_ = status; }
+  // Returns why the log or the job's output operation is being retried, if either is.
+  Status get_storage_error(const std::string& job_id) const;
+
+ private:
+  struct OutputState {
+    OutputOperation::Kind kind{};
+    bool in_flight = false;
+    int64_t retry_ms = 0;
+    std::optional<OutputResult> result;
+    Status last_error;
+  };
+
+  SchedulerOptions options_;
+  proto::PersistentState state_;
+  int64_t now_ms_;
+  std::vector<Effect> effects_;
+  uint64_t last_sequence_ = 0;
+  uint64_t durable_sequence_ = 0;
+  std::deque<std::pair<uint64_t, std::function<void()>>> deferred_actions_;
+  std::map<std::string, OutputState> output_states_;
+  Status log_error_;
+};
+
+}  // namespace rangesort

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "scheduler/batch.h"
+#include "scheduler/job_execution.h"
+#include "scheduler/job_registry.h"
+
+namespace rangesort {
+
+// Routes worker sessions and their messages to the running job, the batches and the registry, and
+// starts and ends job executions.
+class Dispatcher {
+ public:
+  Dispatcher(Context& context, WorkerTable& workers, JobRegistry& registry);
+
+  void handle_worker_message(SessionId session_id, const proto::WorkerMessage& message);
+  void handle_session_closed(SessionId session_id);
+  void handle_tick();
+  // Starts all work that the last events made possible.
+  void dispatch_work();
+
+  void start_batch(RequestId request_id, const proto::BatchRequest& request);
+  void abandon_batch(RequestId request_id) { batches_.erase(get_batch_id(request_id)); }
+  // Ends the job's execution, if it has one, and then the job.
+  void end_job(const proto::JobRecord& job, proto::JobState state,
+               const std::optional<proto::JobError>& error = std::nullopt);
+
+  // Returns null if no job is running.
+  JobExecution* get_execution() const { return execution_.get(); }
+  // Returns the timeline and range sizes, which are kept for the last few jobs.
+  const proto::JobDetails* find_details(const std::string& job_id) const;
+
+ private:
+  struct PendingBatch {
+    RequestId request_id;
+    std::unique_ptr<Batch> batch;
+  };
+
+  std::string get_batch_id(RequestId request_id) const;
+  void handle_hello(SessionId session_id, const proto::Hello& hello);
+  void handle_result(Worker& worker, const proto::TaskResult& result);
+  void end_attempt(Worker& worker, const std::string& attempt_id, const proto::TaskResult* result);
+  void set_suspect(Worker& worker, bool suspect);
+  void remove_worker(Worker& worker, std::string_view reason);
+  void report_worker_event(std::string type, std::string message);
+  void advance_jobs();
+  proto::JobDetails& get_or_add_details(const std::string& job_id);
+
+  Context& context_;
+  WorkerTable& workers_;
+  JobRegistry& registry_;
+  std::deque<std::pair<std::string, proto::JobDetails>> recent_details_;
+  std::unique_ptr<JobExecution> execution_;
+  std::map<std::string, PendingBatch> batches_;
+  int64_t last_tick_ms_;
+};
+
+}  // namespace rangesort

@@ -1,0 +1,190 @@
+#include "scheduler/key_sample.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+#include <ranges>
+
+#include "scheduler/order_position.h"
+
+namespace rangesort {
+namespace {
+
+// Predicted range sizes, relative to the mean, that keep a value whole. Both leave room for the
+// sample's error below the balance limit of 1.1.
+constexpr double kMaxRangeRatio = 1.05;
+constexpr double kMaxRemainingRatio = 1.02;
+
+// The sample in key order, equal keys in input order.
+class SortedSample {
+ public:
+  SortedSample(std::string_view keys, const RecordLayout& layout,
+               const std::vector<uint32_t>& split_starts, const InputIndex& input)
+      : keys_(keys),
+        key_size_(layout.get_key_size()),
+        value_size_(layout.get_first_field_size()),
+        split_starts_(split_starts),
+        input_(input),
+        order_(split_starts.back()),
+        ranks_in_split_(split_starts.back()) {
+    std::iota(order_.begin(), order_.end(), 0);
+    std::ranges::stable_sort(order_, {}, [&](uint32_t index) { return get_stored_key(index); });
+    std::vector<uint32_t> seen_counts(split_starts.size());
+    for (size_t rank = 0; rank < order_.size(); ++rank) {
+      ranks_in_split_[rank] = seen_counts[get_split(rank)]++;
+    }
+  }
+
+  size_t get_size() const { return order_.size(); }
+  std::string_view get_key(size_t rank) const { return get_stored_key(order_[rank]); }
+
+  // Returns the estimated position of the sampled record in its sorted run.
+  OrderPosition get_position(size_t rank) const {
+    const uint32_t split = get_split(rank);
+    return {std::string(get_key(rank)), split,
+            ranks_in_split_[rank] * input_.get_split_record_count(split) /
+                input_.get_sample_count(split)};
+  }
+
+  // Returns the ranks of the first sample with the value at `rank`, and after the last.
+  std::pair<size_t, size_t> find_value_ranks(size_t rank) const {
+    const auto matches = std::ranges::equal_range(
+        order_, get_key(rank).substr(0, value_size_), {},
+        [&](uint32_t index) { return get_stored_key(index).substr(0, value_size_); });
+    return {matches.begin() - order_.begin(), matches.end() - order_.begin()};
+  }
+
+ private:
+  std::string_view get_stored_key(size_t index) const {
+    return {keys_.data() + index * key_size_, key_size_};
+  }
+  uint32_t get_split(size_t rank) const {
+    return std::ranges::upper_bound(split_starts_, order_[rank]) - split_starts_.begin() - 1;
+  }
+
+  std::string_view keys_;
+  size_t key_size_;
+  size_t value_size_;
+  const std::vector<uint32_t>& split_starts_;
+  const InputIndex& input_;
+  std::vector<uint32_t> order_;
+  std::vector<uint32_t> ranks_in_split_;
+};
+
+// Returns the rank that ends the range starting at `start`, with `range_count` ranges left.
+size_t choose_boundary_rank(const SortedSample& sample, size_t start, size_t range_count,
+                            double mean_size) {
+  const size_t size = sample.get_size();
+  const size_t ideal = start + (size - start) / range_count;
+  const auto [value_start, value_end] = sample.find_value_ranks(ideal);
+  if (value_start == ideal) return ideal;
+  const bool fits_left =
+      value_end + range_count <= size && value_end - start <= kMaxRangeRatio * mean_size;
+  const bool fits_right = value_start > start &&
+                          value_end - value_start <= kMaxRangeRatio * mean_size &&
+                          size - value_start <= kMaxRemainingRatio * mean_size * (range_count - 1);
+  if (fits_left && (!fits_right || value_end - ideal < ideal - value_start)) return value_end;
+  return fits_right ? value_start : ideal;
+}
+
+uint64_t hash_message(const google::protobuf::MessageLite& message, uint64_t seed) {
+  const std::string bytes = message.SerializeAsString();
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+}  // namespace
+
+KeySample::KeySample(const proto::JobRecord& job, const RecordLayout& layout,
+                     const InputIndex& input)
+    : job_(job), layout_(layout), input_(input), split_starts_{0} {
+  for (int split = 0; split < job.plan().split_ends_size(); ++split) {
+    split_starts_.push_back(split_starts_.back() + input.get_sample_count(split));
+  }
+  keys_.resize(size_t{split_starts_.back()} * layout.get_key_size());
+}
+
+uint32_t KeySample::get_first_split(uint32_t task_index) const {
+  return uint64_t{task_index} * job_.plan().split_ends_size() / job_.plan().sample_task_count();
+}
+
+void KeySample::append_task_extents(uint32_t task_index, InputIndex::Extents& extents) const {
+  for (uint32_t split = get_first_split(task_index); split < get_first_split(task_index + 1);
+       ++split) {
+    input_.append_sample_extents(split, extents);
+  }
+}
+
+void KeySample::store_task_keys(uint32_t task_index, std::string_view keys) {
+  const size_t key_size = layout_.get_key_size();
+  const size_t start = split_starts_[get_first_split(task_index)] * key_size;
+  const size_t end = split_starts_[get_first_split(task_index + 1)] * key_size;
+  if (keys.size() == end - start) keys.copy(keys_.data() + start, keys.size());
+}
+
+proto::Partitioning KeySample::choose_partitioning() const {
+  proto::Partitioning partitioning;
+  if (keys_.empty()) return partitioning;
+  const SortedSample sample(keys_, layout_, split_starts_, input_);
+  const size_t value_size = layout_.get_first_field_size();
+  std::vector<OrderPosition> cuts;
+  std::vector<OrderPosition> boundaries;
+  const auto add_cut = [&](size_t rank) {
+    const bool starts_value = sample.find_value_ranks(rank).first == rank;
+    cuts.push_back(starts_value ? get_value_start(sample.get_key(rank), value_size)
+                                : sample.get_position(rank));
+    return starts_value;
+  };
+
+  const size_t range_count = job_.plan().range_count();
+  const double mean_size = static_cast<double>(sample.get_size()) / range_count;
+  const double partition_size = mean_size / job_.plan().partitions_per_range();
+  size_t start = 0;
+  for (size_t remaining_count = range_count; remaining_count > 0; --remaining_count) {
+    const size_t end = remaining_count == 1
+                           ? sample.get_size()
+                           : choose_boundary_rank(sample, start, remaining_count, mean_size);
+    const auto partition_count = static_cast<size_t>((end - start) / partition_size + 0.9);
+    for (size_t index = 1; index < partition_count; ++index) {
+      add_cut(start + (end - start) * index / partition_count);
+    }
+    if (remaining_count == 1) break;
+    const bool starts_value = add_cut(end);
+    boundaries.push_back(cuts.back());
+    if (!starts_value) {
+      // The rebalancer needs the exact size of a value that a boundary divides.
+      cuts.push_back(get_value_start(sample.get_key(end), value_size));
+      if (auto value_end = get_value_end(sample.get_key(end), value_size)) {
+        cuts.push_back(*std::move(value_end));
+      }
+    }
+    start = end;
+  }
+
+  std::ranges::sort(cuts);
+  cuts.erase(std::unique(cuts.begin(), cuts.end()), cuts.end());
+  for (const OrderPosition& cut : cuts) *partitioning.add_cuts() = convert_to_cut(cut);
+  for (const OrderPosition& boundary : boundaries) {
+    partitioning.add_boundary_cut_indexes(std::ranges::lower_bound(cuts, boundary) - cuts.begin());
+  }
+  return partitioning;
+}
+
+uint64_t compute_plan_hash(const proto::JobRecord& job, const proto::Partitioning& partitioning) {
+  proto::JobRecord identity;
+  identity.set_previous_job_id(job.previous_job_id());
+  identity.mutable_request()->set_output_url(job.request().output_url());
+  identity.mutable_request()->set_key(job.request().key());
+  identity.mutable_request()->set_record_size(job.request().record_size());
+  *identity.mutable_plan()->mutable_split_ends() = job.plan().split_ends();
+  uint64_t hash = hash_message(identity, 0);
+  for (const proto::InputFile& file : job.inputs()) hash = hash_message(file, hash);
+  return hash_message(partitioning, hash);
+}
+
+uint64_t compute_range_hash(const proto::JobRecord& job, uint32_t range_index) {
+  return hash_message(job.ranges(range_index), job.partitioning().plan_hash());
+}
+
+}  // namespace rangesort

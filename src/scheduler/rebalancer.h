@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "rpc/job.pb.h"
+#include "rpc/worker.pb.h"
+#include "scheduler/order_position.h"
+
+namespace rangesort {
+
+// Returns the largest number of records that one of `range_count` ranges may hold.
+uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count);
+
+// Finds ranges within the balance limit and windows within a reducer's memory, whatever the first
+// sample was, by asking the holders of the sorted runs for exact counts and for further samples.
+//
+// It keeps the exact rank of every cut counted so far. A predicted boundary stays where it is
+// unless a range next to it is empty or too large; then the boundaries of the smallest
+// neighbourhood with enough room get evenly spaced target ranks. Each round samples the intervals
+// in which a target has no cut near enough, proposes cuts there, and counts them. Finally a
+// boundary inside a value moves to that value's edge if the limit allows.
+class Rebalancer {
+ public:
+  struct Parameters {
+    uint64_t record_count;
+    uint32_t range_count;
+    uint64_t window_capacity;
+    uint32_t run_count;
+    uint32_t key_size;
+    uint32_t value_size;  // Size of the first key field.
+    uint64_t max_samples_per_round;
+  };
+
+  Rebalancer(const Parameters& parameters, const proto::Partitioning& partitioning);
+
+  bool is_finished() const { return !ranges_.empty(); }
+  const std::vector<proto::Range>& get_ranges() const { return ranges_; }
+
+  // Returns the current round's count or sample query, without run ids. Requires: !is_finished().
+  const proto::Task& get_query() const { return query_; }
+
+  // Adds one holder's answer. Returns false, and adds nothing, if it does not fit the query.
+  bool add_answer(const proto::TaskResult& answer);
+
+  // Starts the next round. Requires: the answers added cover every run exactly once.
+  void finish_round();
+
+ private:
+  using RankTable = std::map<OrderPosition, uint64_t>;
+  using RankedCut = const RankTable::value_type*;
+
+  struct Target {
+    uint64_t rank;
+    uint64_t tolerance;
+  };
+
+  // An interval between adjacent counted cuts in which cuts are missing.
+  struct Gap {
+    RankedCut lower;
+    RankedCut upper;
+    std::vector<Target> targets;
+    std::vector<OrderPosition> samples;
+  };
+
+  void choose_boundary_targets();
+  void plan_next_round();
+  void find_gaps(const std::vector<RankedCut>& cuts, std::vector<RankedCut>& boundaries);
+  RankedCut find_nearest_cut(const std::vector<RankedCut>& cuts, const Target& target) const;
+  void start_sample_round();
+  void propose_cuts(Gap& gap);
+  void propose_value_edges(const OrderPosition& position);
+  void start_count_round();
+  void move_boundaries_to_value_edges(std::vector<RankedCut>& boundaries) const;
+  void build_ranges(const std::vector<RankedCut>& boundaries);
+  bool is_inside_value(const OrderPosition& position) const;
+  OrderPosition get_position_after_value(const OrderPosition& position) const;
+  proto::Interval create_interval(RankedCut lower, RankedCut upper) const;
+
+  Parameters parameters_;
+  uint64_t balance_limit_;
+  OrderPosition end_position_;  // After every record; OrderPosition{} is before every record.
+  std::vector<uint32_t> predicted_boundary_indexes_;
+  RankTable ranks_;
+  std::vector<Target> boundary_targets_;
+  uint64_t round_count_ = 0;
+
+  proto::Task query_;
+  std::vector<OrderPosition> proposed_cuts_;
+  std::vector<uint64_t> proposed_ranks_;
+  std::vector<Gap> gaps_;
+  std::vector<proto::Range> ranges_;
+};
+
+}  // namespace rangesort

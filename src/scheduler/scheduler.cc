@@ -1,0 +1,266 @@
+// Answers clients, and hands every other event to the dispatcher.
+
+#include "scheduler/scheduler.h"
+
+#include <algorithm>
+
+#include "scheduler/dispatcher.h"
+#include "scheduler/persistent_state.h"
+#include "scheduler/status_builder.h"
+
+namespace rangesort {
+
+class Scheduler::Implementation {
+ public:
+  Implementation(SchedulerOptions options, proto::PersistentState state, int64_t now_ms)
+      : context(std::move(options), std::move(state), now_ms),
+        workers(context),
+        registry(context, workers),
+        dispatcher(context, workers, registry) {}
+
+  // Returns an error unless the job exists durably.
+  Result<const proto::JobRecord*> find_durable_job(const std::string& job_id) const {
+    const proto::JobRecord* job = find_job(context.get_state(), job_id);
+    if (job != nullptr && registry.get_durable_state(*job)) return job;
+    return make_error(StatusCode::kNotFound, "job_id={} is unknown to this coordinator", job_id);
+  }
+
+  proto::JobStatus get_job_status(const proto::JobRecord& job) const {
+    const int64_t now_ms = context.get_time();
+    proto::JobStatus status =
+        build_job_status(job, registry.get_durable_state(job).value_or(proto::QUEUED), now_ms);
+    status.mutable_workers()->set_alive(workers.get_connected_count());
+    JobExecution* execution = dispatcher.get_execution();
+    if (execution != nullptr && &execution->get_job() == &job) {
+      execution->fill_status(status);
+    } else if (execution != nullptr && job.state() == proto::QUEUED) {
+      status.set_blocked_reason("waiting for job_id=" + execution->get_job().job_id());
+    }
+    const int64_t finish_ms =
+        std::max(status.estimated_finish_unix_ms(), is_unfinished(job.state()) ? now_ms : 0);
+    status.set_deadline_at_risk(status.has_deadline_unix_ms() &&
+                                finish_ms > status.deadline_unix_ms());
+    return status;
+  }
+
+  void send_job_status(RequestId request_id, const proto::JobRecord& job,
+                       const std::vector<std::string>& notices = {}) {
+    SendReply effect{request_id};
+    *effect.reply.add_jobs() = get_job_status(job);
+    effect.reply.mutable_notices()->Add(notices.begin(), notices.end());
+    context.add_effect(std::move(effect));
+  }
+
+  Status cancel_job(const proto::JobRecord& job) {
+    if (job.state() == proto::SUCCEEDED || job.commit_decided()) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "job_id={} cannot be cancelled: its output is committed", job.job_id());
+    }
+    if (job.state() != proto::CANCELLED) dispatcher.end_job(job, proto::CANCELLED);
+    return {};
+  }
+
+  Status drain_worker(const std::string& worker_id) {
+    Worker* worker = workers.find_by_id(worker_id);
+    if (worker == nullptr || !worker->is_connected()) {
+      return make_error(StatusCode::kNotFound, "worker_id={} is not connected", worker_id);
+    }
+    worker->draining = true;
+    return {};
+  }
+
+  void answer_waiters() {
+    std::erase_if(waiters, [&](const auto& entry) {
+      const proto::JobRecord* job = find_job(context.get_state(), entry.second.job_id);
+      if (job == nullptr) {
+        context.send_error(entry.first, find_durable_job(entry.second.job_id).status());
+      } else if (registry.is_settled(*job) || context.get_time() >= entry.second.deadline_ms) {
+        send_job_status(entry.first, *job);
+      } else {
+        return false;
+      }
+      return true;
+    });
+  }
+
+  struct Waiter {
+    std::string job_id;
+    int64_t deadline_ms;
+  };
+
+  Context context;
+  WorkerTable workers;
+  JobRegistry registry;
+  Dispatcher dispatcher;
+  std::map<RequestId, Waiter> waiters;
+};
+
+Scheduler::Scheduler(SchedulerOptions options, proto::PersistentState state, int64_t now_ms)
+    : implementation_(
+          std::make_unique<Implementation>(std::move(options), std::move(state), now_ms)) {}
+
+Scheduler::~Scheduler() = default;
+
+void Scheduler::set_time(int64_t now_ms) { implementation_->context.set_time(now_ms); }
+
+void Scheduler::handle_tick() { implementation_->dispatcher.handle_tick(); }
+
+void Scheduler::handle_worker_message(SessionId session_id, const proto::WorkerMessage& message) {
+  implementation_->dispatcher.handle_worker_message(session_id, message);
+}
+
+void Scheduler::handle_session_closed(SessionId session_id) {
+  implementation_->dispatcher.handle_session_closed(session_id);
+}
+
+void Scheduler::handle_submission(RequestId request_id, Submission submission) {
+  Implementation& self = *implementation_;
+  const Result<const proto::JobRecord*> job = self.registry.admit_submission(submission);
+  if (!job.ok()) return self.context.send_error(request_id, job.status());
+  self.context.run_when_durable(
+      [&self, request_id, job_id = (*job)->job_id(), notices = std::move(submission.notices)] {
+        const Result<const proto::JobRecord*> admitted = self.find_durable_job(job_id);
+        if (!admitted.ok()) return self.context.send_error(request_id, admitted.status());
+        self.send_job_status(request_id, **admitted, notices);
+      });
+}
+
+void Scheduler::handle_request(RequestId request_id, const proto::ClientRequest& request) {
+  using Request = proto::ClientRequest;
+  Implementation& self = *implementation_;
+  SendReply effect{request_id};
+  // Returns false if the reply is sent elsewhere.
+  const auto build_reply = [&]() -> Result<bool> {
+    switch (request.body_case()) {
+      case Request::kStatusJobId: {
+        RS_ASSIGN_OR_RETURN(const auto* job, self.find_durable_job(request.status_job_id()));
+        *effect.reply.add_jobs() = self.get_job_status(*job);
+        return true;
+      }
+      case Request::kListJobs:
+        for (auto& status : get_job_statuses()) *effect.reply.add_jobs() = std::move(status);
+        return true;
+      case Request::kWait:
+        RS_RETURN_IF_ERROR(self.find_durable_job(request.wait().job_id()).status());
+        self.waiters[request_id] = {request.wait().job_id(),
+                                    self.context.get_time() + request.wait().timeout_ms()};
+        return false;
+      case Request::kEventsJobId: {
+        RS_ASSIGN_OR_RETURN(const auto* job, self.find_durable_job(request.events_job_id()));
+        *effect.reply.mutable_events() = job->events();
+        return true;
+      }
+      case Request::kDrainWorkerId:
+        RS_RETURN_IF_ERROR(self.drain_worker(request.drain_worker_id()));
+        [[fallthrough]];
+      case Request::kListWorkers:
+        for (auto& status : get_worker_statuses()) {
+          if (request.has_list_workers() || status.worker_id() == request.drain_worker_id()) {
+            *effect.reply.add_workers() = std::move(status);
+          }
+        }
+        return true;
+      case Request::kCancelJobId: {
+        RS_ASSIGN_OR_RETURN(const auto* job, self.find_durable_job(request.cancel_job_id()));
+        RS_RETURN_IF_ERROR(self.cancel_job(*job));
+        self.waiters[request_id] = {job->job_id(), INT64_MAX};
+        return false;
+      }
+      case Request::kBatch:
+        self.dispatcher.start_batch(request_id, request.batch());
+        return false;
+      default:
+        return make_error(StatusCode::kInvalidArgument, "request type={} is not supported",
+                          static_cast<int>(request.body_case()));
+    }
+  };
+  const Result<bool> is_ready = build_reply();
+  if (!is_ready.ok()) return self.context.send_error(request_id, is_ready.status());
+  if (*is_ready) self.context.add_effect(std::move(effect));
+}
+
+void Scheduler::handle_request_abandoned(RequestId request_id) {
+  implementation_->waiters.erase(request_id);
+  implementation_->dispatcher.abandon_batch(request_id);
+}
+
+void Scheduler::handle_log_durable(uint64_t sequence) {
+  implementation_->context.handle_log_durable(sequence);
+}
+
+void Scheduler::handle_log_error(const Status& status) {
+  implementation_->context.set_log_error(status);
+}
+
+void Scheduler::handle_output_result(const std::string& job_id, const OutputResult& result) {
+  implementation_->context.handle_output_result(job_id, result);
+}
+
+std::vector<Effect> Scheduler::take_effects() {
+  implementation_->dispatcher.dispatch_work();
+  implementation_->answer_waiters();
+  return implementation_->context.take_effects();
+}
+
+proto::PersistentState Scheduler::get_snapshot() const {
+  return implementation_->context.get_state();
+}
+
+Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission) const {
+  RS_RETURN_IF_ERROR(submission.inputs.status());
+  RS_RETURN_IF_ERROR(submission.output_status);
+  const proto::JobRequest& request = submission.request;
+  RS_ASSIGN_OR_RETURN(const RecordLayout layout,
+                      RecordLayout::parse(request.key(), request.record_size()));
+  const std::vector<WorkerCapacity> capacities = get_worker_capacities(implementation_->workers);
+  if (capacities.empty()) {
+    return make_error(StatusCode::kFailedPrecondition, "no worker is connected to plan for");
+  }
+  proto::JobRecord job;
+  *job.mutable_request() = request;
+  for (const proto::InputFile& file : *submission.inputs) {
+    job.set_input_bytes(job.input_bytes() + file.size_bytes());
+  }
+  proto::DryRunReply reply;
+  RS_ASSIGN_OR_RETURN(*reply.mutable_plan(), create_plan(job, layout, capacities));
+  reply.set_input_file_count(submission.inputs->size());
+  reply.set_input_bytes(job.input_bytes());
+  reply.set_scratch_needed_bytes(job.input_bytes());
+  reply.set_scratch_free_bytes(sum_scratch_free_bytes(implementation_->workers, reply.plan()));
+  reply.set_worker_count(capacities.size());
+  return reply;
+}
+
+std::vector<proto::JobStatus> Scheduler::get_job_statuses() const {
+  std::vector<proto::JobStatus> statuses;
+  for (const proto::JobRecord& job : implementation_->context.get_state().jobs()) {
+    if (implementation_->registry.get_durable_state(job)) {
+      statuses.push_back(implementation_->get_job_status(job));
+    }
+  }
+  return statuses;
+}
+
+std::vector<proto::WorkerStatus> Scheduler::get_worker_statuses() const {
+  constexpr int64_t kLostWorkerRetentionMs = int64_t{24} * 3600 * 1000;
+  const int64_t now_ms = implementation_->context.get_time();
+  JobExecution* execution = implementation_->dispatcher.get_execution();
+  std::vector<proto::WorkerStatus> statuses;
+  for (const Worker& worker : implementation_->workers.get_workers()) {
+    if (now_ms - worker.last_message_ms > kLostWorkerRetentionMs) continue;
+    statuses.push_back(build_worker_status(worker, now_ms));
+    if (execution != nullptr) execution->fill_worker_status(worker, statuses.back());
+  }
+  return statuses;
+}
+
+std::optional<proto::JobDetails> Scheduler::get_job_details(const std::string& job_id) const {
+  const Result<const proto::JobRecord*> job = implementation_->find_durable_job(job_id);
+  if (!job.ok()) return std::nullopt;
+  const proto::JobDetails* recent = implementation_->dispatcher.find_details(job_id);
+  proto::JobDetails details = recent == nullptr ? proto::JobDetails() : *recent;
+  *details.mutable_events() = (*job)->events();
+  return details;
+}
+
+}  // namespace rangesort

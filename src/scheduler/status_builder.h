@@ -1,0 +1,14 @@
+// Converts scheduler state to what clients see.
+#pragma once
+
+#include "scheduler/worker_table.h"
+
+namespace rangesort {
+
+// Fills what the record holds. `durable_state` is the state that clients may be told.
+proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState durable_state,
+                                  int64_t now_ms);
+
+proto::WorkerStatus build_worker_status(const Worker& worker, int64_t now_ms);
+
+}  // namespace rangesort
