@@ -57,12 +57,6 @@ Result<const proto::JobRecord*> JobRegistry::admit_submission(Submission& submis
     return attach_to_published_job(submission);
   }
   if (!is_in_use) {
-    // The host may have inspected the output just before the latest job published it.
-    if (latest != nullptr && latest->state() == proto::SUCCEEDED &&
-        latest->end_unix_ms() >= submission.inspection_unix_ms) {
-      return make_error(StatusCode::kUnavailable, "output={} changed while it was inspected",
-                        request.output_url());
-    }
     RS_RETURN_IF_ERROR(submission.inputs.status());
     RS_RETURN_IF_ERROR(submission.output_status);
     return create_job(submission, latest);

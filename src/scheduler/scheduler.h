@@ -26,9 +26,6 @@ struct Submission {
   // Set if OUTPUT holds a manifest: its job_id, request, inputs, input_bytes and timestamps.
   std::optional<proto::JobRecord> published_job;
   std::string published_staging_url;  // For the published job's id.
-  // A time, on the clock of set_time, before the host began to inspect OUTPUT. If a job published
-  // since, the reply is kUnavailable and the client repeats the request.
-  int64_t inspection_unix_ms = INT64_MAX;
   // Why OUTPUT cannot take a new job (not empty, not writable), if it holds no manifest.
   Status output_status;
 };
