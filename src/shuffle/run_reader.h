@@ -11,6 +11,7 @@
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "shuffle/block_codec.h"
+#include "shuffle/run_format.h"
 #include "shuffle/run_index_cache.h"
 #include "shuffle/run_plan.h"
 
@@ -19,14 +20,6 @@ namespace rangesort {
 // Size of the `workspace` arguments below, which must be 8-byte aligned. A workspace serves one
 // call at a time, and its content need not be preserved between calls.
 inline constexpr size_t kRunWorkspaceBytes = kCodecWorkspaceBytes + 2 * kMaxBlockRecordBytes + 4096;
-
-// The start of a block, or the end of the last block.
-struct BlockBoundary {
-  uint64_t ordinal = 0;
-  uint64_t file_offset = 0;
-
-  bool operator==(const BlockBoundary&) const = default;
-};
 
 // A position between two records of a run. Valid only for the reader that returned it.
 struct RunPosition {
@@ -112,7 +105,8 @@ class RunReader {
                                                      std::span<std::byte> workspace) const;
 
  private:
-  class BlockCursor;
+  struct DecodedBlock;
+  struct CutSearch;
 
   RunReader(std::string path, FileDescriptor file, std::shared_ptr<const RunPlan> plan,
             RunIndexCache& cache);
@@ -120,6 +114,16 @@ class RunReader {
   Status read_footer(uint32_t run_id);
   Status read_bytes(uint64_t file_offset, std::span<std::byte> output) const;
   Result<BlockBoundary> read_index_entry(uint64_t entry_index) const;
+  Result<RunPosition> find_block(uint64_t ordinal) const;
+  Result<DecodedBlock> read_block(const BlockBoundary& begin, uint64_t end_offset,
+                                  std::span<std::byte> output,
+                                  std::span<std::byte> workspace) const;
+  Result<DecodedBlock> read_block_with_record(uint64_t ordinal,
+                                              std::span<std::byte> workspace) const;
+  Status search_partition(size_t partition_index, std::span<const CutSearch> searches,
+                          std::span<std::byte> workspace) const;
+  Status search_blocks(const BlockBoundary& begin, const BlockBoundary& end,
+                       std::span<const CutSearch> searches, std::span<std::byte> workspace) const;
   Status annotate_error(const Status& status) const;
 
   const std::string path_;
@@ -129,7 +133,7 @@ class RunReader {
   const uint64_t cache_id_;
   RunSummary summary_;
   BlockBoundary end_;
-  uint64_t block_count_ = 0;
+  RunFooter footer_;
 };
 
 }  // namespace rangesort

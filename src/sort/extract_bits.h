@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+namespace rangesort {
+
+// Returns the bits of `value` that `mask` selects, packed into the low bits in their order.
+inline uint64_t extract_bits_portably(uint64_t value, uint64_t mask) {
+  uint64_t result = 0;
+  for (int output_shift = 0; mask != 0;) {
+    const uint64_t remaining_mask = mask & (mask + (mask & -mask));
+    const uint64_t lowest_sequence = mask ^ remaining_mask;
+    const int input_shift = __builtin_ctzll(lowest_sequence);
+    result |= (value & lowest_sequence) >> input_shift << output_shift;
+    output_shift += 64 - __builtin_clzll(lowest_sequence) - input_shift;
+    mask = remaining_mask;
+  }
+  return result;
+}
+
+// As extract_bits_portably, with one instruction if the processor has BMI2. Inline assembly lets
+// callers that are compiled for any x86-64 processor inline it.
+inline uint64_t extract_bits(uint64_t value, uint64_t mask) {
+  if (!__builtin_cpu_supports("bmi2")) [[unlikely]] {
+    return extract_bits_portably(value, mask);
+  }
+  asm volatile("pext %1, %0, %0" : "+r"(value) : "rm"(mask));
+  return value;
+}
+
+}  // namespace rangesort

@@ -1,0 +1,74 @@
+#include "sort/record_sorter.h"
+
+#include <gtest/gtest.h>
+
+#include "base/memory_layout.h"
+#include "sort/extract_bits.h"
+#include "sort/test_records.h"
+
+namespace rangesort::test_records {
+namespace {
+
+void expect_stable_order(const RecordLayout& layout, const Bytes& records, Random& random) {
+  Bytes workspace(records.size() / layout.get_record_size() * kSortBytesPerRecord);
+  const auto sorter = make_record_sorter(layout, records, workspace);
+  EXPECT_TRUE(read_all_records(*sorter, layout.get_record_size(), random) ==
+              sort_with_stable_sort(layout, records))
+      << "key=" << layout.format_specification() << " record_size=" << layout.get_record_size();
+}
+
+TEST(RecordSorterTest, MatchesStableSort) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    const RecordLayout layout = make_random_layout(random);
+    const size_t record_count = choose_record_count(layout, 10000, random);
+    expect_stable_order(layout, make_random_records(layout, record_count, random), random);
+  }
+}
+
+TEST(RecordSorterTest, SortsLargeRandomSortedAndReversedInput) {
+  const RecordLayout layout = RecordLayout::parse("0:12,12:4:int-le", 20).value();
+  const RecordLayout reversed = RecordLayout::parse("0:12:desc,12:4:int-le:desc", 20).value();
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    const Bytes records = make_random_records(layout, 1 << 17, random);
+    expect_stable_order(layout, records, random);
+    expect_stable_order(layout, sort_with_stable_sort(layout, records), random);
+    expect_stable_order(layout, sort_with_stable_sort(reversed, records), random);
+  }
+}
+
+TEST(RecordSorterTest, FindsOneDifferingBitAtEveryKeyPosition) {
+  const RecordLayout layout = RecordLayout::parse("0:70", 72).value();
+  Random random(1);
+  for (size_t bit = 0; bit < size_t{70} * 8; ++bit) {
+    SCOPED_TRACE(fmt::format("bit={}", bit));
+    Bytes records(size_t{1000} * 72);
+    for (size_t index = 0; index < 1000; ++index) {
+      records[index * 72 + 69] = static_cast<std::byte>(random() % 4);
+      records[index * 72 + 71] = static_cast<std::byte>(index);
+    }
+    records[random() % 1000 * 72 + bit / 8] ^= std::byte{1} << bit % 8;
+    expect_stable_order(layout, records, random);
+  }
+}
+
+TEST(ExtractBitsTest, BothImplementationsMatchDefinition) {
+  Random random(1);
+  for (int iteration = 0; iteration < 2000; ++iteration) {
+    const uint64_t value = random();
+    const auto mask =
+        choose_value<uint64_t>(random, {0, UINT64_MAX, random(), random() | random()});
+    uint64_t expected = 0;
+    for (int bit = 63; bit >= 0; --bit) {
+      if ((mask >> bit & 1) != 0) expected = expected << 1 | (value >> bit & 1);
+    }
+    ASSERT_EQ(extract_bits(value, mask), expected);
+    ASSERT_EQ(extract_bits_portably(value, mask), expected);
+  }
+}
+
+}  // namespace
+}  // namespace rangesort::test_records
