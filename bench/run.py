@@ -1,0 +1,182 @@
+#!/usr/bin/env python3
+"""Runs a named workload, verifies each output, and prints its figures beside the two-copy floor.
+
+Example: bench/run.py disk-bound --fault kill:reduce:0.3 --peer spark --peer-prefix ~/peers
+"""
+
+import argparse
+import dataclasses
+import functools
+import json
+import statistics
+import sys
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+import peers
+from dataset import Dataset, Run, generate_dataset, verify_output
+from local_cluster import PHASES, measure_rangesort
+from machine import build_tool, limit_cores, limit_memory, prepare_cache
+from workloads import GB, TEXT_DISTRIBUTION, WORKLOADS, Fault, Workload, parse_fault, parse_size
+
+BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
+Figures = dict[str, float]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("workload", choices=WORKLOADS)
+    add("--binary", type=Path, action="append", help="repeat to alternate versions")
+    add("--repeats", type=int, default=3)
+    add("--fault", type=parse_fault, action="append", default=[],
+        metavar="ACTION:PHASE:FRACTION[:WORKER_COUNT]",
+        help="adds a run in which workers are killed with their scratch (kill), paused (pause) "
+             "or slowed 20-fold (slow), at FRACTION of phase map or reduce; may be repeated")
+    add("--floor", nargs="*", choices=("buffered", "direct"), default=["buffered", "direct"],
+        help="the two-copy floors to measure")
+    add("--peer", choices=("spark", "duckdb"), action="append", default=[],
+        help=f"needs --distribution {TEXT_DISTRIBUTION}")
+    add("--peer-prefix", type=Path, default=BUILD_DIRECTORY / "bench/peers",
+        help="conda prefix of the peers; created with micromamba if absent")
+    add("--log-directory", type=Path, default=BUILD_DIRECTORY / "bench/logs")
+    add("--json", type=Path, metavar="FILE", help="also writes the figures of every run")
+    add = parser.add_argument_group("overrides of the workload").add_argument
+    add("--distribution", help=f"one of `rangesort generate`, or {TEXT_DISTRIBUTION}")
+    add("--size", type=parse_size)
+    add("--workers", type=int)
+    add("--memory", type=parse_size, help="per worker")
+    add("--threads", type=int, help="per worker")
+    add("--ranges", type=int)
+    add("--seed", type=int)
+    add("--cache", choices=("cold", "warm"), help="state of the input before each run")
+    add("--cores", type=int, help="restricts each run to this many cores")
+    add("--cgroup-memory", type=parse_size, help="caps process memory plus page cache; needs root")
+    add("--directory", type=Path, help="holds input, scratch and output; may be a tmpfs")
+    arguments = parser.parse_args()
+    arguments.binary = [path.resolve() for path in
+                        arguments.binary or [BUILD_DIRECTORY / "rangesort"]]
+    arguments.workload = dataclasses.replace(WORKLOADS[arguments.workload], **{
+        field.name: getattr(arguments, field.name) for field in dataclasses.fields(Workload)
+        if getattr(arguments, field.name) is not None})
+    if arguments.peer and arguments.workload.distribution != TEXT_DISTRIBUTION:
+        parser.error(f"--peer needs --distribution {TEXT_DISTRIBUTION}")
+    return arguments
+
+
+class Benchmark:
+    def __init__(self, arguments: argparse.Namespace, dataset: Dataset) -> None:
+        self.results: dict[str, list[Figures]] = {}
+        self._arguments = arguments
+        self._workload: Workload = arguments.workload
+        self._dataset = dataset
+
+    def measure_round(self) -> None:
+        """Measures each version, floor and peer once."""
+        for index, binary in enumerate(self._arguments.binary):
+            name = "rangesort" + (f"[{index}]" if len(self._arguments.binary) > 1 else "")
+            reference = self._measure_rangesort(name, binary, None, 0)
+            for fault in self._arguments.fault:
+                self._measure_rangesort(f"{name} {format_fault(fault)}", binary, fault,
+                                        fault.fraction * reference[f"{fault.phase}_seconds"])
+        for mode in self._arguments.floor:
+            self._measure(f"floor {mode}", functools.partial(peers.measure_floor, mode=mode), None)
+        if "duckdb" in self._arguments.peer:
+            self._measure("duckdb", functools.partial(
+                peers.measure_duckdb, prefix=self._arguments.peer_prefix), False)
+        if "spark" in self._arguments.peer:
+            self._measure_spark(reference)
+
+    def _measure_rangesort(self, name: str, binary: Path, fault: Fault | None,
+                           fault_delay_seconds: float) -> Figures:
+        log_directory = self._arguments.log_directory / name.replace(" ", "-")
+        log_directory.mkdir(exist_ok=True)
+        return self._measure(name, lambda run: measure_rangesort(
+            binary, run, log_directory, fault, fault_delay_seconds), True)
+
+    def _measure_spark(self, rangesort_figures: Figures) -> None:
+        """Kills one executor at the fraction of the wall time at which rangesort loses a worker."""
+        faults = [fault for fault in self._arguments.fault
+                  if fault.action == "kill" and fault.worker_count == 1]
+
+        def measure(name: str, kill_delay_seconds: float | None) -> Figures:
+            return self._measure(name, lambda run: peers.measure_spark(
+                run, self._arguments.peer_prefix, self._arguments.log_directory / "spark.log",
+                bool(faults), kill_delay_seconds), False)
+
+        time_ratio = measure("spark", None)["wall_seconds"] / rangesort_figures["wall_seconds"]
+        for fault in faults:
+            delay_seconds = fault.fraction * rangesort_figures[f"{fault.phase}_seconds"] + sum(
+                rangesort_figures[f"{phase}_seconds"]
+                for phase in PHASES[:PHASES.index(fault.phase)])
+            measure(f"spark {format_fault(fault)}", delay_seconds * time_ratio)
+
+    def _measure(self, name: str, measure_run: Callable[[Run], Figures],
+                 is_stable: bool | None) -> Figures:
+        """Runs in fresh directories. `is_stable` is None for a copy, which is not verified."""
+        with tempfile.TemporaryDirectory(dir=self._dataset.directory.parent) as directory:
+            run = Run(self._workload, self._dataset, Path(directory))
+            run.scratch_directory.mkdir()
+            with limit_cores(self._workload.cores), limit_memory(self._workload.cgroup_memory):
+                prepare_cache(self._dataset.directory, self._workload.cache)
+                figures = measure_run(run)
+            if is_stable is not None:
+                verify_output(run, is_stable)
+        size_gb = self._workload.size / GB
+        figures = {"wall_seconds": figures["wall_seconds"],
+                   "gb_per_second": size_gb / figures["wall_seconds"],
+                   "cpu_seconds_per_gb": figures.pop("cpu_seconds") / size_gb, **figures}
+        print(f"{name}: wall_seconds={figures['wall_seconds']:.2f}", file=sys.stderr)
+        self.results.setdefault(name, []).append(figures)
+        return figures
+
+
+def format_fault(fault: Fault) -> str:
+    return ":".join(str(value) for value in dataclasses.astuple(fault))
+
+
+def format_cell(runs: list[Figures], figure: str) -> str:
+    values = [figures[figure] for figures in runs if figure in figures]
+    if not values:
+        return ""
+    worst = min(values) if figure == "gb_per_second" else max(values)
+    precision = 0 if isinstance(worst, int) else 2
+    return f"{statistics.median(values):.{precision}f} ({worst:.{precision}f})"
+
+
+def print_table(results: dict[str, list[Figures]]) -> None:
+    figure_names = dict.fromkeys(name for runs in results.values() for name in runs[0])
+    rows = [["median (worst)", *results]]
+    rows += [[name, *(format_cell(runs, name) for runs in results.values())]
+             for name in figure_names]
+    widths = [max(map(len, column)) for column in zip(*rows)]
+    for row in rows:
+        print("  ".join(cell.ljust(width) for cell, width in zip(row, widths)).rstrip())
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    workload = arguments.workload
+    arguments.log_directory.mkdir(parents=True, exist_ok=True)
+    build_tool("copy_twice")
+    if arguments.peer:
+        peers.install_peers(arguments.peer_prefix)
+    with tempfile.TemporaryDirectory(prefix="rangesort-bench-", dir=workload.directory) as root:
+        dataset = generate_dataset(workload, Path(root, "input").resolve(), arguments.binary[-1])
+        benchmark = Benchmark(arguments, dataset)
+        for _ in range(arguments.repeats):
+            benchmark.measure_round()
+    print(workload)
+    for index, binary in enumerate(arguments.binary):
+        print(f"binary[{index}]={binary}")
+    print_table(benchmark.results)
+    if arguments.json:
+        arguments.json.write_text(json.dumps(
+            {"workload": dataclasses.asdict(workload), "binaries": arguments.binary,
+             "results": benchmark.results}, default=str, indent=1))
+
+
+if __name__ == "__main__":
+    main()
