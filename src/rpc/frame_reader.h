@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "rpc/stream.h"
+
+namespace rangesort {
+
+// Assembles frames from a stream. Reads no byte beyond a frame, and owns no buffer between frames.
+class FrameReader {
+ public:
+  explicit FrameReader(size_t max_payload_bytes = kMaxFramePayloadBytes)
+      : max_payload_bytes_(max_payload_bytes) {}
+
+  // Returns the next payload, or nothing if the caller must wait for POLLIN. A size above
+  // `max_payload_bytes` is kDataLoss. Errors are final.
+  Result<std::optional<std::string>> read_frame(Stream& stream);
+
+ private:
+  size_t max_payload_bytes_;
+  uint32_t header_ = 0;
+  size_t header_offset_ = 0;
+  std::string payload_;
+  size_t payload_offset_ = 0;
+};
+
+}  // namespace rangesort

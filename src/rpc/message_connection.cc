@@ -1,0 +1,120 @@
+#include "rpc/message_connection.h"
+
+#include <google/protobuf/message_lite.h>
+#include <poll.h>
+
+#include <mutex>
+
+#include "rpc/frame_reader.h"
+#include "rpc/tls_stream.h"
+
+namespace rangesort {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kSendTimeout(30);
+
+class TlsMessageConnection final : public MessageConnection {
+ public:
+  TlsMessageConnection(ClusterSecret secret, std::unique_ptr<Stream> stream)
+      : secret_(std::move(secret)), stream_(std::move(stream)) {}
+
+  Status send_message(const google::protobuf::MessageLite& message) override {
+    const Frame frame = make_frame(message);
+    const std::lock_guard send_lock(send_mutex_);
+    std::span<const std::byte> remainder = std::as_bytes(std::span(*frame));
+    while (true) {
+      std::unique_lock lock(stream_mutex_);
+      RS_RETURN_IF_ERROR(final_error_);
+      const Result<size_t> size = stream_->write_some(remainder, false);
+      lock.unlock();
+      if (!size.ok()) return close_with_error(size.status());
+      remainder = remainder.subspan(*size);
+      if (remainder.empty()) return {};
+      if (!wait_for_socket(stream_->get_socket(), POLLOUT, Clock::now() + kSendTimeout)) {
+        return close_with_error(make_error(StatusCode::kUnavailable,
+                                           "the peer accepted no byte for timeout_seconds={}",
+                                           kSendTimeout.count()));
+      }
+    }
+  }
+
+  Status receive_message(google::protobuf::MessageLite& message,
+                         std::chrono::milliseconds timeout) override {
+    do {
+      std::unique_lock lock(stream_mutex_);
+      RS_RETURN_IF_ERROR(final_error_);
+      const Result<std::optional<std::string>> result = reader_.read_frame(*stream_);
+      lock.unlock();
+      if (!result.ok()) return close_with_error(result.status());
+      if (const std::optional<std::string>& payload = *result) {
+        if (message.ParseFromString(*payload)) return {};
+        return close_with_error(make_error(StatusCode::kDataLoss,
+                                           "a frame of payload_bytes={} is not a valid {}",
+                                           payload->size(), message.GetTypeName()));
+      }
+    } while (wait_for_socket(stream_->get_socket(), POLLIN, Clock::now() + timeout));
+    return make_error(StatusCode::kDeadlineExceeded, "no byte arrived for timeout_ms={}",
+                      timeout.count());
+  }
+
+  void close() override {
+    close_with_error(make_error(StatusCode::kUnavailable, "the connection is closed"))
+        .IgnoreError();
+  }
+
+  Address get_local_address() const override { return get_socket_address(stream_->get_socket()); }
+
+ private:
+  // Wakes the threads that wait on the socket, and returns the connection's first error.
+  Status close_with_error(const Status& error) {
+    const std::lock_guard lock(stream_mutex_);
+    final_error_.Update(error);
+    ::shutdown(stream_->get_socket(), SHUT_RDWR);
+    return final_error_;
+  }
+
+  const ClusterSecret secret_;
+  std::mutex send_mutex_;    // Held for a whole frame.
+  std::mutex stream_mutex_;  // Guards the members below; never held while waiting.
+  const std::unique_ptr<Stream> stream_;
+  FrameReader reader_;
+  Status final_error_;
+};
+
+Result<std::unique_ptr<Stream>> connect_and_authenticate(const SocketAddress& address,
+                                                         const TlsContext& context, PeerRole role,
+                                                         std::chrono::milliseconds timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  RS_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, connect_tls_stream(address, context, {role}));
+  while (true) {
+    RS_ASSIGN_OR_RETURN(const short events, stream->advance_handshake());
+    if (events == 0) return stream;
+    if (!wait_for_socket(stream->get_socket(), events, deadline)) {
+      return make_error(StatusCode::kUnavailable, "no handshake within timeout_ms={}",
+                        timeout.count());
+    }
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<MessageConnection>> MessageConnection::connect(
+    const Address& address, const ClusterSecret& secret, PeerRole role,
+    std::chrono::milliseconds timeout) {
+  RS_RETURN_IF_ERROR(secret.check_address(address));
+  RS_ASSIGN_OR_RETURN(const std::vector<SocketAddress> candidates, resolve_address(address));
+  Status error;
+  for (const SocketAddress& candidate : candidates) {
+    Result<std::unique_ptr<Stream>> stream = connect_and_authenticate(
+        candidate, secret.get_tls_context(), role, timeout / std::ssize(candidates));
+    if (stream.ok()) return std::make_unique<TlsMessageConnection>(secret, *std::move(stream));
+    if (error.ok() || !absl::IsUnavailable(stream.status())) error = stream.status();
+  }
+  return make_error(absl::IsDataLoss(error) ? StatusCode::kUnavailable : error.code(),
+                    "cannot connect to address={}: {}", format_address(address),
+                    get_message(error));
+}
+
+}  // namespace rangesort

@@ -1,0 +1,221 @@
+#include "rpc/message_server.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "rpc/acceptor.h"
+#include "rpc/frame_reader.h"
+
+namespace rangesort {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kCloseTimeout = 5s;
+constexpr auto kPollTimeout = 200ms;
+// Left for the state log, input listing and the status page.
+constexpr uint64_t kReservedDescriptorCount = 64;
+// Frames read from one session before the others are served.
+constexpr int kMaxFramesPerBatch = 64;
+
+class EpollMessageServer final : public MessageServer {
+ public:
+  EpollMessageServer(const ClusterSecret& secret, Callbacks callbacks)
+      : callbacks_(std::move(callbacks)),
+        max_session_count_(compute_max_session_count()),
+        acceptor_(
+            poller_, secret, [this] { return max_session_count_ - sessions_.size(); },
+            [this](std::unique_ptr<Stream> stream) { open_session(std::move(stream)); }) {}
+
+  ~EpollMessageServer() override {
+    is_stopping_ = true;
+    poller_.wake();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  Status start_listening(const Address& address) {
+    RS_ASSIGN_OR_RETURN(address_, acceptor_.listen_on_tcp(address));
+    thread_ = std::thread([this] { run_event_loop(); });
+    return {};
+  }
+
+  Address get_address() const override { return address_; }
+
+  void send_frame(SessionId session_id, Frame frame) override {
+    RS_CHECK(frame != nullptr);
+    post_command({session_id, std::move(frame)});
+  }
+
+  void close_session(SessionId session_id) override { post_command({session_id, nullptr}); }
+
+ private:
+  struct Command {
+    SessionId session_id;
+    Frame frame;  // Null closes the session.
+  };
+
+  struct Session {
+    std::unique_ptr<Stream> stream;
+    FrameReader reader;
+    std::deque<Frame> queue;
+    size_t queued_bytes = 0;
+    size_t front_offset = 0;
+    bool is_write_blocked = false;
+    bool is_closing = false;
+  };
+
+  static size_t compute_max_session_count() {
+    const uint64_t limit = raise_open_file_limit();
+    return limit - std::min(kReservedDescriptorCount, limit / 2);
+  }
+
+  void post_command(Command command) {
+    const std::lock_guard lock(mutex_);
+    if (commands_.empty()) poller_.wake();
+    commands_.push_back(std::move(command));
+    has_commands_ = true;
+  }
+
+  void run_event_loop() {
+    while (!is_stopping_) {
+      for (const epoll_event& event :
+           poller_.wait_for_events(readable_sessions_.empty() ? kPollTimeout : 0ms)) {
+        if (acceptor_.handle_event(event.data.u64)) continue;
+        if ((event.events & EPOLLOUT) != 0) write_frames(event.data.u64);
+        if ((event.events & ~EPOLLOUT) != 0) readable_sessions_.push_back(event.data.u64);
+      }
+      apply_commands();
+      for (const SessionId session_id : std::exchange(readable_sessions_, {})) {
+        read_frames(session_id);
+      }
+      while (!close_deadlines_.empty() && close_deadlines_.front().first < Clock::now()) {
+        remove_session(close_deadlines_.front().second, {});
+        close_deadlines_.pop_front();
+      }
+      acceptor_.maintain_listeners();
+    }
+    apply_commands();
+  }
+
+  void open_session(std::unique_ptr<Stream> stream) {
+    const PeerRole role = stream->get_role();
+    if (role == PeerRole::kFetch) return;
+    const SessionId session_id = next_session_id_++;
+    const int socket = stream->get_socket();
+    poller_.modify_socket(socket, session_id, EPOLLIN | EPOLLOUT | EPOLLET);
+    sessions_[session_id] = std::make_unique<Session>(Session{std::move(stream)});
+    readable_sessions_.push_back(session_id);  // The handshake may have buffered a frame.
+    callbacks_.on_open(session_id, role, get_peer_address(socket));
+  }
+
+  Session* find_session(SessionId session_id) {
+    const auto entry = sessions_.find(session_id);
+    return entry == sessions_.end() ? nullptr : entry->second.get();
+  }
+
+  void remove_session(SessionId session_id, const Status& reason) {
+    const auto node = sessions_.extract(session_id);
+    if (node.empty() || is_stopping_) return;
+    callbacks_.on_close(session_id, node.mapped()->is_closing ? Status() : reason);
+  }
+
+  // Queues all posted frames before writing any, so that a session's frames share packets.
+  void apply_commands() {
+    if (!has_commands_) return;
+    std::vector<Command> commands;
+    {
+      const std::lock_guard lock(mutex_);
+      commands.swap(commands_);
+      has_commands_ = false;
+    }
+    for (Command& command : commands) {
+      Session* session = find_session(command.session_id);
+      if (session == nullptr || session->is_closing) continue;
+      if (command.frame == nullptr) {
+        session->is_closing = true;
+        close_deadlines_.emplace_back(Clock::now() + kCloseTimeout, command.session_id);
+      } else if (session->queued_bytes > kMaxQueuedBytes) {
+        remove_session(command.session_id,
+                       make_error(StatusCode::kResourceExhausted,
+                                  "the peer is not reading: queued_bytes={} exceeds {}",
+                                  session->queued_bytes, kMaxQueuedBytes));
+      } else {
+        session->queued_bytes += command.frame->size();
+        session->queue.push_back(std::move(command.frame));
+      }
+    }
+    for (const Command& command : commands) {
+      const Session* session = find_session(command.session_id);
+      if (session != nullptr && !session->is_write_blocked) write_frames(command.session_id);
+    }
+  }
+
+  void write_frames(SessionId session_id) {
+    Session* session = find_session(session_id);
+    if (session == nullptr) return;
+    session->is_write_blocked = false;
+    while (!session->queue.empty()) {
+      const auto frame = std::as_bytes(std::span(*session->queue.front()));
+      const Result<size_t> size = session->stream->write_some(frame.subspan(session->front_offset),
+                                                              session->queue.size() > 1);
+      if (!size.ok()) return remove_session(session_id, size.status());
+      session->front_offset += *size;
+      session->is_write_blocked = session->front_offset < frame.size();
+      if (session->is_write_blocked) return;
+      session->queued_bytes -= frame.size();
+      session->front_offset = 0;
+      session->queue.pop_front();
+    }
+    if (session->is_closing) remove_session(session_id, {});
+  }
+
+  void read_frames(SessionId session_id) {
+    for (int count = 0; count < kMaxFramesPerBatch; ++count) {
+      Session* session = find_session(session_id);
+      if (session == nullptr) return;
+      Result<std::optional<std::string>> result = session->reader.read_frame(*session->stream);
+      if (!result.ok()) return remove_session(session_id, result.status());
+      std::optional<std::string>& payload = *result;
+      if (!payload) return;
+      // A closing session is still read: closing a socket with unread bytes discards its output.
+      if (!session->is_closing) callbacks_.on_frame(session_id, std::move(*payload));
+      apply_commands();
+    }
+    readable_sessions_.push_back(session_id);
+  }
+
+  const Callbacks callbacks_;
+  const size_t max_session_count_;
+  Poller poller_;
+  Address address_;
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;
+
+  std::mutex mutex_;
+  std::vector<Command> commands_;
+  std::atomic<bool> has_commands_ = false;
+
+  // Used only by the event thread.
+  Acceptor acceptor_;
+  absl::flat_hash_map<SessionId, std::unique_ptr<Session>> sessions_;
+  SessionId next_session_id_ = 1;
+  std::vector<SessionId> readable_sessions_;
+  std::deque<std::pair<Clock::time_point, SessionId>> close_deadlines_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MessageServer>> MessageServer::start(const Address& address,
+                                                            const ClusterSecret& secret,
+                                                            Callbacks callbacks) {
+  auto server = std::make_unique<EpollMessageServer>(secret, std::move(callbacks));
+  RS_RETURN_IF_ERROR(server->start_listening(address));
+  return server;
+}
+
+}  // namespace rangesort

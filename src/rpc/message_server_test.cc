@@ -1,0 +1,225 @@
+#include "rpc/message_server.h"
+
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "rpc/job.pb.h"
+#include "rpc/message_connection.h"
+#include "rpc/tls_stream.h"
+
+namespace rangesort {
+namespace {
+
+using namespace std::chrono_literals;
+using SessionId = MessageServer::SessionId;
+
+constexpr auto kTimeout = 60s;
+
+proto::JobEvent make_message(std::string text) {
+  proto::JobEvent message;
+  message.set_message(std::move(text));
+  return message;
+}
+
+void wait_for_events(int socket, short events) {
+  ASSERT_TRUE(wait_for_socket(socket, events, std::chrono::steady_clock::now() + kTimeout));
+}
+
+// Runs a server that echoes each frame, and closes the session after echoing "close".
+class MessageServerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    MessageServer::Callbacks callbacks;
+    callbacks.on_open = [this](SessionId session_id, PeerRole role, const Address&) {
+      const std::lock_guard lock(mutex_);
+      roles_[session_id] = role;
+    };
+    callbacks.on_frame = [this](SessionId session_id, const std::string& payload) {
+      proto::JobEvent message;
+      EXPECT_TRUE(message.ParseFromString(payload));
+      server_->send_frame(session_id, make_frame(message));
+      if (message.message() == "close") server_->close_session(session_id);
+    };
+    callbacks.on_close = [this](SessionId session_id, const Status& reason) {
+      const std::lock_guard lock(mutex_);
+      EXPECT_TRUE(close_reasons_.emplace(session_id, reason).second);
+      closed_.notify_all();
+    };
+    server_ = MessageServer::start({"127.0.0.1", 0}, secret_, callbacks).value();
+  }
+
+  std::unique_ptr<MessageConnection> connect(PeerRole role = PeerRole::kClient) {
+    return MessageConnection::connect(server_->get_address(), secret_, role, kTimeout).value();
+  }
+
+  Result<std::unique_ptr<Stream>> connect_stream(const Preamble& preamble) {
+    auto stream = connect_tls_stream(resolve_address(server_->get_address())->front(),
+                                     secret_.get_tls_context(), preamble);
+    while (true) {
+      RS_ASSIGN_OR_RETURN(const short events, stream.value()->advance_handshake());
+      if (events == 0) return stream;
+      wait_for_events((*stream)->get_socket(), events);
+    }
+  }
+
+  static void expect_echo(MessageConnection& connection, const std::string& text) {
+    proto::JobEvent reply;
+    ASSERT_EQ(connection.send_message(make_message(text)), Status());
+    ASSERT_EQ(connection.receive_message(reply, kTimeout), Status());
+    EXPECT_TRUE(reply.message() == text);
+  }
+
+  Status wait_for_close(SessionId session_id) {
+    std::unique_lock lock(mutex_);
+    EXPECT_TRUE(closed_.wait_for(lock, kTimeout, [&] { return close_reasons_.count(session_id); }));
+    return close_reasons_[session_id];
+  }
+
+  std::map<SessionId, PeerRole> get_roles() {
+    const std::lock_guard lock(mutex_);
+    return roles_;
+  }
+
+  const ClusterSecret secret_ = *ClusterSecret::create("0123456789abcdef");
+  std::mutex mutex_;
+  std::condition_variable closed_;
+  std::map<SessionId, PeerRole> roles_;
+  std::map<SessionId, Status> close_reasons_;
+  std::unique_ptr<MessageServer> server_;
+};
+
+TEST_F(MessageServerTest, EchoesFramesOfAnySize) {
+  const auto connection = connect(PeerRole::kWorker);
+  for (const size_t size : {0, 1, 16376, 16377, 16378, 100'000, 20'000'000}) {
+    expect_echo(*connection, std::string(size, 'x'));
+  }
+  EXPECT_EQ(get_roles().at(1), PeerRole::kWorker);
+  EXPECT_EQ(connection->get_local_address().host, "127.0.0.1");
+}
+
+TEST_F(MessageServerTest, KeepsOrderOfConcurrentSenders) {
+  constexpr int kMessageCount = 2000;
+  const auto connection = connect();
+  std::vector<std::jthread> senders;
+  for (const char* name : {"a", "b", "c"}) {
+    senders.emplace_back([&, name] {
+      proto::JobEvent message = make_message(std::string(3000, 'x'));
+      message.set_type(name);
+      for (int index = 0; index < kMessageCount; ++index) {
+        message.set_unix_ms(index);
+        ASSERT_EQ(connection->send_message(message), Status());
+      }
+    });
+  }
+  std::map<std::string, int64_t> next_indexes;
+  for (int count = 0; count < 3 * kMessageCount; ++count) {
+    proto::JobEvent reply;
+    ASSERT_EQ(connection->receive_message(reply, kTimeout), Status());
+    ASSERT_EQ(reply.unix_ms(), next_indexes[reply.type()]++);
+  }
+}
+
+TEST_F(MessageServerTest, HoldsManySessions) {
+  std::vector<std::unique_ptr<MessageConnection>> connections(
+      std::min<size_t>(1200, raise_open_file_limit() / 3));
+  for (auto& connection : connections) connection = connect();
+  for (auto& connection : connections) expect_echo(*connection, "hello");
+  EXPECT_EQ(get_roles().size(), connections.size());
+}
+
+TEST_F(MessageServerTest, WritesQueuedFramesBeforeClosing) {
+  const auto connection = connect();
+  expect_echo(*connection, "close");
+  proto::JobEvent reply;
+  EXPECT_EQ(connection->receive_message(reply, kTimeout).code(), StatusCode::kUnavailable);
+  EXPECT_EQ(wait_for_close(1), Status());
+}
+
+TEST_F(MessageServerTest, ClosesSessionThatDoesNotRead) {
+  const auto connection = connect();
+  expect_echo(*connection, "hello");
+  const Frame frame = make_frame(make_message(std::string(1 << 20, 'x')));
+  for (int count = 0; count < 400; ++count) server_->send_frame(1, frame);
+  EXPECT_EQ(wait_for_close(1).code(), StatusCode::kResourceExhausted);
+  expect_echo(*connect(), "hello");
+}
+
+TEST_F(MessageServerTest, ReceiveTimeoutKeepsConnectionAndCloseEndsIt) {
+  const auto connection = connect();
+  proto::JobEvent reply;
+  EXPECT_EQ(connection->receive_message(reply, 1ms).code(), StatusCode::kDeadlineExceeded);
+  expect_echo(*connection, "hello");
+  const std::jthread closer([&] { connection->close(); });
+  EXPECT_EQ(connection->receive_message(reply, kTimeout).code(), StatusCode::kUnavailable);
+  EXPECT_EQ(connection->send_message(reply).code(), StatusCode::kUnavailable);
+  EXPECT_EQ(wait_for_close(1).code(), StatusCode::kUnavailable);
+}
+
+TEST_F(MessageServerTest, RefusesWrongSecret) {
+  const auto connection =
+      MessageConnection::connect(server_->get_address(), *ClusterSecret::create("fedcba9876543210"),
+                                 PeerRole::kClient, kTimeout);
+  EXPECT_EQ(connection.status().code(), StatusCode::kUnauthenticated) << connection.status();
+  EXPECT_TRUE(get_roles().empty());
+}
+
+TEST_F(MessageServerTest, IgnoresFinalLineEndingOfSecret) {
+  const auto connection = MessageConnection::connect(server_->get_address(),
+                                                     *ClusterSecret::create("0123456789abcdef\r\n"),
+                                                     PeerRole::kClient, kTimeout);
+  EXPECT_EQ(connection.status(), Status());
+}
+
+TEST_F(MessageServerTest, RefusesOtherProtocolVersion) {
+  const auto stream = connect_stream({PeerRole::kClient, kProtocolVersion + 1});
+  EXPECT_EQ(stream.status().code(), StatusCode::kUnimplemented) << stream.status();
+  EXPECT_TRUE(get_roles().empty());
+}
+
+TEST_F(MessageServerTest, RefusesFrameWithoutHandshake) {
+  const FileDescriptor socket =
+      open_connecting_socket(resolve_address(server_->get_address())->front()).value();
+  wait_for_events(socket.get(), POLLOUT);
+  const Frame frame = make_frame(make_message("hello"));
+  ASSERT_EQ(::send(socket.get(), frame->data(), frame->size(), 0), std::ssize(*frame));
+  wait_for_events(socket.get(), POLLRDHUP);
+  EXPECT_TRUE(get_roles().empty());
+}
+
+TEST_F(MessageServerTest, ClosesSessionAfterOversizedFrameHeader) {
+  const auto stream = connect_stream({PeerRole::kClient}).value();
+  const uint32_t header = UINT32_MAX;
+  ASSERT_EQ(stream->write_some(std::as_bytes(std::span(&header, 1)), false).value(), 4U);
+  EXPECT_EQ(wait_for_close(1).code(), StatusCode::kDataLoss);
+}
+
+TEST_F(MessageServerTest, ReportsAddressInUseAndRebindsAfterStop) {
+  const Address address = server_->get_address();
+  const auto connection = connect();
+  expect_echo(*connection, "hello");
+  EXPECT_EQ(MessageServer::start(address, secret_, {}).status().code(),
+            StatusCode::kInvalidArgument);
+  server_.reset();
+  const auto refused = MessageConnection::connect(address, secret_, PeerRole::kClient, kTimeout);
+  EXPECT_EQ(refused.status().code(), StatusCode::kUnavailable);
+  EXPECT_TRUE(get_message(refused.status()).ends_with("connect failed: Connection refused"))
+      << refused.status();
+  EXPECT_EQ(MessageServer::start(address, secret_, {}).status(), Status());
+}
+
+TEST(MessageConnectionTest, TimesOutWhenServerDoesNotAnswer) {
+  const FileDescriptor listener =
+      open_listening_socket(resolve_address({"127.0.0.1", 0})->front()).value();
+  const auto connection = MessageConnection::connect(get_socket_address(listener.get()),
+                                                     *ClusterSecret::create("0123456789abcdef"),
+                                                     PeerRole::kClient, 20ms);
+  EXPECT_EQ(connection.status().code(), StatusCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace rangesort
