@@ -36,6 +36,12 @@ Result<proto::InputFile> pin_file(const std::string& url) {
   return make_input_file(file);
 }
 
+Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
+                       std::span<std::byte> buffer) {
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(file.url()));
+  return storage->read_range(make_file_info(file), offset_bytes, buffer);
+}
+
 uint64_t get_read_size(uint64_t max_bytes, uint32_t record_size) {
   const uint64_t aligned_unit = std::lcm<uint64_t>(record_size, 4096);
   const uint64_t unit = aligned_unit <= max_bytes ? aligned_unit : record_size;
@@ -67,10 +73,8 @@ Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<
     offset_bytes = 0;
   }
   RS_CHECK(buffer.empty());
-  return run_in_parallel(reads.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
-    const Read& read = reads[index];
-    RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(read.file->url()));
-    return storage->read_range(make_file_info(*read.file), read.offset_bytes, read.buffer);
+  return run_in_parallel(reads.size(), kStorageConcurrency, [&](size_t index, size_t) {
+    return read_file_range(*reads[index].file, reads[index].offset_bytes, reads[index].buffer);
   });
 }
 

@@ -22,6 +22,10 @@ proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes, u
 // Storage::get_file_info on the back end of `url`.
 Result<proto::InputFile> pin_file(const std::string& url);
 
+// Storage::read_range on the back end of `file`.
+Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
+                       std::span<std::byte> buffer);
+
 // Returns the largest multiple of `record_size` up to `max_bytes` that, if possible, is also a
 // multiple of the page size. Requires: record_size <= max_bytes.
 uint64_t get_read_size(uint64_t max_bytes, uint32_t record_size);

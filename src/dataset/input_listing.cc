@@ -46,10 +46,15 @@ Result<std::vector<UrlExpansion>> expand_input_urls(const proto::JobRequest& req
 
 // A later run of the same command would otherwise read the output as input.
 Status check_output_outside(const std::string& output_url, const std::string& input_url,
-                            bool is_glob) {
+                            const UrlExpansion& expansion) {
   if (output_url.empty()) return absl::OkStatus();
   const std::string range_url = join_url(output_url, format_range_name(0, 1));
-  if (is_glob ? is_matched_by_glob(input_url, range_url) : is_below_url(range_url, input_url)) {
+  const auto holds_output = [&](const std::string& directory_url) {
+    // A symbolic link in the input may lead to the output's parent.
+    return is_below_url(range_url, normalize_url(directory_url).value_or(directory_url));
+  };
+  if ((expansion.is_glob && is_matched_by_glob(input_url, range_url)) ||
+      std::ranges::any_of(expansion.directory_urls, holds_output)) {
     return make_refusal(input_url, "output={} is inside the input; choose an output outside it",
                         output_url);
   }
@@ -58,7 +63,7 @@ Status check_output_outside(const std::string& output_url, const std::string& in
 
 Status check_expansion(const proto::JobRequest& request, const std::string& url,
                        const UrlExpansion& expansion) {
-  RS_RETURN_IF_ERROR(check_output_outside(request.output_url(), url, expansion.is_glob));
+  RS_RETURN_IF_ERROR(check_output_outside(request.output_url(), url, expansion));
   for (const UrlExpansion::SortedOutput& output : expansion.sorted_outputs) {
     if (output.record_size != request.record_size()) {
       return make_refusal(output.url, "its manifest has record_size={}, not record_size={}",

@@ -97,15 +97,14 @@ Result<proto::InputFile> pin_range_file(const std::string& output_url, const Man
   return file;
 }
 
-Result<std::vector<proto::InputFile>> pin_range_files(const std::string& output_url,
-                                                      std::span<const ManifestRange> ranges) {
-  std::vector<proto::InputFile> files(ranges.size());
-  const auto pin_one_file = [&](size_t index, size_t) -> Status {
-    RS_ASSIGN_OR_RETURN(files[index], pin_range_file(output_url, ranges[index]));
+Status pin_range_files(const std::string& output_url, std::span<const ManifestRange> ranges,
+                       std::span<proto::InputFile> files) {
+  return run_in_parallel(ranges.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
+    if (files[index].url().empty()) {
+      RS_ASSIGN_OR_RETURN(files[index], pin_range_file(output_url, ranges[index]));
+    }
     return absl::OkStatus();
-  };
-  RS_RETURN_IF_ERROR(run_in_parallel(ranges.size(), kStorageConcurrency, pin_one_file));
-  return files;
+  });
 }
 
 Status check_range_checksum(const ManifestRange& range, const std::string& url, uint64_t checksum) {

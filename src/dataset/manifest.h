@@ -55,9 +55,9 @@ bool continues_first_field(const RecordLayout& layout, std::string_view previous
 // Returns the current version of a range's file, or kDataLoss if it is absent or of the wrong size.
 Result<proto::InputFile> pin_range_file(const std::string& output_url, const ManifestRange& range);
 
-// Calls pin_range_file for all `ranges`, concurrently.
-Result<std::vector<proto::InputFile>> pin_range_files(const std::string& output_url,
-                                                      std::span<const ManifestRange> ranges);
+// Sets each element of `files` that has no URL yet to pin_range_file of its range, concurrently.
+Status pin_range_files(const std::string& output_url, std::span<const ManifestRange> ranges,
+                       std::span<proto::InputFile> files);
 
 // Returns kDataLoss unless `checksum`, computed from the file at `url`, is that of `range`.
 Status check_range_checksum(const ManifestRange& range, const std::string& url, uint64_t checksum);

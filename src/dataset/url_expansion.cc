@@ -133,6 +133,7 @@ class UrlExpander {
   }
 
   Status add_directory(const std::string& directory_url, FileSpan listing) {
+    expansion_.directory_urls.push_back(directory_url);
     if (std::ranges::binary_search(listing, join_url(directory_url, kManifestName), {},
                                    &FileInfo::url)) {
       const Result<Manifest> manifest = read_manifest(directory_url);
@@ -146,9 +147,9 @@ class UrlExpander {
   Status add_sorted_output(const std::string& output_url, const Manifest& manifest,
                            FileSpan listing) {
     expansion_.sorted_outputs.push_back({output_url, manifest.record_size});
-    RS_ASSIGN_OR_RETURN(const std::vector<proto::InputFile> range_files,
-                        pin_range_files(output_url, manifest.ranges));
-    expansion_.files.insert(expansion_.files.end(), range_files.begin(), range_files.end());
+    expansion_.files.resize(expansion_.files.size() + manifest.ranges.size());
+    RS_RETURN_IF_ERROR(pin_range_files(output_url, manifest.ranges,
+                                       std::span(expansion_.files).last(manifest.ranges.size())));
     std::ranges::move(find_unlisted_urls(output_url, manifest, listing),
                       std::back_inserter(expansion_.unlisted_urls));
     return absl::OkStatus();

@@ -20,6 +20,7 @@ struct UrlExpansion {
   };
   std::vector<proto::InputFile> files;       // In input order.
   std::vector<SortedOutput> sorted_outputs;  // The directories read through their manifests.
+  std::vector<std::string> directory_urls;   // Those whose entries are all input.
   std::vector<std::string> hidden_urls;      // Skipped: the name starts with '.' or '_'.
   std::vector<std::string> unlisted_urls;    // Skipped: beside a manifest that does not list it.
   bool is_glob = false;
