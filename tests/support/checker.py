@@ -54,7 +54,7 @@ def check_output(job, is_cleaned_up=True):
         paths = [entry["path"] for entry in manifest["ranges"]]
         assert paths == [f"part-{index:05}.dat" for index in range(len(paths))]
     if is_cleaned_up:
-        check_only_listed_files_remain(job, manifest)
+        assert list_leftovers(job) == []
     return manifest
 
 
@@ -95,9 +95,10 @@ def check_boundaries(manifest, boundaries, values):
                     f"both ranges of [{start}, {end}) within {max_record_count} records")
 
 
-def check_only_listed_files_remain(job, manifest):
+def list_leftovers(job):
+    """Returns the files and uploads of a published job that its manifest does not list."""
+    manifest = read_manifest(job)
     listed_paths = {"_manifest.json", *(entry["path"] for entry in manifest["ranges"]),
                     *(value for value in manifest.values() if isinstance(value, str))}
     paths = {path.removeprefix(f"{job.output}/") for path in job.storage.list_files(job.output)}
-    assert paths - listed_paths == set()
-    assert job.storage.list_temporary_entries(job.output) == []
+    return sorted(paths - listed_paths) + job.storage.list_temporary_entries(job.output)

@@ -28,7 +28,7 @@ class Gate:
         return f"{point}=block:{self.path}@{first_occurrence}+"
 
     def open(self):
-        self.path.unlink()
+        self.path.unlink(missing_ok=True)
 
     def close(self):
         self.path.touch()
@@ -48,6 +48,10 @@ class Worker(Process):
         return sorted(Path(directory, name) for directory, _, names
                       in os.walk(self.scratch_directory) for name in names)
 
+    def list_run_files(self):
+        """Returns the scratch files that hold records, unlike the lock and the worker id."""
+        return [path for path in self.list_scratch_files() if "run" in path.name]
+
     def wipe_scratch(self):
         for path in self.scratch_directory.iterdir():
             shutil.rmtree(path)
@@ -62,7 +66,8 @@ class Cluster(contextlib.ExitStack):
     """Owns processes, ports and proxies, and releases them all on exit.
 
     Workers and clients know `coordinator_addresses`: that of the first coordinator, and one more
-    for each earlier call of reserve_standby_address().
+    for each earlier call of reserve_standby_address(). Every command runs through `prefix`, unless
+    it has its own.
     """
 
     def __init__(self, directory, storage):
@@ -70,6 +75,7 @@ class Cluster(contextlib.ExitStack):
         self.directory = directory
         self.storage = storage
         self.state_url = storage.get_url("state")
+        self.prefix = ()
         self.processes = []
         self.coordinators = []
         self.workers = []
@@ -103,7 +109,8 @@ class Cluster(contextlib.ExitStack):
     def start_process(self, *arguments, faults="", prefix=(), process_type=Process):
         """Starts `rangesort ARGUMENTS` in the background, through the command `prefix` if given."""
         log_path = self.directory / "logs" / f"{len(self.processes):02}-{arguments[0]}.log"
-        process = process_type([*prefix, BINARY, *arguments], log_path, self.environment)
+        process = process_type([*(prefix or self.prefix), BINARY, *arguments], log_path,
+                               self.environment)
         self.processes.append(process)
         self.callback(process.kill)
         return process.start(faults)
@@ -160,8 +167,9 @@ class Cluster(contextlib.ExitStack):
         """Runs `rangesort ARGUMENTS`. Returns a CompletedProcess with bytes in `stdout` and text
         in `stderr`. Any exit status is accepted if `expected_status` is None."""
         result = subprocess.run(
-            [BINARY, *map(str, arguments)], stdin=subprocess.DEVNULL, capture_output=True,
-            env={**self.environment, **(environment or {})}, timeout=timeout_seconds)
+            [*self.prefix, BINARY, *map(str, arguments)], stdin=subprocess.DEVNULL,
+            capture_output=True, env={**self.environment, **(environment or {})},
+            timeout=timeout_seconds)
         result.stderr = result.stderr.decode(errors="replace")
         assert expected_status in (None, result.returncode), (
             f"arguments={arguments}: exit status {result.returncode}, expected {expected_status}\n"
@@ -198,8 +206,13 @@ class Cluster(contextlib.ExitStack):
             return None
         return wait_until(get_matching_status, f"status of job_id={job_id} matches")
 
-    def list_events(self, job_id):
-        return self.run_client("events", job_id)["events"]
+    def list_events(self, job_id, event_type=None):
+        return [event for event in self.run_client("events", job_id)["events"]
+                if event_type in (None, event["type"])]
+
+    def wait_for_events(self, job_id, event_type):
+        return wait_until(lambda: self.list_events(job_id, event_type),
+                          f"job_id={job_id} has an event of type={event_type}")
 
     def list_workers(self):
         return self.run_client("workers")["workers"]
@@ -217,8 +230,8 @@ class Cluster(contextlib.ExitStack):
             return all(worker.pid in alive_pids for worker in self.workers if worker.is_running())
         wait_until(have_all_joined, "all workers join")
 
-    def count_faults(self, point):
-        return sum(process.count_faults(point) for process in self.processes)
+    def count_faults(self, point, action=""):
+        return sum(process.count_faults(point, action) for process in self.processes)
 
     def read_logs(self):
         return "".join(process.read_log() for process in self.processes)

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 # Only bounds a hang: no test depends on how long an operation takes.
-TIMEOUT_SECONDS = 180
+TIMEOUT_SECONDS = int(os.environ.get("RANGESORT_TEST_TIMEOUT_SECONDS", 180))
 
 
 def wait_until(condition, description, timeout_seconds=TIMEOUT_SECONDS):
@@ -86,7 +86,7 @@ class Process:
 
     def pause(self):
         self.send_signal(signal.SIGSTOP)
-        wait_until(self.is_paused, f"pid={self.pid} stops")
+        self.wait_for_pause()
 
     def resume(self):
         self.send_signal(signal.SIGCONT)
@@ -113,12 +113,21 @@ class Process:
         return wait_until(lambda: re.search(pattern, self.read_log()),
                           f"{self.log_path} matches pattern={pattern}")
 
-    def count_faults(self, point):
+    def count_faults(self, point, action=""):
         """Returns the number of injections at `point`, over all starts."""
-        return self.read_log().count(f"fault injected point={point} ")
+        return self.read_log().count(f"fault injected point={point} action={action}")
 
-    def wait_for_fault(self, point):
-        wait_until(lambda: self.count_faults(point), f"{self.log_path} reports point={point}")
+    def wait_for_fault(self, point, action=""):
+        wait_until(lambda: self.count_faults(point, action),
+                   f"{self.log_path} reports point={point}")
+
+    def wait_for_kill(self, point):
+        """Waits until the rule `point`=kill has ended the process."""
+        assert self.wait_for_exit() == -signal.SIGKILL
+        assert self.count_faults(point, "kill") > 0
+
+    def wait_for_pause(self):
+        wait_until(self.is_paused, f"pid={self.pid} stops")
 
     def get_peak_rss_bytes(self):
         return int(self._read_status_field("VmHWM")) * 1024

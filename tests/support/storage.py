@@ -11,6 +11,7 @@ import urllib.request
 from pathlib import Path
 
 import boto3
+import pytest
 
 from support.process import Process, reserve_address, wait_until
 
@@ -129,3 +130,11 @@ class MinioServer(contextlib.ExitStack):
         with contextlib.suppress(OSError):
             return opener.open(f"http://{self.address}/minio/health/cluster").status == 200
         return False
+
+
+def parametrize_points(common_points, posix_points=()):
+    """Runs a test for each fault `point` on each back end that has it."""
+    return pytest.mark.parametrize(
+        ("storage", "point"),
+        [*(("posix", point) for point in (*common_points, *posix_points)),
+         *(("s3", point) for point in common_points)], indirect=["storage"])
