@@ -18,3 +18,7 @@ include(cmake/targets.cmake)
 foreach(directory base rpc storage sort dataset shuffle scheduler worker coordinator cli)
   add_subdirectory(src/${directory})
 endforeach()
+
+if(RANGESORT_BUILD_TESTS)
+  add_subdirectory(bench/micro)
+endif()

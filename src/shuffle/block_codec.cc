@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "shuffle/block_hash.h"
+#include "shuffle/column_codec.h"
 
 namespace rangesort {
 namespace {
@@ -23,20 +24,24 @@ uint64_t compute_block_checksum(std::span<const std::byte> block, const BlockAdd
 }
 
 // Returns the size of the payload, or 0 if it exceeds `output`.
-size_t compress_records(std::span<const std::byte> records, uint32_t, BlockCodec codec,
-                        std::span<std::byte> output, std::span<std::byte>) {
+size_t compress_records(std::span<const std::byte> records, uint32_t record_size, BlockCodec codec,
+                        std::span<std::byte> output, std::span<std::byte> workspace) {
   if (codec == BlockCodec::kNone) return 0;
+  if (codec == BlockCodec::kFast) return compress_columns(records, record_size, output, workspace);
   return LZ4_compress_default(reinterpret_cast<const char*>(records.data()),
                               reinterpret_cast<char*>(output.data()), records.size(),
                               output.size());
 }
 
 // Returns whether `payload` is valid and fills `records` exactly.
-bool decompress_records(std::span<const std::byte> payload, uint32_t, BlockCodec codec,
-                        std::span<std::byte> records, std::span<std::byte>) {
+bool decompress_records(std::span<const std::byte> payload, uint32_t record_size, BlockCodec codec,
+                        std::span<std::byte> records, std::span<std::byte> workspace) {
   if (codec == BlockCodec::kNone) {
     std::memcpy(records.data(), payload.data(), records.size());
     return true;
+  }
+  if (codec == BlockCodec::kFast) {
+    return decompress_columns(payload, record_size, records, workspace);
   }
   return LZ4_decompress_safe(reinterpret_cast<const char*>(payload.data()),
                              reinterpret_cast<char*>(records.data()), payload.size(),

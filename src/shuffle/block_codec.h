@@ -18,7 +18,12 @@ inline constexpr size_t kMaxBlockBytes = kBlockHeaderBytes + kMaxBlockRecordByte
 // preserved between calls.
 inline constexpr size_t kCodecWorkspaceBytes = 192 * kKiB;
 
-enum class BlockCodec : uint8_t { kNone = 0, kFast = 1, kStrong = 2 };
+// In order of CPU cost.
+enum class BlockCodec : uint8_t {
+  kNone = 0,
+  kFast = 1,    // column_codec.h: for fields at fixed offsets.
+  kStrong = 2,  // LZ4: finds repetitions at any offset, as in free text.
+};
 
 // The position of a block. It is not stored but seeds the checksum, so that a block fails
 // verification at any other position.

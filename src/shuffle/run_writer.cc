@@ -6,14 +6,12 @@
 
 #include "base/aligned_buffer.h"
 #include "base/file_writer.h"
+#include "shuffle/block_encoder.h"
 #include "shuffle/run_format.h"
 #include "sort/checksum.h"
 
 namespace rangesort {
 namespace {
-
-// After consecutive failures to compress, the number of blocks between attempts doubles up to this.
-constexpr uint32_t kMaxProbeInterval = 255;
 
 uint64_t get_max_block_count(const RunPlan& plan, uint64_t record_count) {
   const uint64_t records_per_block = kMaxBlockRecordBytes / plan.layout.get_record_size();
@@ -26,12 +24,15 @@ uint64_t get_max_index_entry_count(const RunPlan& plan, uint64_t record_count) {
 
 class RunWriter {
  public:
-  RunWriter(const RunPlan& plan, const RunWriteOptions& options) : plan_(plan), options_(options) {}
+  RunWriter(const RunPlan& plan, const RunWriteOptions& options)
+      : plan_(plan),
+        options_(options),
+        encoder_(plan.layout.get_record_size(), options.codec,
+                 options.staging.first(kCodecWorkspaceBytes)) {}
 
   Result<RunSummary> write_file(RecordSource& source) {
-    std::span<std::byte> staging = options_.staging;
+    std::span<std::byte> staging = options_.staging.subspan(kCodecWorkspaceBytes);
     const std::span<std::byte> record_buffer = take_prefix(staging, kMaxBlockRecordBytes);
-    codec_workspace_ = take_prefix(staging, kCodecWorkspaceBytes);
     allocate_index(staging);
     RS_ASSIGN_OR_RETURN(file_, FileWriter::create_file(options_.path, staging,
                                                        {.use_direct_io = options_.use_direct_io,
@@ -104,16 +105,8 @@ class RunWriter {
     const uint32_t record_size = plan_.layout.get_record_size();
     record_checksum_ += compute_record_checksum(records, record_size);
     RS_ASSIGN_OR_RETURN(const std::span<std::byte> output, file_->get_stream().acquire_buffer());
-    const bool is_probe_due = block_count_ >= next_probe_block_index_;
     const BlockHeader header =
-        encode_block(records, record_size, {plan_.plan_hash, options_.run_id, end_.ordinal},
-                     is_probe_due ? options_.codec : BlockCodec::kNone, output, codec_workspace_);
-    if (is_probe_due) {
-      probe_interval_ = header.codec == BlockCodec::kNone
-                            ? std::min(2 * probe_interval_ + 1, kMaxProbeInterval)
-                            : 0;
-      next_probe_block_index_ = block_count_ + probe_interval_;
-    }
+        encoder_.encode_records(records, {plan_.plan_hash, options_.run_id, end_.ordinal}, output);
     end_.ordinal += header.record_count;
     end_.file_offset += header.block_bytes;
     const size_t entry_index = plan_.partition_cuts.size() + block_count_++;
@@ -145,7 +138,7 @@ class RunWriter {
 
   const RunPlan& plan_;
   const RunWriteOptions& options_;
-  std::span<std::byte> codec_workspace_;
+  BlockEncoder encoder_;
   std::span<BlockBoundary> index_;
   std::vector<BlockBoundary> heap_index_;
   std::unique_ptr<FileWriter> file_;
@@ -153,8 +146,6 @@ class RunWriter {
   size_t cut_index_ = 0;  // The first cut whose position is unknown.
   uint64_t block_count_ = 0;
   uint64_t record_checksum_ = 0;
-  uint64_t next_probe_block_index_ = 0;
-  uint32_t probe_interval_ = 0;
 };
 
 }  // namespace
@@ -167,6 +158,7 @@ uint64_t get_max_run_file_bytes(const RunPlan& plan, uint64_t record_count) {
 
 Result<RunSummary> write_run(const RunPlan& plan, const RunWriteOptions& options,
                              RecordSource& source) {
+  RS_CHECK(options.staging.size() >= kCodecWorkspaceBytes);
   return RunWriter(plan, options).write_file(source);
 }
 

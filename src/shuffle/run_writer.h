@@ -16,8 +16,8 @@ struct RunWriteOptions {
   std::string path;
   uint32_t run_id = 0;
   uint64_t record_count = 0;  // The number of records that the source yields.
-  // Applied while blocks compress; otherwise only an occasional block is tried.
-  BlockCodec codec = BlockCodec::kNone;
+  // The most expensive codec that the writer may choose; see BlockEncoder.
+  BlockCodec codec = BlockCodec::kStrong;
   bool use_direct_io = false;
   std::span<std::byte> staging;  // At least 1 MiB, aligned to 4 KiB.
 };

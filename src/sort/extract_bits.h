@@ -28,4 +28,20 @@ inline uint64_t extract_bits(uint64_t value, uint64_t mask) {
   return value;
 }
 
+// Returns the low bits of `value`, moved in their order to the positions that `mask` selects.
+inline uint64_t deposit_bits_portably(uint64_t value, uint64_t mask) {
+  uint64_t result = 0;
+  for (; mask != 0; mask &= mask - 1, value >>= 1) result |= mask & -mask & -(value & 1);
+  return result;
+}
+
+// As deposit_bits_portably, with one instruction if the processor has BMI2.
+inline uint64_t deposit_bits(uint64_t value, uint64_t mask) {
+  if (!__builtin_cpu_supports("bmi2")) [[unlikely]] {
+    return deposit_bits_portably(value, mask);
+  }
+  asm volatile("pdep %1, %0, %0" : "+r"(value) : "rm"(mask));
+  return value;
+}
+
 }  // namespace rangesort

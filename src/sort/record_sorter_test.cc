@@ -67,6 +67,9 @@ TEST(ExtractBitsTest, BothImplementationsMatchDefinition) {
     }
     ASSERT_EQ(extract_bits(value, mask), expected);
     ASSERT_EQ(extract_bits_portably(value, mask), expected);
+    const uint64_t unused_bits = mask == UINT64_MAX ? 0 : random() << std::popcount(mask);
+    ASSERT_EQ(deposit_bits(expected | unused_bits, mask), value & mask);
+    ASSERT_EQ(deposit_bits_portably(expected | unused_bits, mask), value & mask);
   }
 }
 

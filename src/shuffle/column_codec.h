@@ -1,0 +1,21 @@
+// Compresses fixed-width records as columns of 8 bytes. A column stores only the bits that vary in
+// it, either for each record or once for each distinct value. See docs/run-format.md.
+//
+// `records` holds from one record to kMaxBlockRecordBytes. `workspace` is as in block_codec.h.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace rangesort {
+
+// Returns the size of the payload, or 0 if it exceeds `output` or `record_size` is below 8.
+size_t compress_columns(std::span<const std::byte> records, uint32_t record_size,
+                        std::span<std::byte> output, std::span<std::byte> workspace);
+
+// Returns whether `payload` is valid and fills `records` exactly.
+bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size,
+                        std::span<std::byte> records, std::span<std::byte> workspace);
+
+}  // namespace rangesort
