@@ -1,0 +1,148 @@
+// `generate` and `verify`, whose tasks run in this process or on a cluster's workers.
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/progress_display.h"
+#include "dataset/verifier.h"
+
+namespace rangesort {
+namespace {
+
+using Tasks = std::vector<proto::Task>;
+using TaskResults = std::vector<proto::TaskResult>;
+
+constexpr double kProgressDelaySeconds = 0.5;
+
+double get_seconds_since(int64_t start_unix_ms) {
+  return static_cast<double>(get_unix_ms() - start_unix_ms) / 1000;
+}
+
+uint64_t sum_task_bytes(const Tasks& tasks) {
+  uint64_t size_bytes = 0;
+  for (const proto::Task& task : tasks) {
+    size_bytes += task.generate().record_count() * task.generate().record_size();
+    for (const proto::Extent& extent : task.scan().extents()) size_bytes += extent.size_bytes();
+  }
+  return size_bytes;
+}
+
+Result<TaskResults> run_tasks_locally(const std::string& phase, const Tasks& tasks) {
+  ProgressDisplay display;
+  Progress progress{.phase = phase, .total_bytes = sum_task_bytes(tasks)};
+  const int64_t start_unix_ms = get_unix_ms();
+  return make_local_task_runner([&](double fraction) {
+    progress.fraction = fraction;
+    progress.elapsed_seconds = get_seconds_since(start_unix_ms);
+    progress.remaining_seconds = progress.elapsed_seconds * (1 - fraction) / fraction;
+    if (progress.elapsed_seconds >= kProgressDelaySeconds) display.show_progress(progress);
+    return Status();
+  })(tasks);
+}
+
+Result<TaskResults> run_tasks_on_workers(const ClientOptions& options, const Tasks& tasks) {
+  StopSource stop;
+  RS_ASSIGN_OR_RETURN(CoordinatorClient client, CoordinatorClient::create(options, stop));
+  RS_ASSIGN_OR_RETURN(const uint32_t worker_count, client.count_alive_workers());
+  if (worker_count == 0) print_diagnostic_line("blocked: no worker is connected");
+  proto::ClientRequest request;
+  request.mutable_batch()->mutable_tasks()->Add(tasks.begin(), tasks.end());
+  RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, client.send_request(request));
+  const proto::BatchReply& batch = reply.batch();
+  if (batch.results_size() != std::ssize(tasks) || batch.worker_ids_size() != std::ssize(tasks)) {
+    return make_error(StatusCode::kInternal, "the coordinator returned {} results for {} tasks",
+                      batch.results_size(), tasks.size());
+  }
+  for (int index = 0; index < batch.results_size(); ++index) {
+    if (!batch.results(index).has_failure()) continue;
+    const proto::TaskFailure& failure = batch.results(index).failure();
+    const bool is_transient = failure.cause() == proto::TaskFailure::STORAGE_UNAVAILABLE;
+    return attach_path(make_error(is_transient ? StatusCode::kUnavailable : StatusCode::kAborted,
+                                  "{} worker={}", failure.message(), batch.worker_ids(index)),
+                       failure.path());
+  }
+  return TaskResults(batch.results().begin(), batch.results().end());
+}
+
+TaskRunner make_task_runner(const ClientOptions& options, const std::string& phase) {
+  return [options, phase](const Tasks& tasks) {
+    return options.coordinator_addresses.empty() ? run_tasks_locally(phase, tasks)
+                                                 : run_tasks_on_workers(options, tasks);
+  };
+}
+
+void print_verify_json(const std::string& output_url, const VerifyReport& report) {
+  print_json({{"ok", report.problems.empty()},
+              {"problems", report.problems},
+              {"output", output_url},
+              {"job_id", report.job_id},
+              {"range_count", report.range_count},
+              {"record_count", report.record_count},
+              {"size_bytes", report.size_bytes},
+              {"checksum", fmt::format("{:016x}", report.checksum)},
+              {"valsort_checksum", report.valsort_checksum},
+              {"input_file_count", report.input_file_count},
+              {"input_record_count", report.input_record_count},
+              {"input_checksum", fmt::format("{:016x}", report.input_checksum)},
+              {"max_range_to_mean_ratio", report.max_range_to_mean_ratio}});
+}
+
+void print_verify_table(const std::string& output_url, const VerifyReport& report) {
+  print_output_line(fmt::format("verified {}: sorted, with the records of its input", output_url));
+  print_table(
+      {{"  records", fmt::format("{} ({})", report.record_count, format_size(report.size_bytes))},
+       {"  ranges", fmt::format("{}, largest {:.3f} times the mean", report.range_count,
+                                report.max_range_to_mean_ratio)},
+       {"  input files", std::to_string(report.input_file_count)},
+       {"  checksum", fmt::format("{:016x}", report.checksum)},
+       {"  valsort checksum", report.valsort_checksum}});
+}
+
+}  // namespace
+
+Result<ExitStatus> run_generate(const CommandOptions& options) {
+  const int64_t start_unix_ms = get_unix_ms();
+  RS_ASSIGN_OR_RETURN(
+      const GenerateSummary summary,
+      generate_dataset(options.generate, make_task_runner(options.client, "generate")));
+  if (options.client.json) {
+    print_json({{"output", options.generate.output_url},
+                {"file_count", summary.file_count},
+                {"record_count", summary.record_count},
+                {"size_bytes", summary.size_bytes},
+                {"record_size", summary.record_size},
+                {"key", summary.key},
+                {"elapsed_seconds", get_seconds_since(start_unix_ms)}});
+  } else {
+    print_output_line(fmt::format("generated {}: {}, records {}, files {}, {}",
+                                  options.generate.output_url, format_size(summary.size_bytes),
+                                  summary.record_count, summary.file_count,
+                                  format_duration(get_seconds_since(start_unix_ms))));
+    print_output_line(
+        fmt::format("sort it with: --key {} --record-size {}", summary.key, summary.record_size));
+  }
+  return ExitStatus::kSuccess;
+}
+
+Result<ExitStatus> run_verify(const CommandOptions& options) {
+  VerifyOptions verify{.output_url = options.job.output_url};
+  for (const std::string& url : options.job.input_urls) {
+    RS_ASSIGN_OR_RETURN(verify.input_urls.emplace_back(), resolve_url_option("--input", url));
+  }
+  RS_ASSIGN_OR_RETURN(const VerifyReport report,
+                      verify_output(verify, make_task_runner(options.client, "verify")));
+  for (const std::string& notice : report.notices) print_diagnostic_line("notice: " + notice);
+  for (const std::string& problem : report.problems) {
+    print_diagnostic_line("verification failed: " + problem);
+  }
+  if (options.client.json) {
+    print_verify_json(verify.output_url, report);
+  } else if (report.problems.empty()) {
+    print_verify_table(verify.output_url, report);
+  }
+  return report.problems.empty() ? ExitStatus::kSuccess : ExitStatus::kFailure;
+}
+
+}  // namespace rangesort

@@ -1,0 +1,158 @@
+// The commands that submit, inspect and control a cluster's jobs and workers.
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/dry_run.h"
+#include "cli/job_monitor.h"
+#include "cli/job_report.h"
+#include "coordinator/status_json.h"
+
+namespace rangesort {
+namespace {
+
+using Row = std::vector<std::string>;
+
+constexpr std::string_view kDetachedMessage = "It is not cancelled: `rangesort wait` follows it.";
+
+Result<proto::ClientReply> send_one_request(const ClientOptions& options,
+                                            const proto::ClientRequest& request) {
+  SignalStopSource stop;
+  RS_ASSIGN_OR_RETURN(CoordinatorClient client, CoordinatorClient::create(options, stop));
+  return client.send_request(request);
+}
+
+// Sends a request whose reply holds one job, and prints that job.
+Result<ExitStatus> request_job(const ClientOptions& options, const proto::ClientRequest& request) {
+  RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options, request));
+  for (const proto::JobStatus& job : reply.jobs()) {
+    if (options.json) {
+      print_json(convert_to_json(job));
+      continue;
+    }
+    for (const std::string& line : format_summary(job, get_unix_ms())) print_output_line(line);
+    for (const std::string& line : format_warnings(job)) print_output_line(line);
+  }
+  return ExitStatus::kSuccess;
+}
+
+Row format_row(const proto::JobStatus& job) {
+  return {job.job_id(),
+          get_job_state_name(job.state()),
+          get_phase_name(job.phase()),
+          fmt::format("{}%", static_cast<int>(job.progress() * 100)),
+          format_size(job.input_bytes()),
+          format_duration(job.elapsed_seconds()),
+          job.output()};
+}
+
+Row format_row(const proto::WorkerStatus& worker) {
+  return {worker.worker_id(),
+          worker.state(),
+          worker.address(),
+          std::to_string(worker.process_id()),
+          format_binary_size(worker.memory_bytes()),
+          std::to_string(worker.running_task_count()),
+          std::to_string(worker.run_count()),
+          format_size(worker.scratch_used_bytes()),
+          format_size(worker.scratch_free_bytes()),
+          worker.problem()};
+}
+
+Row format_row(const proto::JobEvent& event) {
+  return {format_timestamp(event.unix_ms()), event.type(), event.message()};
+}
+
+// Prints `messages` as a table, or with `json` as an array under `json_key`.
+template <typename Messages>
+ExitStatus print_list(const Messages& messages, bool json, const char* json_key,
+                      const Row& header) {
+  if (json) {
+    print_json({{json_key, convert_to_json_array(messages)}});
+  } else {
+    std::vector<Row> rows = {header};
+    for (const auto& message : messages) rows.push_back(format_row(message));
+    print_table(rows);
+  }
+  return ExitStatus::kSuccess;
+}
+
+// Sends a request whose reply holds workers, and prints them.
+Result<ExitStatus> request_workers(const ClientOptions& options,
+                                   const proto::ClientRequest& request) {
+  RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options, request));
+  return print_list(reply.workers(), options.json, "workers",
+                    {"WORKER_ID", "STATE", "ADDRESS", "PID", "MEMORY", "TASKS", "RUNS", "SCRATCH",
+                     "FREE", "PROBLEM"});
+}
+
+}  // namespace
+
+Result<ExitStatus> run_submit(const CommandOptions& options) {
+  RS_ASSIGN_OR_RETURN(const proto::JobRequest request, make_job_request(options.job));
+  SignalStopSource stop;
+  RS_ASSIGN_OR_RETURN(CoordinatorClient client, CoordinatorClient::create(options.client, stop));
+  if (options.dry_run) return run_dry_run(client, request, options.client.json);
+  JobMonitor monitor(client);
+  RS_RETURN_IF_ERROR(monitor.submit_job(request));
+  if (!options.detach) {
+    client.retry_without_limit();
+    const Status status = monitor.wait_for_end();
+    return report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
+  }
+  if (options.client.json) {
+    print_json(convert_to_json(monitor.get_job()));
+  } else {
+    print_output_line(monitor.get_job().job_id());
+  }
+  return ExitStatus::kSuccess;
+}
+
+Result<ExitStatus> run_wait(const CommandOptions& options) {
+  SignalStopSource stop;
+  RS_ASSIGN_OR_RETURN(CoordinatorClient client, CoordinatorClient::create(options.client, stop));
+  JobMonitor monitor(client);
+  RS_RETURN_IF_ERROR(monitor.attach_to_job(options.job_id));
+  client.retry_without_limit();
+  const Status status = monitor.wait_for_end();
+  return report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
+}
+
+Result<ExitStatus> run_status(const CommandOptions& options) {
+  proto::ClientRequest request;
+  if (!options.job_id.empty()) {
+    request.set_status_job_id(options.job_id);
+    return request_job(options.client, request);
+  }
+  request.set_list_jobs(true);
+  RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options.client, request));
+  return print_list(reply.jobs(), options.client.json, "jobs",
+                    {"JOB_ID", "STATE", "PHASE", "PROGRESS", "INPUT", "ELAPSED", "OUTPUT"});
+}
+
+Result<ExitStatus> run_events(const CommandOptions& options) {
+  proto::ClientRequest request;
+  request.set_events_job_id(options.job_id);
+  RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options.client, request));
+  return print_list(reply.events(), options.client.json, "events", {"TIME", "TYPE", "MESSAGE"});
+}
+
+Result<ExitStatus> run_workers(const CommandOptions& options) {
+  proto::ClientRequest request;
+  request.set_list_workers(true);
+  return request_workers(options.client, request);
+}
+
+Result<ExitStatus> run_drain(const CommandOptions& options) {
+  proto::ClientRequest request;
+  request.set_drain_worker_id(options.worker_id);
+  return request_workers(options.client, request);
+}
+
+Result<ExitStatus> run_cancel(const CommandOptions& options) {
+  proto::ClientRequest request;
+  request.set_cancel_job_id(options.job_id);
+  return request_job(options.client, request);
+}
+
+}  // namespace rangesort

@@ -1,0 +1,62 @@
+#include <chrono>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/local_cluster.h"
+
+namespace rangesort {
+namespace {
+
+constexpr int kLockRetryCount = 100;
+constexpr std::chrono::milliseconds kLockRetryDelay{20};
+
+// Returns the reason for stopping, which is never OK.
+Status serve_until_stopped(const CommandOptions& options, const std::string& directory,
+                           WorkerOptions worker) {
+  SignalStopSource stop;
+  LocalCluster cluster(directory, LocalCluster::Lifetime::kService, stop);
+  if (worker.coordinator_addresses.empty()) {
+    CoordinatorOptions coordinator = options.coordinator;
+    if (coordinator.listen_address.empty()) coordinator.listen_address = kClusterAddress;
+    RS_ASSIGN_OR_RETURN(worker.coordinator_addresses, cluster.start_coordinator(coordinator));
+  }
+  RS_ASSIGN_OR_RETURN(
+      CoordinatorClient client,
+      CoordinatorClient::create({worker.coordinator_addresses, worker.secret_file}, stop));
+  RS_RETURN_IF_ERROR(cluster.start_workers(worker, options.worker_count));
+
+  Status status = client.wait_for_workers(options.worker_count);
+  if (absl::IsUnavailable(status)) {
+    print_diagnostic_line("warning: " + get_message(status));
+    client.retry_without_limit();
+    status = client.wait_for_workers(options.worker_count);
+  }
+  RS_RETURN_IF_ERROR(status);
+  print_diagnostic_line(fmt::format("cluster ready: coordinator={} workers={} logs={}/logs",
+                                    worker.coordinator_addresses, options.worker_count, directory));
+  while (true) RS_RETURN_IF_ERROR(stop.wait_for_stop(std::chrono::hours(1)));
+}
+
+}  // namespace
+
+Result<ExitStatus> run_cluster(const CommandOptions& options) {
+  RS_ASSIGN_OR_RETURN(const std::string directory,
+                      resolve_directory_option("--directory", options.cluster_directory));
+  WorkerOptions worker = options.worker;
+  for (std::string& path : worker.scratch_directories) {
+    RS_ASSIGN_OR_RETURN(path, resolve_directory_option("--scratch", path));
+  }
+  RS_RETURN_IF_ERROR(create_local_directory(directory));
+  // The children of a killed predecessor hold the lock until they have exited.
+  Result<FileDescriptor> lock = lock_cluster_directory(directory);
+  for (int retry = 0; retry < kLockRetryCount && absl::IsAlreadyExists(lock.status()); ++retry) {
+    std::this_thread::sleep_for(kLockRetryDelay);
+    lock = lock_cluster_directory(directory);
+  }
+  RS_RETURN_IF_ERROR(lock.status());
+  const Status reason = serve_until_stopped(options, directory, std::move(worker));
+  if (!absl::IsCancelled(reason)) return reason;
+  return ExitStatus::kSuccess;
+}
+
+}  // namespace rangesort

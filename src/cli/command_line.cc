@@ -1,0 +1,106 @@
+#include "cli/command_line.h"
+
+#include <sched.h>
+#include <unistd.h>
+#include <CLI/CLI.hpp>
+
+#include <algorithm>
+
+#include "base/version.h"
+#include "cli/command_table.h"
+
+namespace rangesort {
+namespace {
+
+constexpr size_t kHelpColumnWidth = 36;
+constexpr uint64_t kDefaultMemoryBytesPerThread = 256 * kMiB;
+constexpr const char* kMainFooter = R"(Example:
+  rangesort generate --output scans --size 1GB
+  rangesort sort --input scans --output sorted --key parcel_id=0:20,scan_time=20:8:int-be
+  rangesort verify sorted
+
+`rangesort COMMAND --help` lists the options of a command.
+SIZE: 4096, 500MB (powers of 1000), 256MiB or 256M (powers of 1024). DURATION: 90s, 30m, 4h.
+Exit status: 0 success, 1 failure, 2 invalid usage or input, 3 outcome unknown (safe to retry).)";
+
+void declare_commands(CLI::App& program, CommandOptions& options) {
+  program.get_formatter()->column_width(kHelpColumnWidth);
+  program.get_formatter()->label("SUBCOMMAND", "COMMAND");
+  program.require_subcommand(0, 1);
+  for (const Command& command : get_commands()) {
+    CLI::App* parser = program.add_subcommand(command.name, command.summary)->group("Commands");
+    parser->footer(fmt::format("Example:\n  rangesort {} {}", command.name, command.example));
+    OptionSet set(*parser);
+    command.declare_options(set, options);
+    set.add_string({"--secret-file", "PATH",
+                    "Cluster secret (default: $RANGESORT_SECRET_FILE, or a\n"
+                    "per-user file that is valid on loopback only)"},
+                   options.client.secret_file);
+  }
+  program.footer(kMainFooter);
+  program.set_version_flag("--version", fmt::format("rangesort {} (protocol {})",
+                                                    get_program_version(), kProtocolVersion));
+}
+
+uint64_t get_cpu_count() {
+  std::array<cpu_set_t, 8> cpus{};  // The kernel's limit is 8 * CPU_SETSIZE.
+  RS_CHECK(::sched_getaffinity(0, sizeof(cpus), cpus.data()) == 0);
+  return CPU_COUNT_S(sizeof(cpus), cpus.data());
+}
+
+void apply_defaults(CommandOptions& options) {
+  WorkerOptions& worker = options.worker;
+  worker.coordinator_addresses = options.client.coordinator_addresses;
+  worker.secret_file = options.coordinator.secret_file = options.client.secret_file;
+  // Independent of --workers, so that a job resumed with another count has slots of the same size.
+  if (worker.thread_count == 0) {
+    worker.thread_count = std::clamp<uint64_t>(worker.memory_bytes / kDefaultMemoryBytesPerThread,
+                                               1, get_cpu_count());
+  }
+  if (options.worker_count == 0) {
+    const uint64_t physical_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+    options.worker_count = std::max<uint64_t>(
+        1,
+        std::min(get_cpu_count() / worker.thread_count, physical_bytes / 2 / worker.memory_bytes));
+  }
+}
+
+Result<ExitStatus> run_command(const std::vector<std::string>& arguments, CommandOptions& options) {
+  CLI::App program("Fault-tolerant distributed sort for fixed-width records", "rangesort");
+  declare_commands(program, options);
+  try {
+    program.parse(std::vector<std::string>(arguments.rbegin(), arguments.rend()));
+  } catch (const CLI::Success& request) {
+    program.exit(request);
+    return ExitStatus::kSuccess;
+  } catch (const CLI::ParseError& error) {
+    options.client.json = std::ranges::count(arguments, "--json") > 0;
+    const std::vector<CLI::App*> parsed = program.get_subcommands();
+    const std::vector<std::string> unknown = program.remaining(/*recurse=*/true);
+    return make_error(StatusCode::kInvalidArgument, "{}; see `rangesort {}--help`",
+                      unknown.empty() ? error.what() : "unknown argument \"" + unknown[0] + "\"",
+                      parsed.empty() ? "" : parsed[0]->get_name() + " ");
+  }
+  if (program.get_subcommands().empty()) {
+    std::fputs(program.help().c_str(), stderr);
+    return ExitStatus::kInvalidUsage;
+  }
+  CLI::App& parser = *program.get_subcommands()[0];
+  if (!options.config_file.empty()) {
+    RS_RETURN_IF_ERROR(OptionSet(parser).apply_config_file(options.config_file));
+  }
+  apply_defaults(options);
+  return std::ranges::find(get_commands(), parser.get_name(), &Command::name)->run(options);
+}
+
+}  // namespace
+
+ExitStatus run_command_line(const std::vector<std::string>& arguments) {
+  CommandOptions options;
+  const Result<ExitStatus> result = run_command(arguments, options);
+  if (!result.ok()) return report_error(result.status(), options.client.json);
+  const Status flush_status = flush_output();
+  return flush_status.ok() ? *result : report_error(flush_status, /*json=*/false);
+}
+
+}  // namespace rangesort

@@ -1,0 +1,319 @@
+#include "cli/command_table.h"
+
+#include <absl/strings/match.h>
+#include <CLI/Option.hpp>
+
+#include "rpc/address.h"
+
+namespace rangesort {
+namespace {
+
+constexpr uint32_t kMaxLocalWorkerCount = 4096;
+constexpr uint32_t kMaxThreadCount = 1024;
+
+Result<Shard> parse_shard(std::string_view text) {
+  const size_t separator = text.find('/');
+  if (separator != std::string_view::npos) {
+    const Result<uint64_t> index = parse_integer(text.substr(0, separator), 0, UINT32_MAX);
+    const Result<uint64_t> count = parse_integer(text.substr(separator + 1), 1, UINT32_MAX);
+    if (index.ok() && count.ok() && *index < *count) {
+      return Shard{static_cast<uint32_t>(*index), static_cast<uint32_t>(*count)};
+    }
+  }
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not I/N with 0 <= I < N", text);
+}
+
+Result<RecordFormat> parse_record_format(const std::string& text) {
+  if (absl::EqualsIgnoreCase(text, "raw")) return RecordFormat::kRaw;
+  if (absl::EqualsIgnoreCase(text, "csv")) return RecordFormat::kCsv;
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is neither raw nor csv", text);
+}
+
+Result<std::string> validate_key(const std::string& text) {
+  if (text.empty()) return make_error(StatusCode::kInvalidArgument, "the value is empty");
+  return text;
+}
+
+Result<std::string> validate_address(const std::string& text) {
+  RS_RETURN_IF_ERROR(parse_address(text).status());
+  return text;
+}
+
+Result<std::string> validate_address_list(const std::string& text) {
+  RS_RETURN_IF_ERROR(parse_address_list(text).status());
+  return text;
+}
+
+Result<int64_t> parse_duration_ms(std::string_view text) {
+  RS_ASSIGN_OR_RETURN(const std::chrono::milliseconds duration, parse_duration(text));
+  return duration.count();
+}
+
+void declare_json(OptionSet& set, CommandOptions& options) {
+  set.add_flag("--json", "Print one JSON object on standard output", options.client.json);
+}
+
+CLI::Option* declare_coordinator_addresses(
+    OptionSet& set, CommandOptions& options,
+    const std::string& help = "Coordinator, or a comma-separated list for failover") {
+  return set.add_value({"--coordinator", "HOST:PORT", help}, options.client.coordinator_addresses,
+                       validate_address_list);
+}
+
+void declare_client(OptionSet& set, CommandOptions& options) {
+  declare_coordinator_addresses(set, options);
+  set.add_value({"--connect-timeout", "DURATION", "Time to find a coordinator (default 10s)"},
+                options.client.connect_timeout, parse_duration);
+  declare_json(set, options);
+}
+
+void declare_timeout(OptionSet& set, CommandOptions& options) {
+  set.add_value({"--timeout", "DURATION", "Exit with status 3 after this long; the job continues"},
+                options.client.timeout, parse_duration);
+}
+
+void declare_job(OptionSet& set, CommandOptions& options) {
+  JobOptions& job = options.job;
+  set.add_strings({"--input", "URL", "File, directory or glob: a path or s3://bucket/prefix"},
+                  job.input_urls);
+  set.add_string({"--input-list", "FILE", "More input URLs, one on each line"},
+                 job.input_list_file);
+  set.add_string({"--output", "URL", "Directory to create; nothing is overwritten"},
+                 job.output_url);
+  set.add_string({"--key", "FIELD,...",
+                  "FIELD is [NAME=]OFFSET:LENGTH[:TYPE][:desc]\n"
+                  "TYPE is bytes (default), uint-be, uint-le, int-be or int-le"},
+                 job.key);
+  set.add_integer({"--record-size", "N", "Bytes in a record (default 100)"}, job.record_size, 1,
+                  kMaxRecordSize);
+  set.add_flag("--stable", "Keep records with equal keys in input order", job.stable);
+  CLI::Option* ranges = set.add_integer(
+      {"--ranges", "N", "Number of output files (default: by cluster and data size)"},
+      job.range_count, 1, UINT32_MAX);
+  set.add_size({"--range-size", "SIZE", "Target size of an output file"}, job.range_size_bytes, 1)
+      ->excludes(ranges);
+  set.add_value(
+      {"--deadline", "DURATION|TIMESTAMP", "Warn if the job will end later; never cancels"},
+      job.deadline_unix_ms,
+      [](std::string_view text) { return parse_deadline(text, get_unix_ms()); });
+  set.add_integer({"--expect-records", "N", "Refuse an input with another record count"},
+                  job.expected_record_count, 0, UINT64_MAX);
+  set.add_flag("--allow-empty", "Accept an input without records", job.allow_empty);
+  set.add_string(
+      {"--config", "FILE.toml", "Read options from a file; the command line overrides it"},
+      options.config_file);
+  set.add_flag("--dry-run", "Print the plan and sample keys without sorting", options.dry_run);
+}
+
+// Returns --scratch.
+CLI::Option* declare_worker_resources(OptionSet& set, CommandOptions& options,
+                                      const std::string& scratch_default) {
+  WorkerOptions& worker = options.worker;
+  set.add_size({"--memory", "SIZE", "Memory of a worker, at least 16MiB (default 256MiB)"},
+               worker.memory_bytes, kMinWorkerMemoryBytes);
+  set.add_integer({"--threads", "N", "Threads of a worker (default: one per 256MiB of --memory)"},
+                  worker.thread_count, 1, kMaxThreadCount);
+  CLI::Option* scratch =
+      set.add_strings({"--scratch", "DIR", "Local directories for sorted runs" + scratch_default},
+                      worker.scratch_directories);
+  set.add_size({"--scratch-limit", "SIZE", "Scratch space of a worker (default: all free space)"},
+               worker.scratch_limit_bytes, 1);
+  return scratch;
+}
+
+struct ServerOptionHandles {
+  CLI::Option* state;
+  CLI::Option* listen;
+  CLI::Option* http;
+  CLI::Option* retain_failed;
+};
+
+ServerOptionHandles declare_server(OptionSet& set, CoordinatorOptions& coordinator) {
+  const ServerOptionHandles handles{
+      set.add_url({"--state", "URL", "Durable directory for the coordinator's state"},
+                  coordinator.state_url),
+      set.add_value({"--listen", "HOST:PORT", "Address for workers and clients"},
+                    coordinator.listen_address, validate_address),
+      set.add_value({"--http", "HOST:PORT", "Address for the status page, API and metrics"},
+                    coordinator.http_address, validate_address),
+      set.add_value(
+          {"--retain-failed", "DURATION", "Time to keep a failed job's work (default 48h)"},
+          coordinator.retain_failed_ms, parse_duration_ms)};
+  set.add_string({"--http-token-file", "PATH", "Token for --http (default: a per-user file)"},
+                 coordinator.http_token_file)
+      ->needs(handles.http);
+  return handles;
+}
+
+void declare_sort(OptionSet& set, CommandOptions& options) {
+  declare_job(set, options);
+  set.add_flag("--restart", "Discard an unfinished sort to --output instead of resuming it",
+               options.restart);
+  set.add_integer({"--workers", "N", "Worker processes (default: by CPU count and memory)"},
+                  options.worker_count, 1, kMaxLocalWorkerCount);
+  declare_worker_resources(set, options, " (default: beside --output)");
+  declare_json(set, options);
+}
+
+void declare_coordinator(OptionSet& set, CommandOptions& options) {
+  const ServerOptionHandles handles = declare_server(set, options.coordinator);
+  handles.state->required();
+  handles.listen->required();
+  set.add_flag("--standby", "Lead only after the current leader stops",
+               options.coordinator.standby);
+  set.add_string({"--address-file", "PATH", "File to write the bound addresses to"},
+                 options.coordinator.address_file);
+}
+
+void declare_worker(OptionSet& set, CommandOptions& options) {
+  declare_coordinator_addresses(set, options)->required();
+  declare_worker_resources(set, options, "")->required();
+  set.add_value({"--listen", "HOST:PORT",
+                 "Address for other workers (default: any port of the\n"
+                 "address that reaches the coordinator)"},
+                options.worker.listen_address, validate_address);
+  set.add_value({"--advertise", "HOST:PORT", "Address that other workers use (default: --listen)"},
+                options.worker.advertise_address, validate_address);
+}
+
+void declare_cluster(OptionSet& set, CommandOptions& options) {
+  set.add_string({"--directory", "DIR", "Directory for state, scratch and logs"},
+                 options.cluster_directory)
+      ->required();
+  set.add_integer({"--workers", "N", "Worker processes"}, options.worker_count, 1,
+                  kMaxLocalWorkerCount)
+      ->required();
+  declare_worker_resources(set, options, " (default: in --directory)");
+  const ServerOptionHandles handles = declare_server(set, options.coordinator);
+  handles.state->description("Coordinator's state (default: in --directory)");
+  handles.listen->description(fmt::format("Coordinator's address (default {})", kClusterAddress));
+  declare_coordinator_addresses(set, options, "Start only workers, which join this coordinator")
+      ->excludes(handles.state, handles.listen, handles.http, handles.retain_failed);
+}
+
+void declare_submit(OptionSet& set, CommandOptions& options) {
+  declare_job(set, options);
+  set.add_flag("--detach", "Print the job id and exit once the job is accepted", options.detach);
+  declare_timeout(set, options);
+  declare_client(set, options);
+}
+
+void declare_status(OptionSet& set, CommandOptions& options) {
+  set.add_string({"JOB_ID", "", "Job to show (default: list all jobs)"}, options.job_id);
+  declare_client(set, options);
+}
+
+void declare_job_client(OptionSet& set, CommandOptions& options) {
+  set.add_string({"JOB_ID", "", "As printed by `submit` and `status`"}, options.job_id)->required();
+  declare_client(set, options);
+}
+
+void declare_wait(OptionSet& set, CommandOptions& options) {
+  declare_timeout(set, options);
+  declare_job_client(set, options);
+}
+
+void declare_drain(OptionSet& set, CommandOptions& options) {
+  set.add_string({"WORKER_ID", "", "As printed by `workers`"}, options.worker_id)->required();
+  declare_client(set, options);
+}
+
+void declare_output(OptionSet& set, CommandOptions& options) {
+  set.add_url({"OUTPUT", "", "Output directory of a job"}, options.job.output_url)->required();
+}
+
+void declare_verify(OptionSet& set, CommandOptions& options) {
+  declare_output(set, options);
+  set.add_strings({"--input", "URL", "Input to compare with (default: the job's input files)"},
+                  options.job.input_urls);
+  declare_client(set, options);
+}
+
+void declare_ranges(OptionSet& set, CommandOptions& options) {
+  declare_output(set, options);
+  declare_json(set, options);
+}
+
+void declare_read(OptionSet& set, CommandOptions& options) {
+  RecordSelection& selection = options.selection;
+  declare_output(set, options);
+  set.add_value({"--from", "KEY",
+                 "Lower bound, inclusive. KEY is comma-separated field values\n"
+                 "(text, decimal or 0x hex); trailing fields may be omitted"},
+                selection.from_key, validate_key);
+  set.add_value({"--to", "KEY", "Upper bound, exclusive"}, selection.to_key, validate_key);
+  set.add_value({"--prefix", "KEY", "Only keys that start with KEY"}, selection.prefix_key,
+                validate_key);
+  set.add_value({"--shard", "I/N", "Part I, from 0, of N; never divides a first key field value"},
+                selection.shard, parse_shard);
+  declare_json(set, options);
+  set.add_value({"--format", "raw|csv", "Output format (default raw)"}, options.record_format,
+                parse_record_format);
+}
+
+void declare_generate(OptionSet& set, CommandOptions& options) {
+  GenerateOptions& generate = options.generate;
+  set.add_url({"--output", "URL", "Directory to create"}, generate.output_url)->required();
+  set.add_size({"--size", "SIZE", "Total size, rounded down to whole records"}, generate.size_bytes,
+               0)
+      ->required();
+  std::string help = fmt::format("One of these (default {}):", kDefaultDistribution);
+  for (const Distribution& distribution : get_distributions()) {
+    help += fmt::format("\n  {}: {}", distribution.name, distribution.description);
+  }
+  set.add_string({"--distribution", "NAME", help}, generate.distribution);
+  set.add_integer({"--seed", "N", "Equal seeds give equal files (default 0)"}, generate.seed, 0,
+                  UINT64_MAX);
+  set.add_integer({"--record-size", "N", "Bytes in a record (default: by distribution)"},
+                  generate.record_size, 1, kMaxRecordSize);
+  declare_client(set, options);
+}
+
+Result<ExitStatus> run_coordinator_command(const CommandOptions& options) {
+  RS_RETURN_IF_ERROR(run_coordinator(options.coordinator));
+  return ExitStatus::kSuccess;
+}
+
+Result<ExitStatus> run_worker_command(const CommandOptions& options) {
+  RS_RETURN_IF_ERROR(run_worker(options.worker));
+  return ExitStatus::kSuccess;
+}
+
+}  // namespace
+
+std::span<const Command> get_commands() {
+  static const std::string job =
+      "--input scans --output sorted --key parcel_id=0:20,scan_time=20:8:int-be";
+  static const std::string client = fmt::format("--coordinator {}", kClusterAddress);
+  static const std::vector<Command> commands = {
+      {"sort", "Sort on this machine; run it again to resume", job, declare_sort, run_sort},
+      {"coordinator", "Run a coordinator",
+       fmt::format("--state /mnt/shared/state --listen {}", kClusterAddress), declare_coordinator,
+       run_coordinator_command},
+      {"worker", "Run a worker", client + " --scratch /mnt/nvme/scratch --memory 4GiB",
+       declare_worker, run_worker_command},
+      {"cluster", "Run a coordinator and workers, and restart those that exit",
+       "--directory cluster --workers 8", declare_cluster, run_cluster},
+      {"submit", "Start or resume a job on a cluster, and wait for it", client + " \\\n    " + job,
+       declare_submit, run_submit},
+      {"status", "Show a job, or list all jobs", client, declare_status, run_status},
+      {"wait", "Wait for a job to end", client + " JOB_ID --timeout 4h", declare_wait, run_wait},
+      {"events", "List the events of a job", client + " JOB_ID", declare_job_client, run_events},
+      {"workers", "List the workers and their health", client, declare_client, run_workers},
+      {"drain", "Make a worker exit once its runs are no longer needed", client + " WORKER_ID",
+       declare_drain, run_drain},
+      {"cancel", "Cancel a job and delete its temporary files", client + " JOB_ID",
+       declare_job_client, run_cancel},
+      {"verify", "Check an output against its input, here or on a cluster", "sorted",
+       declare_verify, run_verify},
+      {"ranges", "List the files of an output, with their keys", "sorted", declare_ranges,
+       run_ranges},
+      {"read", "Print the records of an output, by key or shard", "sorted --shard 0/8 --format csv",
+       declare_read, run_read},
+      {"generate", "Write a synthetic dataset, here or on a cluster", "--output scans --size 1GB",
+       declare_generate, run_generate},
+  };
+  return commands;
+}
+
+}  // namespace rangesort

@@ -1,0 +1,65 @@
+// The commands. Each prints its own result; the caller reports a returned error.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/status.h"
+#include "cli/console.h"
+#include "cli/coordinator_client.h"
+#include "cli/job_options.h"
+#include "coordinator/coordinator.h"
+#include "dataset/generator.h"
+#include "dataset/output_reader.h"
+#include "worker/worker.h"
+
+namespace rangesort {
+
+// The default of `cluster --listen`.
+inline constexpr std::string_view kClusterAddress = "127.0.0.1:7400";
+
+enum class RecordFormat : uint8_t { kRaw, kCsv };
+
+// The parsed command line. Each command uses the fields for which it declares options.
+struct CommandOptions {
+  ClientOptions client;
+  JobOptions job;
+  CoordinatorOptions coordinator;
+  WorkerOptions worker{.thread_count = 0};  // 0 until the default is applied.
+  GenerateOptions generate;
+  RecordSelection selection;
+  RecordFormat record_format = RecordFormat::kRaw;
+  std::string config_file;
+  std::string cluster_directory;
+  std::string job_id;
+  std::string worker_id;
+  uint32_t worker_count = 0;
+  bool detach = false;
+  bool dry_run = false;
+  bool restart = false;
+};
+
+// sort_command.cc
+Result<ExitStatus> run_sort(const CommandOptions& options);
+
+// cluster_command.cc
+Result<ExitStatus> run_cluster(const CommandOptions& options);
+
+// client_commands.cc
+Result<ExitStatus> run_submit(const CommandOptions& options);
+Result<ExitStatus> run_status(const CommandOptions& options);
+Result<ExitStatus> run_wait(const CommandOptions& options);
+Result<ExitStatus> run_events(const CommandOptions& options);
+Result<ExitStatus> run_workers(const CommandOptions& options);
+Result<ExitStatus> run_drain(const CommandOptions& options);
+Result<ExitStatus> run_cancel(const CommandOptions& options);
+
+// batch_commands.cc
+Result<ExitStatus> run_generate(const CommandOptions& options);
+Result<ExitStatus> run_verify(const CommandOptions& options);
+
+// output_commands.cc
+Result<ExitStatus> run_ranges(const CommandOptions& options);
+Result<ExitStatus> run_read(const CommandOptions& options);
+
+}  // namespace rangesort

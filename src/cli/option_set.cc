@@ -1,0 +1,84 @@
+#include "cli/option_set.h"
+
+#include <absl/strings/numbers.h>
+#include <CLI/CLI.hpp>
+
+#include <algorithm>
+
+#include "cli/config_file.h"
+#include "cli/text_file.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+std::string check_not_empty(const std::string& text) {
+  return text.empty() ? "the value is empty" : "";
+}
+
+}  // namespace
+
+Result<uint64_t> parse_integer(std::string_view text, uint64_t min_value, uint64_t max_value) {
+  uint64_t value = 0;
+  if (absl::SimpleAtoi(std::string(text), &value) && value >= min_value && value <= max_value) {
+    return value;
+  }
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not an integer from {} to {}", text,
+                    min_value, max_value);
+}
+
+CLI::Option* OptionSet::add_option(const Description& description,
+                                   std::function<Status(const std::string&)> store_value) {
+  const auto callback = [name = description.name,
+                         store_value = std::move(store_value)](const std::string& text) {
+    const Status status = store_value(text);
+    if (!status.ok()) throw CLI::ValidationError(name, get_message(status));
+  };
+  return command_.add_option_function<std::string>(description.name, callback, description.help)
+      ->type_name(description.value_name);
+}
+
+CLI::Option* OptionSet::add_flag(const std::string& name, const std::string& help, bool& target) {
+  return command_.add_flag(name, target, help);
+}
+
+CLI::Option* OptionSet::add_string(const Description& description, std::string& target) {
+  return command_.add_option(description.name, target, description.help)
+      ->type_name(description.value_name)
+      ->check(check_not_empty);
+}
+
+CLI::Option* OptionSet::add_strings(const Description& description,
+                                    std::vector<std::string>& target) {
+  return command_.add_option(description.name, target, description.help)
+      ->type_name(description.value_name)
+      ->check(check_not_empty);
+}
+
+CLI::Option* OptionSet::add_url(const Description& description, std::string& target) {
+  return add_value(description, target, normalize_url);
+}
+
+Status OptionSet::apply_config_file(const std::string& path) {
+  RS_ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  RS_ASSIGN_OR_RETURN(const ConfigValues values, parse_config(text, path));
+  for (const auto& [name, arguments] : values) {
+    CLI::Option* option = command_.get_option_no_throw("--" + name);
+    if (option == nullptr || name == "config" || name == "help") {
+      return make_error(StatusCode::kInvalidArgument, "{}: unknown key \"{}\" for `rangesort {}`",
+                        path, name, command_.get_name());
+    }
+    const bool is_overridden = std::ranges::any_of(command_.parse_order(), [&](CLI::Option* given) {
+      return given == option || option->get_excludes().contains(given);
+    });
+    if (is_overridden || arguments.empty()) continue;
+    try {
+      option->add_result(arguments)->run_callback();
+    } catch (const CLI::Error& error) {
+      return make_error(StatusCode::kInvalidArgument, "{}: {}", path, error.what());
+    }
+  }
+  return {};
+}
+
+}  // namespace rangesort

@@ -1,0 +1,142 @@
+#include <csignal>
+
+#include "cli/commands.h"
+#include "cli/dry_run.h"
+#include "cli/job_monitor.h"
+#include "cli/local_cluster.h"
+#include "cli/sort_directories.h"
+
+namespace rangesort {
+namespace {
+
+constexpr std::chrono::milliseconds kLockRetryDelay{20};
+
+Result<std::vector<std::string>> list_unfinished_jobs(CoordinatorClient& client) {
+  proto::ClientRequest request;
+  request.set_list_jobs(true);
+  RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, client.send_request(request));
+  std::vector<std::string> job_ids;
+  for (const proto::JobStatus& job : reply.jobs()) {
+    if (job.state() != proto::SUCCEEDED && !job.cleaned_up()) job_ids.push_back(job.job_id());
+  }
+  return job_ids;
+}
+
+Status cancel_unfinished_jobs(CoordinatorClient& client) {
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> job_ids, list_unfinished_jobs(client));
+  for (const std::string& job_id : job_ids) {
+    proto::ClientRequest request;
+    request.set_cancel_job_id(job_id);
+    RS_RETURN_IF_ERROR(client.send_request(request).status());
+    print_diagnostic_line("notice: discarded unfinished job " + job_id);
+  }
+  return {};
+}
+
+// One execution of `sort`.
+class LocalSort {
+ public:
+  LocalSort(const CommandOptions& options, proto::JobRequest request, SortDirectories directories)
+      : options_(options), request_(std::move(request)), directories_(std::move(directories)) {}
+
+  Result<ExitStatus> run_to_end() {
+    Status lock_status;
+    while (absl::IsAlreadyExists(lock_status = directories_.create_and_lock())) {
+      Result<ExitStatus> result = follow_other_sort();
+      if (!absl::IsUnavailable(result.status())) return result;
+      RS_RETURN_IF_ERROR(stop_.wait_for_stop(kLockRetryDelay));
+    }
+    is_resumable_ = directories_.has_earlier_state();
+    Result<ExitStatus> result = lock_status.ok() ? run_processes() : lock_status;
+    if (!is_resumable_) {
+      const Status status = directories_.delete_all();
+      if (!status.ok()) print_diagnostic_line("warning: " + get_message(status));
+    } else if (result.ok()) {
+      print_diagnostic_line("notice: state and logs are kept in " +
+                            directories_.get_work_directory());
+    }
+    return result;
+  }
+
+ private:
+  // Follows the job of the `sort` that holds the lock. Returns kUnavailable if it does not respond.
+  Result<ExitStatus> follow_other_sort() {
+    const Result<std::string> address = read_coordinator_address(directories_.get_work_directory());
+    if (!address.ok() || options_.dry_run) return absl::UnavailableError("no job to follow");
+    RS_ASSIGN_OR_RETURN(CoordinatorClient client, create_client(*address));
+    JobMonitor monitor(client);
+    RS_RETURN_IF_ERROR(monitor.submit_job(request_));
+    if (options_.restart) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "--restart: output={} is in use by a running `rangesort sort`",
+                        request_.output_url());
+    }
+    print_diagnostic_line("notice: attached to the job of a running `rangesort sort`");
+    const Status status = monitor.wait_for_end();
+    if (absl::IsUnavailable(status)) return status;
+    return report_job(status, monitor.get_job(), options_.client.json, "It keeps running.");
+  }
+
+  Result<ExitStatus> run_processes() {
+    LocalCluster cluster(directories_.get_work_directory(), LocalCluster::Lifetime::kOneJob, stop_);
+    CoordinatorOptions coordinator = options_.coordinator;
+    coordinator.listen_address = "127.0.0.1:0";
+    WorkerOptions worker = options_.worker;
+    worker.scratch_directories = directories_.get_scratch_directories();
+    RS_ASSIGN_OR_RETURN(worker.coordinator_addresses, cluster.start_coordinator(coordinator));
+    RS_ASSIGN_OR_RETURN(CoordinatorClient client, create_client(worker.coordinator_addresses));
+    client.retry_without_limit();
+    if (options_.restart) {
+      RS_RETURN_IF_ERROR(cancel_unfinished_jobs(client));
+      is_resumable_ = false;
+    }
+    RS_RETURN_IF_ERROR(cluster.start_workers(worker, options_.worker_count));
+    if (!options_.dry_run) return run_job(client);
+    RS_RETURN_IF_ERROR(client.wait_for_workers(options_.worker_count));
+    return run_dry_run(client, request_, options_.client.json);
+  }
+
+  Result<ExitStatus> run_job(CoordinatorClient& client) {
+    JobMonitor monitor(client);
+    if (const Status status = monitor.submit_job(request_); !status.ok()) {
+      if (!stop_.get_stop_reason().ok()) {
+        is_resumable_ = true;  // The job may have been accepted.
+      } else if (is_resumable_) {
+        print_diagnostic_line(
+            "notice: an earlier sort to this output is unfinished: run its command to resume it, "
+            "or add --restart to discard it");
+      }
+      return status;
+    }
+    const Status status = monitor.wait_for_end();
+    is_resumable_ = !monitor.get_job().cleaned_up();
+    return report_job(status, monitor.get_job(), options_.client.json,
+                      "Run the same command to resume it.");
+  }
+
+  Result<CoordinatorClient> create_client(const std::string& address) {
+    return CoordinatorClient::create({.coordinator_addresses = address,
+                                      .secret_file = options_.client.secret_file,
+                                      .connect_timeout = {}},
+                                     stop_);
+  }
+
+  const CommandOptions& options_;
+  const proto::JobRequest request_;
+  SortDirectories directories_;
+  SignalStopSource stop_;
+  bool is_resumable_ = false;  // Whether the directories may hold an unfinished job.
+};
+
+}  // namespace
+
+Result<ExitStatus> run_sort(const CommandOptions& options) {
+  RS_ASSIGN_OR_RETURN(proto::JobRequest request, make_job_request(options.job));
+  request.set_expected_worker_count(options.worker_count);
+  RS_ASSIGN_OR_RETURN(SortDirectories directories,
+                      SortDirectories::locate(request.output_url(),
+                                              options.worker.scratch_directories, options.dry_run));
+  return LocalSort(options, std::move(request), std::move(directories)).run_to_end();
+}
+
+}  // namespace rangesort
