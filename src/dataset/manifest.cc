@@ -59,10 +59,9 @@ Status validate_range(const RecordLayout& layout, const ManifestRange* previous,
 }
 
 template <typename Document>
-Result<Document> read_document(const std::string& url,
+Result<Document> read_document(Storage& storage, const std::string& url,
                                Result<Document> (*parse_document)(std::string_view)) {
-  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(url));
-  RS_ASSIGN_OR_RETURN(const std::string content, storage->read_file(url, kMaxDocumentBytes));
+  RS_ASSIGN_OR_RETURN(const std::string content, storage.read_file(url, kMaxDocumentBytes));
   Result<Document> document = parse_document(content);
   if (document.ok()) return document;
   return attach_path(
@@ -143,8 +142,13 @@ Status validate_manifest(const Manifest& manifest) {
   return absl::OkStatus();
 }
 
+Result<Manifest> read_manifest(Storage& storage, const std::string& output_url) {
+  return read_document(storage, join_url(output_url, kManifestName), parse_manifest);
+}
+
 Result<Manifest> read_manifest(const std::string& output_url) {
-  return read_document(join_url(output_url, kManifestName), parse_manifest);
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
+  return read_manifest(*storage, output_url);
 }
 
 Result<Manifest> read_required_manifest(const std::string& output_url) {
@@ -157,9 +161,16 @@ Result<Manifest> read_required_manifest(const std::string& output_url) {
                      output_url);
 }
 
+Result<std::vector<proto::InputFile>> read_input_list(Storage& storage,
+                                                      const std::string& output_url,
+                                                      const Manifest& manifest) {
+  return read_document(storage, join_url(output_url, manifest.input_list_path), parse_input_list);
+}
+
 Result<std::vector<proto::InputFile>> read_input_list(const std::string& output_url,
                                                       const Manifest& manifest) {
-  return read_document(join_url(output_url, manifest.input_list_path), parse_input_list);
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
+  return read_input_list(*storage, output_url, manifest);
 }
 
 }  // namespace rangesort

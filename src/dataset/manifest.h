@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "rpc/job.pb.h"
 #include "sort/record_layout.h"
+#include "storage/storage.h"
 
 namespace rangesort {
 
@@ -80,11 +81,15 @@ std::string serialize_input_list(const std::vector<proto::InputFile>& files);
 Result<std::vector<proto::InputFile>> parse_input_list(std::string_view content);
 
 // Returns kNotFound if `output_url` holds no manifest. Errors name the file.
+Result<Manifest> read_manifest(Storage& storage, const std::string& output_url);
 Result<Manifest> read_manifest(const std::string& output_url);
 
 // As read_manifest, for a URL that a user gave as an output: absence is kInvalidArgument.
 Result<Manifest> read_required_manifest(const std::string& output_url);
 
+Result<std::vector<proto::InputFile>> read_input_list(Storage& storage,
+                                                      const std::string& output_url,
+                                                      const Manifest& manifest);
 Result<std::vector<proto::InputFile>> read_input_list(const std::string& output_url,
                                                       const Manifest& manifest);
 

@@ -11,11 +11,10 @@ constexpr const char* kInputListName = "_inputs.json";
 
 }  // namespace
 
-Result<PublishRequest> make_publish_request(const proto::JobRecord& job,
+Result<PublishRequest> make_publish_request(Storage& storage, const proto::JobRecord& job,
                                             const std::string& publisher_id,
                                             int64_t commit_unix_ms) {
   const proto::JobRequest& request = job.request();
-  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(request.output_url()));
   RS_ASSIGN_OR_RETURN(const RecordLayout layout,
                       RecordLayout::parse(request.key(), request.record_size()));
   PublishRequest publication{.output_url = request.output_url(),
@@ -30,7 +29,7 @@ Result<PublishRequest> make_publish_request(const proto::JobRecord& job,
       .submit_unix_ms = job.submit_unix_ms(),
       .commit_unix_ms = commit_unix_ms,
       .input_urls = {request.input_urls().begin(), request.input_urls().end()},
-      .input_list_path = storage->get_published_path(
+      .input_list_path = storage.get_published_path(
           request.output_url(), join_url(job.staging_url(), kInputListName), kInputListName)};
 
   const size_t range_count = job.accepted_files().size();
@@ -39,8 +38,8 @@ Result<PublishRequest> make_publish_request(const proto::JobRecord& job,
       return make_error(StatusCode::kDataLoss, "range_index={} has no accepted file", index);
     }
     const proto::RangeFile& file = job.accepted_files().at(index);
-    const std::string path = storage->get_published_path(request.output_url(), file.url(),
-                                                         format_range_name(index, range_count));
+    const std::string path = storage.get_published_path(request.output_url(), file.url(),
+                                                        format_range_name(index, range_count));
     const bool continues_previous =
         index > 0 &&
         continues_first_field(layout, manifest.ranges.back().last_key, file.first_key());
@@ -65,11 +64,13 @@ Result<PublishRequest> make_publish_request(const proto::JobRecord& job,
   return publication;
 }
 
-Result<std::optional<proto::JobRecord>> read_published_job(const std::string& output_url) {
-  const Result<Manifest> manifest = read_manifest(output_url);
+Result<std::optional<proto::JobRecord>> read_published_job(Storage& storage,
+                                                           const std::string& output_url) {
+  const Result<Manifest> manifest = read_manifest(storage, output_url);
   if (absl::IsNotFound(manifest.status())) return std::nullopt;
   RS_RETURN_IF_ERROR(manifest.status());
-  RS_ASSIGN_OR_RETURN(std::vector<proto::InputFile> inputs, read_input_list(output_url, *manifest));
+  RS_ASSIGN_OR_RETURN(std::vector<proto::InputFile> inputs,
+                      read_input_list(storage, output_url, *manifest));
 
   proto::JobRecord job;
   job.set_job_id(manifest->job_id);
@@ -94,17 +95,6 @@ Result<std::optional<proto::JobRecord>> read_published_job(const std::string& ou
     file.set_last_key(range.last_key);
   }
   return job;
-}
-
-Result<std::vector<std::string>> list_published_urls(const std::string& output_url) {
-  const Result<Manifest> manifest = read_manifest(output_url);
-  if (absl::IsNotFound(manifest.status())) return std::vector<std::string>();
-  RS_RETURN_IF_ERROR(manifest.status());
-  std::vector<std::string> urls = {join_url(output_url, manifest->input_list_path)};
-  for (const ManifestRange& range : manifest->ranges) {
-    urls.push_back(join_url(output_url, range.path));
-  }
-  return urls;
 }
 
 }  // namespace rangesort

@@ -1,0 +1,129 @@
+#include "coordinator/output_operation.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "dataset/manifest.h"
+#include "dataset/publication.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+using Kind = OutputOperation::Kind;
+
+Result<std::optional<Manifest>> find_manifest(Storage& storage, const proto::JobRecord& job) {
+  Result<Manifest> manifest = read_manifest(storage, job.request().output_url());
+  if (absl::IsNotFound(manifest.status())) return std::nullopt;
+  RS_RETURN_IF_ERROR(manifest.status());
+  return *std::move(manifest);
+}
+
+// A job whose output may be visible must not fail, so the scheduler has to repeat the operation.
+OutputResult make_unknown_result(const Status& cause) {
+  return {.status =
+              attach_path({StatusCode::kUnavailable, cause.message()}, get_attached_path(cause))};
+}
+
+// Tells whose manifest it is, and makes the job's own durable.
+OutputResult confirm_manifest(Storage& storage, const proto::JobRecord& job,
+                              const Manifest& manifest) {
+  if (manifest.job_id != job.job_id()) return {.manifest = OutputResult::Manifest::kForeign};
+  const Status status = storage.sync_output(job.request().output_url());
+  if (!status.ok()) return make_unknown_result(status);
+  return {.manifest = OutputResult::Manifest::kPublished};
+}
+
+Result<std::vector<uint32_t>> find_missing_ranges(Storage& storage, const proto::JobRecord& job) {
+  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, storage.list_files(job.staging_url()));
+  std::map<std::string_view, uint64_t> size_by_url;
+  for (const FileInfo& file : files) size_by_url[file.url] = file.size_bytes;
+  std::vector<uint32_t> missing_indexes;
+  for (const auto& [range_index, accepted] : job.accepted_files()) {
+    const uint64_t expected_bytes = accepted.record_count() * job.request().record_size();
+    const auto listed = size_by_url.find(accepted.url());
+    if (listed != size_by_url.end() && listed->second == expected_bytes) continue;
+    // A network file system may have served the listing from its cache.
+    const Result<FileInfo> file = storage.get_file_info(accepted.url());
+    if (!file.ok() && !absl::IsNotFound(file.status())) return file.status();
+    if (!file.ok() || file->size_bytes != expected_bytes) missing_indexes.push_back(range_index);
+  }
+  std::ranges::sort(missing_indexes);
+  return missing_indexes;
+}
+
+OutputResult check_output(Storage& storage, const proto::JobRecord& job) {
+  Status status = storage.check_output_unused(job.request().output_url());
+  if (absl::IsAlreadyExists(status)) return {.manifest = OutputResult::Manifest::kForeign};
+  if (!status.ok()) return {.status = std::move(status)};
+  Result<std::vector<uint32_t>> missing_indexes = find_missing_ranges(storage, job);
+  if (!missing_indexes.ok()) return {.status = missing_indexes.status()};
+  return {.missing_range_indexes = *std::move(missing_indexes)};
+}
+
+bool is_publishable(const OutputResult& check) {
+  return check.status.ok() && check.manifest == OutputResult::Manifest::kAbsent &&
+         check.missing_range_indexes.empty();
+}
+
+// As check_output, but recognizes that an occupied output or missing staged files are the effect
+// of a publication of this job that happened meanwhile.
+OutputResult check_output_or_manifest(Storage& storage, const proto::JobRecord& job) {
+  OutputResult check = check_output(storage, job);
+  if (is_publishable(check)) return check;
+  const Result<std::optional<Manifest>> manifest = find_manifest(storage, job);
+  if (!manifest.ok()) return make_unknown_result(manifest.status());
+  return *manifest ? confirm_manifest(storage, job, **manifest) : check;
+}
+
+OutputResult publish_output(Storage& storage, const proto::JobRecord& job,
+                            const std::string& epoch_id, int64_t now_unix_ms) {
+  const Result<PublishRequest> request = make_publish_request(storage, job, epoch_id, now_unix_ms);
+  if (!request.ok()) return {.status = request.status()};
+  Status status = storage.publish(*request);
+  if (status.ok()) return {.manifest = OutputResult::Manifest::kPublished};
+  OutputResult result = check_output_or_manifest(storage, job);
+  // A request with an unknown outcome may still be applied, so only a manifest settles it.
+  if (is_publishable(result) ||
+      (absl::IsUnavailable(status) && result.manifest != OutputResult::Manifest::kPublished)) {
+    return {.status = std::move(status)};
+  }
+  return result;
+}
+
+OutputResult delete_unlisted_files(Storage& storage, const proto::JobRecord& job,
+                                   const std::optional<Manifest>& manifest) {
+  OutputResult result;
+  std::vector<std::string> retained_urls;
+  if (manifest) {
+    result = confirm_manifest(storage, job, *manifest);
+    const std::string& output_url = job.request().output_url();
+    retained_urls.push_back(join_url(output_url, manifest->input_list_path));
+    for (const ManifestRange& range : manifest->ranges) {
+      retained_urls.push_back(join_url(output_url, range.path));
+    }
+  }
+  if (result.status.ok()) result.status = storage.delete_staging(job.staging_url(), retained_urls);
+  return result;
+}
+
+}  // namespace
+
+OutputResult execute_output_operation(Storage& storage, const OutputOperation& operation,
+                                      const std::string& epoch_id, int64_t now_unix_ms) {
+  const proto::JobRecord& job = operation.job;
+  const Result<std::optional<Manifest>> manifest = find_manifest(storage, job);
+  if (!manifest.ok()) return {.status = manifest.status()};
+  if (operation.kind == Kind::kCleanUp) return delete_unlisted_files(storage, job, *manifest);
+  if (*manifest) return confirm_manifest(storage, job, **manifest);
+  if (operation.kind == Kind::kPrepare) {
+    return {.status = storage.prepare_directory(job.staging_url())};
+  }
+  if (operation.kind == Kind::kCheck) return check_output_or_manifest(storage, job);
+  return publish_output(storage, job, epoch_id, now_unix_ms);
+}
+
+}  // namespace rangesort

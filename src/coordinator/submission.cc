@@ -1,0 +1,98 @@
+#include "coordinator/submission.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/fault_injection.h"
+#include "base/random_id.h"
+#include "dataset/extents.h"
+#include "dataset/input_listing.h"
+#include "dataset/publication.h"
+#include "sort/record_layout.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+constexpr uint64_t kSampleKeyCount = 5;
+
+Status check_absolute_url(const std::string& url) {
+  if (url.starts_with('/') || is_s3_url(url)) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "url={} must be an absolute path or s3://bucket/prefix", url);
+}
+
+// Any error but an outage is found before any work, and so is kInvalidArgument.
+Status convert_to_refusal(const Status& status) {
+  if (status.ok() || absl::IsUnavailable(status)) return status;
+  return attach_path({StatusCode::kInvalidArgument, status.message()}, get_attached_path(status));
+}
+
+Status inspect_output(Submission& submission) {
+  const std::string& output_url = submission.request.output_url();
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
+  submission.staging_url = storage->get_staging_url(output_url, submission.job_id);
+  const Status status = storage->check_output_unused(output_url);
+  submission.output_status = convert_to_refusal(status);
+  if (!absl::IsAlreadyExists(status)) return status;
+  RS_ASSIGN_OR_RETURN(submission.published_job, read_published_job(*storage, output_url));
+  if (submission.published_job) {
+    const std::string& job_id = submission.published_job->job_id();
+    // The id becomes part of a path that cleanup deletes.
+    if (job_id.empty() || job_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "output={}: job_id={} of its manifest is not hexadecimal", output_url,
+                        job_id);
+    }
+    submission.published_staging_url = storage->get_staging_url(output_url, job_id);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Submission> inspect_submission(const proto::JobRequest& request) {
+  RS_ASSIGN_OR_RETURN(const RecordLayout layout,
+                      RecordLayout::parse(request.key(), request.record_size()));
+  for (const std::string& url : request.input_urls()) RS_RETURN_IF_ERROR(check_absolute_url(url));
+  RS_RETURN_IF_ERROR(check_absolute_url(request.output_url()));
+
+  Submission submission{.request = request, .job_id = generate_random_id()};
+  submission.request.set_key(layout.format_specification());
+  // A client without the mount cannot resolve symbolic links, and an output must have one name.
+  RS_ASSIGN_OR_RETURN(*submission.request.mutable_output_url(),
+                      normalize_url(request.output_url()));
+  if (Result<InputListing> listing = list_inputs(submission.request); listing.ok()) {
+    submission.inputs = std::move(listing->files);
+    submission.notices = std::move(listing->notices);
+  } else {
+    submission.inputs = listing.status();
+  }
+  RS_RETURN_IF_ERROR(convert_to_refusal(inspect_output(submission)));
+  RS_RETURN_IF_ERROR(inject_fault("coordinator.after_inspection", request.output_url()));
+  return submission;
+}
+
+Result<std::string> read_sample_keys(const Submission& submission) {
+  RS_RETURN_IF_ERROR(submission.inputs.status());
+  const uint32_t record_size = submission.request.record_size();
+  RS_ASSIGN_OR_RETURN(const RecordLayout layout,
+                      RecordLayout::parse(submission.request.key(), record_size));
+  ExtentList extents;
+  for (const proto::InputFile& file : *submission.inputs) {
+    if (file.size_bytes() > 0) *extents.Add() = make_extent(file, 0, file.size_bytes());
+  }
+  const uint64_t record_count = get_total_bytes(extents) / record_size;
+  const uint64_t key_count = std::min(kSampleKeyCount, record_count);
+  std::vector<std::byte> record(record_size);
+  std::string keys;
+  for (uint64_t index = 0; index < key_count; ++index) {
+    const uint64_t record_index = index * record_count / key_count;
+    RS_RETURN_IF_ERROR(
+        convert_to_refusal(read_extents(extents, record_index * record_size, record)));
+    keys += layout.get_normalized_key(record.data());
+  }
+  return keys;
+}
+
+}  // namespace rangesort
