@@ -99,6 +99,26 @@ Json convert_to_json(const proto::JobEvent& event) {
           {"message", event.message()}};
 }
 
+Json convert_to_json(const proto::TimelineEntry& entry) {
+  const std::string kind = absl::AsciiStrToLower(proto::TaskKind_Name(entry.kind()));
+  const bool has_ended = entry.outcome() != proto::TimelineEntry::IN_PROGRESS;
+  return {{"worker_id", entry.worker_id()},
+          {"kind", kind.substr(0, kind.find("_task"))},
+          {"index", entry.index()},
+          {"start_unix_ms", entry.start_unix_ms()},
+          {"end_unix_ms", has_ended ? Json(entry.end_unix_ms()) : Json()},
+          {"outcome", absl::AsciiStrToLower(proto::TimelineEntry::Outcome_Name(entry.outcome()))},
+          {"rerun", entry.rerun()},
+          {"backup", entry.backup()}};
+}
+
+Json convert_to_json(const proto::JobDetails& details) {
+  const auto& sizes = details.range_size_bytes();
+  return {{"events", convert_to_json_array(details.events())},
+          {"timeline", convert_to_json_array(details.timeline())},
+          {"range_size_bytes", std::vector<uint64_t>(sizes.begin(), sizes.end())}};
+}
+
 std::string serialize_json(const Json& value) {
   return value.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

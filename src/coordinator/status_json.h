@@ -20,6 +20,8 @@ nlohmann::ordered_json convert_to_json(const proto::JobStatus& status);
 nlohmann::ordered_json convert_to_json(const proto::JobError& error);
 nlohmann::ordered_json convert_to_json(const proto::WorkerStatus& status);
 nlohmann::ordered_json convert_to_json(const proto::JobEvent& event);  // {time, type, message}
+nlohmann::ordered_json convert_to_json(const proto::TimelineEntry& entry);
+nlohmann::ordered_json convert_to_json(const proto::JobDetails& details);
 
 // Returns an array with convert_to_json of each element of `messages`.
 template <typename Messages, typename Json = nlohmann::ordered_json>

@@ -27,11 +27,18 @@ class ClusterSecret {
   // Listening and connecting make this check themselves.
   Status check_address(const Address& address) const;
 
+  // Returns whether `text` is the secret or a part of it. Not constant-time: for configuration
+  // only.
+  bool contains_text(std::string_view text) const {
+    return content_->find(text) != std::string::npos;
+  }
+
   const TlsContext& get_tls_context() const { return *tls_context_; }
 
  private:
   ClusterSecret() = default;
 
+  std::shared_ptr<const std::string> content_;
   std::shared_ptr<const TlsContext> tls_context_;
   bool is_default_ = false;
 };

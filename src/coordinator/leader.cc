@@ -1,0 +1,218 @@
+#include "coordinator/leader.h"
+
+#include <algorithm>
+#include <chrono>
+#include <future>
+#include <utility>
+#include <variant>
+
+#include "base/logging.h"
+#include "base/units.h"
+#include "coordinator/output_operation.h"
+#include "coordinator/submission.h"
+#include "dataset/input_listing.h"
+
+namespace rangesort {
+namespace {
+
+// Late files are only reported, so unreachable input storage must not hold up a commit.
+constexpr std::chrono::seconds kLateFileTimeout{10};
+
+std::vector<std::string> list_late_files(const proto::JobRecord& job, BackgroundThreads& threads) {
+  auto promise = std::make_shared<std::promise<Result<std::vector<std::string>>>>();
+  auto future = promise->get_future();
+  threads.start_thread(
+      [promise, request = job.request(),
+       inputs = std::vector<proto::InputFile>(job.inputs().begin(), job.inputs().end())] {
+        promise->set_value(find_late_files(request, inputs));
+      });
+  Result<std::vector<std::string>> late_files = absl::DeadlineExceededError("listing timed out");
+  if (future.wait_for(kLateFileTimeout) == std::future_status::ready) late_files = future.get();
+  if (late_files.ok()) return *std::move(late_files);
+  log_warning("late files unknown job_id={}: {}", job.job_id(), get_message(late_files.status()));
+  return {};
+}
+
+OutputResult run_output_operation(const OutputOperation& operation, const std::string& epoch_id,
+                                  BackgroundThreads& threads) {
+  const Result<Storage*> storage = get_storage(operation.job.request().output_url());
+  if (!storage.ok()) return {.status = storage.status()};
+  OutputResult result = execute_output_operation(**storage, operation, epoch_id, get_unix_ms());
+  if (operation.kind == OutputOperation::Kind::kCheck && result.status.ok()) {
+    result.late_files = list_late_files(operation.job, threads);
+  }
+  return result;
+}
+
+proto::ClientRequest make_probe_request(const Submission& submission) {
+  proto::ClientRequest request;
+  request.mutable_batch()->set_on_every_worker(true);
+  proto::ProbeTask& probe = *request.mutable_batch()->add_tasks()->mutable_probe();
+  probe.set_output_url(submission.request.output_url());
+  const auto file = std::ranges::find_if(*submission.inputs, &proto::InputFile::size_bytes);
+  if (file != submission.inputs->end()) *probe.mutable_input() = *file;
+  return request;
+}
+
+}  // namespace
+
+proto::ClientReply make_error_reply(const Status& status) {
+  proto::ClientReply reply;
+  reply.set_error_code(static_cast<int32_t>(status.code()));
+  reply.set_error_message(get_message(status));
+  return reply;
+}
+
+Leader::Leader(Services services, const SchedulerOptions& options, proto::PersistentState state,
+               int64_t now_ms)
+    : services_(services),
+      epoch_(options.epoch),
+      epoch_id_(options.epoch_id),
+      scheduler_(options, std::move(state), now_ms) {}
+
+void Leader::handle_log_progress(const LogProgress& progress) {
+  const bool has_recovered = progress.append_error.ok() && !log_error_.ok();
+  if (progress.durable_sequence != durable_sequence_ || has_recovered) {
+    durable_sequence_ = progress.durable_sequence;
+    log_error_ = {};
+    scheduler_.handle_log_durable(durable_sequence_);
+  }
+  if (progress.append_error != log_error_) {
+    log_error_ = progress.append_error;
+    scheduler_.handle_log_error(log_error_);
+  }
+}
+
+void Leader::handle_request(SessionId session_id, const proto::ClientRequest& request) {
+  const RequestId request_id = ++last_request_id_;
+  pending_requests_[request_id].session_id = session_id;
+  if (request.has_submit()) {
+    start_submission(request_id, request.submit(), /*is_dry_run=*/false);
+  } else if (request.has_dry_run()) {
+    start_submission(request_id, request.dry_run(), /*is_dry_run=*/true);
+  } else {
+    scheduler_.handle_request(request_id, request);
+  }
+}
+
+void Leader::handle_client_closed(SessionId session_id) {
+  std::erase_if(pending_requests_, [&](const auto& entry) {
+    if (entry.second.session_id != session_id) return false;
+    scheduler_.handle_request_abandoned(entry.first);
+    return true;
+  });
+}
+
+void Leader::apply_effects() {
+  for (Effect& effect : scheduler_.take_effects()) {
+    std::visit([this](auto& alternative) { apply_effect(alternative); }, effect);
+  }
+  if (!record_batch_.empty()) {
+    services_.log.append_records(epoch_, std::exchange(record_batch_, {}));
+  }
+}
+
+void Leader::run_in_background(std::function<Continuation()> work) {
+  services_.threads.start_thread(
+      [&events = services_.events, weak_leader = weak_from_this(), work = std::move(work)] {
+        events.post_event([weak_leader, continuation = work()] {
+          if (const std::shared_ptr<Leader> leader = weak_leader.lock()) continuation(*leader);
+        });
+      });
+}
+
+void Leader::start_submission(RequestId request_id, const proto::JobRequest& request,
+                              bool is_dry_run) {
+  const uint64_t start_publication_count = publication_count_;
+  run_in_background([=]() -> Continuation {
+    Result<Submission> submission = inspect_submission(request);
+    Result<std::string> sampled_keys = std::string();
+    if (submission.ok() && is_dry_run) sampled_keys = read_sample_keys(*submission);
+    return [=, submission = std::move(submission)](Leader& leader) mutable {
+      if (!submission.ok()) {
+        leader.send_reply(request_id, make_error_reply(submission.status()));
+      } else if (is_dry_run) {
+        leader.finish_dry_run(request_id, *submission, sampled_keys);
+      } else if (leader.last_publications_[submission->request.output_url()] >
+                 start_publication_count) {
+        // The scheduler would take the outdated "no manifest" for a deleted output.
+        leader.start_submission(request_id, request, is_dry_run);
+      } else {
+        leader.scheduler_.handle_submission(request_id, *std::move(submission));
+      }
+    };
+  });
+}
+
+void Leader::finish_dry_run(RequestId request_id, const Submission& submission,
+                            const Result<std::string>& sampled_keys) {
+  const auto pending = pending_requests_.find(request_id);
+  if (pending == pending_requests_.end()) return;
+  if (!sampled_keys.ok()) return send_reply(request_id, make_error_reply(sampled_keys.status()));
+  Result<proto::DryRunReply> plan = scheduler_.plan_dry_run(submission);
+  if (!plan.ok()) return send_reply(request_id, make_error_reply(plan.status()));
+
+  proto::ClientReply reply;
+  for (const std::string& notice : submission.notices) reply.add_notices(notice);
+  *reply.mutable_dry_run() = *std::move(plan);
+  reply.mutable_dry_run()->set_sampled_keys(*sampled_keys);
+  pending->second.dry_run_reply = std::move(reply);
+  scheduler_.handle_request(request_id, make_probe_request(submission));
+}
+
+void Leader::send_reply(RequestId request_id, proto::ClientReply reply) {
+  auto node = pending_requests_.extract(request_id);
+  if (node.empty()) return;
+  proto::ClientReply& dry_run_reply = node.mapped().dry_run_reply;
+  if (dry_run_reply.has_dry_run() && reply.error_code() == 0) {
+    dry_run_reply.mutable_dry_run()->mutable_probes()->Swap(reply.mutable_batch());
+    reply = std::move(dry_run_reply);
+  }
+  services_.server.send_frame(node.mapped().session_id, make_frame(reply));
+}
+
+void Leader::apply_effect(SendMessage& effect) {
+  if (effect.message != last_message_) {
+    last_message_ = std::move(effect.message);
+    last_frame_ = make_frame(*last_message_);
+  }
+  services_.server.send_frame(effect.session_id, last_frame_);
+}
+
+void Leader::apply_effect(CloseSession& effect) {
+  services_.server.close_session(effect.session_id);
+}
+
+void Leader::apply_effect(SendReply& effect) {
+  send_reply(effect.request_id, std::move(effect.reply));
+}
+
+void Leader::apply_effect(AppendRecord& effect) {
+  ++emitted_sequence_;
+  RS_CHECK(effect.sequence == emitted_sequence_);
+  record_batch_.push_back(std::move(effect.record));
+}
+
+void Leader::apply_effect(RaiseEpoch& effect) {
+  log_warning("worker has seen a higher epoch: epoch={} highest_epoch={}", epoch_,
+              effect.highest_epoch);
+  services_.log.raise_epoch(epoch_, effect.highest_epoch + 1);
+}
+
+void Leader::apply_effect(OutputOperation& effect) {
+  run_in_background([operation = std::move(effect), epoch_id = epoch_id_,
+                     &threads = services_.threads]() -> Continuation {
+    return [result = run_output_operation(operation, epoch_id, threads),
+            job_id = operation.job.job_id(),
+            output_url = operation.job.request().output_url()](Leader& leader) {
+      if (result.manifest == OutputResult::Manifest::kPublished) {
+        leader.last_publications_[output_url] = ++leader.publication_count_;
+      }
+      leader.scheduler_.handle_output_result(job_id, result);
+    };
+  });
+}
+
+void Leader::apply_effect(WriteLogLine& effect) { write_log_line(LogLevel::kInfo, effect.line); }
+
+}  // namespace rangesort

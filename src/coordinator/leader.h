@@ -1,0 +1,88 @@
+// Connects the scheduler of one epoch to sessions, the state log and storage.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "coordinator/background_threads.h"
+#include "coordinator/event_queue.h"
+#include "coordinator/log_driver.h"
+#include "rpc/message_server.h"
+#include "scheduler/scheduler.h"
+
+namespace rangesort {
+
+proto::ClientReply make_error_reply(const Status& status);
+
+// Used only on the scheduler thread. Storage work runs on background threads, and its results are
+// dropped if the Leader has been destroyed by then. Must be owned by a shared_ptr.
+class Leader : public std::enable_shared_from_this<Leader> {
+ public:
+  struct Services {
+    MessageServer& server;
+    LogDriver& log;
+    EventQueue& events;
+    BackgroundThreads& threads;
+  };
+
+  Leader(Services services, const SchedulerOptions& options, proto::PersistentState state,
+         int64_t now_ms);
+
+  uint64_t get_epoch() const { return epoch_; }
+  bool is_log_blocked() const { return !log_error_.ok(); }
+  Scheduler& get_scheduler() { return scheduler_; }
+
+  void handle_log_progress(const LogProgress& progress);
+  void handle_request(SessionId session_id, const proto::ClientRequest& request);
+  void handle_client_closed(SessionId session_id);
+
+  // Performs the effects of all events since the last call.
+  void apply_effects();
+
+ private:
+  using Continuation = std::function<void(Leader&)>;
+
+  struct PendingRequest {
+    SessionId session_id;
+    proto::ClientReply dry_run_reply;  // Of a dry run that waits for its probes.
+  };
+
+  // Runs `work` on a background thread, then its result on the scheduler thread.
+  void run_in_background(std::function<Continuation()> work);
+  void start_submission(RequestId request_id, const proto::JobRequest& request, bool is_dry_run);
+  void finish_dry_run(RequestId request_id, const Submission& submission,
+                      const Result<std::string>& sampled_keys);
+  void send_reply(RequestId request_id, proto::ClientReply reply);
+
+  void apply_effect(SendMessage& effect);
+  void apply_effect(CloseSession& effect);
+  void apply_effect(SendReply& effect);
+  void apply_effect(AppendRecord& effect);
+  void apply_effect(RaiseEpoch& effect);
+  void apply_effect(OutputOperation& effect);
+  void apply_effect(WriteLogLine& effect);
+
+  const Services services_;
+  const uint64_t epoch_;
+  const std::string epoch_id_;
+  Scheduler scheduler_;
+
+  std::map<RequestId, PendingRequest> pending_requests_;
+  RequestId last_request_id_ = 0;
+  // Counts the output results that found a published manifest.
+  uint64_t publication_count_ = 0;
+  std::map<std::string, uint64_t> last_publications_;  // The count at each output URL's last one.
+
+  uint64_t emitted_sequence_ = 0;
+  uint64_t durable_sequence_ = 0;
+  Status log_error_;
+  std::vector<proto::LogRecord> record_batch_;
+  std::shared_ptr<const proto::CoordinatorMessage> last_message_;
+  Frame last_frame_;  // Of last_message_.
+};
+
+}  // namespace rangesort

@@ -1,0 +1,41 @@
+// Formatting and DOM helpers. Server data enters the page only as text nodes, never as HTML.
+'use strict';
+
+function getElement(id) {
+  return document.getElementById(id);
+}
+
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+function formatCount(count) {
+  return count.toLocaleString('en-US');
+}
+
+function formatBytes(byteCount) {
+  const units = ['B', 'kB', 'MB', 'GB', 'TB', 'PB'];
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(byteCount, 1)) / 3), units.length - 1);
+  return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${units[exponent]}`;
+}
+
+function formatDuration(seconds) {
+  if (seconds < 60) return `${Number(seconds.toFixed(seconds < 1 ? 2 : 1))} s`;
+  const minutes = Math.floor(seconds / 60);
+  if (minutes < 60) return `${minutes} min ${Math.floor(seconds % 60)} s`;
+  return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+// Formats an RFC 3339 timestamp in UTC.
+function formatTime(timestamp) {
+  return `${timestamp.slice(0, 10)} ${timestamp.slice(11, 19)}`;
+}
+
+function renderTable(id, headings, rows) {
+  const createRow = (tag, cells) =>
+    createElement('tr', '', ...cells.map((cell) => createElement(tag, '', cell)));
+  getElement(id).replaceChildren(createRow('th', headings), ...rows.map((row) => createRow('td', row)));
+}
