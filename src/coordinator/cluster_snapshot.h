@@ -14,7 +14,7 @@ namespace rangesort {
 struct SnapshotQuery {
   bool includes_jobs = false;
   bool includes_workers = false;
-  std::optional<std::string> details_job_id;
+  std::string details_job_id;  // Empty: no details.
 };
 
 struct ClusterSnapshot {

@@ -144,7 +144,7 @@ class Server {
     snapshot.is_log_blocked = leader_->is_log_blocked();
     if (query.includes_jobs) snapshot.jobs = scheduler.get_job_statuses();
     if (query.includes_workers) snapshot.workers = scheduler.get_worker_statuses();
-    if (query.details_job_id) snapshot.details = scheduler.get_job_details(*query.details_job_id);
+    snapshot.details = scheduler.get_job_details(query.details_job_id);
     return snapshot;
   }
 
