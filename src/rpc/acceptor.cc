@@ -84,6 +84,7 @@ void Acceptor::maintain_listeners() {
 
 void Acceptor::set_listener_paused(size_t index, bool is_paused) {
   listeners_[index].is_paused = is_paused;
+  paused_listener_count_ += is_paused ? 1 : -1;
   poller_.modify_socket(listeners_[index].socket.get(), kFirstListenerToken + index,
                         is_paused ? 0U : EPOLLIN);
 }

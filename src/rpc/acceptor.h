@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <functional>
@@ -39,6 +40,9 @@ class Acceptor {
   // a second.
   void maintain_listeners();
 
+  // Returns whether a peer waits in the listen backlog for capacity. Thread-safe.
+  bool has_waiting_peer() const { return paused_listener_count_ > 0; }
+
  private:
   using Clock = std::chrono::steady_clock;
 
@@ -65,6 +69,7 @@ class Acceptor {
   const std::function<void(std::unique_ptr<Stream>)> on_stream_;
   std::vector<Listener> listeners_;
   std::map<uint64_t, Handshake> handshakes_;  // By token, so the oldest is first.
+  std::atomic<int> paused_listener_count_ = 0;
   uint64_t next_token_;
   Clock::time_point resume_time_;
   Clock::time_point next_log_time_;

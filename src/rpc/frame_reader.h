@@ -13,15 +13,15 @@ namespace rangesort {
 // Assembles frames from a stream. Reads no byte beyond a frame, and owns no buffer between frames.
 class FrameReader {
  public:
-  explicit FrameReader(size_t max_payload_bytes = kMaxFramePayloadBytes)
-      : max_payload_bytes_(max_payload_bytes) {}
+  FrameReader() = default;
+  explicit FrameReader(size_t max_payload_bytes) : max_payload_bytes_(max_payload_bytes) {}
 
   // Returns the next payload, or nothing if the caller must wait for POLLIN. A size above
   // `max_payload_bytes` is kDataLoss. Errors are final.
   Result<std::optional<std::string>> read_frame(Stream& stream);
 
  private:
-  size_t max_payload_bytes_;
+  size_t max_payload_bytes_ = kMaxFramePayloadBytes;
   uint32_t header_ = 0;
   size_t header_offset_ = 0;
   std::string payload_;

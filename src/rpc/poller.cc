@@ -26,6 +26,10 @@ void Poller::modify_socket(int socket, uint64_t token, uint32_t events) {
   RS_CHECK(::epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, socket, &event) == 0);
 }
 
+void Poller::remove_socket(int socket) {
+  RS_CHECK(::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket, nullptr) == 0);
+}
+
 std::span<const epoll_event> Poller::wait_for_events(std::chrono::milliseconds timeout) {
   const int count = ::epoll_wait(epoll_.get(), events_.data(), events_.size(), timeout.count());
   RS_CHECK(count >= 0 || errno == EINTR);

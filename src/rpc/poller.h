@@ -23,6 +23,7 @@ class Poller {
   // Returns false if the kernel has no memory or watch left for the socket.
   [[nodiscard]] bool add_socket(int socket, uint64_t token, uint32_t events);
   void modify_socket(int socket, uint64_t token, uint32_t events);
+  void remove_socket(int socket);
 
   // Returns the ready events, whose token is `data.u64`. Valid until the next call.
   std::span<const epoll_event> wait_for_events(std::chrono::milliseconds timeout);

@@ -14,6 +14,8 @@ namespace rangesort {
 namespace {
 
 constexpr char kKeyIdentity[] = "rangesort";
+// Lets one system call receive several TLS records.
+constexpr size_t kFetchReadBufferBytes = 65536;
 
 // The preamble travels as the name of an application protocol (ALPN).
 std::string format_protocol_name(const Preamble& preamble) {
@@ -98,6 +100,9 @@ TlsSession TlsContext::create_client_session(const Preamble& preamble) const {
                                protocols.size()) == 0);
   // No authority is trusted, so a server that presents a certificate fails.
   SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
+  if (preamble.role == PeerRole::kFetch) {
+    SSL_set_default_read_buffer_len(session.get(), kFetchReadBufferBytes);
+  }
   SSL_set_connect_state(session.get());
   return session;
 }

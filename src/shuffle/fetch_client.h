@@ -34,7 +34,7 @@ struct WindowRequest {
   uint64_t record_count = 0;
   uint32_t record_size = 0;
   std::span<std::byte> window;   // At least record_count * record_size bytes.
-  std::span<std::byte> staging;  // At least 512 KiB; free again once fetch_window returns.
+  std::span<std::byte> staging;  // At least 640 KiB; free again once fetch_window returns.
   // Both are polled on the calling thread at least every 20 ms. should_yield is polled only while
   // some run has no holder that responds.
   std::function<bool()> is_cancelled;
@@ -45,7 +45,7 @@ struct WindowRequest {
 class FetchClient {
  public:
   // `local_runs` must outlive the client.
-  static std::unique_ptr<FetchClient> create(FetchClientOptions options,
+  static std::unique_ptr<FetchClient> create(const FetchClientOptions& options,
                                              const ClusterSecret& secret, RunSource& local_runs);
 
   virtual ~FetchClient() = default;

@@ -19,6 +19,8 @@ class RunLocations;
 struct RunHolder {
   std::string worker_id;
   Address address;
+
+  bool operator==(const RunHolder&) const = default;
 };
 
 // An immutable view of a RunLocationTable.
