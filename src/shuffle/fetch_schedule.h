@@ -78,7 +78,7 @@ class FetchSchedule {
   std::optional<uint32_t> choose_holder(uint32_t run_id) const;
 
   const WindowSlices& window_;
-  std::minstd_rand random_;
+  std::mt19937 random_;
   const Time start_time_;
   Time last_delivery_time_;
   size_t delivery_count_ = 0;

@@ -28,8 +28,10 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
 
   Status start_threads(const FetchServerOptions& options, RunSource& runs) {
     RS_ASSIGN_OR_RETURN(address_, acceptor_.listen_on_tcp(options.listen_address));
-    RS_RETURN_IF_ERROR(
-        acceptor_.listen_on_unix(format_endpoint_name(options.worker_id, address_.port)));
+    if (options.use_unix_socket) {
+      RS_RETURN_IF_ERROR(
+          acceptor_.listen_on_unix(format_endpoint_name(options.worker_id, address_.port)));
+    }
     while (serving_threads_.size() < limits_.get_serving_thread_count(options.thread_count)) {
       RS_ASSIGN_OR_RETURN(AlignedBuffer buffer, AlignedBuffer::allocate(kServingThreadBytes));
       serving_threads_.push_back(std::make_unique<FetchServingThread>(

@@ -18,6 +18,8 @@ struct FetchServerOptions {
   // of it, and half of the open-file limit; the rest is left to the RunSource and to tasks.
   uint64_t serving_bytes = 0;
   uint32_t thread_count = 1;  // The worker's --threads.
+  // If false, reducers on this host use TLS, as remote ones do.
+  bool use_unix_socket = true;
 };
 
 // Serves slices of runs to reducers, on its own threads.

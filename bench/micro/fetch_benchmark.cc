@@ -1,0 +1,96 @@
+// Prints the CPU time, of reducer and holders together, that fetching costs with each connection
+// strategy, and the heap memory of one idle connection. Runs are in the page cache.
+#include <malloc.h>
+
+#include <ctime>
+
+#include "shuffle/fetch_client.h"
+#include "shuffle/fetch_server.h"
+#include "shuffle/test_runs.h"
+
+namespace rangesort::test_records {
+namespace {
+
+constexpr uint32_t kHolderCount = 32;
+constexpr uint32_t kRunCount = 4 * kHolderCount;
+constexpr size_t kPartitionCount = 4;
+
+struct Strategy {
+  const char* name;
+  bool use_unix_socket;
+  bool keep_connections;
+};
+
+void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Strategy& strategy) {
+  const ClusterSecret secret = ClusterSecret::create("0123456789abcdef").value();
+  const MemoryLayout layout = compute_memory_layout(256 * kMiB, 1);
+  TestRunSource source(runs);
+  std::vector<std::unique_ptr<FetchServer>> servers;
+  proto::RunLocations update;
+  update.set_plan_hash(runs.get_plan().plan_hash);
+  for (uint32_t index = 0; index < kHolderCount; ++index) {
+    const FetchServerOptions options{
+        {"127.0.0.1", 0}, std::to_string(index), layout.serving_bytes, 1, strategy.use_unix_socket};
+    servers.push_back(FetchServer::start(options, secret, source).value());
+    proto::RunLocations::Holder& holder = *update.add_holders();
+    holder.set_holder_index(index);
+    holder.set_worker_id(options.worker_id);
+    holder.set_address(format_address(servers.back()->get_address()));
+  }
+  for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {
+    proto::RunLocations::Location& location = *update.add_locations();
+    location.set_run_id(run_id);
+    location.add_holder_indexes(run_id % kHolderCount);
+  }
+  RunLocationTable locations(update.plan_hash(), kRunCount);
+  RS_CHECK(locations.apply_update(update).ok());
+
+  // A client without serving memory keeps no connection.
+  const auto client = FetchClient::create(
+      {"reducer", strategy.keep_connections ? layout.serving_bytes : 0, 1, [](const auto&) {}},
+      secret, source);
+  const proto::Interval interval = runs.make_interval(slice_record_count, 2 * slice_record_count);
+  const uint64_t record_count = runs.count_records(interval);
+  const auto window = AlignedBuffer::allocate(record_count * TestRuns::kRecordSize).value();
+  const auto staging = AlignedBuffer::allocate(get_staging_bytes(layout.slot_bytes)).value();
+  const auto return_false = [] { return false; };
+  const WindowRequest request{
+      &locations,        &interval,          record_count, TestRuns::kRecordSize,
+      window.get_span(), staging.get_span(), return_false, return_false};
+
+  const double initial_heap_bytes = mallinfo2().uordblks;
+  const auto slices = client->fetch_window(request).value();
+  const double heap_bytes = mallinfo2().uordblks - initial_heap_bytes;
+  for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {
+    RS_CHECK(std::ranges::equal(slices[run_id], runs.get_slice(run_id, interval)));
+  }
+  const std::clock_t start_time = std::clock();
+  double window_count = 0;
+  while (std::clock() - start_time < CLOCKS_PER_SEC / 2) {
+    RS_CHECK(client->fetch_window(request).ok());
+    ++window_count;
+  }
+  const double seconds_per_window = (std::clock() - start_time) / window_count / CLOCKS_PER_SEC;
+  fmt::print("{:>11} {:<17} {:>10.2f} {:>14.0f} {:>19.1f}\n",
+             slice_record_count * TestRuns::kRecordSize, strategy.name,
+             seconds_per_window / window.size() * 1e9, seconds_per_window / kHolderCount * 1e6,
+             heap_bytes / kHolderCount / kKiB);
+}
+
+}  // namespace
+}  // namespace rangesort::test_records
+
+int main() {
+  using namespace rangesort::test_records;
+  fmt::print("slice_bytes strategy            cpu_s/GB cpu_us/request heap_KiB/connection\n");
+  for (const size_t slice_record_count : {50, 300, 10'000}) {
+    const TestRuns runs(kRunCount, slice_record_count * kPartitionCount, kPartitionCount,
+                        rangesort::BlockCodec::kNone);
+    for (const Strategy& strategy : {Strategy{"unix, persistent", true, true},
+                                     {"unix, per request", true, false},
+                                     {"tls, persistent", false, true},
+                                     {"tls, per request", false, false}}) {
+      measure_strategy(runs, slice_record_count, strategy);
+    }
+  }
+}
