@@ -21,6 +21,7 @@ constexpr auto kMaxRetryDelay = 1000ms;
 constexpr auto kLateWriteThreshold = 5s;
 // A sleep that ends this much too late means that the process was paused.
 constexpr auto kPauseThreshold = 1s;
+constexpr auto kMaxTakeoverExtension = 60s;
 
 bool is_fatal(const Status& status) {
   return absl::IsDataLoss(status) || absl::IsFailedPrecondition(status);
@@ -162,7 +163,7 @@ Status LogDriver::watch_leader(bool has_read_log) {
     previous_error = error;
     has_read_log = has_read_log || error.ok();
     idle_poll_count = has_advanced.value_or(true) ? 0 : idle_poll_count + 1;
-    if (idle_poll_count >= options_.takeover_poll_count) return {};
+    if (idle_poll_count >= get_takeover_poll_count()) return {};
 
     const Clock::time_point wake_time = std::max(Clock::now(), poll_time + options_.poll_interval);
     if (!sleep_until(wake_time)) return absl::CancelledError();
@@ -172,7 +173,7 @@ Status LogDriver::watch_leader(bool has_read_log) {
 
 Status LogDriver::take_over() {
   RS_RETURN_IF_ERROR(inject_fault("coordinator.before_log.epoch"));
-  RS_RETURN_IF_ERROR(log_.take_over(generate_random_id()));
+  RS_RETURN_IF_ERROR(measure_write([&] { return log_.take_over(generate_random_id()); }));
   return inject_fault("coordinator.after_log.epoch");
 }
 
@@ -223,12 +224,27 @@ Status LogDriver::write_records(std::vector<proto::LogRecord> records) {
 
 Status LogDriver::retry_write(const std::function<Status()>& write) {
   for (auto delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    Status status = write();
+    Status status = measure_write(write);
     if (status.ok() || is_fenced(status) || is_fatal(status)) return status;
     log_warning("state log append failed, retrying: {}", get_message(status));
     update_progress([&] { progress_.append_error = status; });
     if (!sleep_until(Clock::now() + delay)) return absl::CancelledError();
   }
+}
+
+Status LogDriver::measure_write(const std::function<Status()>& write) {
+  const Clock::time_point start_time = Clock::now();
+  Status status = write();
+  last_write_durations_ = {last_write_durations_[1], Clock::now() - start_time};
+  return status;
+}
+
+// If writes take longer than the takeover timeout, two coordinators would fence each other without
+// end, so this process's own slow writes extend the timeout. One slow write may be a pause.
+uint32_t LogDriver::get_takeover_poll_count() const {
+  const auto extension =
+      std::min<Clock::duration>(3 * std::ranges::min(last_write_durations_), kMaxTakeoverExtension);
+  return options_.takeover_poll_count + extension / options_.poll_interval;
 }
 
 void LogDriver::start_epoch() {

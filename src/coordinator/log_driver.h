@@ -2,6 +2,7 @@
 // writes records with group commit and renews the lease.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <condition_variable>
 #include <cstdint>
@@ -72,13 +73,16 @@ class LogDriver {
   Status lead_epochs();
   Status write_records(std::vector<proto::LogRecord> records);
   Status retry_write(const std::function<Status()>& write);
+  Status measure_write(const std::function<Status()>& write);
+  uint32_t get_takeover_poll_count() const;
   void start_epoch();
   void start_compaction();
   void update_progress(const std::function<void()>& update);
   // Returns false if a stop was requested.
   bool sleep_until(Clock::time_point deadline);
 
-  StateLog log_;  // Used only by the driver's thread.
+  StateLog log_;                                           // Used only by the driver's thread.
+  std::array<Clock::duration, 2> last_write_durations_{};  // Likewise.
   const LogDriverOptions options_;
   BackgroundThreads& threads_;
   const std::function<void()> on_progress_;

@@ -98,19 +98,22 @@ HttpResponse make_job_response(const std::string& job_id, const ClusterSnapshot&
 
 std::optional<Route> find_route(const std::string& path) {
   const SnapshotQuery cluster_query{.includes_jobs = true, .includes_workers = true};
-  if (path == "/healthz") return Route{{}, make_health_response};
+  if (path == "/healthz") return Route{SnapshotQuery(), make_health_response};
   if (path == "/metrics") return Route{cluster_query, make_metrics_response};
   if (path == "/api/status") return Route{cluster_query, make_status_response};
 
   constexpr std::string_view kJobPrefix = "/api/jobs/";
   if (!path.starts_with(kJobPrefix)) return std::nullopt;
   const std::vector<std::string> components = absl::StrSplit(path.substr(kJobPrefix.size()), '/');
-  const auto make_response = std::bind_front(make_job_response, components[0]);
-  if (components.size() == 1) return Route{{.includes_jobs = true}, make_response};
-  if (components.size() == 2 && components[1] == "details") {
-    return Route{{.details_job_id = components[0]}, make_response};
+  SnapshotQuery job_query;
+  if (components.size() == 1) {
+    job_query.includes_jobs = true;
+  } else if (components.size() == 2 && components[1] == "details") {
+    job_query.details_job_id = components[0];
+  } else {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return Route{job_query, std::bind_front(make_job_response, components[0])};
 }
 
 HttpResponse route_request(const HttpRequest& request, std::string_view token,

@@ -202,10 +202,6 @@ std::vector<Effect> Scheduler::take_effects() {
   return implementation_->context.take_effects();
 }
 
-proto::PersistentState Scheduler::get_snapshot() const {
-  return implementation_->context.get_state();
-}
-
 Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission) const {
   RS_RETURN_IF_ERROR(submission.inputs.status());
   RS_RETURN_IF_ERROR(submission.output_status);

@@ -62,9 +62,6 @@ class Scheduler {
   // Assigns tasks and returns the effects of all events since the last call, in order.
   std::vector<Effect> take_effects();
 
-  // Returns the state after every record emitted so far. Call directly after take_effects.
-  proto::PersistentState get_snapshot() const;
-
   // Fills all of a dry run's reply but `sampled_keys` and `probes`.
   Result<proto::DryRunReply> plan_dry_run(const Submission& submission) const;
 

@@ -1,0 +1,78 @@
+# Example Prometheus rules for one sort a night. They expect a scrape job named "rangesort" with
+# every coordinator of one cluster as a target. See docs/monitoring.md.
+groups:
+  - name: rangesort
+    rules:
+      - alert: RangesortNoLeader
+        expr: absent(rangesort_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator leads. Start one with the same --state; jobs resume by themselves.
+
+      - alert: RangesortCoordinatorDown
+        expr: up{job="rangesort"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Coordinator {{ $labels.instance }} is down, or rejects the scrape's token."
+
+      - alert: RangesortStateLogBlocked
+        expr: rangesort_state_log_blocked == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The leader cannot write to --state. Its log names the cause.
+
+      - alert: RangesortJobFailed
+        expr: rangesort_job_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Job {{ $labels.job_id }} failed. Fix the cause that status names and submit it again."
+
+      - alert: RangesortDeadlineAtRisk
+        expr: rangesort_job_deadline_at_risk == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Job {{ $labels.job_id }} is expected to miss its deadline. Add workers."
+
+      - alert: RangesortJobBlocked
+        expr: rangesort_job_blocked == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Job {{ $labels.job_id }} is blocked. See blocked_reason in its status."
+
+      - alert: RangesortJobStalled
+        expr: rangesort_job_running == 1 and changes(rangesort_job_progress_ratio[5m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Job {{ $labels.job_id }} makes no progress. See its events."
+
+      - alert: RangesortNoRecentSuccess
+        expr: time() - (rangesort_last_success_timestamp_seconds > 0) > 26 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: No job has succeeded for 26 hours. Check that the nightly job was submitted.
+
+      - alert: RangesortLateFiles
+        expr: rangesort_job_late_files > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} input files arrived too late for job {{ $labels.job_id }}. See late_files."
+
+      - alert: RangesortWorkersLost
+        expr: sum(rangesort_workers{state=~"lost|suspect"}) > 0.1 * sum(rangesort_workers{state!="drained"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} workers, more than 10%, are lost or suspect."
+
+      - alert: RangesortScratchLow
+        expr: rangesort_scratch_free_bytes < 0.1 * (rangesort_scratch_free_bytes + rangesort_scratch_used_bytes)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Less than 10% of the scratch space is free.
