@@ -37,7 +37,7 @@ class RunWriter {
     RS_ASSIGN_OR_RETURN(file_, FileWriter::create_file(options_.path, staging,
                                                        {.use_direct_io = options_.use_direct_io,
                                                         .min_span_bytes = kMaxBlockBytes,
-                                                        .fault_point = "worker.scratch.write"}));
+                                                        .fault_point = "scratch.write"}));
     RS_RETURN_IF_ERROR(write_blocks(source, record_buffer));
     RS_RETURN_IF_ERROR(write_trailer());
     const uint64_t stored_bytes = file_->get_stream().get_size_bytes();

@@ -1,0 +1,130 @@
+#include "worker/coordinator_link.h"
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <thread>
+#include <utility>
+
+#include "base/logging.h"
+#include "rpc/message_connection.h"
+
+namespace rangesort {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
+
+constexpr milliseconds kMinRetryDelay(2);
+constexpr milliseconds kMaxRetryDelay(200);
+constexpr milliseconds kWelcomeTimeout(10'000);
+constexpr milliseconds kInitialHeartbeatInterval(250);
+
+// A paused coordinator accepts connections and never answers, and must not keep the worker from
+// its successor for long. An occasional long timeout reaches one that is only overloaded.
+milliseconds get_connect_timeout(size_t address_count, size_t failure_count) {
+  const size_t round = failure_count / address_count;
+  return milliseconds(address_count == 1 || round % 32 == 31 ? 5000 : 1000);
+}
+
+class CoordinatorLink {
+ public:
+  CoordinatorLink(Outbox& outbox, SessionHandler& handler, std::stop_token stop_token)
+      : outbox_(outbox), handler_(handler), stop_token_(std::move(stop_token)) {}
+
+  Status run_sessions(const std::vector<Address>& addresses, const ClusterSecret& secret) {
+    std::vector<Status> logged_errors(addresses.size());
+    for (size_t index = 0; !stop_token_.stop_requested(); index = (index + 1) % addresses.size()) {
+      const Address& address = addresses[index];
+      const auto connection =
+          MessageConnection::connect(address, secret, PeerRole::kWorker,
+                                     get_connect_timeout(addresses.size(), failure_count_));
+      Status error = connection.status();
+      if (connection.ok()) {
+        RS_ASSIGN_OR_RETURN(proto::Hello hello,
+                            handler_.create_hello((*connection)->get_local_address()));
+        error = run_session(**connection, address, std::move(hello));
+        if (error.ok() || stop_token_.stop_requested()) break;
+      } else if (!absl::IsUnavailable(error)) {
+        return error;
+      }
+      if (std::exchange(logged_errors[index], error) != error || failure_count_ == 0) {
+        log_warning("coordinator_unavailable address={}: {}", format_address(address),
+                    get_message(error));
+      }
+      if (++failure_count_ % addresses.size() == 0) {
+        const size_t round = std::min<size_t>(failure_count_ / addresses.size(), 16);
+        std::this_thread::sleep_for(std::min(kMinRetryDelay * (1 << round), kMaxRetryDelay));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  // Returns OK if the coordinator tells the worker to exit, and otherwise why the session ended.
+  Status run_session(MessageConnection& connection, const Address& address, proto::Hello hello) {
+    hello.set_highest_epoch(highest_epoch_);
+    outbox_.open_session(std::move(hello));
+    const std::stop_callback close_on_stop(stop_token_, [&] { connection.close(); });
+    const std::jthread sender(
+        [&](const std::stop_token& stop_token) { send_messages(connection, stop_token); });
+    Status status = receive_messages(connection, address);
+    connection.close();
+    outbox_.close_session();
+    return status;
+  }
+
+  Status receive_messages(MessageConnection& connection, const Address& address) {
+    proto::CoordinatorMessage first_message;
+    RS_RETURN_IF_ERROR(connection.receive_message(first_message, kWelcomeTimeout));
+    if (!first_message.has_welcome()) {
+      return make_error(StatusCode::kDataLoss, "the session does not start with Welcome");
+    }
+    const proto::Welcome& welcome = first_message.welcome();
+    if (welcome.epoch() < highest_epoch_) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "stale coordinator refused: epoch={} is below highest_epoch={}",
+                        welcome.epoch(), highest_epoch_);
+    }
+    highest_epoch_ = welcome.epoch();
+    heartbeat_interval_ = milliseconds(welcome.heartbeat_interval_ms());
+    failure_count_ = 0;
+    log_info("coordinator_connected address={} epoch={}", format_address(address), welcome.epoch());
+    while (true) {
+      proto::CoordinatorMessage message;
+      RS_RETURN_IF_ERROR(
+          connection.receive_message(message, milliseconds(welcome.silence_timeout_ms())));
+      if (message.has_exit()) return absl::OkStatus();
+      RS_RETURN_IF_ERROR(handler_.handle_message(std::move(message)));
+    }
+  }
+
+  void send_messages(MessageConnection& connection, const std::stop_token& stop_token) {
+    Clock::time_point heartbeat_time = Clock::now() + heartbeat_interval_.load();
+    while (!stop_token.stop_requested()) {
+      if (const auto message = outbox_.take_message(heartbeat_time, stop_token)) {
+        if (!connection.send_message(*message).ok()) return;
+      }
+      if (Clock::now() < heartbeat_time) continue;
+      outbox_.add_message(handler_.create_heartbeat());
+      heartbeat_time = Clock::now() + heartbeat_interval_.load();
+    }
+  }
+
+  Outbox& outbox_;
+  SessionHandler& handler_;
+  const std::stop_token stop_token_;
+  uint64_t highest_epoch_ = 0;
+  size_t failure_count_ = 0;  // Since the last Welcome.
+  std::atomic<milliseconds> heartbeat_interval_ = kInitialHeartbeatInterval;
+};
+
+}  // namespace
+
+Status run_coordinator_link(const std::vector<Address>& addresses, const ClusterSecret& secret,
+                            Outbox& outbox, SessionHandler& handler,
+                            const std::stop_token& stop_token) {
+  return CoordinatorLink(outbox, handler, stop_token).run_sessions(addresses, secret);
+}
+
+}  // namespace rangesort

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <stop_token>
+#include <vector>
+
+#include "base/status.h"
+#include "rpc/address.h"
+#include "rpc/cluster_secret.h"
+#include "rpc/worker.pb.h"
+#include "worker/outbox.h"
+
+namespace rangesort {
+
+// The worker's side of a session. No method may wait for a disk or a task.
+class SessionHandler {
+ public:
+  virtual ~SessionHandler() = default;
+
+  // Returns Hello without its epoch, attempts and results. An error ends the worker.
+  virtual Result<proto::Hello> create_hello(const Address& local_address) = 0;
+
+  // Called on another thread than the other methods.
+  virtual proto::WorkerMessage create_heartbeat() const = 0;
+
+  // An error ends the session.
+  virtual Status handle_message(proto::CoordinatorMessage message) = 0;
+};
+
+// Keeps a session with whichever of `addresses` leads, and sends it the messages of `outbox` and
+// heartbeats. Refuses a coordinator whose epoch is below an earlier one. Returns OK on a stop
+// request or when told to exit; returns an error only if no retry can fix it.
+Status run_coordinator_link(const std::vector<Address>& addresses, const ClusterSecret& secret,
+                            Outbox& outbox, SessionHandler& handler,
+                            const std::stop_token& stop_token);
+
+}  // namespace rangesort

@@ -1,0 +1,201 @@
+#include "worker/map_task.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/fault_injection.h"
+#include "base/memory_layout.h"
+#include "dataset/extents.h"
+#include "shuffle/run_reader.h"
+#include "shuffle/run_writer.h"
+#include "sort/checksum.h"
+#include "sort/record_merger.h"
+#include "sort/record_sorter.h"
+#include "worker/messages.h"
+
+namespace rangesort {
+namespace {
+
+// Bounds the time between progress reports and checks for cancellation.
+constexpr uint64_t kMaxReadBytes = 32 * kMiB;
+
+// Accounts for the time and the progress of the source of a run that is being written.
+class MonitoredSource final : public RecordSource {
+ public:
+  MonitoredSource(RecordSource& source, TaskContext& context, double progress_per_record)
+      : source_(source), context_(context), progress_per_record_(progress_per_record) {}
+
+  Result<size_t> read_records(std::span<std::byte> output) override {
+    context_.set_activity(Activity::kSort);
+    RS_ASSIGN_OR_RETURN(const size_t record_count, source_.read_records(output));
+    context_.set_activity(Activity::kScratchWrite);
+    RS_RETURN_IF_ERROR(context_.add_progress(record_count * progress_per_record_));
+    return record_count;
+  }
+
+ private:
+  RecordSource& source_;
+  TaskContext& context_;
+  const double progress_per_record_;
+};
+
+struct SortedFile {
+  ScratchFile file;
+  RunSummary summary;
+};
+
+class SplitSorter {
+ public:
+  SplitSorter(const ExtentList& extents, uint32_t run_id, const ActiveJob& job,
+              ScratchSpace& scratch, std::span<std::byte> slot, TaskContext& context)
+      : extents_(extents),
+        run_id_(run_id),
+        job_(job),
+        scratch_(scratch),
+        context_(context),
+        record_size_(job.plan->layout.get_record_size()),
+        record_count_(get_total_bytes(extents) / record_size_),
+        chunk_count_(
+            divide_rounding_up(record_count_, get_chunk_capacity(slot.size(), record_size_))),
+        progress_per_record_(1.0 / (record_count_ + 1) / (chunk_count_ > 1 ? 3 : 2)),
+        staging_(slot.first(get_staging_bytes(slot.size()))),
+        memory_(slot.subspan(staging_.size())) {}
+
+  Result<SortedFile> sort_split() {
+    if (chunk_count_ <= 1) return sort_chunk(*job_.plan, job_.codec, 0, record_count_);
+    // Chunks are only scanned, so they need no partitions, and never cross the network.
+    const auto chunk_plan =
+        std::make_shared<const RunPlan>(RunPlan{job_.plan->layout, job_.plan->plan_hash});
+    std::vector<SortedFile> chunks;
+    for (uint64_t index = 0, first_record = 0; index < chunk_count_; ++index) {
+      const uint64_t record_count = (record_count_ + index) / chunk_count_;
+      RS_ASSIGN_OR_RETURN(SortedFile chunk,
+                          sort_chunk(*chunk_plan, std::min(job_.codec, BlockCodec::kFast),
+                                     first_record, record_count));
+      chunks.push_back(std::move(chunk));
+      first_record += record_count;
+    }
+    return merge_chunks(chunks, chunk_plan);
+  }
+
+ private:
+  // Fills `records` from the split and returns their checksum.
+  Result<uint64_t> read_input(uint64_t offset_bytes, std::span<std::byte> records) {
+    uint64_t checksum = 0;
+    while (!records.empty()) {
+      const std::span<std::byte> part = take_prefix(
+          records, std::min(records.size(), get_read_size(kMaxReadBytes, record_size_)));
+      context_.set_activity(Activity::kInputRead);
+      RS_RETURN_IF_ERROR(read_extents(extents_, offset_bytes, part));
+      context_.set_activity(Activity::kSort);
+      checksum += compute_record_checksum(part, record_size_);
+      offset_bytes += part.size();
+      RS_RETURN_IF_ERROR(context_.add_progress(progress_per_record_ * part.size() / record_size_));
+    }
+    return checksum;
+  }
+
+  Result<SortedFile> sort_chunk(const RunPlan& plan, BlockCodec codec, uint64_t first_record,
+                                uint64_t record_count) {
+    RS_ASSIGN_OR_RETURN(ScratchFile file, reserve_file(plan, record_count));
+    std::span<std::byte> memory = memory_;
+    const size_t size_bytes = record_count * record_size_;
+    const std::span<std::byte> records =
+        take_prefix(memory, divide_rounding_up(size_bytes, 16) * 16).first(size_bytes);
+    RS_ASSIGN_OR_RETURN(const uint64_t checksum, read_input(first_record * record_size_, records));
+    const std::unique_ptr<RecordSource> sorter = make_record_sorter(
+        plan.layout, records, take_prefix(memory, record_count * kSortBytesPerRecord));
+    return write_file(std::move(file), plan, codec, *sorter, record_count, checksum);
+  }
+
+  Result<SortedFile> merge_chunks(const std::vector<SortedFile>& chunks,
+                                  const std::shared_ptr<const RunPlan>& chunk_plan) {
+    struct ChunkScan {
+      std::unique_ptr<RunReader> reader;
+      std::span<std::byte> buffer;
+      BlockBoundary cursor;
+    };
+    RS_ASSIGN_OR_RETURN(ScratchFile file, reserve_file(*job_.plan, record_count_));
+    std::span<std::byte> memory = memory_;
+    const std::span<std::byte> workspace = take_prefix(memory, kRunWorkspaceBytes);
+    RunIndexCache unused_cache(0);
+    std::vector<ChunkScan> scans;
+    uint64_t checksum = 0;
+    for (const SortedFile& chunk : chunks) {
+      ChunkScan& scan = scans.emplace_back();
+      RS_ASSIGN_OR_RETURN(
+          scan.reader, RunReader::open(chunk.file.get_path(), chunk_plan, run_id_, unused_cache));
+      scan.buffer = take_prefix(memory, kMaxBlockRecordBytes);
+      checksum += chunk.summary.checksum;
+    }
+    const auto read_block = [&](size_t index) {
+      ChunkScan& scan = scans[index];
+      context_.set_activity(Activity::kScratchRead);
+      auto records = scan.reader->read_next_block(scan.cursor, scan.buffer, workspace);
+      if (records.ok()) context_.set_activity(Activity::kSort);
+      return records;
+    };
+    const std::unique_ptr<RecordSource> merger =
+        make_record_merger(chunk_plan->layout, scans.size(), read_block);
+    return write_file(std::move(file), *job_.plan, job_.codec, *merger, record_count_, checksum);
+  }
+
+  Result<ScratchFile> reserve_file(const RunPlan& plan, uint64_t record_count) {
+    context_.set_activity(Activity::kScratchWrite);
+    return scratch_.reserve_file(get_max_run_file_bytes(plan, record_count));
+  }
+
+  Result<SortedFile> write_file(ScratchFile file, const RunPlan& plan, BlockCodec codec,
+                                RecordSource& source, uint64_t record_count,
+                                uint64_t expected_checksum) {
+    context_.set_activity(Activity::kScratchWrite);
+    MonitoredSource monitored_source(source, context_, progress_per_record_);
+    const RunWriteOptions options = {.path = file.get_path(),
+                                     .run_id = run_id_,
+                                     .record_count = record_count,
+                                     .codec = codec,
+                                     .staging = staging_};
+    RS_ASSIGN_OR_RETURN(const RunSummary summary, write_run(plan, options, monitored_source));
+    context_.set_activity(Activity::kSort);
+    if (summary.checksum != expected_checksum) {
+      return make_error(StatusCode::kDataLoss,
+                        "run_id={}: sorted records have checksum={:016x}, expected {:016x}",
+                        run_id_, summary.checksum, expected_checksum);
+    }
+    return SortedFile{std::move(file), summary};
+  }
+
+  const ExtentList& extents_;
+  const uint32_t run_id_;
+  const ActiveJob& job_;
+  ScratchSpace& scratch_;
+  TaskContext& context_;
+  const uint32_t record_size_;
+  const uint64_t record_count_;
+  const uint64_t chunk_count_;
+  const double progress_per_record_;  // In each pass: read, sort and any merge.
+  const std::span<std::byte> staging_;
+  const std::span<std::byte> memory_;
+};
+
+}  // namespace
+
+Status execute_map_task(const proto::MapTask& task, const ActiveJob& job,
+                        const WorkerResources& resources, TaskContext& context,
+                        proto::TaskResult& result) {
+  RS_RETURN_IF_ERROR(inject_fault("map.start"));
+  RS_ASSIGN_OR_RETURN(
+      BufferPool::Lease slot,
+      resources.slots.acquire_buffer(BufferPool::Priority::kHigh, context.get_stop_token()));
+  SplitSorter sorter(task.extents(), result.attempt().index(), job, resources.scratch,
+                     slot->get_span(), context);
+  RS_ASSIGN_OR_RETURN(SortedFile run, sorter.sort_split());
+  slot.reset();
+  context.set_activity(Activity::kScratchWrite);
+  RS_RETURN_IF_ERROR(resources.runs.add_run(job.plan->plan_hash, run.summary, std::move(run.file)));
+  *result.mutable_run() = make_run_message(run.summary);
+  return inject_fault("map.done");
+}
+
+}  // namespace rangesort

@@ -1,0 +1,28 @@
+#include "worker/process_info.h"
+
+#include <sys/utsname.h>
+
+#include <fstream>
+#include <string_view>
+
+#include "base/memory_layout.h"
+
+namespace rangesort {
+
+std::string get_host_name() {
+  utsname names{};
+  ::uname(&names);
+  return names.nodename;
+}
+
+// getrusage(2) would include the peak of the parent process before exec.
+uint64_t get_peak_rss_bytes() {
+  constexpr std::string_view kField = "VmHWM:";
+  std::ifstream status("/proc/self/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(kField)) return std::stoull(line.substr(kField.size())) * kKiB;
+  }
+  return 0;
+}
+
+}  // namespace rangesort

@@ -1,0 +1,18 @@
+// The rebalancer's questions about stored runs. A run that cannot be read is reported to `runs`.
+#pragma once
+
+#include "base/status.h"
+#include "rpc/worker.pb.h"
+#include "worker/task_context.h"
+
+namespace rangesort {
+
+// Sets `result.counts`.
+Status execute_count_query(const proto::CountQuery& query, const RunPlan& plan, RunSource& runs,
+                           TaskContext& context, proto::TaskResult& result);
+
+// Sets `result.samples`.
+Status execute_sample_query(const proto::SampleQuery& query, const RunPlan& plan, RunSource& runs,
+                            TaskContext& context, proto::TaskResult& result);
+
+}  // namespace rangesort

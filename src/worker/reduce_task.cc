@@ -1,0 +1,120 @@
+#include "worker/reduce_task.h"
+
+#include <algorithm>
+
+#include "base/fault_injection.h"
+#include "base/logging.h"
+#include "base/memory_layout.h"
+#include "sort/record_merger.h"
+#include "storage/storage.h"
+#include "worker/range_checker.h"
+
+namespace rangesort {
+namespace {
+
+// Merged records are checked in batches of this size, while they are in the processor's cache.
+constexpr size_t kBatchBytes = 128 * kKiB;
+
+class RangeMerger {
+ public:
+  RangeMerger(const ActiveJob& job, const WorkerResources& resources, TaskContext& context,
+              PendingFile& file, uint64_t record_count)
+      : job_(job),
+        resources_(resources),
+        context_(context),
+        file_(file),
+        record_size_(job.plan->layout.get_record_size()),
+        progress_per_record_(0.5 / (record_count + 1)),
+        checker_(job.plan->layout) {}
+
+  // Returns false, having written nothing, if it gave up its slot before the window was complete.
+  Result<bool> try_write_window(const proto::Window& window) {
+    const std::stop_token stop_token = context_.get_stop_token();
+    context_.set_activity(Activity::kOther);
+    RS_ASSIGN_OR_RETURN(const BufferPool::Lease slot,
+                        resources_.slots.acquire_buffer(BufferPool::Priority::kLow, stop_token));
+    std::span<std::byte> memory = slot->get_span();
+    const std::span<std::byte> staging = take_prefix(memory, get_staging_bytes(slot->size()));
+    context_.set_activity(Activity::kFetch);
+    const auto slices = resources_.fetch_client.fetch_window(
+        {.locations = job_.locations.get(),
+         .interval = &window.interval(),
+         .record_count = window.record_count(),
+         .record_size = record_size_,
+         .window = take_prefix(memory, window.record_count() * record_size_),
+         .staging = staging,
+         .is_cancelled = [&] { return stop_token.stop_requested(); },
+         .should_yield = [&] { return resources_.slots.is_high_priority_blocked(); }});
+    if (absl::IsAborted(slices.status())) return false;
+    RS_RETURN_IF_ERROR(slices.status());
+    RS_RETURN_IF_ERROR(context_.add_progress(window.record_count() * progress_per_record_));
+    RS_RETURN_IF_ERROR(
+        write_records(*make_record_merger(job_.plan->layout, *slices), window.record_count()));
+    return true;
+  }
+
+  const proto::RangeFile& get_summary() const { return checker_.get_summary(); }
+
+ private:
+  Status write_records(RecordSource& source, uint64_t remaining_count) {
+    while (remaining_count > 0) {
+      context_.set_activity(Activity::kOutputWrite);
+      RS_ASSIGN_OR_RETURN(const std::span<std::byte> space, file_.acquire_buffer());
+      context_.set_activity(Activity::kMerge);
+      RS_ASSIGN_OR_RETURN(const size_t record_count,
+                          source.read_records(space.first(std::min(space.size(), kBatchBytes))));
+      RS_CHECK(record_count > 0 && record_count <= remaining_count);
+      remaining_count -= record_count;
+      RS_RETURN_IF_ERROR(checker_.add_records(space.first(record_count * record_size_)));
+      context_.set_activity(Activity::kOutputWrite);
+      RS_RETURN_IF_ERROR(file_.append_buffer(record_count * record_size_));
+      RS_RETURN_IF_ERROR(context_.add_progress(record_count * progress_per_record_));
+    }
+    return absl::OkStatus();
+  }
+
+  const ActiveJob& job_;
+  const WorkerResources& resources_;
+  TaskContext& context_;
+  PendingFile& file_;
+  const uint32_t record_size_;
+  const double progress_per_record_;  // In each of fetch and merge.
+  RangeChecker checker_;
+};
+
+}  // namespace
+
+Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
+                           const WorkerResources& resources, TaskContext& context,
+                           proto::TaskResult& result) {
+  const std::string& url = task.output_url();
+  RS_RETURN_IF_ERROR(inject_fault("reduce.start", url));
+  uint64_t record_count = 0;
+  for (const proto::Window& window : task.range().windows()) record_count += window.record_count();
+  RS_ASSIGN_OR_RETURN(const BufferPool::Lease output_buffer,
+                      resources.output_buffers.acquire_buffer(BufferPool::Priority::kLow,
+                                                              context.get_stop_token()));
+  context.set_activity(Activity::kOutputWrite);
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(url));
+  RS_ASSIGN_OR_RETURN(
+      const std::unique_ptr<PendingFile> file,
+      storage->create_pending_file(url, record_count * job.plan->layout.get_record_size(),
+                                   output_buffer->get_span()));
+
+  RangeMerger merger(job, resources, context, *file, record_count);
+  for (const proto::Window& window : task.range().windows()) {
+    RS_RETURN_IF_ERROR(inject_fault("reduce.window", url));
+    while (true) {
+      RS_ASSIGN_OR_RETURN(const bool is_written, merger.try_write_window(window));
+      if (is_written) break;
+      log_info("slot_yielded range_index={}", result.attempt().index());
+    }
+  }
+  context.set_activity(Activity::kOutputWrite);
+  RS_RETURN_IF_ERROR(file->finish());
+  *result.mutable_range_file() = merger.get_summary();
+  result.mutable_range_file()->set_url(url);
+  return inject_fault("reduce.done", url);
+}
+
+}  // namespace rangesort

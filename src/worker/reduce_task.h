@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/status.h"
+#include "rpc/worker.pb.h"
+#include "worker/task_context.h"
+
+namespace rangesort {
+
+// Fetches and merges each window of the task's range into a durable file, and sets
+// `result.range_file`. Holds an output buffer throughout, but a slot for only one window at a
+// time; while it waits for a run, it gives the slot to any map that needs one.
+Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
+                           const WorkerResources& resources, TaskContext& context,
+                           proto::TaskResult& result);
+
+}  // namespace rangesort

@@ -1,0 +1,227 @@
+#include "worker/scratch_space.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+#include <map>
+#include <regex>
+#include <utility>
+
+#include "base/file_io.h"
+#include "base/random_id.h"
+#include "storage/posix_files.h"
+#include "storage/url.h"
+#include "worker/process_info.h"
+
+namespace rangesort {
+namespace {
+
+constexpr std::string_view kSubdirectoryPrefix = "rangesort-worker-";
+
+struct OwnedFile {
+  std::string path;
+  uint64_t size_bytes = 0;
+  ScratchSpace::TimePoint modification_time;
+  bool is_run = false;
+  uint64_t plan_hash = 0;
+  uint32_t run_id = 0;
+};
+
+std::vector<std::string> list_names(const std::string& directory_path) {
+  return read_directory(directory_path).value_or(std::vector<std::string>());
+}
+
+// Returns the runs and temporary files of a subdirectory.
+std::vector<OwnedFile> list_owned_files(const std::string& directory_path) {
+  std::vector<OwnedFile> files;
+  for (const std::string& name : list_names(directory_path)) {
+    static const std::regex kNamePattern(
+        R"(([0-9a-f]{16})-([0-9]{1,9})-[0-9a-f]{16}\.run|[0-9a-f]{16}\.tmp)");
+    OwnedFile file{join_url(directory_path, name)};
+    std::smatch match;
+    struct stat attributes {};
+    if (!std::regex_match(name, match, kNamePattern) ||
+        ::lstat(file.path.c_str(), &attributes) != 0 || !S_ISREG(attributes.st_mode)) {
+      continue;
+    }
+    file.size_bytes = attributes.st_size;
+    file.modification_time = std::chrono::system_clock::from_time_t(attributes.st_mtime);
+    file.is_run = match[1].matched;
+    if (file.is_run) {
+      file.plan_hash = std::stoull(match[1], nullptr, 16);
+      file.run_id = std::stoul(match[2]);
+    }
+    files.push_back(std::move(file));
+  }
+  return files;
+}
+
+// Returns a closed descriptor if another worker holds the lock.
+Result<FileDescriptor> try_lock_directory(const std::string& path) {
+  RS_ASSIGN_OR_RETURN(FileDescriptor directory, open_file(path, O_RDONLY | O_DIRECTORY));
+  if (::flock(directory.get(), LOCK_EX | LOCK_NB) == 0) return directory;
+  if (errno == EWOULDBLOCK) return FileDescriptor();
+  return make_errno_error(errno, "flock", path);
+}
+
+// The host name and the path enter the id, so that a copy of a directory is another worker.
+Result<std::string> load_worker_id(const std::string& directory_path) {
+  const std::string path = join_url(directory_path, "worker_id");
+  RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDWR | O_CREAT));
+  std::string seed = generate_random_id();
+  if (!read_fully(file.get(), std::as_writable_bytes(std::span(seed)), 0, path).ok()) {
+    RS_RETURN_IF_ERROR(write_fully(file.get(), std::as_bytes(std::span(seed)), 0, path));
+  }
+  const std::string identity = fmt::format("{} {} {}", seed, get_host_name(), directory_path);
+  return fmt::format("{:016x}", XXH3_64bits(identity.data(), identity.size()));
+}
+
+uint64_t get_available_bytes(const std::string& path) {
+  struct statvfs file_system {};
+  if (::statvfs(path.c_str(), &file_system) != 0) return 0;
+  return uint64_t{file_system.f_bavail} * file_system.f_frsize;
+}
+
+}  // namespace
+
+ScratchFile::ScratchFile(std::string path, uint64_t size_bytes, std::atomic<uint64_t>& used_bytes)
+    : path_(std::move(path)), size_bytes_(size_bytes), used_bytes_(used_bytes) {
+  used_bytes_ += size_bytes_;
+}
+
+ScratchFile::ScratchFile(ScratchFile&& other) noexcept
+    : path_(std::exchange(other.path_, {})),
+      size_bytes_(std::exchange(other.size_bytes_, 0)),
+      used_bytes_(other.used_bytes_) {}
+
+ScratchFile::~ScratchFile() {
+  if (!path_.empty()) ::unlink(path_.c_str());
+  used_bytes_ -= size_bytes_;
+}
+
+Status ScratchFile::rename_to_run(uint64_t plan_hash, uint32_t run_id, uint64_t size_bytes) {
+  std::string run_path = fmt::format("{}/{:016x}-{}-{}.run", get_parent_url(path_), plan_hash,
+                                     run_id, generate_random_id());
+  if (std::rename(path_.c_str(), run_path.c_str()) != 0) {
+    return make_errno_error(errno, "rename", path_);
+  }
+  path_ = std::move(run_path);
+  used_bytes_ -= std::exchange(size_bytes_, size_bytes) - size_bytes;
+  return absl::OkStatus();
+}
+
+Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::string>& root_paths,
+                                                         std::optional<uint64_t> limit_bytes) {
+  std::unique_ptr<ScratchSpace> space(new ScratchSpace);
+  space->limit_bytes_ = limit_bytes.value_or(UINT64_MAX);
+  for (const std::string& text : root_paths) {
+    RS_ASSIGN_OR_RETURN(const std::string root_path, normalize_url(text));
+    if (is_s3_url(root_path)) {
+      return make_error(StatusCode::kInvalidArgument, "scratch={} must be a local directory", text);
+    }
+    space->root_paths_.push_back(root_path);
+    RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), lock_subdirectory(root_path));
+  }
+  RS_ASSIGN_OR_RETURN(space->worker_id_, load_worker_id(space->directories_.at(0).path));
+  space->measure_capacity();
+  return space;
+}
+
+Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
+    const std::string& root_path) {
+  std::error_code error;
+  std::filesystem::create_directories(root_path, error);
+  if (error) return make_errno_error(error.value(), "mkdir", root_path);
+  for (size_t index = 0;; ++index) {
+    std::string path = join_url(root_path, fmt::format("{}{}", kSubdirectoryPrefix, index));
+    // Runs hold the user's records, so other users get no access.
+    if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
+      return make_errno_error(errno, "mkdir", path);
+    }
+    RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));
+    if (lock.is_open()) return LockedDirectory{std::move(path), std::move(lock)};
+  }
+}
+
+std::vector<ScratchSpace::RecoveredRun> ScratchSpace::recover_files() {
+  const std::lock_guard lock(mutex_);
+  std::vector<RecoveredRun> runs;
+  for (const LockedDirectory& directory : directories_) {
+    for (const OwnedFile& owned : list_owned_files(directory.path)) {
+      ScratchFile file(owned.path, owned.size_bytes, used_bytes_);
+      if (!owned.is_run) continue;
+      runs.push_back({owned.plan_hash, owned.run_id, owned.modification_time, std::move(file)});
+    }
+  }
+  measure_capacity();
+  return runs;
+}
+
+// Returns the next directory with room, or else just the next one: the file may compress.
+size_t ScratchSpace::choose_directory(uint64_t size_bytes) {
+  for (size_t count = 0;; ++count) {
+    const size_t index = next_directory_index_++ % root_paths_.size();
+    if (count == root_paths_.size() || get_available_bytes(root_paths_[index]) >= size_bytes) {
+      return index;
+    }
+  }
+}
+
+Result<ScratchFile> ScratchSpace::reserve_file(uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  const size_t index = choose_directory(size_bytes);
+  if (const uint64_t used_bytes = used_bytes_; used_bytes + size_bytes > limit_bytes_) {
+    return attach_path(make_error(StatusCode::kResourceExhausted,
+                                  "No space left for scratch: path={}: size_bytes={} and "
+                                  "used_bytes={} exceed --scratch-limit={}",
+                                  root_paths_[index], size_bytes, used_bytes, limit_bytes_),
+                       root_paths_[index]);
+  }
+  LockedDirectory& directory = directories_[index];
+  struct stat attributes {};
+  if (::fstat(directory.lock.get(), &attributes) != 0 || attributes.st_nlink == 0) {
+    RS_ASSIGN_OR_RETURN(directory, lock_subdirectory(root_paths_[index]));  // It was deleted.
+  }
+  return ScratchFile(join_url(directory.path, generate_random_id() + ".tmp"), size_bytes,
+                     used_bytes_);
+}
+
+void ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {
+  for (const std::string& root_path : root_paths_) {
+    for (const std::string& name : list_names(root_path)) {
+      if (!name.starts_with(kSubdirectoryPrefix)) continue;
+      const std::string path = join_url(root_path, name);
+      // The lock is released at once, so that a starting worker does not skip the subdirectory.
+      if (!try_lock_directory(path).value_or(FileDescriptor()).is_open()) continue;
+      for (const OwnedFile& file : list_owned_files(path)) {
+        if (file.modification_time < cutoff) ::unlink(file.path.c_str());
+      }
+    }
+  }
+}
+
+void ScratchSpace::measure_capacity() {
+  std::map<dev_t, uint64_t> available_bytes_by_device;
+  for (const std::string& path : root_paths_) {
+    struct stat attributes {};
+    if (::stat(path.c_str(), &attributes) != 0) continue;
+    available_bytes_by_device[attributes.st_dev] = get_available_bytes(path);
+  }
+  uint64_t capacity_bytes = used_bytes_;
+  for (const auto& [device, size_bytes] : available_bytes_by_device) capacity_bytes += size_bytes;
+  capacity_bytes_ = std::min(capacity_bytes, limit_bytes_);
+}
+
+uint64_t ScratchSpace::get_free_bytes() const {
+  const uint64_t capacity_bytes = capacity_bytes_;
+  return capacity_bytes - std::min(capacity_bytes, get_used_bytes());
+}
+
+}  // namespace rangesort

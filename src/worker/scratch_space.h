@@ -1,0 +1,105 @@
+// The scratch directories of one worker: locks, identity, placement of files and the size limit.
+//
+// A worker locks the first free subdirectory `rangesort-worker-N` of each scratch directory. It
+// holds `worker_id`, unfinished files UNIQUE.tmp and runs PLAN_HASH-RUN_ID-UNIQUE.run. Files with
+// other names are never read or deleted.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+
+namespace rangesort {
+
+// Owns a path in scratch and its share of the size limit. Destruction deletes the file.
+class ScratchFile {
+ public:
+  ScratchFile(ScratchFile&& other) noexcept;
+  ScratchFile& operator=(ScratchFile&&) = delete;
+  ~ScratchFile();
+
+  const std::string& get_path() const { return path_; }
+
+  // Renames a finished temporary file, so that a later process finds it, and counts `size_bytes`
+  // instead of the reserved size.
+  Status rename_to_run(uint64_t plan_hash, uint32_t run_id, uint64_t size_bytes);
+
+  // Makes destruction leave the file.
+  void retain_file() { path_.clear(); }
+
+ private:
+  friend class ScratchSpace;
+  ScratchFile(std::string path, uint64_t size_bytes, std::atomic<uint64_t>& used_bytes);
+
+  std::string path_;
+  uint64_t size_bytes_;
+  std::atomic<uint64_t>& used_bytes_;
+};
+
+// Thread-safe. Must outlive its files.
+class ScratchSpace {
+ public:
+  using TimePoint = std::chrono::system_clock::time_point;
+
+  struct RecoveredRun {
+    uint64_t plan_hash;
+    uint32_t run_id;
+    TimePoint modification_time;
+    ScratchFile file;
+  };
+
+  // Creates and locks the subdirectories. Requires: `root_paths` is not empty.
+  static Result<std::unique_ptr<ScratchSpace>> open(const std::vector<std::string>& root_paths,
+                                                    std::optional<uint64_t> limit_bytes);
+
+  // Equal after a restart on the same directory; different on an emptied or copied one.
+  const std::string& get_worker_id() const { return worker_id_; }
+
+  // Deletes the temporary files of earlier processes and returns their runs, without reading them.
+  // Call it once, before reserve_file.
+  std::vector<RecoveredRun> recover_files();
+
+  // Returns an unused temporary path for at most `size_bytes`, using the directories in turn.
+  // Returns kResourceExhausted if that would exceed the limit.
+  Result<ScratchFile> reserve_file(uint64_t size_bytes);
+
+  // Deletes files older than `cutoff` in the subdirectories that no worker has locked.
+  void delete_abandoned_files(TimePoint cutoff) const;
+
+  // Asks the file systems for the value that get_free_bytes is based on.
+  void measure_capacity();
+
+  // Neither waits for a disk.
+  uint64_t get_free_bytes() const;
+  uint64_t get_used_bytes() const { return used_bytes_; }
+
+ private:
+  struct LockedDirectory {
+    std::string path;
+    FileDescriptor lock;
+  };
+
+  ScratchSpace() = default;
+  static Result<LockedDirectory> lock_subdirectory(const std::string& root_path);
+  size_t choose_directory(uint64_t size_bytes);
+
+  std::vector<std::string> root_paths_;
+  uint64_t limit_bytes_ = 0;
+  std::string worker_id_;
+  std::atomic<uint64_t> used_bytes_ = 0;
+  std::atomic<uint64_t> capacity_bytes_ = 0;
+
+  std::mutex mutex_;
+  std::vector<LockedDirectory> directories_;  // One for each root path.
+  size_t next_directory_index_ = 0;
+};
+
+}  // namespace rangesort

@@ -1,0 +1,14 @@
+// Tasks that use only durable storage, and so need no JobContext.
+#pragma once
+
+#include "base/status.h"
+#include "rpc/worker.pb.h"
+#include "worker/task_context.h"
+
+namespace rangesort {
+
+// Runs a sample, generate or scan task in one of `slots`, or a probe task without one.
+Status execute_storage_task(const proto::Task& task, BufferPool& slots, TaskContext& context,
+                            proto::TaskResult& result);
+
+}  // namespace rangesort

@@ -1,0 +1,100 @@
+#include "worker/task_executor.h"
+
+#include <utility>
+
+#include "base/logging.h"
+#include "worker/map_task.h"
+#include "worker/query_task.h"
+#include "worker/reduce_task.h"
+#include "worker/storage_tasks.h"
+
+namespace rangesort {
+namespace {
+
+bool needs_job(const proto::Task& task) {
+  return task.has_map() || task.has_reduce() || task.has_count_query() || task.has_sample_query();
+}
+
+}  // namespace
+
+TaskExecutor::TaskExecutor(const WorkerResources& resources,
+                           std::function<void(proto::TaskResult)> on_result)
+    : resources_(resources), on_result_(std::move(on_result)) {}
+
+TaskExecutor::~TaskExecutor() {
+  std::unique_lock lock(mutex_);
+  for (RunningTask& running : tasks_) running.context.request_stop();
+  task_ended_.wait(lock, [&] { return tasks_.empty(); });
+}
+
+void TaskExecutor::start_task(proto::Task task, std::shared_ptr<const ActiveJob> job) {
+  const std::lock_guard lock(mutex_);
+  const auto running = tasks_.emplace(tasks_.end());
+  if (needs_job(task)) running->job = std::move(job);
+  running->task = std::move(task);
+  running->thread = std::jthread([this, running] { run_task(running); });
+}
+
+void TaskExecutor::abort_attempt(const std::string& attempt_id) {
+  const std::lock_guard lock(mutex_);
+  for (RunningTask& running : tasks_) {
+    if (running.task.attempt().attempt_id() == attempt_id) running.context.request_stop();
+  }
+}
+
+void TaskExecutor::abort_job_tasks(const ActiveJob& job) {
+  const std::lock_guard lock(mutex_);
+  for (RunningTask& running : tasks_) {
+    if (running.job.get() == &job) running.context.request_stop();
+  }
+}
+
+void TaskExecutor::add_progress(proto::Heartbeat& heartbeat) const {
+  const std::lock_guard lock(mutex_);
+  for (const RunningTask& running : tasks_) {
+    proto::Heartbeat::Progress& progress = *heartbeat.add_progress();
+    progress.set_attempt_id(running.task.attempt().attempt_id());
+    progress.set_fraction(running.context.get_progress());
+  }
+}
+
+Status TaskExecutor::execute_task(RunningTask& running, proto::TaskResult& result) const {
+  const proto::Task& task = running.task;
+  TaskContext& context = running.context;
+  if (!needs_job(task)) return execute_storage_task(task, resources_.slots, context, result);
+  if (running.job == nullptr) {
+    return make_error(StatusCode::kInternal, "job_id={} has no context on this worker",
+                      task.attempt().job_id());
+  }
+  const ActiveJob& job = *running.job;
+  if (task.has_map()) return execute_map_task(task.map(), job, resources_, context, result);
+  if (task.has_count_query()) {
+    return execute_count_query(task.count_query(), *job.plan, resources_.runs, context, result);
+  }
+  if (task.has_sample_query()) {
+    return execute_sample_query(task.sample_query(), *job.plan, resources_.runs, context, result);
+  }
+  return execute_reduce_task(task.reduce(), job, resources_, context, result);
+}
+
+void TaskExecutor::run_task(std::list<RunningTask>::iterator running) {
+  const proto::Attempt& attempt = running->task.attempt();
+  proto::TaskResult result;
+  *result.mutable_attempt() = attempt;
+  const Status status = execute_task(*running, result);
+  running->context.finish_result(status, result);
+  if (!status.ok() && !absl::IsCancelled(status)) {
+    log_warning("task_failed kind={} index={} attempt_id={}: {}",
+                proto::TaskKind_Name(attempt.kind()), attempt.index(), attempt.attempt_id(),
+                get_message(status));
+  }
+  on_result_(std::move(result));
+
+  std::jthread previous_thread;
+  const std::lock_guard lock(mutex_);
+  previous_thread = std::exchange(last_ended_thread_, std::move(running->thread));
+  tasks_.erase(running);
+  task_ended_.notify_all();
+}
+
+}  // namespace rangesort

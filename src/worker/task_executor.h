@@ -1,0 +1,53 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include "rpc/worker.pb.h"
+#include "worker/task_context.h"
+
+namespace rangesort {
+
+// Runs each task on a thread of its own. Thread-safe; only the destructor waits for a task.
+class TaskExecutor {
+ public:
+  // `on_result` gets the one result of each task, after the task has released its buffers.
+  TaskExecutor(const WorkerResources& resources, std::function<void(proto::TaskResult)> on_result);
+
+  // Aborts all tasks and waits for them.
+  ~TaskExecutor();
+
+  // `job` is the last JobContext of the session, or null.
+  void start_task(proto::Task task, std::shared_ptr<const ActiveJob> job);
+
+  void abort_attempt(const std::string& attempt_id);
+  void abort_job_tasks(const ActiveJob& job);
+
+  void add_progress(proto::Heartbeat& heartbeat) const;
+
+ private:
+  struct RunningTask {
+    proto::Task task;
+    std::shared_ptr<const ActiveJob> job;  // Null unless the task uses it.
+    TaskContext context;
+    std::jthread thread;
+  };
+
+  Status execute_task(RunningTask& running, proto::TaskResult& result) const;
+  void run_task(std::list<RunningTask>::iterator running);
+
+  const WorkerResources resources_;
+  const std::function<void(proto::TaskResult)> on_result_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable task_ended_;
+  std::list<RunningTask> tasks_;
+  std::jthread last_ended_thread_;  // Joined by the next task that ends.
+};
+
+}  // namespace rangesort

@@ -1,0 +1,225 @@
+#include "worker/worker_service.h"
+
+#include <unistd.h>
+
+#include <utility>
+
+#include "base/logging.h"
+#include "base/random_id.h"
+#include "rpc/socket.h"
+#include "storage/retry_status.h"
+#include "worker/messages.h"
+#include "worker/process_info.h"
+
+namespace rangesort {
+namespace {
+
+constexpr std::chrono::seconds kMaintenancePeriod(1);
+constexpr uint64_t kPeriodsPerDirectoryScan = 3600;
+
+Status check_options(const WorkerOptions& options) {
+  if (options.memory_bytes < kMinWorkerMemoryBytes) {
+    return make_error(StatusCode::kInvalidArgument, "memory={} is below the minimum of {} bytes",
+                      options.memory_bytes, kMinWorkerMemoryBytes);
+  }
+  if (options.thread_count == 0) {
+    return make_error(StatusCode::kInvalidArgument, "threads=0 must be at least 1");
+  }
+  if (options.scratch_directories.empty()) {
+    return make_error(StatusCode::kInvalidArgument, "a worker needs a scratch directory");
+  }
+  return absl::OkStatus();
+}
+
+bool is_wildcard_host(const std::string& host) { return host == "0.0.0.0" || host == "::"; }
+
+}  // namespace
+
+Result<std::unique_ptr<WorkerService>> WorkerService::create(const WorkerOptions& options) {
+  RS_RETURN_IF_ERROR(check_options(options));
+  RS_ASSIGN_OR_RETURN(ClusterSecret secret, ClusterSecret::load(options.secret_file));
+  std::unique_ptr<WorkerService> service(new WorkerService(options, std::move(secret)));
+  RS_RETURN_IF_ERROR(service->parse_addresses());
+  RS_RETURN_IF_ERROR(service->create_components());
+  return service;
+}
+
+WorkerService::WorkerService(WorkerOptions options, ClusterSecret secret)
+    : options_(std::move(options)),
+      secret_(std::move(secret)),
+      memory_layout_(compute_memory_layout(options_.memory_bytes, options_.thread_count)),
+      incarnation_(generate_random_id()) {}
+
+Status WorkerService::parse_addresses() {
+  RS_ASSIGN_OR_RETURN(coordinator_addresses_, parse_address_list(options_.coordinator_addresses));
+  for (const Address& address : coordinator_addresses_) {
+    RS_RETURN_IF_ERROR(secret_.check_address(address));
+  }
+  if (!options_.listen_address.empty()) {
+    RS_ASSIGN_OR_RETURN(listen_address_, parse_address(options_.listen_address));
+  }
+  if (!options_.advertise_address.empty()) {
+    RS_ASSIGN_OR_RETURN(advertise_address_, parse_address(options_.advertise_address));
+  }
+  return absl::OkStatus();
+}
+
+Status WorkerService::create_components() {
+  const auto report_lost_run = [this](uint64_t plan_hash, uint32_t run_id, const Status& reason) {
+    proto::WorkerMessage message;
+    message.mutable_runs_lost()->set_plan_hash(plan_hash);
+    message.mutable_runs_lost()->add_run_ids(run_id);
+    message.mutable_runs_lost()->set_reason(get_message(reason));
+    outbox_.add_message(std::move(message));
+  };
+  const auto report_fetch_problem = [this](const proto::FetchProblem& problem) {
+    proto::WorkerMessage message;
+    *message.mutable_fetch_problem() = problem;
+    outbox_.add_message(std::move(message));
+  };
+  const MemoryLayout& layout = memory_layout_;
+  RS_ASSIGN_OR_RETURN(
+      scratch_, ScratchSpace::open(options_.scratch_directories, options_.scratch_limit_bytes));
+  runs_ = std::make_unique<RunStore>(
+      *scratch_, RunStore::Options{.index_cache_bytes = layout.serving_bytes / 2,
+                                   .max_open_run_count = raise_open_file_limit() / 8,
+                                   .on_run_lost = report_lost_run});
+  RS_ASSIGN_OR_RETURN(slots_, BufferPool::create(layout.slot_count, layout.slot_bytes));
+  RS_ASSIGN_OR_RETURN(output_buffers_,
+                      BufferPool::create(layout.slot_count, layout.output_buffer_bytes));
+  if (listen_address_) RS_RETURN_IF_ERROR(start_fetch_server(*listen_address_));
+  fetch_client_ = FetchClient::create({.worker_id = scratch_->get_worker_id(),
+                                       .serving_bytes = layout.serving_bytes,
+                                       .slot_count = layout.slot_count,
+                                       .report_problem = report_fetch_problem},
+                                      secret_, *runs_);
+  executor_ = std::make_unique<TaskExecutor>(
+      WorkerResources{*scratch_, *runs_, *slots_, *output_buffers_, *fetch_client_},
+      [this](proto::TaskResult result) { outbox_.add_result(std::move(result)); });
+  maintenance_thread_ =
+      std::make_unique<MaintenanceThread>(kMaintenancePeriod, [this] { maintain_scratch(); });
+  log_info("worker_started worker_id={} slot_count={} slot_bytes={} scratch_used_bytes={}",
+           scratch_->get_worker_id(), layout.slot_count, layout.slot_bytes,
+           scratch_->get_used_bytes());
+  return absl::OkStatus();
+}
+
+Status WorkerService::start_fetch_server(const Address& address) {
+  const FetchServerOptions options = {.listen_address = address,
+                                      .worker_id = scratch_->get_worker_id(),
+                                      .serving_bytes = memory_layout_.serving_bytes,
+                                      .thread_count = options_.thread_count};
+  RS_ASSIGN_OR_RETURN(fetch_server_, FetchServer::start(options, secret_, *runs_));
+  return absl::OkStatus();
+}
+
+Status WorkerService::serve_coordinator(const std::stop_token& stop_token) {
+  return run_coordinator_link(coordinator_addresses_, secret_, outbox_, *this, stop_token);
+}
+
+void WorkerService::maintain_scratch() {
+  const auto cutoff = std::chrono::system_clock::now() - options_.run_retention;
+  runs_->delete_unused_runs(cutoff);
+  if (++maintenance_count_ % kPeriodsPerDirectoryScan == 0) {
+    scratch_->delete_abandoned_files(cutoff);
+  }
+  scratch_->measure_capacity();
+}
+
+Result<proto::Hello> WorkerService::create_hello(const Address& local_address) {
+  if (!fetch_server_) RS_RETURN_IF_ERROR(start_fetch_server({local_address.host, 0}));
+  Address address = advertise_address_.value_or(fetch_server_->get_address());
+  if (is_wildcard_host(address.host)) address.host = local_address.host;
+  if (address.port == 0) address.port = fetch_server_->get_address().port;
+  // Between hosts, a byte on the wire costs more than the processor time that removes it.
+  codec_ = is_loopback_address(address) ? BlockCodec::kFast : BlockCodec::kStrong;
+
+  proto::Hello hello;
+  hello.set_worker_id(scratch_->get_worker_id());
+  hello.set_incarnation(incarnation_);
+  hello.set_address(format_address(address));
+  hello.set_host(get_host_name());
+  hello.set_process_id(::getpid());
+  hello.set_memory_bytes(options_.memory_bytes);
+  hello.set_thread_count(options_.thread_count);
+  hello.set_scratch_free_bytes(scratch_->get_free_bytes());
+  hello.set_scratch_path(options_.scratch_directories.front());
+  for (const uint64_t plan_hash : runs_->get_plan_hashes()) hello.add_stored_plan_hashes(plan_hash);
+  return hello;
+}
+
+proto::WorkerMessage WorkerService::create_heartbeat() const {
+  proto::WorkerMessage message;
+  proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_scratch_free_bytes(scratch_->get_free_bytes());
+  heartbeat.set_scratch_used_bytes(scratch_->get_used_bytes());
+  heartbeat.set_peak_rss_bytes(get_peak_rss_bytes());
+  heartbeat.set_storage_error(get_storage_retry_error());
+  executor_->add_progress(heartbeat);
+  return message;
+}
+
+Status WorkerService::handle_message(proto::CoordinatorMessage message) {
+  using Message = proto::CoordinatorMessage;
+  switch (message.body_case()) {
+    case Message::kJobContext:
+      return activate_job(message.job_context());
+    case Message::kRunLocations:
+      return job_ ? job_->locations->apply_update(message.run_locations()) : absl::OkStatus();
+    case Message::kTask:
+      outbox_.add_running_attempt(message.task().attempt());
+      executor_->start_task(std::move(*message.mutable_task()), job_);
+      break;
+    case Message::kAbortAttemptId:
+      executor_->abort_attempt(message.abort_attempt_id());
+      break;
+    case Message::kAcknowledgedAttemptId:
+      outbox_.acknowledge_result(message.acknowledged_attempt_id());
+      break;
+    case Message::kReleasedPlanHash:
+      release_plan(message.released_plan_hash());
+      break;
+    default:
+      break;
+  }
+  return absl::OkStatus();
+}
+
+Status WorkerService::activate_job(const proto::JobContext& context) {
+  const uint64_t plan_hash = context.partitioning().plan_hash();
+  if (!job_ || job_->plan->plan_hash != plan_hash) {
+    deactivate_job();
+    RS_ASSIGN_OR_RETURN(RecordLayout layout,
+                        RecordLayout::parse(context.key(), context.record_size()));
+    RunPlan plan = {std::move(layout), plan_hash, read_cut_messages(context.partitioning().cuts())};
+    job_ = std::make_shared<const ActiveJob>(
+        ActiveJob{std::make_shared<const RunPlan>(std::move(plan)),
+                  std::make_unique<RunLocationTable>(plan_hash, context.run_count()), codec_});
+  }
+  runs_->activate_plan(job_->plan);
+  maintenance_thread_->post_work([this, plan_hash] {
+    proto::WorkerMessage message;
+    message.mutable_inventory()->set_plan_hash(plan_hash);
+    for (const RunSummary& run : runs_->read_inventory(plan_hash)) {
+      *message.mutable_inventory()->add_runs() = make_run_message(run);
+    }
+    outbox_.add_message(std::move(message));
+  });
+  return absl::OkStatus();
+}
+
+void WorkerService::deactivate_job() {
+  if (job_) executor_->abort_job_tasks(*job_);
+  job_.reset();
+}
+
+void WorkerService::release_plan(uint64_t plan_hash) {
+  if (job_ && job_->plan->plan_hash == plan_hash) deactivate_job();
+  const auto files = std::make_shared<std::vector<ScratchFile>>(runs_->remove_plan(plan_hash));
+  maintenance_thread_->post_work([this, files] {
+    files->clear();
+    outbox_.add_message(create_heartbeat());  // The next job may be waiting for this space.
+  });
+}
+
+}  // namespace rangesort

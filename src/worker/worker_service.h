@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "shuffle/fetch_server.h"
+#include "worker/coordinator_link.h"
+#include "worker/maintenance_thread.h"
+#include "worker/task_executor.h"
+#include "worker/worker.h"
+
+namespace rangesort {
+
+// Owns the parts of a worker and applies the coordinator's messages to them. Destruction aborts
+// the tasks and waits for them.
+class WorkerService final : private SessionHandler {
+ public:
+  // Checks `options`, locks the scratch directories and maps the memory budget.
+  static Result<std::unique_ptr<WorkerService>> create(const WorkerOptions& options);
+
+  // See run_coordinator_link.
+  Status serve_coordinator(const std::stop_token& stop_token);
+
+ private:
+  WorkerService(WorkerOptions options, ClusterSecret secret);
+
+  Status parse_addresses();
+  Status create_components();
+  Status start_fetch_server(const Address& address);
+  void maintain_scratch();
+
+  Result<proto::Hello> create_hello(const Address& local_address) override;
+  proto::WorkerMessage create_heartbeat() const override;
+  Status handle_message(proto::CoordinatorMessage message) override;
+
+  Status activate_job(const proto::JobContext& context);
+  void deactivate_job();
+  void release_plan(uint64_t plan_hash);
+
+  const WorkerOptions options_;
+  const ClusterSecret secret_;
+  const MemoryLayout memory_layout_;
+  const std::string incarnation_;
+  std::vector<Address> coordinator_addresses_;
+  std::optional<Address> listen_address_;
+  std::optional<Address> advertise_address_;
+
+  // Used only by the thread in serve_coordinator.
+  BlockCodec codec_ = BlockCodec::kNone;
+  std::shared_ptr<const ActiveJob> job_;
+
+  // Used only by the maintenance thread.
+  uint64_t maintenance_count_ = 0;
+
+  // Each uses only those before it.
+  Outbox outbox_;
+  std::unique_ptr<ScratchSpace> scratch_;
+  std::unique_ptr<RunStore> runs_;
+  std::unique_ptr<BufferPool> slots_;
+  std::unique_ptr<BufferPool> output_buffers_;
+  std::unique_ptr<FetchServer> fetch_server_;
+  std::unique_ptr<FetchClient> fetch_client_;
+  std::unique_ptr<TaskExecutor> executor_;
+  std::unique_ptr<MaintenanceThread> maintenance_thread_;
+};
+
+}  // namespace rangesort
