@@ -27,6 +27,8 @@ StatusCode get_status_code(int error_number) {
     case EDQUOT:
     case EFBIG:
       return StatusCode::kResourceExhausted;
+    case EMFILE:
+    case ENFILE:
     case ESTALE:
     case ETIMEDOUT:
       return StatusCode::kUnavailable;

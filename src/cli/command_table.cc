@@ -275,7 +275,7 @@ Result<ExitStatus> run_coordinator_command(const CommandOptions& options) {
 }
 
 Result<ExitStatus> run_worker_command(const CommandOptions& options) {
-  RS_RETURN_IF_ERROR(run_worker(options.worker));
+  RS_RETURN_IF_ERROR(run_worker(options.worker).status());
   return ExitStatus::kSuccess;
 }
 

@@ -63,16 +63,14 @@ class SplitSorter {
         memory_(slot.subspan(staging_.size())) {}
 
   Result<SortedFile> sort_split() {
-    if (chunk_count_ <= 1) return sort_chunk(*job_.plan, job_.codec, 0, record_count_);
-    // Chunks are only scanned, so they need no partitions, and never cross the network.
+    if (chunk_count_ <= 1) return sort_chunk(*job_.plan, 0, record_count_);
+    // Chunks are only scanned, so they need no partitions.
     const auto chunk_plan =
         std::make_shared<const RunPlan>(RunPlan{job_.plan->layout, job_.plan->plan_hash});
     std::vector<SortedFile> chunks;
     for (uint64_t index = 0, first_record = 0; index < chunk_count_; ++index) {
       const uint64_t record_count = (record_count_ + index) / chunk_count_;
-      RS_ASSIGN_OR_RETURN(SortedFile chunk,
-                          sort_chunk(*chunk_plan, std::min(job_.codec, BlockCodec::kFast),
-                                     first_record, record_count));
+      RS_ASSIGN_OR_RETURN(SortedFile chunk, sort_chunk(*chunk_plan, first_record, record_count));
       chunks.push_back(std::move(chunk));
       first_record += record_count;
     }
@@ -96,8 +94,7 @@ class SplitSorter {
     return checksum;
   }
 
-  Result<SortedFile> sort_chunk(const RunPlan& plan, BlockCodec codec, uint64_t first_record,
-                                uint64_t record_count) {
+  Result<SortedFile> sort_chunk(const RunPlan& plan, uint64_t first_record, uint64_t record_count) {
     RS_ASSIGN_OR_RETURN(ScratchFile file, reserve_file(plan, record_count));
     std::span<std::byte> memory = memory_;
     const size_t size_bytes = record_count * record_size_;
@@ -106,7 +103,7 @@ class SplitSorter {
     RS_ASSIGN_OR_RETURN(const uint64_t checksum, read_input(first_record * record_size_, records));
     const std::unique_ptr<RecordSource> sorter = make_record_sorter(
         plan.layout, records, take_prefix(memory, record_count * kSortBytesPerRecord));
-    return write_file(std::move(file), plan, codec, *sorter, record_count, checksum);
+    return write_file(std::move(file), plan, *sorter, record_count, checksum);
   }
 
   Result<SortedFile> merge_chunks(const std::vector<SortedFile>& chunks,
@@ -138,7 +135,7 @@ class SplitSorter {
     };
     const std::unique_ptr<RecordSource> merger =
         make_record_merger(chunk_plan->layout, scans.size(), read_block);
-    return write_file(std::move(file), *job_.plan, job_.codec, *merger, record_count_, checksum);
+    return write_file(std::move(file), *job_.plan, *merger, record_count_, checksum);
   }
 
   Result<ScratchFile> reserve_file(const RunPlan& plan, uint64_t record_count) {
@@ -146,15 +143,13 @@ class SplitSorter {
     return scratch_.reserve_file(get_max_run_file_bytes(plan, record_count));
   }
 
-  Result<SortedFile> write_file(ScratchFile file, const RunPlan& plan, BlockCodec codec,
-                                RecordSource& source, uint64_t record_count,
-                                uint64_t expected_checksum) {
+  Result<SortedFile> write_file(ScratchFile file, const RunPlan& plan, RecordSource& source,
+                                uint64_t record_count, uint64_t expected_checksum) {
     context_.set_activity(Activity::kScratchWrite);
     MonitoredSource monitored_source(source, context_, progress_per_record_);
     const RunWriteOptions options = {.path = file.get_path(),
                                      .run_id = run_id_,
                                      .record_count = record_count,
-                                     .codec = codec,
                                      .staging = staging_};
     RS_ASSIGN_OR_RETURN(const RunSummary summary, write_run(plan, options, monitored_source));
     context_.set_activity(Activity::kSort);

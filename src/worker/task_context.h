@@ -9,7 +9,6 @@
 
 #include "base/status.h"
 #include "rpc/worker.pb.h"
-#include "shuffle/block_codec.h"
 #include "shuffle/fetch_client.h"
 #include "shuffle/run_location_table.h"
 #include "shuffle/run_plan.h"
@@ -32,7 +31,6 @@ struct WorkerResources {
 struct ActiveJob {
   std::shared_ptr<const RunPlan> plan;
   std::unique_ptr<RunLocationTable> locations;
-  BlockCodec codec = BlockCodec::kNone;
 };
 
 enum class Activity {

@@ -17,7 +17,7 @@ constexpr std::chrono::seconds kShutdownTimeout(2);
 
 }  // namespace
 
-Status run_worker(const WorkerOptions& options) {
+Result<WorkerExit> run_worker(const WorkerOptions& options) {
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
   sigaddset(&stop_signals, SIGTERM);
@@ -28,22 +28,22 @@ Status run_worker(const WorkerOptions& options) {
 
   RS_ASSIGN_OR_RETURN(std::unique_ptr<WorkerService> service, WorkerService::create(options));
   const std::stop_source stop_source;
-  std::future<Status> status = std::async(std::launch::async, [&] {
-    Status link_status = service->serve_coordinator(stop_source.get_token());
-    // After an error there is no timeout, because the caller must get to report that error.
-    if (link_status.ok()) ::kill(::getpid(), SIGTERM);
+  auto worker_exit = std::async(std::launch::async, [&]() -> Result<WorkerExit> {
+    const Status status = service->serve_coordinator(stop_source.get_token());
+    const bool is_signalled = stop_source.stop_requested();
     service.reset();
-    if (!link_status.ok()) ::kill(::getpid(), SIGTERM);
-    return link_status;
+    ::kill(::getpid(), SIGTERM);  // Ends sigwait.
+    RS_RETURN_IF_ERROR(status);
+    return is_signalled ? WorkerExit::kSignalled : WorkerExit::kDrained;
   });
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);
   stop_source.request_stop();
-  if (status.wait_for(kShutdownTimeout) == std::future_status::timeout) {
+  if (worker_exit.wait_for(kShutdownTimeout) == std::future_status::timeout) {
     log_warning("worker_stopped with blocked threads after timeout={}s", kShutdownTimeout.count());
     std::_Exit(EXIT_SUCCESS);
   }
-  return status.get();
+  return worker_exit.get();
 }
 
 }  // namespace rangesort

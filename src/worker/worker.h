@@ -27,10 +27,12 @@ struct WorkerOptions {
   std::chrono::seconds run_retention = std::chrono::hours(72);
 };
 
-// Blocks until the worker is drained or the process receives SIGTERM or SIGINT, and then returns
-// OK. Waits indefinitely for a coordinator. Returns kInvalidArgument for invalid options, and
+enum class WorkerExit { kSignalled, kDrained };
+
+// Blocks until the worker is drained or the process receives SIGTERM or SIGINT.
+// Waits indefinitely for a coordinator. Returns kInvalidArgument for invalid options, and
 // another error for an unusable scratch directory, a wrong secret or another protocol version.
 // Call it before the process starts any thread, so that every thread blocks the two signals.
-Status run_worker(const WorkerOptions& options);
+Result<WorkerExit> run_worker(const WorkerOptions& options);
 
 }  // namespace rangesort

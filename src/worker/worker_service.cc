@@ -131,8 +131,6 @@ Result<proto::Hello> WorkerService::create_hello(const Address& local_address) {
   Address address = advertise_address_.value_or(fetch_server_->get_address());
   if (is_wildcard_host(address.host)) address.host = local_address.host;
   if (address.port == 0) address.port = fetch_server_->get_address().port;
-  // Between hosts, a byte on the wire costs more than the processor time that removes it.
-  codec_ = is_loopback_address(address) ? BlockCodec::kFast : BlockCodec::kStrong;
 
   proto::Hello hello;
   hello.set_worker_id(scratch_->get_worker_id());
@@ -194,7 +192,7 @@ Status WorkerService::activate_job(const proto::JobContext& context) {
     RunPlan plan = {std::move(layout), plan_hash, read_cut_messages(context.partitioning().cuts())};
     job_ = std::make_shared<const ActiveJob>(
         ActiveJob{std::make_shared<const RunPlan>(std::move(plan)),
-                  std::make_unique<RunLocationTable>(plan_hash, context.run_count()), codec_});
+                  std::make_unique<RunLocationTable>(plan_hash, context.run_count())});
   }
   runs_->activate_plan(job_->plan);
   maintenance_thread_->post_work([this, plan_hash] {

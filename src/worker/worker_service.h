@@ -49,7 +49,6 @@ class WorkerService final : private SessionHandler {
   std::optional<Address> advertise_address_;
 
   // Used only by the thread in serve_coordinator.
-  BlockCodec codec_ = BlockCodec::kNone;
   std::shared_ptr<const ActiveJob> job_;
 
   // Used only by the maintenance thread.
