@@ -175,10 +175,12 @@ class Server {
     }
     const int64_t now_ms = get_scheduler_time_ms(iteration_time_);
     if (progress.election) {
-      const SchedulerOptions options{.epoch = progress.epoch,
-                                     .epoch_id = progress.election->epoch_id,
-                                     .retain_failed_ms = options_.retain_failed_ms,
-                                     .discard_sample = !inject_fault("coordinator.sample").ok()};
+      const SchedulerOptions options{
+          .epoch = progress.epoch,
+          .epoch_id = progress.election->epoch_id,
+          .retain_failed_ms = options_.retain_failed_ms,
+          .discard_sample = !inject_fault("coordinator.sample").ok(),
+          .force_map_merge = !inject_fault("coordinator.map_merge").ok()};
       leader_ =
           std::make_shared<Leader>(Leader::Services{*message_server_, log_, events_, threads_},
                                    options, std::move(progress.election->state), now_ms);

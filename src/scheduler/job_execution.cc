@@ -117,7 +117,8 @@ void JobExecution::plan_job() {
   const std::vector<WorkerCapacity> capacities = get_worker_capacities(workers_);
   if (job_.input_bytes() > 0 && capacities.empty()) return;
 
-  Result<proto::Plan> plan = create_plan(job_, layout_, capacities);
+  Result<proto::Plan> plan =
+      create_plan(job_, layout_, capacities, context_.get_options().force_map_merge);
   if (!plan.ok()) {
     error_ = convert_to_job_error("plan_impossible", plan.status());
     return;

@@ -93,7 +93,7 @@ uint64_t choose_window_count(uint64_t record_count, uint64_t window_capacity,
 }
 
 uint64_t choose_split_count(uint64_t record_count, const RecordLayout& layout,
-                            const ClusterCapacity& cluster) {
+                            const ClusterCapacity& cluster, bool force_map_merge) {
   const uint32_t record_size = layout.get_record_size();
   const uint64_t input_bytes = record_count * record_size;
   const uint64_t chunk_count =
@@ -106,6 +106,7 @@ uint64_t choose_split_count(uint64_t record_count, const RecordLayout& layout,
       cluster.slot_bytes / 8 / (kMergeBytesPerRun + layout.get_key_size());
   uint64_t fan_in = divide_rounding_up(chunk_count, max_run_count);
   if (slice_bytes < kMinSliceBytes) fan_in = std::max(fan_in, kPreferredSliceBytes / slice_bytes);
+  if (force_map_merge) fan_in = chunk_count;
   fan_in = std::min(fan_in, get_max_merge_fan_in(cluster.slot_bytes));
   const uint64_t required_count = divide_rounding_up(chunk_count, fan_in);
   return std::min(record_count, choose_task_count(required_count, input_bytes, cluster));
@@ -165,14 +166,14 @@ void plan_sample(uint64_t record_count, const RecordLayout& layout, const Cluste
 }  // namespace
 
 Result<proto::Plan> create_plan(const proto::JobRecord& job, const RecordLayout& layout,
-                                const std::vector<WorkerCapacity>& workers) {
+                                const std::vector<WorkerCapacity>& workers, bool force_map_merge) {
   proto::Plan plan;
   const uint32_t record_size = layout.get_record_size();
   const uint64_t record_count = job.input_bytes() / record_size;
   if (record_count == 0) return plan;
 
   const ClusterCapacity cluster = sum_capacity(workers);
-  const uint64_t split_count = choose_split_count(record_count, layout, cluster);
+  const uint64_t split_count = choose_split_count(record_count, layout, cluster, force_map_merge);
   const uint64_t window_capacity =
       get_window_capacity(cluster.slot_bytes, record_size, layout.get_key_size(), split_count);
   if (window_capacity * record_size < cluster.slot_bytes / 2) {

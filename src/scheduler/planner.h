@@ -18,7 +18,8 @@ struct WorkerCapacity {
 // Returns kInvalidArgument if the job cannot run in the workers' memory. Workers with less than
 // half of the median slot size are left out. Requires: `workers` or the input is nonempty.
 Result<proto::Plan> create_plan(const proto::JobRecord& job, const RecordLayout& layout,
-                                const std::vector<WorkerCapacity>& workers);
+                                const std::vector<WorkerCapacity>& workers,
+                                bool force_map_merge = false);
 
 // Addresses the concatenated input by record index. `job` must outlive this object.
 class InputIndex {
