@@ -115,8 +115,7 @@ def measure_spark(run: Run, prefix: Path, log_path: Path, uses_executors: bool,
                  for name, value in make_spark_settings(run, executor_count).items()),
                Path(__file__).with_name("spark_job.py"), run.dataset.directory,
                run.output_directory, executor_count]
-    with start_process(command, log_path, env=environment, stdin=subprocess.PIPE,
-                       stdout=subprocess.PIPE) as spark:
+    with start_process(command, log_path, env=environment, stdout=subprocess.PIPE) as spark:
         assert spark.stdout
         if "ready\n" not in spark.stdout:
             raise RuntimeError(f"Spark did not start; see {log_path}")
@@ -130,7 +129,5 @@ def measure_spark(run: Run, prefix: Path, log_path: Path, uses_executors: bool,
         if not has_succeeded or has_killed.is_set() != (kill_delay_seconds is not None):
             raise RuntimeError(f"Spark failed, or ended before the kill; see {log_path}")
         run_command(["sync", *list_files(run.output_directory)])
-        figures = {"wall_seconds": time.monotonic() - start_seconds,
-                   "cpu_seconds": get_session_cpu_seconds(spark.pid) - start_cpu_seconds}
-        spark.communicate()
-    return figures
+        return {"wall_seconds": time.monotonic() - start_seconds,
+                "cpu_seconds": get_session_cpu_seconds(spark.pid) - start_cpu_seconds}

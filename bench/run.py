@@ -8,6 +8,7 @@ import argparse
 import dataclasses
 import functools
 import json
+import signal
 import statistics
 import sys
 import tempfile
@@ -157,6 +158,8 @@ def print_table(results: dict[str, list[Figures]]) -> None:
 
 
 def main() -> None:
+    # Unwinding the stack kills the child processes and deletes the data.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     arguments = parse_arguments()
     workload = arguments.workload
     arguments.log_directory.mkdir(parents=True, exist_ok=True)

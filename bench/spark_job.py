@@ -1,8 +1,9 @@
 """Sorts text lines with Spark's DataFrame API, entirely on the JVM. Run by peers.py.
 
-Prints "ready" once Spark has started, "done" after the sort, and exits at the end of its input.
+Prints "ready" once Spark has started, "done" after the sort, and then waits to be killed.
 """
 
+import signal
 import sys
 import time
 
@@ -20,8 +21,7 @@ def sort_lines(input_directory: str, output_directory: str, executor_count: int)
     lines = session.read.text(input_directory)
     lines.orderBy("value").write.text(output_directory, lineSep="\r\n")
     print("done", flush=True)
-    sys.stdin.read()
-    session.stop()
+    signal.pause()
 
 
 if __name__ == "__main__":

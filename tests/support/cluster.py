@@ -49,8 +49,7 @@ class Worker(Process):
                       in os.walk(self.scratch_directory) for name in names)
 
     def list_run_files(self):
-        """Returns the scratch files that hold records, unlike the lock and the worker id."""
-        return [path for path in self.list_scratch_files() if "run" in path.name]
+        return [path for path in self.list_scratch_files() if path.suffix in (".run", ".tmp")]
 
     def wipe_scratch(self):
         for path in self.scratch_directory.iterdir():
