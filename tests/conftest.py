@@ -1,5 +1,6 @@
 """Fixtures shared by all tests on real processes."""
 
+import os
 import shutil
 
 import pytest
@@ -30,6 +31,8 @@ def pytest_runtest_makereport(item, call):
 
 @pytest.fixture(scope="session")
 def minio_server(tmp_path_factory):
+    if "RANGESORT_TEST_SKIP_S3" in os.environ:
+        pytest.skip("RANGESORT_TEST_SKIP_S3 is set")
     directory = tmp_path_factory.mktemp("minio")
     with MinioServer(directory) as server:
         yield server.start()

@@ -1,0 +1,78 @@
+# shellcheck shell=bash
+# Package lists and set-up steps, sourced by run.sh, test.sh and .ci/run.
+
+repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+export repository
+
+# In 'A|B', A is the name on Debian 12 and B the name on Ubuntu 24.04.
+build_packages=(
+  g++ cmake ninja-build pkg-config 'libboost1.81-dev|libboost1.83-dev' libssl-dev
+  libprotobuf-dev protobuf-compiler libpugixml-dev libxxhash-dev libdeflate-dev liblz4-dev
+  libzstd-dev libfmt-dev libspdlog-dev libabsl-dev libcli11-dev nlohmann-json3-dev
+  libtomlplusplus-dev
+)
+test_packages=(
+  libgtest-dev libgmock-dev librapidcheck-dev dpkg-dev file git iproute2 nftables openssl procps
+  systemd tcpdump 'chromium|chromium-browser' 'chromium-driver|chromium-chromedriver'
+  python3-boto3 python3-jsonschema python3-numpy python3-pip python3-prometheus-client
+  python3-pytest python3-pytest-xdist python3-selenium python3-setuptools python3-wheel
+  python3-xxhash python3-yaml
+)
+
+is_package_installed() {
+  local alternatives
+  IFS='|' read -ra alternatives <<<"$1"
+  [[ $(dpkg-query --show --showformat='${Status}\n' "${alternatives[@]}" 2>/dev/null) == *"ok installed"* ]]
+}
+
+install_packages() {
+  local package missing_packages=() apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
+  for package in "$@"; do
+    is_package_installed "$package" || missing_packages+=("$package")
+  done
+  ((${#missing_packages[@]} > 0)) || return 0
+  echo "Installing missing packages with apt-get: ${missing_packages[*]}"
+  ((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+  "${apt_get[@]}" update
+  "${apt_get[@]}" satisfy --yes --no-install-recommends "${missing_packages[@]}"
+}
+
+install_build_dependencies() {
+  install_packages "${build_packages[@]}"
+}
+
+# Also installs the packages in the arguments, and puts the S3 server `minio` on PATH.
+# shellcheck disable=SC2120
+install_test_dependencies() {
+  install_packages "${build_packages[@]}" "${test_packages[@]}" "$@"
+  local prefix=$repository/build-tools/minio
+  export PATH=$PATH:$prefix/bin
+  if command -v minio >/dev/null; then
+    return
+  elif command -v micromamba >/dev/null || [[ -n ${CI:-} ]]; then
+    echo "Installing MinIO from conda-forge into $prefix"
+    micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge minio-server
+  else
+    echo "warning: neither minio nor micromamba is on PATH: the tests on S3 will be skipped"
+    export RANGESORT_TEST_SKIP_S3=1
+  fi
+}
+
+# Usage: build_target BUILD_DIRECTORY TARGET [CMAKE_OPTION]...
+build_target() (
+  build_directory=$repository/$1
+  mkdir -p "$build_directory"
+  # Several ./run.sh processes may start at once, such as a coordinator and its workers.
+  exec {lock_descriptor}<"$build_directory"
+  flock "$lock_descriptor"
+  if (($# > 2)) || [[ ! -f $build_directory/cmake_install.cmake ]]; then
+    CMAKE_GENERATOR=Ninja cmake -S "$repository" -B "$build_directory" "${@:3}" >/dev/null
+  fi
+  cmake --build "$build_directory" --target "$2" --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}"
+)
+
+# Debian's Python has the packages above; the first python3 on PATH may not.
+run_pytest() {
+  local process_count=$((($(nproc) + 3) / 2))
+  /usr/bin/python3 -m pytest -q -rfEs -n "$((process_count < 16 ? process_count : 16))" "$@"
+}

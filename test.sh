@@ -1,0 +1,15 @@
+#!/bin/bash
+# Usage: ./test.sh [PYTEST_ARGS]
+# Installs missing packages, builds, and runs all tests, or only those that PYTEST_ARGS select.
+set -euo pipefail
+cd "$(dirname "$(realpath "$0")")"
+source scripts/setup.sh
+
+# shellcheck disable=SC2119
+install_test_dependencies
+build_target build all -DRANGESORT_BUILD_TESTS=ON
+if (($# == 0)); then
+  ctest --test-dir build --parallel "$(nproc)" --output-on-failure --no-tests=error --timeout 1200
+  set -- tests
+fi
+run_pytest -c tests/pytest.ini "$@"
