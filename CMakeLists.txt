@@ -21,4 +21,5 @@ endforeach()
 
 if(RANGESORT_BUILD_TESTS)
   add_subdirectory(bench/micro)
+  add_subdirectory(tests/simulation)
 endif()

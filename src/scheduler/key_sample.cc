@@ -3,11 +3,12 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <boost/iterator/counting_iterator.hpp>
 #include <cstring>
-#include <numeric>
-#include <ranges>
 
+#include "base/memory_layout.h"
 #include "scheduler/order_position.h"
+#include "sort/record_sorter.h"
 
 namespace rangesort {
 namespace {
@@ -22,23 +23,33 @@ class SortedSample {
  public:
   SortedSample(std::string_view keys, const RecordLayout& layout,
                const std::vector<uint32_t>& split_starts, const InputIndex& input)
-      : keys_(keys),
-        key_size_(layout.get_key_size()),
+      : key_size_(layout.get_key_size()),
+        entry_size_(key_size_ + sizeof(uint32_t)),
         value_size_(layout.get_first_field_size()),
-        split_starts_(split_starts),
         input_(input),
-        order_(split_starts.back()),
+        entries_(split_starts.back() * entry_size_),
         ranks_in_split_(split_starts.back()) {
-    std::iota(order_.begin(), order_.end(), 0);
-    std::ranges::stable_sort(order_, {}, [&](uint32_t index) { return get_stored_key(index); });
+    std::vector<std::byte> unsorted(entries_.size());
+    for (uint32_t split = 0; split + 1 < split_starts.size(); ++split) {
+      for (size_t index = split_starts[split]; index < split_starts[split + 1]; ++index) {
+        std::memcpy(&unsorted[index * entry_size_], &keys[index * key_size_], key_size_);
+        std::memcpy(&unsorted[index * entry_size_ + key_size_], &split, sizeof split);
+      }
+    }
+    const RecordLayout entry_layout =
+        RecordLayout::parse(fmt::format("0:{}", key_size_), entry_size_).value();
+    std::vector<std::byte> workspace(get_size() * kSortBytesPerRecord);
+    RS_CHECK(make_record_sorter(entry_layout, unsorted, workspace)->read_records(entries_).ok());
     std::vector<uint32_t> seen_counts(split_starts.size());
-    for (size_t rank = 0; rank < order_.size(); ++rank) {
+    for (size_t rank = 0; rank < get_size(); ++rank) {
       ranks_in_split_[rank] = seen_counts[get_split(rank)]++;
     }
   }
 
-  size_t get_size() const { return order_.size(); }
-  std::string_view get_key(size_t rank) const { return get_stored_key(order_[rank]); }
+  size_t get_size() const { return ranks_in_split_.size(); }
+  std::string_view get_key(size_t rank) const {
+    return {reinterpret_cast<const char*>(&entries_[rank * entry_size_]), key_size_};
+  }
 
   // Returns the estimated position of the sampled record in its sorted run.
   OrderPosition get_position(size_t rank) const {
@@ -50,26 +61,26 @@ class SortedSample {
 
   // Returns the ranks of the first sample with the value at `rank`, and after the last.
   std::pair<size_t, size_t> find_value_ranks(size_t rank) const {
-    const auto matches = std::ranges::equal_range(
-        order_, get_key(rank).substr(0, value_size_), {},
-        [&](uint32_t index) { return get_stored_key(index).substr(0, value_size_); });
-    return {matches.begin() - order_.begin(), matches.end() - order_.begin()};
+    const auto get_value = [&](size_t other) { return get_key(other).substr(0, value_size_); };
+    using Rank = boost::counting_iterator<size_t>;
+    const auto [first, last] = std::equal_range(
+        Rank(0), Rank(get_size()), rank,
+        [&](size_t left, size_t right) { return get_value(left) < get_value(right); });
+    return {*first, *last};
   }
 
  private:
-  std::string_view get_stored_key(size_t index) const {
-    return {keys_.data() + index * key_size_, key_size_};
-  }
   uint32_t get_split(size_t rank) const {
-    return std::ranges::upper_bound(split_starts_, order_[rank]) - split_starts_.begin() - 1;
+    uint32_t split = 0;
+    std::memcpy(&split, &entries_[rank * entry_size_ + key_size_], sizeof split);
+    return split;
   }
 
-  std::string_view keys_;
   size_t key_size_;
+  size_t entry_size_;
   size_t value_size_;
-  const std::vector<uint32_t>& split_starts_;
   const InputIndex& input_;
-  std::vector<uint32_t> order_;
+  std::vector<std::byte> entries_;  // Each is a key and the index of its split.
   std::vector<uint32_t> ranks_in_split_;
 };
 

@@ -2,24 +2,18 @@
 #pragma once
 
 #include <algorithm>
-#include <compare>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "rpc/job.pb.h"
+#include "sort/cut.h"
 
 namespace rangesort {
 
 // A proto::Cut as a comparable value.
-struct OrderPosition {
-  std::string key;
-  uint32_t run_id = 0;
-  uint64_t ordinal = 0;
-
-  auto operator<=>(const OrderPosition&) const = default;
-};
+using OrderPosition = Cut;
 
 inline OrderPosition convert_to_position(const proto::Cut& cut) {
   return {cut.key(), cut.run_id(), cut.ordinal()};

@@ -20,7 +20,7 @@ constexpr uint64_t kMaxDefaultRangeCount = 2048;  // Or four per slot, if that i
 constexpr uint64_t kPreferredSamplesPerPart = 2500;
 constexpr uint64_t kMinSamplesPerPart = 40;
 constexpr uint64_t kPreferredSampleBytes = 64 * kMiB;
-constexpr uint64_t kMaxSampleBytes = 512 * kMiB;
+constexpr uint64_t kMaxSampleBytes = 256 * kMiB;
 constexpr uint64_t kMaxSampleBytesPerTask = 2 * kMiB;
 
 // S3 limits, which bound a range file.

@@ -7,6 +7,8 @@ namespace rangesort {
 namespace {
 
 constexpr int64_t kMinQueryTimeoutMs = 5000;
+// Each holder gets its own copy of a query, so this bounds the coordinator's memory.
+constexpr size_t kMaxCutsInFlight = 2'000'000;
 
 }  // namespace
 
@@ -40,14 +42,20 @@ void RebalanceQueries::start_round() {
 }
 
 void RebalanceQueries::send_queries() {
+  const proto::Task& query = rebalancer_.get_query();
+  const size_t cut_count = query.count_query().cuts_size() + 2 * query.sample_query().items_size();
+  const size_t max_query_count = 2 + kMaxCutsInFlight / (cut_count + 1);
+  if (2 * asked_runs_.size() > max_query_count) return;
   std::map<WorkerIndex, std::vector<uint32_t>> runs_by_holder;
   std::erase_if(unasked_runs_, [&](uint32_t run_id) {
     const std::optional<WorkerIndex> holder = runs_.find_best_holder(run_id);
-    if (holder) runs_by_holder[*holder].push_back(run_id);
-    return holder.has_value();
+    const bool has_room = asked_runs_.size() + runs_by_holder.size() < max_query_count;
+    if (!holder || !(has_room || runs_by_holder.contains(*holder))) return false;
+    runs_by_holder[*holder].push_back(run_id);
+    return true;
   });
   for (auto& [holder, run_ids] : runs_by_holder) {
-    proto::Task task = rebalancer_.get_query();
+    proto::Task task = query;
     task.mutable_attempt()->set_job_id(job_id_);
     task.mutable_attempt()->set_kind(proto::QUERY_TASK);
     if (task.has_count_query()) {

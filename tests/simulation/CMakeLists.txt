@@ -1,0 +1,8 @@
+add_executable(simulator
+  simulator.cc event_loop.cc fault_injector.cc invariant_checker.cc model_client.cc
+  model_coordinator.cc model_input.cc model_network.cc model_storage.cc model_worker.cc
+  model_worker_tasks.cc)
+target_link_libraries(simulator PRIVATE rangesort_coordinator)
+
+add_executable(projection projection.cc cost_model_worker.cc event_loop.cc)
+target_link_libraries(projection PRIVATE rangesort_scheduler)

@@ -1,0 +1,142 @@
+#include "invariant_checker.h"
+
+#include <cstring>
+
+#include "coordinator/state_log_format.h"
+#include "dataset/manifest.h"
+#include "scheduler/persistent_state.h"
+#include "storage/url.h"
+
+namespace rangesort::simulation {
+
+InvariantChecker::InvariantChecker(MemoryStorage& storage, const ModelInput& input)
+    : storage_(storage), input_(input), observer_(&storage, kStateUrl) {
+  storage.after_operation = [this](MemoryStorage::Operation operation, const std::string& url) {
+    if (operation >= MemoryStorage::Operation::kWrite) handle_write(url);
+    return Status();
+  };
+}
+
+void InvariantChecker::check_condition(bool condition, std::string_view violation,
+                                       std::string_view subject) {
+  if (!condition && violation_.empty()) violation_ = fmt::format("{} {}", violation, subject);
+}
+
+void InvariantChecker::handle_write(const std::string& url) {
+  const Result<FileInfo> file = storage_.get_file_info(url);
+  if (const auto published = published_versions_.find(url);
+      published != published_versions_.end()) {
+    return check_condition(file.ok() && file->version == published->second,
+                           "I2: a published file changed:", url);
+  }
+  if (!file.ok()) return;
+  if (get_base_name(url) == kManifestName) {
+    check_manifest(std::string(get_parent_url(url)), *storage_.read_file(url, UINT32_MAX));
+  } else if (url.ends_with(".segment")) {
+    const proto::LogSegment segment =
+        *decode_log_segment(*storage_.read_file(url, UINT32_MAX), url);
+    segment_epoch_ids_.emplace(segment.number(), segment.epoch_id());
+  }
+}
+
+void InvariantChecker::check_manifest(const std::string& output_url, const std::string& content) {
+  const Manifest manifest = parse_manifest(content).value();
+  published_job_ids_.insert(manifest.job_id);
+  const auto read_listed_file = [&](std::string_view path) {
+    const std::string url = join_url(output_url, path);
+    const Result<FileInfo> file = storage_.get_file_info(url);
+    check_condition(file.ok(), "I1: the manifest lists an absent file:", url);
+    if (file.ok()) published_versions_[url] = file->version;
+    return storage_.read_file(url, UINT32_MAX).value_or("");
+  };
+  read_listed_file(kManifestName);
+  read_listed_file(manifest.input_list_path);
+  std::vector<uint32_t> output;
+  for (const ManifestRange& range : manifest.ranges) {
+    const std::string records = read_listed_file(range.path);
+    const size_t start = output.size();
+    const size_t count = records.size() / sizeof(uint32_t);
+    output.resize(start + count);
+    records.copy(reinterpret_cast<char*>(output.data() + start), records.size());
+    check_condition(count > 0 && count * manifest.ranges.size() <= 2 * input_.get_record_count(),
+                    "a range is empty or above the balance limit:", range.path);
+  }
+  check_condition(output == input_.compute_expected_output(),
+                  "I1: the output is not the stable sort of the input:", output_url);
+  if (has_state_rollback_) return;
+  const proto::JobRecord* job = find_logged_job(manifest.job_id);
+  check_condition(
+      job != nullptr && job->commit_decided() && !cancelled_job_ids_.contains(manifest.job_id),
+      "I4: published without a commit record, or after cancellation:", manifest.job_id);
+}
+
+void InvariantChecker::check_record(const proto::LogRecord& record,
+                                    const proto::PersistentState& state) {
+  for (const auto& [index, file] : record.job().accepted_files()) {
+    check_condition(!find_job(state, record.job().job_id())->accepted_files().contains(index),
+                    "I3: a second attempt was accepted:", file.url());
+  }
+  for (const uint32_t index : record.revoked_range_indexes()) {
+    const std::string& job_id = record.job().job_id();
+    const std::string& url = find_job(state, job_id)->accepted_files().at(index).url();
+    check_condition(!storage_.get_file_info(url).ok(), "I6: an existing file was revoked:", url);
+  }
+}
+
+void InvariantChecker::check_assignment(const proto::Task& task,
+                                        const proto::PersistentState& state) {
+  const proto::Attempt& attempt = task.attempt();
+  check_condition(
+      !task.has_reduce() ||
+          !find_job(state, attempt.job_id())->accepted_files().contains(attempt.index()),
+      "I6: an accepted range was assigned again:", attempt.attempt_id());
+  if (has_state_rollback_ || !(task.has_map() || task.has_reduce())) return;
+  const proto::JobRecord* job = find_logged_job(attempt.job_id());
+  check_condition(
+      job != nullptr && get_phase(*job) >= (task.has_map() ? proto::MAP : proto::REDUCE),
+      "a task was assigned before its cuts were durable:", attempt.attempt_id());
+}
+
+void InvariantChecker::check_confirmed_append(const StateLog& log) {
+  check_condition(segment_epoch_ids_[log.get_segment_number()] == log.get_epoch_id(),
+                  "I4: a fenced coordinator's append was confirmed:", log.get_epoch_id());
+}
+
+void InvariantChecker::check_reported_status(const proto::JobStatus& status) {
+  const std::string& job_id = status.job_id();
+  check_condition(status.state() != proto::SUCCEEDED || published_job_ids_.contains(job_id),
+                  "P2: success was reported without a manifest:", job_id);
+  if (has_state_rollback_) return;
+  if (status.state() == proto::CANCELLED) {
+    cancelled_job_ids_.insert(job_id);
+    check_condition(!published_job_ids_.contains(job_id),
+                    "I4: a published job was cancelled:", job_id);
+  }
+  const proto::JobRecord* job = find_logged_job(job_id);
+  const bool is_final = status.state() == proto::SUCCEEDED || status.state() == proto::CANCELLED;
+  check_condition(job != nullptr && (!is_final || job->state() == status.state()),
+                  "I4: a client was told a state that is not in the log:", job_id);
+}
+
+std::string InvariantChecker::find_unlisted_file() const {
+  for (const auto& [url, file] : storage_.get_files()) {
+    if (!url.starts_with(kStateUrl) && !published_versions_.contains(url) &&
+        !exempt_urls_.contains(url)) {
+      return url;
+    }
+  }
+  return {};
+}
+
+const proto::JobRecord* InvariantChecker::find_logged_job(const std::string& job_id) {
+  const Status status = observer_.read_new_segments().status();
+  check_condition(status.ok(), "the state log is unreadable:", get_message(status));
+  return find_job(observer_.get_state(), job_id);
+}
+
+void InvariantChecker::handle_state_rollback() {
+  has_state_rollback_ = true;
+  segment_epoch_ids_.clear();
+}
+
+}  // namespace rangesort::simulation

@@ -1,0 +1,59 @@
+// Checks invariants I1 to I8 (docs/architecture.md) against what reaches storage and clients.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "coordinator/state_log.h"
+#include "model_input.h"
+#include "rpc/client.pb.h"
+#include "storage/memory_storage.h"
+
+namespace rangesort::simulation {
+
+inline constexpr const char* kStateUrl = "/state";
+
+class InvariantChecker {
+ public:
+  // Observes every write to `storage`.
+  InvariantChecker(MemoryStorage& storage, const ModelInput& input);
+
+  // Returns the first violation, or an empty string.
+  const std::string& get_violation() const { return violation_; }
+  void check_condition(bool condition, std::string_view violation, std::string_view subject = {});
+
+  // Checks a record that a scheduler emits when its state is `state`.
+  void check_record(const proto::LogRecord& record, const proto::PersistentState& state);
+  void check_assignment(const proto::Task& task, const proto::PersistentState& state);
+  // Checks that no other epoch ever wrote the segment that `log` has just confirmed.
+  void check_confirmed_append(const StateLog& log);
+  void check_reported_status(const proto::JobStatus& status);
+  // Returns a file in an output that no manifest lists, or an empty string.
+  std::string find_unlisted_file() const;
+
+  // Returns null unless the log holds the job.
+  const proto::JobRecord* find_logged_job(const std::string& job_id);
+  // The log no longer holds all that was confirmed, so I4 cannot be checked against it.
+  void handle_state_rollback();
+  bool has_state_rollback() const { return has_state_rollback_; }
+  // No coordinator can learn of this file: its writer died before reporting it.
+  void exempt_file(const std::string& url) { exempt_urls_.insert(url); }
+
+ private:
+  void check_manifest(const std::string& output_url, const std::string& content);
+  void handle_write(const std::string& url);
+
+  MemoryStorage& storage_;
+  const ModelInput& input_;
+  StateLog observer_;
+  std::string violation_;
+  std::map<std::string, std::string> published_versions_;  // By URL.
+  std::set<std::string> published_job_ids_;
+  std::set<std::string> cancelled_job_ids_;
+  std::set<std::string> exempt_urls_;
+  std::map<uint64_t, std::string> segment_epoch_ids_;  // Of each segment number's first writer.
+  bool has_state_rollback_ = false;
+};
+
+}  // namespace rangesort::simulation
