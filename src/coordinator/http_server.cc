@@ -13,6 +13,8 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 
+#include "rpc/socket.h"
+
 namespace rangesort {
 namespace {
 
@@ -38,15 +40,11 @@ class BeastHttpServer final : public HttpServer {
   }
 
   Status start_listening(const Address& address) {
-    try {
-      const auto endpoints =
-          Tcp::resolver(context_).resolve(address.host, std::to_string(address.port));
-      acceptor_ = Tcp::acceptor(context_, endpoints.begin()->endpoint());
-      address_ = {address.host, acceptor_.local_endpoint().port()};
-    } catch (const boost::system::system_error& error) {
-      return make_error(StatusCode::kInvalidArgument, "cannot listen on --http {}: {}",
-                        format_address(address), error.code().message());
-    }
+    RS_ASSIGN_OR_RETURN(const std::vector<SocketAddress> resolved, resolve_address(address));
+    RS_ASSIGN_OR_RETURN(FileDescriptor socket, open_listening_socket(resolved.front()));
+    const bool is_ipv4 = resolved.front().storage.ss_family == AF_INET;
+    acceptor_.assign(is_ipv4 ? Tcp::v4() : Tcp::v6(), socket.release());
+    address_ = {address.host, acceptor_.local_endpoint().port()};
     asio::co_spawn(context_, accept_connections(), asio::detached);
     thread_ = std::thread([this] { context_.run(); });
     return {};
@@ -123,7 +121,10 @@ class BeastHttpServer final : public HttpServer {
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(const Address& address, Handler handler) {
   auto server = std::make_unique<BeastHttpServer>(std::move(handler));
-  RS_RETURN_IF_ERROR(server->start_listening(address));
+  if (const Status status = server->start_listening(address); !status.ok()) {
+    return make_error(StatusCode::kInvalidArgument, "cannot listen on --http {}: {}",
+                      format_address(address), get_message(status));
+  }
   return server;
 }
 
