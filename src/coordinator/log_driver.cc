@@ -235,7 +235,7 @@ Status LogDriver::retry_write(const std::function<Status()>& write) {
 Status LogDriver::measure_write(const std::function<Status()>& write) {
   const Clock::time_point start_time = Clock::now();
   Status status = write();
-  last_write_durations_ = {last_write_durations_[1], Clock::now() - start_time};
+  if (status.ok()) last_write_durations_ = {last_write_durations_[1], Clock::now() - start_time};
   return status;
 }
 

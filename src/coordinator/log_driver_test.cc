@@ -111,7 +111,8 @@ TEST(LogDriverTest, LeadershipStabilizesIfWritesExceedTakeoverTimeout) {
     }
     return append_count > kStableAppendCount;
   });
-  EXPECT_TRUE(is_stable) << "epoch=" << epoch;
+  EXPECT_TRUE(is_stable);
+  EXPECT_LT(epoch, 10);
 }
 
 }  // namespace
