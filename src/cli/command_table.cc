@@ -174,6 +174,8 @@ void declare_worker(OptionSet& set, CommandOptions& options) {
                 options.worker.listen_address, validate_address);
   set.add_value({"--advertise", "HOST:PORT", "Address that other workers use (default: --listen)"},
                 options.worker.advertise_address, validate_address);
+  // Passed by `cluster` and `sort`; the empty group hides it from --help.
+  set.add_flag("--supervised", "", options.supervised)->group("");
 }
 
 void declare_cluster(OptionSet& set, CommandOptions& options) {

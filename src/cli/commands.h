@@ -37,6 +37,7 @@ struct CommandOptions {
   bool detach = false;
   bool dry_run = false;
   bool restart = false;
+  bool supervised = false;
 };
 
 // sort_command.cc

@@ -144,6 +144,7 @@ Status LocalCluster::start_workers(const WorkerOptions& options, uint32_t worker
     }
     add_argument(child, "--memory", std::to_string(options.memory_bytes));
     add_argument(child, "--threads", std::to_string(options.thread_count));
+    child.arguments.emplace_back("--supervised");
     children.push_back(std::move(child));
   }
   supervisor_.add_children(std::move(children));

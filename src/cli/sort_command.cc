@@ -99,9 +99,10 @@ class LocalSort {
   Result<ExitStatus> run_job(CoordinatorClient& client) {
     JobMonitor monitor(client);
     if (const Status status = monitor.submit_job(request_); !status.ok()) {
-      if (!stop_.get_stop_reason().ok()) {
-        is_resumable_ = true;  // The job may have been accepted.
-      } else if (is_resumable_) {
+      // After an interruption, the job may have been accepted.
+      const Result<std::vector<std::string>> job_ids = list_unfinished_jobs(client);
+      is_resumable_ = !job_ids.ok() || !job_ids->empty();
+      if (job_ids.ok() && is_resumable_) {
         print_diagnostic_line(
             "notice: an earlier sort to this output is unfinished: run its command to resume it, "
             "or add --restart to discard it");

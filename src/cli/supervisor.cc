@@ -79,14 +79,18 @@ std::string read_last_line(const std::string& path) {
   return lines.empty() ? "no output" : lines.back();
 }
 
+bool is_error_exit(int wait_status) {
+  return wait_status != 0 && !(WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL);
+}
+
 std::string describe_exit(const ChildOptions& options, int wait_status) {
-  if (WIFSIGNALED(wait_status)) {
-    return fmt::format("{} was terminated by signal {} ({})", options.name, WTERMSIG(wait_status),
-                       ::strsignal(WTERMSIG(wait_status)));
-  }
-  if (wait_status == 0) return options.name + " exited with status 0";
-  return fmt::format("{} exited with status {}: {}", options.name, WEXITSTATUS(wait_status),
-                     read_last_line(options.log_path));
+  std::string description =
+      WIFSIGNALED(wait_status)
+          ? fmt::format("{} was terminated by signal {} ({})", options.name, WTERMSIG(wait_status),
+                        ::strsignal(WTERMSIG(wait_status)))
+          : fmt::format("{} exited with status {}", options.name, WEXITSTATUS(wait_status));
+  if (is_error_exit(wait_status)) description += ": " + read_last_line(options.log_path);
+  return description;
 }
 
 }  // namespace
@@ -155,16 +159,15 @@ void Supervisor::reap_children() {
 }
 
 void Supervisor::handle_exit(Child& child, int wait_status, const std::string& description) {
-  if (wait_status == 0 && !child.options.restart_after_success) {
-    return options_.on_exit(description + " and is not restarted");
+  if (wait_status == W_EXITCODE(static_cast<int>(ExitStatus::kDrained), 0)) {
+    return options_.on_exit(child.options.name + " is drained and is not restarted");
   }
   const Clock::time_point now = Clock::now();
   if (now - child.start_time >= kStableRunTime) {
     child.has_been_stable = true;
     child.exit_count = child.error_count = 0;
   }
-  const bool was_killed = WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL;
-  child.error_count = wait_status == 0 || was_killed ? 0 : child.error_count + 1;
+  child.error_count = is_error_exit(wait_status) ? child.error_count + 1 : 0;
   child.next_start_time =
       now + kMinRestartDelay * (1 << std::min(child.exit_count++, kMaxDelayDoublings));
   if (!has_group_failed(child.options.group)) return options_.on_exit(description + "; restarting");

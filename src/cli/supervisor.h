@@ -20,10 +20,9 @@ struct ChildOptions {
   std::string group;                   // Children that can stand in for each other.
   std::vector<std::string> arguments;  // arguments[0] is the path of the program.
   std::string log_path;                // Standard output and standard error are appended to it.
-  bool restart_after_success = true;
 };
 
-// Runs child processes and restarts those that exit, with exponential backoff. The children
+// Runs child processes and restarts those that exit, except with ExitStatus::kDrained, with exponential backoff. The children
 // receive SIGKILL when this process dies. At most one instance may exist, and every thread must
 // block SIGCHLD (see SignalStopSource).
 class Supervisor {
