@@ -23,7 +23,18 @@ constexpr const char* kMainFooter = R"(Example:
 SIZE: 4096, 500MB (powers of 1000), 256MiB or 256M (powers of 1024). DURATION: 90s, 30m, 4h.
 Exit status: 0 success, 1 failure, 2 invalid usage or input, 3 outcome unknown (safe to retry).)";
 
+// Omits CLI11's "Excludes:" and "Needs:" lists.
+class HelpFormatter : public CLI::Formatter {
+ public:
+  std::string make_option_opts(const CLI::Option* option) const override {
+    return fmt::format(" {}{}{}", option->get_type_name(),
+                       option->get_expected_max() > 1 ? "..." : "",
+                       option->get_required() && option->nonpositional() ? " (required)" : "");
+  }
+};
+
 void declare_commands(CLI::App& program, CommandOptions& options) {
+  program.formatter(std::make_shared<HelpFormatter>());
   program.get_formatter()->column_width(kHelpColumnWidth);
   program.get_formatter()->label("SUBCOMMAND", "COMMAND");
   program.require_subcommand(0, 1);

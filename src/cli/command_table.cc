@@ -277,8 +277,9 @@ Result<ExitStatus> run_coordinator_command(const CommandOptions& options) {
 }
 
 Result<ExitStatus> run_worker_command(const CommandOptions& options) {
-  RS_RETURN_IF_ERROR(run_worker(options.worker).status());
-  return ExitStatus::kSuccess;
+  RS_ASSIGN_OR_RETURN(const WorkerExit cause, run_worker(options.worker));
+  return options.supervised && cause == WorkerExit::kDrained ? ExitStatus::kDrained
+                                                             : ExitStatus::kSuccess;
 }
 
 }  // namespace

@@ -12,8 +12,12 @@
 
 namespace rangesort {
 
-enum class ExitStatus : uint8_t { kSuccess = 0, kFailure = 1, kInvalidUsage = 2, kUnknown = 3,
- kDrained = 4,  // Only of `worker --supervised`.
+enum class ExitStatus : uint8_t {
+  kSuccess = 0,
+  kFailure = 1,
+  kInvalidUsage = 2,
+  kUnknown = 3,
+  kDrained = 4,  // Only of `worker --supervised`.
 };
 
 ExitStatus get_exit_status(const Status& status);

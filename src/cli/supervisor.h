@@ -22,9 +22,9 @@ struct ChildOptions {
   std::string log_path;                // Standard output and standard error are appended to it.
 };
 
-// Runs child processes and restarts those that exit, except with ExitStatus::kDrained, with exponential backoff. The children
-// receive SIGKILL when this process dies. At most one instance may exist, and every thread must
-// block SIGCHLD (see SignalStopSource).
+// Runs child processes and restarts those that exit, except with ExitStatus::kDrained, with
+// exponential backoff. The children receive SIGKILL when this process dies. At most one instance
+// may exist, and every thread must block SIGCHLD (see SignalStopSource).
 class Supervisor {
  public:
   // Callbacks run on the supervisor's thread.
