@@ -1,7 +1,5 @@
 // Prints the CPU time, of reducer and holders together, that fetching costs with each connection
-// strategy, and the heap memory of one idle connection. Runs are in the page cache.
-#include <malloc.h>
-
+// strategy. Runs are in the page cache.
 #include <ctime>
 
 #include "shuffle/fetch_client.h"
@@ -58,9 +56,7 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
       &locations,        &interval,          record_count, TestRuns::kRecordSize,
       window.get_span(), staging.get_span(), return_false, return_false};
 
-  const double initial_heap_bytes = mallinfo2().uordblks;
   const auto slices = client->fetch_window(request).value();
-  const double heap_bytes = mallinfo2().uordblks - initial_heap_bytes;
   for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {
     RS_CHECK(std::ranges::equal(slices[run_id], runs.get_slice(run_id, interval)));
   }
@@ -71,10 +67,9 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
     ++window_count;
   }
   const double seconds_per_window = (std::clock() - start_time) / window_count / CLOCKS_PER_SEC;
-  fmt::print("{:>11} {:<17} {:>10.2f} {:>14.0f} {:>19.1f}\n",
-             slice_record_count * TestRuns::kRecordSize, strategy.name,
-             seconds_per_window / window.size() * 1e9, seconds_per_window / kHolderCount * 1e6,
-             heap_bytes / kHolderCount / kKiB);
+  fmt::print("{:>11} {:<17} {:>10.2f} {:>14.0f}\n", slice_record_count * TestRuns::kRecordSize,
+             strategy.name, seconds_per_window / window.size() * 1e9,
+             seconds_per_window / kHolderCount * 1e6);
 }
 
 }  // namespace
@@ -82,7 +77,7 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
 
 int main() {
   using namespace rangesort::test_records;
-  fmt::print("slice_bytes strategy            cpu_s/GB cpu_us/request heap_KiB/connection\n");
+  fmt::print("slice_bytes strategy            cpu_s/GB cpu_us/request\n");
   for (const size_t slice_record_count : {50, 300, 10'000}) {
     const TestRuns runs(kRunCount, slice_record_count * kPartitionCount, kPartitionCount,
                         rangesort::BlockCodec::kNone);

@@ -30,20 +30,26 @@ struct MemoryLayout {
   uint64_t slot_bytes = 0;
   // Per slot: the buffer of a pending output file. A reducer keeps it while it lends its slot.
   uint64_t output_buffer_bytes = 0;
-  // Once: the fetch server's buffers, cached run indexes and connections.
+  // Once: the fetch server's buffers, and fetch connections in both directions.
   uint64_t serving_bytes = 0;
+  // Once: cached pages of run indexes.
+  uint64_t index_cache_bytes = 0;
 };
 
 // Requires: memory_bytes >= kMinWorkerMemoryBytes and thread_count >= 1.
 constexpr MemoryLayout compute_memory_layout(uint64_t memory_bytes, uint32_t thread_count) {
-  const uint64_t serving_bytes = memory_bytes / 10;
-  const uint64_t task_bytes = memory_bytes - serving_bytes;
+  // 33 MiB keeps the connections to and from 1,000 workers open: journal/connections.md.
+  const uint64_t connection_bytes =
+      std::min((memory_bytes - std::min(memory_bytes, 64 * kMiB)) / 5, 33 * kMiB);
+  const uint64_t serving_bytes = std::max(memory_bytes / 20, connection_bytes);
+  const uint64_t index_cache_bytes = std::clamp(5 * kMiB, memory_bytes / 50, memory_bytes / 20);
+  const uint64_t task_bytes = memory_bytes - serving_bytes - index_cache_bytes;
   const uint64_t slot_count =
       std::min<uint64_t>(thread_count + std::max(1U, thread_count / 4), task_bytes / (7 * kMiB));
   const uint64_t share_bytes = task_bytes / slot_count;
   const uint64_t output_bytes = std::min(share_bytes / 7 / (64 * kKiB) * (64 * kKiB), 64 * kMiB);
   return {static_cast<uint32_t>(slot_count), (share_bytes - output_bytes) / 4096 * 4096,
-          output_bytes, serving_bytes};
+          output_bytes, serving_bytes, index_cache_bytes};
 }
 
 // Returns the part of a slot that holds blocks being encoded, written, received or decoded.

@@ -14,8 +14,8 @@ namespace rangesort {
 struct FetchServerOptions {
   Address listen_address;  // Port 0 picks a free port.
   std::string worker_id;   // Requests that name another worker are refused.
-  // MemoryLayout.serving_bytes. The server and the worker's FetchClient together use at most half
-  // of it, and half of the open-file limit; the rest is left to the RunSource and to tasks.
+  // MemoryLayout.serving_bytes. The server and the worker's FetchClient together use at most this
+  // much memory, and half of the open-file limit.
   uint64_t serving_bytes = 0;
   uint32_t thread_count = 1;  // The worker's --threads.
   // If false, reducers on this host use TLS, as remote ones do.

@@ -370,6 +370,11 @@ TEST_F(FetchTest, ClosesStalledConnectionsAtTheLimit) {
   }));
 }
 
+TEST(FetchLimitsTest, DefaultMemoryKeepsConnectionsOfOneThousandWorkers) {
+  const FetchLimits limits(compute_memory_layout(256 * kMiB, 1).serving_bytes, 8192);
+  EXPECT_GE(limits.get_persistent_connection_count(), 1000U);
+}
+
 using FetchDeathTest = FetchTest;
 
 // Runs in a child process, because a lowered hard limit cannot be raised again.

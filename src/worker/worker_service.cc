@@ -81,7 +81,7 @@ Status WorkerService::create_components() {
   RS_ASSIGN_OR_RETURN(
       scratch_, ScratchSpace::open(options_.scratch_directories, options_.scratch_limit_bytes));
   runs_ = std::make_unique<RunStore>(
-      *scratch_, RunStore::Options{.index_cache_bytes = layout.serving_bytes / 2,
+      *scratch_, RunStore::Options{.index_cache_bytes = layout.index_cache_bytes,
                                    .max_open_run_count = raise_open_file_limit() / 8,
                                    .on_run_lost = report_lost_run});
   RS_ASSIGN_OR_RETURN(slots_, BufferPool::create(layout.slot_count, layout.slot_bytes));
