@@ -1,0 +1,249 @@
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <set>
+
+#include "base/aligned_buffer.h"
+#include "base/random_id.h"
+#include "shuffle/run_writer.h"
+#include "sort/record_merger.h"
+#include "worker/run_store.h"
+#include "worker/scratch_space.h"
+
+namespace rangesort {
+namespace {
+
+namespace fs = std::filesystem;
+using std::chrono::hours;
+using std::chrono::system_clock;
+using RunIds = std::vector<uint32_t>;
+
+constexpr uint64_t kPlanHash = 0xfedcba9876543210;
+constexpr uint64_t kOtherPlanHash = 7;
+
+void write_text_file(const fs::path& path) { std::ofstream(path) << "content"; }
+
+class ScratchSpaceTest : public testing::Test {
+ protected:
+  ~ScratchSpaceTest() override { fs::remove_all(root_); }
+
+  std::unique_ptr<ScratchSpace> open_space(std::optional<uint64_t> limit_bytes = {}) const {
+    return ScratchSpace::open({root_}, limit_bytes).value();
+  }
+
+  std::set<fs::path> list_files(std::string_view extension) const {
+    std::set<fs::path> paths;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(root_)) {
+      if (entry.path().extension() == extension) paths.insert(entry.path());
+    }
+    return paths;
+  }
+
+  const fs::path root_ = fs::canonical(testing::TempDir()) / ("scratch-" + generate_random_id());
+};
+
+TEST_F(ScratchSpaceTest, KeepsWorkerIdOnlyOnTheSameDirectory) {
+  const std::string worker_id = open_space()->get_worker_id();
+  {
+    const auto restarted = open_space();
+    EXPECT_EQ(restarted->get_worker_id(), worker_id);
+    EXPECT_NE(open_space()->get_worker_id(), worker_id) << "concurrent worker";
+  }
+  fs::create_directory(root_ / "copy");
+  fs::copy(root_ / "rangesort-worker-0", root_ / "copy/rangesort-worker-0");
+  EXPECT_NE(ScratchSpace::open({root_ / "copy"}, {}).value()->get_worker_id(), worker_id);
+  fs::remove_all(root_);
+  EXPECT_NE(open_space()->get_worker_id(), worker_id) << "emptied directory";
+}
+
+TEST_F(ScratchSpaceTest, NamesAnUnusableDirectory) {
+  fs::create_directory(root_);
+  write_text_file(root_ / "file");
+  EXPECT_EQ(get_attached_path(ScratchSpace::open({root_ / "file"}, {}).status()), root_ / "file");
+  EXPECT_TRUE(absl::IsInvalidArgument(ScratchSpace::open({"s3://bucket/scratch"}, {}).status()));
+}
+
+TEST_F(ScratchSpaceTest, EnforcesLimitAndReturnsUnusedSpace) {
+  const auto space = open_space(1000);
+  {
+    ScratchFile file = space->reserve_file(600).value();
+    EXPECT_EQ(space->get_free_bytes(), 400);
+    const Status refusal = space->reserve_file(401).status();
+    EXPECT_TRUE(absl::IsResourceExhausted(refusal));
+    EXPECT_EQ(get_attached_path(refusal), root_);
+    write_text_file(file.get_path());
+    ASSERT_TRUE(file.rename_to_run(kPlanHash, 0, 100).ok());
+    EXPECT_TRUE(space->reserve_file(900).ok());
+  }
+  EXPECT_EQ(space->get_free_bytes(), 1000);
+  EXPECT_TRUE(list_files(".run").empty());
+}
+
+TEST_F(ScratchSpaceTest, UsesDirectoriesInTurn) {
+  const auto space = ScratchSpace::open({root_ / "a", root_ / "b"}, {}).value();
+  for (const char* name : {"a", "b", "a"}) {
+    const fs::path path = space->reserve_file(1)->get_path();
+    EXPECT_EQ(path.parent_path().parent_path(), root_ / name);
+  }
+}
+
+TEST_F(ScratchSpaceTest, RecreatesDeletedDirectory) {
+  const auto space = open_space();
+  fs::remove_all(root_);
+  EXPECT_TRUE(fs::is_directory(fs::path(space->reserve_file(1)->get_path()).parent_path()));
+}
+
+TEST_F(ScratchSpaceTest, DeletesOrphanedFilesAndLeavesUnrelatedOnes) {
+  open_space();
+  const fs::path directory = root_ / "rangesort-worker-0";
+  const std::set<fs::path> unrelated = {root_ / "0123456789abcdef.tmp", directory / "notes.tmp"};
+  for (const fs::path& path : unrelated) write_text_file(path);
+  write_text_file(directory / "0123456789abcdef.tmp");
+  write_text_file(directory / "nightly.run");
+
+  const auto space = open_space();
+  EXPECT_TRUE(space->recover_files().empty());
+  EXPECT_EQ(list_files(".tmp"), unrelated);
+  EXPECT_EQ(list_files(".run").size(), 1);
+  EXPECT_EQ(space->get_used_bytes(), 0);
+}
+
+TEST_F(ScratchSpaceTest, DeletesOnlyExpiredFilesOfAbsentWorkers) {
+  const auto space = open_space();
+  auto neighbor = open_space();
+  const fs::path path = root_ / "rangesort-worker-1/0000000000000007-3-0123456789abcdef.run";
+  write_text_file(path);
+  space->delete_abandoned_files(system_clock::now() + hours(1));
+  EXPECT_TRUE(fs::exists(path)) << "locked";
+  neighbor.reset();
+  space->delete_abandoned_files(system_clock::now() - hours(1));
+  EXPECT_TRUE(fs::exists(path)) << "not expired";
+  space->delete_abandoned_files(system_clock::now() + hours(1));
+  EXPECT_FALSE(fs::exists(path));
+}
+
+class RunStoreTest : public ScratchSpaceTest {
+ protected:
+  RunStoreTest() {
+    restart_store();
+    activate_plan(kPlanHash);
+  }
+
+  void restart_store(size_t max_open_run_count = 16) {
+    store_.reset();
+    space_.reset();
+    space_ = open_space();
+    const auto record_loss = [this](uint64_t, uint32_t run_id, const Status&) {
+      lost_run_ids_.push_back(run_id);
+    };
+    store_ = std::make_unique<RunStore>(*space_,
+                                        RunStore::Options{kMiB, max_open_run_count, record_loss});
+  }
+
+  void activate_plan(uint64_t plan_hash) {
+    plan_ = std::make_shared<RunPlan>(RunPlan{RecordLayout::parse("0:2", 2).value(), plan_hash});
+    store_->activate_plan(plan_);
+  }
+
+  Status add_run(uint32_t run_id) {
+    const std::span<const std::byte> records = std::as_bytes(std::span("aabbcc", 6));
+    const AlignedBuffer staging = AlignedBuffer::allocate(kMiB).value();
+    ScratchFile file = space_->reserve_file(get_max_run_file_bytes(*plan_, 3)).value();
+    const RunWriteOptions options = {.path = file.get_path(),
+                                     .run_id = run_id,
+                                     .record_count = 3,
+                                     .staging = staging.get_span()};
+    const RunSummary summary =
+        write_run(*plan_, options, *make_record_merger(plan_->layout, {&records, 1})).value();
+    return store_->add_run(plan_->plan_hash, summary, std::move(file));
+  }
+
+  RunIds read_run_ids(uint64_t plan_hash) {
+    RunIds run_ids;
+    for (const RunSummary& run : store_->read_inventory(plan_hash)) run_ids.push_back(run.run_id);
+    return run_ids;
+  }
+
+  std::shared_ptr<const RunReader> get_reader(uint32_t run_id) {
+    return store_->get_run_reader(kPlanHash, run_id).value();
+  }
+
+  RunIds lost_run_ids_;
+  std::shared_ptr<const RunPlan> plan_;
+  std::unique_ptr<ScratchSpace> space_;
+  std::unique_ptr<RunStore> store_;
+};
+
+TEST_F(RunStoreTest, AdoptsOnlyCompleteRunsAfterRestart) {
+  for (const uint32_t run_id : {0, 5, 9}) ASSERT_TRUE(add_run(run_id).ok());
+  fs::resize_file(get_reader(5)->get_path(), 10);
+  const uint64_t run_bytes = get_reader(0)->get_summary().stored_bytes;
+
+  restart_store();
+  EXPECT_EQ(store_->get_plan_hashes(), std::vector{kPlanHash});
+  EXPECT_TRUE(absl::IsUnavailable(store_->get_run_reader(kPlanHash, 0).status()));
+  activate_plan(kPlanHash);
+  EXPECT_EQ(read_run_ids(kPlanHash), (RunIds{0, 9}));
+  EXPECT_EQ(list_files(".run").size(), 2);
+  EXPECT_EQ(space_->get_used_bytes(), 2 * run_bytes);
+}
+
+TEST_F(RunStoreTest, ReportsOpenRunsThatWereDeletedOrTruncated) {
+  for (const uint32_t run_id : {0, 1, 2}) ASSERT_TRUE(add_run(run_id).ok());
+  fs::remove(get_reader(0)->get_path());
+  fs::resize_file(get_reader(1)->get_path(), 10);
+  EXPECT_EQ(read_run_ids(kPlanHash), RunIds{2});
+  EXPECT_EQ(lost_run_ids_, (RunIds{0, 1}));
+}
+
+TEST_F(RunStoreTest, KeepsReplacementOfReportedCopy) {
+  const Status reason = absl::DataLossError("checksum mismatch");
+  ASSERT_TRUE(add_run(4).ok());
+  const auto replaced_reader = get_reader(4);
+  ASSERT_TRUE(add_run(4).ok());
+  store_->report_lost_run(kPlanHash, 4, replaced_reader.get(), reason);
+  store_->report_lost_run(kPlanHash, 4, nullptr, reason);
+  EXPECT_EQ(lost_run_ids_, RunIds{});
+  EXPECT_EQ(list_files(".run").size(), 1);
+
+  store_->report_lost_run(kPlanHash, 4, get_reader(4).get(), reason);
+  EXPECT_EQ(lost_run_ids_, RunIds{4});
+  EXPECT_TRUE(absl::IsNotFound(store_->get_run_reader(kPlanHash, 4).status()));
+  EXPECT_TRUE(list_files(".run").empty());
+}
+
+TEST_F(RunStoreTest, LimitsOpenRuns) {
+  restart_store(/*max_open_run_count=*/1);
+  activate_plan(kPlanHash);
+  for (const uint32_t run_id : {0, 1}) ASSERT_TRUE(add_run(run_id).ok());
+  const std::weak_ptr<const RunReader> first_reader = get_reader(0);
+  const std::weak_ptr<const RunReader> second_reader = get_reader(1);
+  EXPECT_FALSE(first_reader.expired());
+  EXPECT_TRUE(second_reader.expired());
+}
+
+TEST_F(RunStoreTest, RemovesOnePlanAndRefusesItsLateRuns) {
+  ASSERT_TRUE(add_run(0).ok());
+  activate_plan(kOtherPlanHash);
+  ASSERT_TRUE(add_run(1).ok());
+  store_->remove_plan(kOtherPlanHash);
+  EXPECT_TRUE(absl::IsCancelled(add_run(2)));
+  EXPECT_EQ(list_files(".run").size(), 1);
+  activate_plan(kPlanHash);
+  EXPECT_EQ(read_run_ids(kPlanHash), RunIds{0});
+}
+
+TEST_F(RunStoreTest, DeletesRunsOnlyAfterRetention) {
+  ASSERT_TRUE(add_run(0).ok());
+  fs::last_write_time(get_reader(0)->get_path(), fs::file_time_type::clock::now() - hours(2));
+  activate_plan(kOtherPlanHash);
+  ASSERT_TRUE(add_run(0).ok());
+  restart_store();
+  store_->delete_unused_runs(system_clock::now() - hours(1));
+  EXPECT_EQ(store_->get_plan_hashes(), std::vector{kOtherPlanHash});
+  EXPECT_EQ(list_files(".run").size(), 1);
+}
+
+}  // namespace
+}  // namespace rangesort
