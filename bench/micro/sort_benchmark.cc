@@ -1,12 +1,13 @@
 // Usage: sort_benchmark [DISTRIBUTION]...
-// Prints the CPU nanoseconds per record of the checksum, of sort and gather, and of merges.
+// Prints the CPU nanoseconds per record of the checksum, of sort and gather, and of merging 100 and
+// 4,000 slices with the loser tree and in batches.
 #include <fmt/format.h>
 
-#include <numeric>
 #include <random>
 
 #include "measurement.h"
 #include "shuffle/block_codec.h"
+#include "sort/batch_merger.h"
 #include "sort/checksum.h"
 #include "sort/record_merger.h"
 
@@ -24,38 +25,63 @@ void read_blocks(const Chunk& chunk, RecordSource& source, Consume consume) {
   }
 }
 
-// Verifies the order and the checksum of one source from `make_source`, then times others.
+// Verifies that one source from `make_source` yields `records` in order, then times others.
 template <typename MakeSource>
-double measure_source(const Chunk& chunk, MakeSource make_source) {
+double measure_source(const Chunk& chunk, std::span<const std::byte> records,
+                      MakeSource make_source) {
   uint64_t checksum = 0;
   std::string key(chunk.layout.get_key_size(), '\0');
-  read_blocks(chunk, *make_source(), [&](std::span<const std::byte> records) {
-    checksum += compute_record_checksum(records, chunk.record_size);
-    for (size_t offset = 0; offset < records.size(); offset += chunk.record_size) {
-      RS_CHECK(chunk.layout.compare_key(&records[offset], key) >= 0);
-      chunk.layout.normalize_key(&records[offset], reinterpret_cast<std::byte*>(key.data()));
+  read_blocks(chunk, *make_source(), [&](std::span<const std::byte> block) {
+    checksum += compute_record_checksum(block, chunk.record_size);
+    for (size_t offset = 0; offset < block.size(); offset += chunk.record_size) {
+      RS_CHECK(chunk.layout.compare_key(&block[offset], key) >= 0);
+      chunk.layout.normalize_key(&block[offset], reinterpret_cast<std::byte*>(key.data()));
     }
   });
-  RS_CHECK(checksum == compute_record_checksum(chunk.records.get_span(), chunk.record_size));
-  return measure_nanoseconds(chunk.record_count,
+  RS_CHECK(checksum == compute_record_checksum(records, chunk.record_size));
+  return measure_nanoseconds(records.size() / chunk.record_size,
                              [&] { read_blocks(chunk, *make_source(), [](auto) {}); });
 }
 
-// Overwrites chunk.records with sorted slices, to which the records are assigned at random.
-Slices make_slices(Chunk& chunk, size_t slice_count) {
+// Overwrites chunk.records with the middle one of the 50 windows of a dataset, in input order.
+std::span<const std::byte> generate_window(const Distribution& distribution, Chunk& chunk) {
+  constexpr size_t kWindowCount = 50;
+  constexpr size_t kSamplesPerWindow = 400;
+  DatasetParameters dataset = chunk.dataset;
+  dataset.total_record_count = kWindowCount * chunk.record_count;
   std::mt19937_64 random(1);
-  std::vector<std::vector<size_t>> indexes_by_slice(slice_count);
-  for (size_t index = 0; index < chunk.record_count; ++index) {
-    indexes_by_slice[random() % slice_count].push_back(index);
+  std::span<std::byte> free_bytes = chunk.records.get_span();
+  const auto generate_record = [&](uint64_t index) {
+    distribution.fill_records(dataset, index, free_bytes.first(chunk.record_size));
+    return free_bytes.data();
+  };
+  std::vector<std::string> keys(kWindowCount * kSamplesPerWindow);
+  for (std::string& key : keys) {
+    key = chunk.layout.get_normalized_key(generate_record(random() % dataset.total_record_count));
   }
-  Slices slices;
-  std::byte* output = chunk.records.data();
-  for (const std::vector<size_t>& indexes : indexes_by_slice) {
-    slices.emplace_back(output, indexes.size() * chunk.record_size);
-    for (const size_t index : indexes) {
-      output = std::copy_n(chunk.sorted_records.data() + index * chunk.record_size,
-                           chunk.record_size, output);
+  std::ranges::sort(keys);
+  for (uint64_t index = 0; index < dataset.total_record_count && !free_bytes.empty(); ++index) {
+    const std::byte* record = generate_record(index);
+    if (chunk.layout.compare_key(record, keys[keys.size() / 2]) >= 0 &&
+        chunk.layout.compare_key(record, keys[keys.size() / 2 + kSamplesPerWindow]) <= 0) {
+      take_prefix(free_bytes, chunk.record_size);
     }
+  }
+  return {chunk.records.data(), free_bytes.data()};
+}
+
+// Sorts `slice_count` consecutive parts of `window` into chunk.sorted_records.
+Slices make_slices(Chunk& chunk, std::span<const std::byte> window, size_t slice_count) {
+  const size_t slice_bytes =
+      divide_rounding_up(window.size() / chunk.record_size, slice_count) * chunk.record_size;
+  Slices slices;
+  for (size_t offset = 0; offset < window.size(); offset += slice_bytes) {
+    const auto slice = chunk.sorted_records.get_span().subspan(
+        offset, std::min(slice_bytes, window.size() - offset));
+    const auto sorter = make_record_sorter(chunk.layout, window.subspan(offset, slice.size()),
+                                           chunk.workspace.get_span());
+    RS_CHECK(sorter->read_records(slice).ok());
+    slices.push_back(slice);
   }
   return slices;
 }
@@ -75,11 +101,17 @@ double measure_checksum(const Chunk& chunk) {
 void print_row(const Distribution& distribution) {
   Chunk chunk(distribution);
   fmt::print("{:<16}{:>10.1f}{:>10.1f}", distribution.name, measure_checksum(chunk),
-             measure_source(chunk, [&] { return chunk.make_sorter(); }));
+             measure_source(chunk, chunk.records.get_span(), [&] { return chunk.make_sorter(); }));
+  const std::span<const std::byte> window = generate_window(distribution, chunk);
+  const AlignedBuffer staging = AlignedBuffer::allocate(get_staging_bytes(kSlotBytes)).value();
   for (const size_t slice_count : {100, 4000}) {
-    const Slices slices = make_slices(chunk, slice_count);
-    fmt::print("{:>12.1f}",
-               measure_source(chunk, [&] { return make_record_merger(chunk.layout, slices); }));
+    const Slices slices = make_slices(chunk, window, slice_count);
+    fmt::print("{:>12.1f}", measure_source(chunk, window, [&] {
+                 return make_record_merger(chunk.layout, slices);
+               }));
+    fmt::print("{:>12.1f}", measure_source(chunk, window, [&] {
+                 return make_batch_merger(chunk.layout, slices, staging.get_span());
+               }));
   }
   fmt::print("\n");
 }
@@ -88,8 +120,8 @@ void print_row(const Distribution& distribution) {
 }  // namespace rangesort
 
 int main(int argument_count, char** arguments) {
-  fmt::print("{:<16}{:>10}{:>10}{:>12}{:>12}\n", "ns/record", "checksum", "sort", "merge 100",
-             "merge 4000");
+  fmt::print("{:<16}{:>10}{:>10}{:>12}{:>12}{:>12}{:>12}\n", "ns/record", "checksum", "sort",
+             "tree 100", "batch 100", "tree 4000", "batch 4000");
   for (const auto& distribution : rangesort::select_distributions(argument_count, arguments)) {
     rangesort::print_row(distribution);
   }

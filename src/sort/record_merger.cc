@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/memory_layout.h"
+#include "sort/batch_merger.h"
 #include "sort/key_words.h"
 
 namespace rangesort {
@@ -19,6 +20,9 @@ constexpr uint32_t kColumnBytes = 7;
 constexpr uint64_t kEqualCode = 0;
 constexpr uint64_t kEndCode = UINT64_MAX;
 constexpr size_t kPrefetchBytes = 256;
+// Beyond both limits, sorting batches is faster. Measurements: journal/merge.md.
+constexpr size_t kMaxTreeInputCount = 400;
+constexpr size_t kMinBatchBytesPerInput = 16 * kSortBytesPerRecord;
 
 struct Input {
   const std::byte* record = nullptr;
@@ -157,10 +161,17 @@ class RecordMerger final : public RecordSource {
 
 }  // namespace
 
-std::unique_ptr<RecordSource> make_record_merger(
-    const RecordLayout& layout, std::span<const std::span<const std::byte>> slices) {
+std::unique_ptr<RecordSource> make_record_merger(const RecordLayout& layout,
+                                                 std::span<const std::span<const std::byte>> slices,
+                                                 std::span<std::byte> workspace) {
+  const size_t input_count =
+      std::ranges::count_if(slices, [](auto slice) { return !slice.empty(); });
+  if (input_count > kMaxTreeInputCount &&
+      workspace.size() >= input_count * kMinBatchBytesPerInput) {
+    return make_batch_merger(layout, slices, workspace);
+  }
   std::vector<Input> inputs;
-  inputs.reserve(slices.size());
+  inputs.reserve(input_count);
   for (const std::span<const std::byte> slice : slices) {
     RS_CHECK(slice.size() % layout.get_record_size() == 0);
     if (!slice.empty()) inputs.push_back({slice.data(), slice.data() + slice.size()});

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/memory_layout.h"
+#include "sort/batch_merger.h"
 #include "sort/test_records.h"
 
 namespace rangesort::test_records {
@@ -25,7 +27,7 @@ std::vector<Bytes> make_sorted_inputs(const RecordLayout& layout,
   return inputs;
 }
 
-TEST(RecordMergerTest, MatchesStableSortWithSlicesAndWithRefills) {
+TEST(RecordMergerTest, MatchesStableSortWithSlicesBatchesAndRefills) {
   for (uint64_t seed = 0; seed < 500; ++seed) {
     Random random(seed);
     const RecordLayout layout = make_random_layout(random);
@@ -40,6 +42,14 @@ TEST(RecordMergerTest, MatchesStableSortWithSlicesAndWithRefills) {
     std::vector<std::span<const std::byte>> slices(inputs.begin(), inputs.end());
     EXPECT_TRUE(read_all_records(*make_record_merger(layout, slices), record_size, random) ==
                 expected);
+
+    Bytes workspace(kMiB);
+    EXPECT_TRUE(read_all_records(*make_record_merger(layout, slices, workspace), record_size,
+                                 random) == expected);
+    const size_t batch_capacity = 1 + records.size() / record_size / (1 + random() % 12);
+    workspace = Bytes(batch_capacity * kSortBytesPerRecord);
+    EXPECT_TRUE(read_all_records(*make_batch_merger(layout, slices, workspace), record_size,
+                                 random) == expected);
 
     // Each refill overwrites the previous part, as a block buffer does.
     std::vector<Bytes> buffers(input_count);

@@ -1,7 +1,8 @@
-// An entry is one 64-bit word: a prefix in the high bits and a record's index in the low bits. A
-// group is a range of entries, in index order, whose keys are equal so far. Its prefixes are packed
-// from only those key bits that vary within it, so shared bytes and the constant bits of digits
-// cost nothing. Entries whose prefixes tie form a group of the next level.
+// An entry is one 64-bit word: a prefix in the high bits and a record's index, made of its slice
+// and its position there, in the low bits. A group is a range of entries, in index order, whose
+// keys are equal so far. Its prefixes are packed from only those key bits that vary within it, so
+// shared bytes and the constant bits of digits cost nothing. Entries whose prefixes tie form a
+// group of the next level.
 #include "sort/record_sorter.h"
 
 #include <algorithm>
@@ -14,6 +15,7 @@
 #include "base/memory_layout.h"
 #include "sort/extract_bits.h"
 #include "sort/key_words.h"
+#include "sort/prefetch.h"
 #include "sort/radix_sort.h"
 
 namespace rangesort {
@@ -24,7 +26,7 @@ static_assert(kSortBytesPerRecord == 2 * sizeof(uint64_t));
 constexpr size_t kWordsPerPass = 4;
 constexpr size_t kMaxSampleCount = 128;
 constexpr size_t kMaxComparisonSortCount = 4;
-constexpr size_t kPrefetchDistance = 24;
+constexpr size_t kPrefetchDistance = 64;
 
 // One mask for each of kWordsPerPass consecutive key words.
 using WordMasks = std::array<uint64_t, kWordsPerPass>;
@@ -52,19 +54,29 @@ PrefixBits select_prefix_bits(const WordMasks& varying_bits, size_t word_count, 
 
 class RecordSorter final : public RecordSource {
  public:
-  RecordSorter(const RecordLayout& layout, std::span<const std::byte> records,
+  RecordSorter(const RecordLayout& layout, std::span<const std::span<const std::byte>> slices,
                std::span<std::byte> workspace)
       : words_(make_key_words(layout, sizeof(uint64_t))),
-        records_(records.data()),
         record_size_(layout.get_record_size()),
-        record_count_(records.size() / record_size_),
-        index_bit_count_(std::bit_width(record_count_)),
-        index_mask_((uint64_t{1} << index_bit_count_) - 1),
-        entries_(reinterpret_cast<uint64_t*>(workspace.data())),
-        temporary_(entries_ + record_count_) {
-    RS_CHECK(records.size() % record_size_ == 0 && record_count_ <= UINT32_MAX);
-    RS_CHECK(workspace.size() >= record_count_ * kSortBytesPerRecord);
-    std::iota(entries_, entries_ + record_count_, uint64_t{0});
+        entries_(reinterpret_cast<uint64_t*>(workspace.data())) {
+    for (const std::span<const std::byte> slice : slices) {
+      RS_CHECK(slice.size() % record_size_ == 0);
+      record_count_ += slice.size() / record_size_;
+      position_bit_count_ =
+          std::max<int>(position_bit_count_, std::bit_width(slice.size() / record_size_));
+    }
+    RS_CHECK(record_count_ <= UINT32_MAX &&
+             workspace.size() >= record_count_ * kSortBytesPerRecord);
+    temporary_ = entries_;
+    for (const std::span<const std::byte> slice : slices) {
+      if (slice.empty()) continue;
+      uint64_t* const begin = std::exchange(temporary_, temporary_ + slice.size() / record_size_);
+      std::iota(begin, temporary_, slice_starts_.size() << position_bit_count_);
+      slice_starts_.push_back(slice.data());
+      index_bit_count_ = std::max<int>(position_bit_count_, std::bit_width(temporary_[-1]));
+    }
+    position_mask_ = (uint64_t{1} << position_bit_count_) - 1;
+    index_mask_ = (uint64_t{1} << index_bit_count_) - 1;
     groups_.push_back({record_count_, 0});
   }
 
@@ -93,17 +105,11 @@ class RecordSorter final : public RecordSource {
   };
 
   const std::byte* get_record(uint64_t entry) const {
-    return records_ + (entry & index_mask_) * record_size_;
+    return slice_starts_[(entry & index_mask_) >> position_bit_count_] +
+           (entry & position_mask_) * record_size_;
   }
 
-  // Fetches the first 128 bytes or so; the hardware prefetcher follows longer records.
-  void prefetch_record(uint64_t entry) const {
-    const std::byte* record = get_record(entry);
-    const size_t last_offset = std::min<size_t>(record_size_ - 1, 128);
-    __builtin_prefetch(record);
-    __builtin_prefetch(record + last_offset / 2);
-    __builtin_prefetch(record + last_offset);
-  }
+  void prefetch_entry(uint64_t entry) const { prefetch_record(get_record(entry), record_size_); }
 
   // Copies records and advances position_ to `end`, or to the first tie in `group`.
   void gather_records(const Group& group, size_t end, std::byte* output) {
@@ -112,7 +118,7 @@ class RecordSorter final : public RecordSource {
     for (; position < end; ++position, output += record_size_) {
       const uint64_t entry = entries_[position];
       if (position < tie_end && (entry ^ entries_[position + 1]) <= index_mask_) break;
-      prefetch_record(entries_[std::min(position + kPrefetchDistance, record_count_ - 1)]);
+      prefetch_entry(entries_[std::min(position + kPrefetchDistance, record_count_ - 1)]);
       std::memcpy(output, get_record(entry), record_size_);
     }
     position_ = position;
@@ -164,6 +170,7 @@ class RecordSorter final : public RecordSource {
   WordMasks sample_varying_bits(std::span<const uint64_t> entries,
                                 std::span<const KeyWord> words) const {
     const size_t stride = divide_rounding_up(entries.size(), kMaxSampleCount);
+    for (size_t index = 0; index < entries.size(); index += stride) prefetch_entry(entries[index]);
     WordMasks varying_bits{};
     for (size_t word_index = 0; word_index < words.size(); ++word_index) {
       const KeyWord& word = words[word_index];
@@ -197,7 +204,7 @@ class RecordSorter final : public RecordSource {
     }
     WordMasks differences = varying_bits;
     for (size_t index = 0; index < entries.size(); ++index) {
-      prefetch_record(entries[std::min(index + kPrefetchDistance, entries.size() - 1)]);
+      prefetch_entry(entries[std::min(index + kPrefetchDistance, entries.size() - 1)]);
       const std::byte* record = get_record(entries[index]);
       uint64_t entry = entries[index] & index_mask_;
       for (size_t word = 0; word < kWordCount; ++word) {
@@ -211,13 +218,15 @@ class RecordSorter final : public RecordSource {
   }
 
   const std::vector<KeyWord> words_;
-  const std::byte* const records_;
   const size_t record_size_;
-  const size_t record_count_;
-  const int index_bit_count_;
-  const uint64_t index_mask_;
   uint64_t* const entries_;
-  uint64_t* const temporary_;
+  uint64_t* temporary_;  // Follows the entries.
+  std::vector<const std::byte*> slice_starts_;
+  size_t record_count_ = 0;
+  int position_bit_count_ = 0;
+  int index_bit_count_ = 0;
+  uint64_t position_mask_;
+  uint64_t index_mask_;
   size_t position_ = 0;        // The number of records read.
   std::vector<Group> groups_;  // Each lies within the previous one.
 };
@@ -227,7 +236,13 @@ class RecordSorter final : public RecordSource {
 std::unique_ptr<RecordSource> make_record_sorter(const RecordLayout& layout,
                                                  std::span<const std::byte> records,
                                                  std::span<std::byte> workspace) {
-  return std::make_unique<RecordSorter>(layout, records, workspace);
+  return make_slice_sorter(layout, {&records, 1}, workspace);
+}
+
+std::unique_ptr<RecordSource> make_slice_sorter(const RecordLayout& layout,
+                                                std::span<const std::span<const std::byte>> slices,
+                                                std::span<std::byte> workspace) {
+  return std::make_unique<RecordSorter>(layout, slices, workspace);
 }
 
 }  // namespace rangesort

@@ -18,4 +18,10 @@ std::unique_ptr<RecordSource> make_record_sorter(const RecordLayout& layout,
                                                  std::span<const std::byte> records,
                                                  std::span<std::byte> workspace);
 
+// As make_record_sorter, for the concatenation of `slices`. The array `slices` need not outlive the
+// source.
+std::unique_ptr<RecordSource> make_slice_sorter(const RecordLayout& layout,
+                                                std::span<const std::span<const std::byte>> slices,
+                                                std::span<std::byte> workspace);
+
 }  // namespace rangesort

@@ -48,8 +48,8 @@ class RangeMerger {
     if (absl::IsAborted(slices.status())) return false;
     RS_RETURN_IF_ERROR(slices.status());
     RS_RETURN_IF_ERROR(context_.add_progress(window.record_count() * progress_per_record_));
-    RS_RETURN_IF_ERROR(
-        write_records(*make_record_merger(job_.plan->layout, *slices), window.record_count()));
+    RS_RETURN_IF_ERROR(write_records(*make_record_merger(job_.plan->layout, *slices, staging),
+                                     window.record_count()));
     return true;
   }
 

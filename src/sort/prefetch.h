@@ -1,0 +1,17 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+namespace rangesort {
+
+// Fetches the first 128 bytes or so; the hardware prefetcher follows longer records. Volatile
+// assembly, because GCC removes calls to a function whose only effect is __builtin_prefetch.
+inline void prefetch_record(const std::byte* record, size_t record_size) {
+  const size_t last_offset = std::min<size_t>(record_size - 1, 128);
+  asm volatile("prefetcht1 (%0); prefetcht1 (%0,%1); prefetcht1 (%0,%2)"
+               :
+               : "r"(record), "r"(last_offset / 2), "r"(last_offset));
+}
+
+}  // namespace rangesort
