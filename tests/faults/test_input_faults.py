@@ -1,0 +1,98 @@
+"""Input that becomes unreadable or changes while a job runs."""
+
+import os
+
+import pytest
+
+from support.checker import check_output
+from support.gated_job import RECORD_COUNT, GatedJob
+from support.records import make_records, write_records
+
+LAST_FILE = "input/scans-000003.dat"
+
+
+@pytest.mark.all_storages
+def test_missing_file_fails_the_job_and_its_return_resumes_it(cluster):
+    storage = cluster.storage
+    gated = GatedJob(cluster)
+    victim, _ = gated.add_workers(2)
+    gated.run_to_gate()
+    path = storage.get_url("input")
+    if storage.name == "posix":
+        os.rename(path, f"{path}.moved")
+    else:
+        storage.delete_directory("input")
+    lost_run_count = gated.count_runs([victim])
+    victim.destroy()
+    error = gated.run_to_failure()
+    assert error["code"] in ("input_unreadable", "input_changed")
+    assert error["path"].startswith(f"{path}/scans-") and error["path"] in error["message"]
+
+    if storage.name == "posix":
+        os.rename(f"{path}.moved", path)
+    else:
+        write_records(storage, "input", gated.job.records)
+    failed = cluster.get_status(gated.job_id)
+    status = gated.resume_to_success()
+    assert status["maps"]["attempts"] - failed["maps"]["attempts"] == lost_run_count
+    assert failed["reduces"]["completed"] == 2
+    assert status["reduces"]["attempts"] - failed["reduces"]["attempts"] == (
+        status["reduces"]["total"] - 2)
+
+
+@pytest.mark.all_storages
+def test_read_errors_on_every_worker_fail_the_job(cluster):
+    gated = GatedJob(cluster)
+    workers = gated.add_workers(2, faults="input.read=eio")
+    error = gated.run_to_failure()
+    assert error["code"] == "input_unreadable"
+    assert error["path"].startswith(cluster.storage.get_url("input/scans-"))
+    assert "Input/output error" in error["message"]
+    for worker in workers:
+        worker.restart()
+    gated.resume_to_success()
+
+
+@pytest.mark.all_storages
+def test_read_errors_on_one_worker_only_delay_the_job(cluster):
+    gated = GatedJob(cluster)
+    [faulty_worker] = gated.add_workers(1, faults="input.read=eio")
+    gated.add_workers(1)
+    gated.run_to_success()
+    assert faulty_worker.count_faults("input.read") > 0
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("record_count", [RECORD_COUNT - 4, RECORD_COUNT, RECORD_COUNT + 4],
+                         ids=["shorter", "same_size", "longer"])
+def test_changed_input_fails_the_job_and_the_next_one_sorts_the_new_data(cluster, record_count):
+    gated = GatedJob(cluster, "map.start", 1)
+    gated.add_workers(2)
+    gated.run_to_gate()
+    new_job = gated.job.replace(records=make_records(record_count, seed=7))
+    write_records(cluster.storage, "input", new_job.records)
+    error = gated.run_to_failure()
+    assert error["code"] == "input_changed"
+    assert error["path"].startswith(cluster.storage.get_url("input/scans-"))
+
+    result = cluster.run_command("submit", *cluster.get_coordinator_option(),
+                                 *new_job.get_options())
+    assert "starting a new job" in result.stderr
+    assert check_output(new_job)["job_id"] != gated.job_id
+
+
+def test_map_rerun_detects_a_change_that_keeps_size_and_modification_time(cluster):
+    gated = GatedJob(cluster)
+    [victim] = gated.add_workers(1)
+    gated.run_to_gate()
+    path = cluster.storage.root / LAST_FILE
+    attributes = path.stat()
+    with open(path, "r+b") as file:
+        file.seek(-8, os.SEEK_END)
+        file.write(b"modified")
+    os.utime(path, ns=(attributes.st_atime_ns, attributes.st_mtime_ns))
+    victim.destroy()
+    gated.add_workers(1)
+    error = gated.run_to_failure()
+    assert error["code"] == "input_changed" and not error["retryable"]
+    assert error["path"] == str(path)

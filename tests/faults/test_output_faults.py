@@ -1,0 +1,110 @@
+"""Output storage that is full, fails, or loses a file before the commit."""
+
+import pytest
+
+from support.checker import check_no_output, check_output, is_published
+from support.gated_job import GatedJob
+from support.namespace import Namespace
+from support.storage import PosixStorage, parametrize_points
+
+
+def test_full_output_disk_fails_the_job_and_more_space_resumes_it(cluster):
+    namespace = cluster.enter_context(Namespace("mount"))
+    cluster.prefix = namespace.prefix
+    gated = GatedJob(cluster)
+    gated.gate.open()
+    job = gated.job.replace(output="disk/output")
+    mounted_job = job.replace(storage=PosixStorage(namespace.resolve_path(cluster.storage.root)))
+    mount_point = cluster.storage.root / "disk"
+    namespace.mount_tmpfs(mount_point, job.records.size // 2)
+    gated.add_workers(2)
+
+    failed = cluster.run_job(job, expected_status=1)
+    assert failed["error"]["code"] == "output_unwritable"
+    assert failed["error"]["path"].startswith(str(mount_point))
+    assert "No space left on device" in failed["error"]["message"]
+    assert failed["reduces"]["completed"] > 0
+    check_no_output(mounted_job)
+
+    namespace.resize_tmpfs(mount_point, 2 * job.records.size)
+    status = cluster.run_job(job)
+    assert check_output(mounted_job)["job_id"] == failed["job_id"]
+    assert gated.count_starts("map") == status["maps"]["total"]
+    assert status["reduces"]["attempts"] - failed["reduces"]["attempts"] <= (
+        status["reduces"]["total"] - failed["reduces"]["completed"])
+
+
+@parametrize_points(["output.create", "output.write"],
+                    ["output.fsync", "output.rename", "output.sync_directory"])
+def test_output_errors_on_one_worker_only_delay_the_job(cluster, point):
+    gated = GatedJob(cluster)
+    [faulty_worker] = gated.add_workers(1, faults=f"{point}=eio,reduce.done=sleep:0")
+    gated.add_workers(1)
+    gated.run_to_success()
+    assert faulty_worker.count_faults(point) > 0
+    assert faulty_worker.count_faults("reduce.done") == 0
+
+
+@pytest.mark.all_storages
+def test_output_errors_on_every_worker_fail_the_job(cluster):
+    gated = GatedJob(cluster)
+    gated.add_workers(2, faults="output.create=enospc@3+")
+    error = gated.run_to_failure()
+    assert error["code"] == "output_unwritable" and "output" in error["path"]
+    assert "No space left on device" in error["message"]
+    [healthy_worker] = gated.add_workers(1)
+    status = gated.resume_to_success()
+    assert gated.count_starts("map") == status["maps"]["total"]
+    assert healthy_worker.count_faults("reduce.start", "sleep") == status["reduces"]["total"] - 4
+
+
+@parametrize_points(["publish.start", "publish.metadata", "publish.manifest"],
+                    ["publish.link", "publish.sync_directory", "publish.rename"])
+def test_publishing_error_fails_the_job_and_keeps_every_range(cluster, point):
+    coordinator = cluster.start_coordinator(faults=f"{point}=enospc")
+    gated = GatedJob(cluster)
+    gated.add_workers(2)
+    error = gated.run_to_failure()
+    assert "No space left on device" in error["message"] and "output" in error["path"]
+    coordinator.restart()
+    gated.check_repeated_work(gated.resume_to_success())
+
+
+@pytest.mark.all_storages
+def test_error_after_an_applied_commit_is_reported_as_success(cluster):
+    coordinator = cluster.start_coordinator(faults="publish.done=eio@1")
+    gated = GatedJob(cluster)
+    gated.add_workers(2)
+    gated.check_repeated_work(gated.run_to_success())
+    assert coordinator.count_faults("publish.done") == 1
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("damage", ["deleted", "truncated"])
+def test_damaged_accepted_file_is_recomputed(cluster, damage):
+    storage = cluster.storage
+    gated = GatedJob(cluster)
+    gated.add_workers(2)
+    gated.run_to_gate()
+    path = next(path for path in storage.list_files() if "/part-" in path)
+    if damage == "deleted":
+        storage.delete_file(path)
+    else:
+        storage.write_file(path, storage.read_file(path)[:1000])
+    assert gated.run_to_success()["reduces"]["reruns"] == 1
+    [event] = gated.list_events("range_revoked")
+    assert path in event["message"]
+
+
+@pytest.mark.all_storages
+def test_output_that_another_writer_takes_is_not_replaced(cluster):
+    gated = GatedJob(cluster)
+    gated.add_workers(2)
+    gated.run_to_gate()
+    cluster.storage.write_file("output/invoices.csv", b"foreign data")
+    gated.gate.open()
+    assert cluster.wait_for_job(gated.job_id, expected_status=1)["error"]["code"] == "output_exists"
+    assert not is_published(gated.job)
+    cluster.run_client("cancel", gated.job_id)
+    assert cluster.storage.list_files("output") == ["output/invoices.csv"]
+    assert cluster.storage.read_file("output/invoices.csv") == b"foreign data"

@@ -1,0 +1,103 @@
+"""Descriptors, connections, memory and counters when runs, slices or bytes are many.
+
+One-byte records give the most runs for the least data, since sort entries fill the memory.
+"""
+
+import numpy as np
+import pytest
+
+from support.checker import read_manifest
+from support.records import Job, create_job, make_random_records, read_records
+
+MIB = 2**20
+RSS_LIMIT_BYTES = (16 + 32) * MIB
+SMALL_INPUT_BYTES = 600_000
+LARGE_INPUT_BYTES = 100_000_000
+
+
+def create_byte_job(storage, size_bytes, *options):
+    return create_job(storage, make_random_records(size_bytes, 1), *options, key="0:1",
+                      directory=f"input-{size_bytes}", output=f"output-{size_bytes}")
+
+
+def check_byte_output(job):
+    paths = [f"{job.output}/{entry['path']}" for entry in read_manifest(job)["ranges"]]
+    assert np.array_equal(read_records(job.storage, paths, 1).ravel(),
+                          np.sort(job.records.ravel(), kind="stable"))
+
+
+def sort_bytes(cluster, size_bytes, *options):
+    job = create_byte_job(cluster.storage, size_bytes, *options)
+    status = cluster.run_job(job)
+    check_byte_output(job)
+    assert cluster.list_events(status["job_id"], "task_failed") == []
+    return status
+
+
+@pytest.mark.parametrize(("size_bytes", "min_run_count"), [
+    (LARGE_INPUT_BYTES, 257), pytest.param(340_000_000, 1000, marks=pytest.mark.large)])
+def test_more_runs_than_file_descriptors(cluster, size_bytes, min_run_count):
+    cluster.prefix = ("prlimit", "--nofile=256")
+    cluster.start(1)
+    assert sort_bytes(cluster, size_bytes)["maps"]["total"] >= min_run_count
+    assert "Too many open files" not in cluster.read_logs()
+
+
+def test_memory_bound_holds_with_100_times_the_runs(cluster):
+    [worker] = cluster.start(1)
+    run_counts = [sort_bytes(cluster, size_bytes)["maps"]["total"]
+                  for size_bytes in (SMALL_INPUT_BYTES, LARGE_INPUT_BYTES)]
+    assert run_counts[1] >= 100 * run_counts[0]
+    assert worker.get_peak_rss_bytes() <= RSS_LIMIT_BYTES
+
+
+def test_connection_count_scales_with_peers(cluster):
+    workers = cluster.start(3, proxied=True)
+    status = sort_bytes(cluster, 40_000_000, "--ranges", 1000)
+    assert status["maps"]["total"] * status["reduces"]["total"] > 100_000
+    for worker in workers:
+        assert 0 < worker.fetch_proxy.connection_count <= 8 * len(workers)
+
+
+@pytest.mark.large
+def test_coordinator_memory_does_not_grow_with_the_slice_count(cluster):
+    cluster.start(8)
+    [coordinator] = cluster.coordinators
+    sort_bytes(cluster, SMALL_INPUT_BYTES, "--ranges", 10_000)
+    reference_bytes = coordinator.get_peak_rss_bytes()
+    coordinator.restart()
+    cluster.wait_for_workers()
+    job = create_byte_job(cluster.storage, 340_000_000, "--ranges", 10_000)
+    job_id = cluster.submit_job(job)
+    cluster.wait_for_status(job_id, lambda status: status["phase"] == "reduce")
+    status = cluster.wait_for_job(job_id)
+    check_byte_output(job)
+    slice_count = status["maps"]["total"] * status["reduces"]["total"]
+    assert slice_count >= 10**7
+    # A table of slice sizes would take at least 4 bytes for each.
+    assert coordinator.get_peak_rss_bytes() - reference_bytes < 4 * slice_count
+
+
+@pytest.mark.large
+def test_file_and_range_above_4_gib(cluster):
+    block_record_count, block_count, words_per_record = 2**14, 66, 512
+
+    def make_block(block_index):
+        """Returns sorted 4 KiB records in which no 8-byte word occurs twice."""
+        word_count = block_record_count * words_per_record
+        return np.arange(block_index * word_count, (block_index + 1) * word_count,
+                         dtype="<u8").reshape(-1, words_per_record).view(np.uint8)
+
+    with open(cluster.storage.root / "input", "wb") as file:
+        for block_index in reversed(range(block_count)):
+            file.write(make_block(block_index)[::-1].tobytes())
+    job = Job(cluster.storage, make_block(0), key="0:8:uint-le", options=("--ranges", 1))
+    cluster.start(4, memory="256MiB")
+    status = cluster.run_job(job)
+    [entry] = read_manifest(job)["ranges"]
+    assert status["input_bytes"] == entry["size_bytes"] == block_count * job.records.size > 2**32
+    assert entry["record_count"] == block_count * block_record_count
+    with open(cluster.storage.root / "output" / entry["path"], "rb") as file:
+        assert all(file.read(job.records.size) == make_block(block_index).tobytes()
+                   for block_index in range(block_count))
+        assert file.read(1) == b""
