@@ -32,7 +32,7 @@ Status inspect_output(Submission& submission) {
   const std::string& output_url = submission.request.output_url();
   RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
   submission.staging_url = storage->get_staging_url(output_url, submission.job_id);
-  const Status status = storage->check_output_unused(output_url);
+  Status status = storage->check_output_unused(output_url);
   submission.output_status = convert_to_refusal(status);
   if (!absl::IsAlreadyExists(status)) return status;
   RS_ASSIGN_OR_RETURN(submission.published_job, read_published_job(*storage, output_url));
