@@ -72,8 +72,9 @@ Result<std::vector<SocketAddress>> resolve_address(const Address& address) {
     resolved.size = entry->ai_addrlen;
   }
   ::freeaddrinfo(entries);
-  std::ranges::stable_partition(
-      addresses, [](const SocketAddress& entry) { return entry.storage.ss_family == AF_INET; });
+  std::stable_partition(addresses.begin(), addresses.end(), [](const SocketAddress& entry) {
+    return entry.storage.ss_family == AF_INET;
+  });
   return addresses;
 }
 
