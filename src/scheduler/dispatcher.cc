@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kJobsWithDetails = 8;
 // A longer gap between ticks means that the coordinator itself was paused or busy.
 constexpr int64_t kMaxTickGapMs = 750;
+// During a longer gap, healthy workers may time out, close their sessions and open new ones.
+constexpr int64_t kLongPauseMs = 2500;
 
 }  // namespace
 
@@ -113,11 +115,17 @@ void Dispatcher::remove_worker(Worker& worker, std::string_view reason) {
   while (!worker.attempt_ids.empty()) {
     end_attempt(worker, std::string(*worker.attempt_ids.begin()), nullptr);
   }
-  workers_.disconnect_worker(worker);
+  const int64_t now_ms = context_.get_time();
+  const bool is_reconnecting =
+      worker.is_responsive() && !worker.draining &&
+      (now_ms - last_tick_ms_ > kLongPauseMs || now_ms < reconnections_end_ms_);
+  workers_.disconnect_worker(worker, is_reconnecting);
+  if (execution_) execution_->handle_worker_disconnected(worker);
+  if (is_reconnecting) return;
   report_worker_event(
       worker.draining ? "worker_drained" : "worker_lost",
       fmt::format("worker_id={} address={}: {}", worker.get_id(), worker.hello.address(), reason));
-  if (execution_) execution_->handle_worker_lost(&worker);
+  if (execution_ && !worker.draining) execution_->record_lost_worker();
 }
 
 void Dispatcher::handle_session_closed(SessionId session_id) {
@@ -128,12 +136,13 @@ void Dispatcher::handle_session_closed(SessionId session_id) {
 
 void Dispatcher::handle_tick() {
   const int64_t now_ms = context_.get_time();
+  if (now_ms - last_tick_ms_ > kLongPauseMs) reconnections_end_ms_ = now_ms + kMaxTickGapMs;
   if (now_ms - std::exchange(last_tick_ms_, now_ms) > kMaxTickGapMs) workers_.restart_timeouts();
   workers_.send_pings();
   for (const std::string& worker_id : workers_.take_overdue_worker_ids()) {
     report_worker_event("worker_lost",
                         fmt::format("worker_id={}: it did not reconnect", worker_id));
-    if (execution_) execution_->handle_worker_lost(nullptr);
+    if (execution_) execution_->record_lost_worker();
   }
   for (WorkerIndex index = 0; index < workers_.get_workers().size(); ++index) {
     Worker& worker = workers_.get_worker(index);

@@ -57,6 +57,7 @@ class Dispatcher {
   std::unique_ptr<JobExecution> execution_;
   std::map<std::string, PendingBatch> batches_;
   int64_t last_tick_ms_;
+  int64_t reconnections_end_ms_ = 0;  // Until then, sessions close because of a long pause.
 };
 
 }  // namespace rangesort

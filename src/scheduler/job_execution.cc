@@ -361,9 +361,8 @@ void JobExecution::handle_worker_changed(const Worker& worker) {
   if (map_stage_) map_stage_->get_runs().handle_holder_changed(worker.index);
 }
 
-void JobExecution::handle_worker_lost(const Worker* worker) {
-  if (worker == nullptr || !worker->draining) statistics_.record_lost_worker();
-  if (worker != nullptr && map_stage_) map_stage_->handle_worker_lost(*worker);
+void JobExecution::handle_worker_disconnected(const Worker& worker) {
+  if (map_stage_) map_stage_->handle_worker_lost(worker);
 }
 
 void JobExecution::handle_attempt_end(const RunningAttempt& attempt,

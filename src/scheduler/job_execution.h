@@ -40,8 +40,8 @@ class JobExecution {
   void handle_worker_joined(Worker& worker);
   // Call when the worker becomes or stops being suspect.
   void handle_worker_changed(const Worker& worker);
-  // `worker` is null for one that did not return after a coordinator restart.
-  void handle_worker_lost(const Worker* worker);
+  void handle_worker_disconnected(const Worker& worker);
+  void record_lost_worker() { statistics_.record_lost_worker(); }
   // `result` is null if the session ended.
   void handle_attempt_end(const RunningAttempt& attempt, const proto::TaskResult* result);
   // Takes map results, inventories, lost runs and fetch problems.

@@ -65,9 +65,14 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   return worker;
 }
 
-void WorkerTable::disconnect_worker(Worker& worker) {
+void WorkerTable::disconnect_worker(Worker& worker, bool is_reconnecting) {
   sessions_.erase(std::exchange(worker.session_id, 0));
   update_free_workers(worker);
+  if (is_reconnecting) {
+    awaited_ids_.insert(worker.get_id());
+    await_deadline_ms_ = context_.get_time() + kFirstArrivalTimeoutMs;
+    return;
+  }
   proto::LogRecord record;
   record.set_departed_worker_id(worker.get_id());
   context_.append_record(std::move(record));

@@ -65,8 +65,8 @@ class WorkerTable {
 
   // Sends Welcome. Requires: the worker has no session.
   Worker& connect_worker(SessionId session_id, const proto::Hello& hello);
-  // Requires: its attempts have been removed.
-  void disconnect_worker(Worker& worker);
+  // Requires: its attempts have been removed. If `is_reconnecting`, the worker is awaited.
+  void disconnect_worker(Worker& worker, bool is_reconnecting);
   void store_heartbeat(Worker& worker, const proto::Heartbeat& heartbeat);
 
   // A silent worker becomes suspect, and later is lost.
