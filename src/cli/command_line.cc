@@ -76,7 +76,11 @@ void apply_defaults(CommandOptions& options) {
   }
 }
 
-Result<ExitStatus> run_command(const std::vector<std::string>& arguments, CommandOptions& options) {
+Result<ExitStatus> run_command(std::vector<std::string> arguments, CommandOptions& options) {
+  if (!arguments.empty() && arguments[0] == "help") {
+    arguments.erase(arguments.begin());
+    arguments.emplace_back("--help");
+  }
   CLI::App program("Fault-tolerant distributed sort for fixed-width records", "rangesort");
   declare_commands(program, options);
   try {

@@ -12,6 +12,8 @@
 namespace rangesort {
 namespace {
 
+constexpr int kMaxValueCount = 1 << 20;
+
 std::string check_not_empty(const std::string& text) {
   return text.empty() ? "the value is empty" : "";
 }
@@ -50,7 +52,10 @@ CLI::Option* OptionSet::add_string(const Description& description, std::string& 
 
 CLI::Option* OptionSet::add_strings(const Description& description,
                                     std::vector<std::string>& target) {
+  // With allow_extra_args, CLI11 would read a glob such as [a-z]*[0-9] as a bracketed list.
   return command_.add_option(description.name, target, description.help)
+      ->expected(1, kMaxValueCount)
+      ->allow_extra_args(false)
       ->type_name(description.value_name)
       ->check(check_not_empty);
 }

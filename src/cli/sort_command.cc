@@ -1,8 +1,8 @@
-#include <csignal>
-
+#include "base/units.h"
 #include "cli/commands.h"
 #include "cli/dry_run.h"
 #include "cli/job_monitor.h"
+#include "cli/job_report.h"
 #include "cli/local_cluster.h"
 #include "cli/sort_directories.h"
 
@@ -31,6 +31,18 @@ Status cancel_unfinished_jobs(CoordinatorClient& client) {
     print_diagnostic_line("notice: discarded unfinished job " + job_id);
   }
   return {};
+}
+
+// A resumed job keeps its plan. No larger worker will join, so it would otherwise wait forever.
+Status check_worker_memory(const WorkerOptions& worker, const proto::JobStatus& job) {
+  const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
+  if (has_ended(job) || layout.slot_bytes >= job.slot_bytes()) return {};
+  return make_error(
+      StatusCode::kInvalidArgument,
+      "unfinished job {} was planned for --memory {}, and its tasks do not fit in --memory {} with "
+      "--threads {}: use the earlier values, or add --restart to discard it",
+      job.job_id(), format_binary_size(job.min_worker_memory_bytes()),
+      format_binary_size(worker.memory_bytes), worker.thread_count);
 }
 
 // One execution of `sort`.
@@ -109,6 +121,8 @@ class LocalSort {
       }
       return status;
     }
+    is_resumable_ = true;
+    RS_RETURN_IF_ERROR(check_worker_memory(options_.worker, monitor.get_job()));
     const Status status = monitor.wait_for_end();
     is_resumable_ = !monitor.get_job().cleaned_up();
     return report_job(status, monitor.get_job(), options_.client.json,

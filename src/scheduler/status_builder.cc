@@ -38,6 +38,8 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   *status.mutable_late_files() = job.late_files();
   status.set_reexecuted_bytes(job.reexecuted_bytes());
   status.set_shuffle_bytes(job.shuffle_bytes());
+  status.set_slot_bytes(job.plan().slot_bytes());
+  status.set_min_worker_memory_bytes(job.plan().min_worker_memory_bytes());
   status.set_cleaned_up(job.cleaned_up());
 
   for (const auto& [phase_number, duration_ms] : job.phase_ms()) {

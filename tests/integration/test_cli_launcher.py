@@ -108,6 +108,15 @@ def test_interrupted_sort_resumes(cluster, storage, job, send_signal, signal_num
     assert sorted(os.listdir(storage.root)) == ["input", "output"]
 
 
+def test_resuming_with_less_memory_is_refused(cluster, job):
+    larger_job = job.replace(options=("--memory", "64MiB"))
+    start_blocked_sort(cluster, larger_job, "--workers", 2)[0].terminate()
+    error = run_sort(cluster, job, expected_status=2)["error"]
+    assert "planned for --memory 64 MiB" in error["message"]
+    assert run_sort(cluster, larger_job, "--workers", 1)["job_id"] in error["message"]
+    check_output(job)
+
+
 def test_sort_restarts_killed_children(cluster, job):
     process, gate = start_blocked_sort(cluster, job)
     for pid in list_children(process):

@@ -35,6 +35,18 @@ def test_help_has_example_and_only_documented_options(cluster, command):
     assert option_names <= set(documented_names)
 
 
+def test_help_command_equals_help_option(cluster):
+    expected_text = cluster.run_command("read", "--help").stdout
+    assert cluster.run_command("help", "read").stdout == expected_text
+
+
+def test_input_takes_several_values_and_bracket_globs(cluster, storage):
+    job = create_job(storage, make_records(3000))
+    cluster.run_command("sort", "--input", "[i]nput/*[01].da[t]", "input/*2.dat", "--workers", 1,
+                        "--input", "input/*3.dat", *job.replace(inputs=()).get_options())
+    check_output(job)
+
+
 def test_version(cluster):
     assert re.match(rb"rangesort \d+\.\d+\.\d+", cluster.run_command("--version").stdout)
 
