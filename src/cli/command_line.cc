@@ -1,6 +1,5 @@
 #include "cli/command_line.h"
 
-#include <sched.h>
 #include <unistd.h>
 #include <CLI/CLI.hpp>
 
@@ -8,6 +7,7 @@
 
 #include "base/version.h"
 #include "cli/command_table.h"
+#include "cli/local_cluster.h"
 
 namespace rangesort {
 namespace {
@@ -51,12 +51,6 @@ void declare_commands(CLI::App& program, CommandOptions& options) {
   program.footer(kMainFooter);
   program.set_version_flag("--version", fmt::format("rangesort {} (protocol {})",
                                                     get_program_version(), kProtocolVersion));
-}
-
-uint64_t get_cpu_count() {
-  std::array<cpu_set_t, 8> cpus{};  // The kernel's limit is 8 * CPU_SETSIZE.
-  RS_CHECK(::sched_getaffinity(0, sizeof(cpus), cpus.data()) == 0);
-  return CPU_COUNT_S(sizeof(cpus), cpus.data());
 }
 
 void apply_defaults(CommandOptions& options) {

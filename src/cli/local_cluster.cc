@@ -2,13 +2,16 @@
 
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <sched.h>
 #include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/utsname.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
+#include <cmath>
 #include <filesystem>
 
 #include "cli/console.h"
@@ -55,7 +58,21 @@ void add_argument(ChildOptions& child, const std::string& name, const std::strin
   if (!value.empty()) child.arguments.insert(child.arguments.end(), {name, value});
 }
 
+// Returns the nice increment at which the workers together have the scheduling weight of two
+// threads per CPU. With more, the coordinator gets too little CPU time to read their heartbeats.
+int compute_nice_increment(uint64_t total_thread_count) {
+  constexpr double kWeightRatioPerNiceLevel = 1.25;
+  const double excess_ratio = std::max(1.0, total_thread_count / (2.0 * get_cpu_count()));
+  return static_cast<int>(std::log(excess_ratio) / std::log(kWeightRatioPerNiceLevel));
+}
+
 }  // namespace
+
+uint64_t get_cpu_count() {
+  std::array<cpu_set_t, 8> cpus{};  // The kernel's limit is 8 * CPU_SETSIZE.
+  RS_CHECK(::sched_getaffinity(0, sizeof(cpus), cpus.data()) == 0);
+  return CPU_COUNT_S(sizeof(cpus), cpus.data());
+}
 
 Result<std::string> resolve_directory_option(std::string_view option_name, std::string_view text) {
   RS_ASSIGN_OR_RETURN(std::string path, resolve_url_option(option_name, text));
@@ -145,6 +162,7 @@ Status LocalCluster::start_workers(const WorkerOptions& options, uint32_t worker
     add_argument(child, "--memory", std::to_string(options.memory_bytes));
     add_argument(child, "--threads", std::to_string(options.thread_count));
     child.arguments.emplace_back("--supervised");
+    child.nice_increment = compute_nice_increment(uint64_t{worker_count} * options.thread_count);
     children.push_back(std::move(child));
   }
   supervisor_.add_children(std::move(children));

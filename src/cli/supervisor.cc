@@ -37,9 +37,11 @@ void wait_for_child_signal(std::chrono::nanoseconds timeout) {
 }
 
 // Runs between fork and exec, so it makes only async-signal-safe calls.
-[[noreturn]] void execute_child(char* const* arguments, int log_descriptor, pid_t parent_id) {
+[[noreturn]] void execute_child(char* const* arguments, int log_descriptor, pid_t parent_id,
+                                int nice_increment) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent_id) ::_exit(1);
+  std::ignore = ::nice(nice_increment);
   sigset_t no_signals;
   sigemptyset(&no_signals);
   ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
@@ -64,7 +66,8 @@ Result<pid_t> spawn_process(const ChildOptions& options) {
   const pid_t parent_id = ::getpid();
   const pid_t process_id = ::fork();
   if (process_id < 0) return make_errno_error(errno, "fork", options.arguments[0]);
-  if (process_id == 0) execute_child(arguments.data(), log.get(), parent_id);
+  if (process_id == 0)
+    execute_child(arguments.data(), log.get(), parent_id, options.nice_increment);
   return process_id;
 }
 

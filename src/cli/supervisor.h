@@ -20,6 +20,7 @@ struct ChildOptions {
   std::string group;                   // Children that can stand in for each other.
   std::vector<std::string> arguments;  // arguments[0] is the path of the program.
   std::string log_path;                // Standard output and standard error are appended to it.
+  int nice_increment = 0;
 };
 
 // Runs child processes and restarts those that exit, except with ExitStatus::kDrained, with

@@ -16,7 +16,9 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using Outcome = FetchSchedule::Outcome;
 
-constexpr auto kPollInterval = 20ms;
+constexpr auto kPollInterval = 100ms;
+// While a run has no holder that responds, so that a new location is used promptly.
+constexpr auto kBlockedPollInterval = 20ms;
 constexpr auto kReportInterval = 1s;
 constexpr auto kLogInterval = 1s;
 // A silent connection is replaced after this long; later if responses have timed out before.
@@ -75,6 +77,7 @@ class WindowFetch {
       schedule_.set_locations(request_.locations->get_snapshot());
     }
     if (!schedule_.update_assignments()) return;
+    next_check_time_ = {};
     for (RunningTransfer& running : transfers_) {
       if (!schedule_.is_request_current(running.holder_index,
                                         running.transfer->get_decoder().get_unanswered_run_ids())) {
@@ -88,7 +91,9 @@ class WindowFetch {
     if (request_.is_cancelled()) return make_error(StatusCode::kCancelled, "fetch cancelled");
     const Clock::time_point now = Clock::now();
     if (now < next_check_time_) return {};
-    next_check_time_ = now + kPollInterval / 2;
+    const bool is_blocked = schedule_.is_blocked();
+    poll_interval_ = is_blocked ? kBlockedPollInterval : kPollInterval;
+    next_check_time_ = now + poll_interval_;
     if (now >= next_report_time_) {
       const proto::FetchProblem problem = schedule_.get_problem(now);
       if (problem.ByteSizeLong() > 0) {
@@ -96,7 +101,7 @@ class WindowFetch {
         next_report_time_ = now + kReportInterval;
       }
     }
-    if (schedule_.is_blocked() && request_.should_yield()) {
+    if (is_blocked && request_.should_yield()) {
       return make_error(StatusCode::kAborted, "fetch yielded its slot");
     }
     return {};
@@ -142,7 +147,7 @@ class WindowFetch {
     // Silence is measured up to the start of the poll, so a pause of this process adds none.
     const Clock::time_point poll_time = Clock::now();
     if (::poll(poll_entries_.data(), poll_entries_.size(),
-               has_runnable_transfer ? 0 : kPollInterval.count()) < 0) {
+               has_runnable_transfer ? 0 : poll_interval_.count()) < 0) {
       return {};
     }
     for (size_t index = 0; index < transfers_.size(); ++index) {
@@ -206,6 +211,7 @@ class WindowFetch {
   std::vector<std::span<std::byte>> free_block_buffers_;
   std::vector<RunningTransfer> transfers_;
   std::vector<pollfd> poll_entries_;
+  std::chrono::milliseconds poll_interval_ = kPollInterval;
   Clock::time_point next_check_time_;
   Clock::time_point next_report_time_;
   Clock::time_point next_log_time_;

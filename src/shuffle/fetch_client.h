@@ -35,7 +35,7 @@ struct WindowRequest {
   uint32_t record_size = 0;
   std::span<std::byte> window;   // At least record_count * record_size bytes.
   std::span<std::byte> staging;  // At least 640 KiB; free again once fetch_window returns.
-  // Both are polled on the calling thread at least every 20 ms. should_yield is polled only while
+  // Both are polled on the calling thread about every 100 ms. should_yield is polled only while
   // some run has no holder that responds.
   std::function<bool()> is_cancelled;
   std::function<bool()> should_yield;
