@@ -1,0 +1,95 @@
+"""Key fields and normalized keys, which compare bytewise in the order of the output."""
+
+import dataclasses
+import operator
+
+import numpy as np
+
+FieldValue = bytes | str | int
+# The value of the first key field, or the values of the leading key fields.
+Key = FieldValue | tuple[FieldValue, ...]
+
+
+@dataclasses.dataclass(frozen=True)
+class KeyField:
+    name: str
+    offset: int
+    length: int
+    type_name: str
+    is_descending: bool
+
+    @classmethod
+    def parse(cls, text: str, index: int) -> "KeyField":
+        """Parses `[NAME=]OFFSET:LENGTH[:TYPE][:desc]`."""
+        name, _, definition = "".join(text.split()).rpartition("=")
+        offset, length, *modifiers = definition.lower().split(":")
+        type_name = next((modifier for modifier in modifiers if modifier != "desc"), "bytes")
+        if type_name not in ("bytes", "uint-be", "uint-le", "int-be", "int-le"):
+            raise ValueError(f"key field {text!r}: type={type_name} is unknown")
+        return cls(name or f"field_{index}", int(offset), int(length), type_name,
+                   "desc" in modifiers)
+
+    @property
+    def is_signed(self) -> bool:
+        return self.type_name.startswith("int")
+
+    @property
+    def is_little_endian(self) -> bool:
+        return self.type_name.endswith("-le")
+
+    @property
+    def numpy_format(self) -> str:
+        if self.type_name == "bytes":
+            return f"S{self.length}"
+        byte_order = "<" if self.is_little_endian else ">"
+        return f"{byte_order}{'i' if self.is_signed else 'u'}{self.length}"
+
+    def encode_value(self, value: FieldValue) -> bytes:
+        """Returns `value` as a record stores it. A `bytes` value may be shorter than the field."""
+        if isinstance(value, (bytes, str)) != (self.type_name == "bytes"):
+            raise TypeError(f"field={self.name}: value={value!r} is not of type={self.type_name}")
+        if isinstance(value, (bytes, str)):
+            stored = value.encode() if isinstance(value, str) else bytes(value)
+            if len(stored) > self.length:
+                raise ValueError(f"field={self.name}: value={value!r} exceeds length={self.length}")
+            return stored
+        try:
+            return operator.index(value).to_bytes(
+                self.length, "little" if self.is_little_endian else "big", signed=self.is_signed)
+        except OverflowError:
+            raise ValueError(f"field={self.name}: value={value} is out of range for "
+                             f"type={self.type_name} and length={self.length}") from None
+
+    def normalize_value(self, stored: bytes) -> bytes:
+        key = bytearray(stored[::-1] if self.is_little_endian else stored)
+        if self.is_signed:
+            key[0] ^= 0x80
+        return bytes(byte ^ 0xFF for byte in key) if self.is_descending else bytes(key)
+
+
+class RecordLayout:
+    def __init__(self, key_specification: str, record_size: int) -> None:
+        self.fields = [KeyField.parse(text, index)
+                       for index, text in enumerate(key_specification.split(","))]
+        self.dtype = np.dtype({"names": [field.name for field in self.fields],
+                               "formats": [field.numpy_format for field in self.fields],
+                               "offsets": [field.offset for field in self.fields],
+                               "itemsize": record_size})
+
+    def extract_key(self, record: bytes) -> bytes:
+        """Returns the normalized key of `record`."""
+        return b"".join(field.normalize_value(record[field.offset:field.offset + field.length])
+                        for field in self.fields)
+
+    def encode_key_prefix(self, key: Key) -> bytes:
+        """Returns a prefix of a normalized key. All values but the last are padded with NUL."""
+        values = key if isinstance(key, tuple) else (key,)
+        if len(values) > len(self.fields):
+            raise ValueError(f"key={key!r} has more values than field_count={len(self.fields)}")
+        prefix = b""
+        for index, (field, value) in enumerate(zip(self.fields, values)):
+            padded_length = field.length if index + 1 < len(values) else 0
+            prefix += field.normalize_value(field.encode_value(value).ljust(padded_length, b"\0"))
+        if not prefix:
+            raise ValueError(f"key={key!r} is empty")
+        return prefix
