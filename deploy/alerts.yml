@@ -71,8 +71,8 @@ groups:
           summary: "{{ $value }} workers, more than 10%, are lost or suspect."
 
       - alert: RangesortScratchLow
-        expr: rangesort_scratch_free_bytes < 0.1 * (rangesort_scratch_free_bytes + rangesort_scratch_used_bytes)
+        expr: rangesort_scratch_min_free_bytes < 1e9
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Less than 10% of the scratch space is free.
+          summary: A worker has less than 1 GB of scratch free, so its maps go to others.

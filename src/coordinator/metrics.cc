@@ -59,19 +59,21 @@ void write_worker_metrics(MetricWriter& writer, const std::vector<Worker>& worke
   }
   double problem_count = 0;
   double used_bytes = 0;
-  double free_bytes = 0;
+  std::vector<uint64_t> free_bytes;
   for (const Worker& worker : workers) {
     if (worker.state() == "lost" || worker.state() == "drained") continue;
     problem_count += !worker.problem().empty();
     used_bytes += worker.scratch_used_bytes();
-    free_bytes += worker.scratch_free_bytes();
+    free_bytes.push_back(worker.scratch_free_bytes());
   }
   writer.add_metric("workers_with_problem", "Connected workers that get fewer tasks or none.",
                     problem_count);
   writer.add_metric("scratch_used_bytes", "Scratch used, summed over connected workers.",
                     used_bytes);
-  writer.add_metric("scratch_free_bytes", "Scratch free, summed over connected workers.",
-                    free_bytes);
+  if (free_bytes.empty()) return;
+  // A sum would count a file system once for each worker that uses it.
+  writer.add_metric("scratch_min_free_bytes", "The least free scratch of any connected worker.",
+                    std::ranges::min(free_bytes));
 }
 
 void write_job_totals(MetricWriter& writer, const std::vector<Job>& jobs) {

@@ -141,6 +141,7 @@ def test_metrics_report_blocked_late_and_failed_job(cluster, storage):
 
 def test_alert_rules_and_documentation_name_exported_metrics(cluster, storage):
     api = HttpApi(cluster)
+    cluster.start(1)
     cluster.submit_job(create_job(storage, make_records(1000)))
     names = {key.split()[0] for key in api.get_metrics()}
     rule_names = set(re.findall(r"rangesort_\w+", (REPOSITORY / "deploy/alerts.yml").read_text()))
