@@ -23,3 +23,5 @@ if(RANGESORT_BUILD_TESTS)
   add_subdirectory(bench/micro)
   add_subdirectory(tests/simulation)
 endif()
+
+include(cmake/packaging.cmake)

@@ -1,0 +1,23 @@
+# Install rules, and the .deb and the tarball that `cpack` makes from them.
+
+install(TARGETS rangesort RUNTIME DESTINATION bin)
+install(PROGRAMS deploy/nightly.sh DESTINATION bin RENAME rangesort-nightly)
+install(FILES deploy/rangesort-coordinator.service deploy/rangesort-worker.service
+  DESTINATION lib/systemd/system)
+install(FILES deploy/sysusers.conf DESTINATION lib/sysusers.d RENAME rangesort.conf)
+install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/rangesort)
+install(DIRECTORY deploy docs examples python DESTINATION share/doc/rangesort
+  REGEX "/(__pycache__|python/build|[^/]*\\.egg-info|deploy/debian)$" EXCLUDE)
+
+set(CPACK_GENERATOR DEB TGZ)
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Fault-tolerant distributed external sort")
+set(CPACK_PACKAGE_DESCRIPTION
+  "Sorts fixed-width records in a file system or an S3 store into ordered range files.")
+set(CPACK_PACKAGE_CONTACT "The rangesort project")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION utils)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

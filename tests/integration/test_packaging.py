@@ -1,0 +1,128 @@
+"""The packages, used outside the checkout by a user other than root; the scripts for users."""
+
+import contextlib
+import json
+import os
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.checker import check_no_output, check_output
+from support.cluster import BINARY, REPOSITORY
+from support.outputs import damage_range, get_output_url
+from support.process import Process, reserve_address
+from support.records import create_job, make_records
+from support.storage import PosixStorage
+
+UNPRIVILEGED_PREFIX = (["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
+                       if os.geteuid() == 0 else [])
+SYSTEM_PATH = "/usr/sbin:/usr/bin:/sbin:/bin"
+
+
+def run_tool(*arguments):
+    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True,
+                          env={**os.environ, "PATH": SYSTEM_PATH}).stdout
+
+
+def install_debian_package(root):
+    run_tool("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-G", "DEB", "-B", root)
+    for directory in ("etc", "var/lib/dpkg"):
+        (root / directory).mkdir(parents=True)
+    run_tool("dpkg", f"--root={root}", f"--log={root}/dpkg.log", "--force-not-root",
+             "--force-script-chrootless", "--force-depends", "--install", *root.glob("*.deb"))
+    assert "rangesort:" in (root / "etc/passwd").read_text()
+
+
+def install_tarball(root):
+    run_tool("cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-G", "TGZ", "-B", root)
+    (root / "usr").mkdir()
+    run_tool("tar", "-xf", *root.glob("*.tar.gz"), "-C", root / "usr", "--strip-components=1")
+
+
+def read_unit_arguments(unit_path, replacements):
+    """Returns the command of a unit, with its default options and `replacements` substituted."""
+    unit = unit_path.read_text()
+    name, options = re.search(r'^Environment="(\w+)=(.*)"$', unit, re.MULTILINE).groups()
+    command = re.search(r"^ExecStart=(.*)$", unit, re.MULTILINE)[1]
+    for old_text, new_text in {f"${name}": options, **replacements}.items():
+        command = command.replace(old_text, new_text)
+    return command.split()
+
+
+def get_nightly_arguments(address, job):
+    return [address, job.storage.get_url("input"), get_output_url(job), "--key", job.key,
+            "--stable"]
+
+
+@pytest.mark.parametrize("install_package", [install_debian_package, install_tarball])
+def test_installed_package_runs_the_nightly_job_without_root(install_package):
+    with contextlib.ExitStack() as stack:
+        # Unlike pytest's temporary directories, this one is accessible to other users.
+        root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        root.chmod(0o755)
+        install_package(root)
+        assert "statically linked" in run_tool("file", root / "usr/bin/rangesort")
+        home = root / "home"
+        job = create_job(PosixStorage(home), make_records(100_000))
+        if UNPRIVILEGED_PREFIX:
+            run_tool("chown", "-R", "65534:65534", home)
+
+        def start_process(name, arguments):
+            process = Process([*UNPRIVILEGED_PREFIX, "env", f"--chdir={home}", *arguments],
+                              root / f"{name}.log",
+                              {"HOME": str(home), "PATH": f"{root}/usr/bin:{SYSTEM_PATH}"})
+            stack.callback(process.kill)
+            return process.start()
+
+        address, http_address = (stack.enter_context(reserve_address()) for _ in range(2))
+        for name in ("coordinator", "worker"):
+            start_process(name, read_unit_arguments(
+                root / f"usr/lib/systemd/system/rangesort-{name}.service",
+                {"127.0.0.1:7400": address, "127.0.0.1:7480": http_address,
+                 "/var/lib/rangesort": str(home)}))
+        nightly = start_process("nightly",
+                                ["rangesort-nightly", *get_nightly_arguments(address, job)])
+        assert nightly.wait_for_exit() == 0, nightly.read_log()
+        check_output(job)
+        assert (home / "output/part-00000.dat").stat().st_uid != 0
+
+
+@pytest.mark.all_storages
+def test_nightly_script_retries_and_reports_each_outcome(cluster, storage):
+    job = create_job(storage, make_records(20_000))
+    nightly = Process(
+        [REPOSITORY / "deploy/nightly.sh",
+         *get_nightly_arguments(cluster.coordinator_addresses[0], job), "--connect-timeout", "1s"],
+        cluster.directory / "logs/nightly.log",
+        {**cluster.environment, "PATH": f"{BINARY.parent}:{SYSTEM_PATH}",
+         "RANGESORT_NIGHTLY_RETRY_SECONDS": "0", "RANGESORT_NIGHTLY_ATTEMPTS": "1"})
+    cluster.callback(nightly.kill)
+    assert nightly.start().wait_for_exit() == 3
+    check_no_output(job)
+
+    nightly.environment["RANGESORT_NIGHTLY_ATTEMPTS"] = "200"
+    nightly.start().wait_for_log("outcome unknown after attempt 1 of 200")
+    cluster.start(2)
+    assert nightly.wait_for_exit() == 0, nightly.read_log()
+    assert json.loads(nightly.stdout_path.read_text())["state"] == "succeeded"
+    check_output(job)
+
+    storage.write_file("input/late.dat", make_records(10).tobytes())
+    assert nightly.start().wait_for_exit() == 4, nightly.read_log()
+    assert json.loads(nightly.stdout_path.read_text())["late_files"] == [
+        storage.get_url("input/late.dat")]
+
+    url = damage_range(job, 0, "corrupt")
+    assert nightly.start().wait_for_exit() == 1
+    assert url in nightly.read_log()
+
+
+def test_demo_loses_a_worker_verifies_and_cleans_up(tmp_path):
+    result = subprocess.run([REPOSITORY / "scripts/demo.sh", BINARY, "40MB"], text=True,
+                            capture_output=True, env={**os.environ, "TMPDIR": str(tmp_path)})
+    assert result.returncode == 0, result.stderr
+    assert "Worker 0 was killed" in result.stdout and "verified " in result.stdout
+    assert list(tmp_path.iterdir()) == []
