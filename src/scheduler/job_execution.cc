@@ -31,7 +31,7 @@ uint64_t sum_scratch_free_bytes(const WorkerTable& workers, const proto::Plan& p
   uint64_t sum = 0;
   for (const Worker& worker : workers.get_workers()) {
     if (!worker.is_connected() || worker.draining || !has_memory_for_plan(worker, plan)) continue;
-    sum += worker.heartbeat.scratch_free_bytes();
+    sum += worker.heartbeat.scratch_free_bytes() + worker.heartbeat.scratch_used_bytes();
   }
   return sum;
 }

@@ -15,7 +15,8 @@ namespace rangesort {
 // Returns the workers that a plan made now would count on.
 std::vector<WorkerCapacity> get_worker_capacities(const WorkerTable& workers);
 
-// Returns the scratch space of the workers that have the memory for `plan`.
+// Returns the scratch space of the workers that have the memory for `plan`. Runs of earlier jobs
+// count as free: a job is planned before the workers have deleted those of its predecessor.
 uint64_t sum_scratch_free_bytes(const WorkerTable& workers, const proto::Plan& plan);
 
 // Takes the running job through its phases, starting from whatever its record holds. It keeps

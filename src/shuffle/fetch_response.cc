@@ -5,6 +5,7 @@
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
+#include "shuffle/run_messages.h"
 
 namespace rangesort {
 namespace {
@@ -14,8 +15,6 @@ constexpr uint64_t kUnknownBlockBytes = kMaxBlockBytes + 1;
 // Shorter ranges are copied, so that several slices share one write.
 constexpr uint64_t kMinFileRangeBytes = 64 * kKiB;
 constexpr size_t kMaxSlicesPerChunk = 64;
-
-Cut convert_cut(const proto::Cut& cut) { return {cut.key(), cut.run_id(), cut.ordinal()}; }
 
 }  // namespace
 
@@ -88,8 +87,8 @@ struct FetchResponse::ChunkBuilder {
 
 FetchResponse::FetchResponse(proto::FetchRequest request, RunSource& runs)
     : request_(std::move(request)), runs_(runs) {
-  if (request_.interval().has_lower()) lower_cut_ = convert_cut(request_.interval().lower());
-  if (request_.interval().has_upper()) upper_cut_ = convert_cut(request_.interval().upper());
+  if (request_.interval().has_lower()) lower_cut_ = read_cut_message(request_.interval().lower());
+  if (request_.interval().has_upper()) upper_cut_ = read_cut_message(request_.interval().upper());
 }
 
 Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, bool verify_blocks,

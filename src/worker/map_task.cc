@@ -7,12 +7,12 @@
 #include "base/fault_injection.h"
 #include "base/memory_layout.h"
 #include "dataset/extents.h"
+#include "shuffle/run_messages.h"
 #include "shuffle/run_reader.h"
 #include "shuffle/run_writer.h"
 #include "sort/checksum.h"
 #include "sort/record_merger.h"
 #include "sort/record_sorter.h"
-#include "worker/messages.h"
 
 namespace rangesort {
 namespace {

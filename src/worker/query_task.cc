@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/fault_injection.h"
+#include "shuffle/run_messages.h"
 #include "shuffle/run_reader.h"
-#include "worker/messages.h"
 
 namespace rangesort {
 namespace {

@@ -7,8 +7,8 @@
 #include "base/logging.h"
 #include "base/random_id.h"
 #include "rpc/socket.h"
+#include "shuffle/run_messages.h"
 #include "storage/retry_status.h"
-#include "worker/messages.h"
 #include "worker/process_info.h"
 
 namespace rangesort {

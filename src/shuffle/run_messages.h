@@ -1,4 +1,4 @@
-// Conversions between the worker's values and their messages.
+// Conversions of cuts and run summaries to and from their messages.
 #pragma once
 
 #include <vector>
