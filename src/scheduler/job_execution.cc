@@ -1,6 +1,7 @@
 #include "scheduler/job_execution.h"
 
 #include <algorithm>
+#include <map>
 
 #include "scheduler/job_error.h"
 #include "scheduler/persistent_state.h"
@@ -29,10 +30,15 @@ std::vector<WorkerCapacity> get_worker_capacities(const WorkerTable& workers) {
 
 uint64_t sum_scratch_free_bytes(const WorkerTable& workers, const proto::Plan& plan) {
   uint64_t sum = 0;
+  std::map<std::string_view, uint64_t> free_bytes_by_scratch;
   for (const Worker& worker : workers.get_workers()) {
     if (!worker.is_connected() || worker.draining || !has_memory_for_plan(worker, plan)) continue;
-    sum += worker.heartbeat.scratch_free_bytes() + worker.heartbeat.scratch_used_bytes();
+    sum += worker.heartbeat.scratch_used_bytes();
+    const std::string& shared_id = worker.hello.shared_scratch_id();
+    uint64_t& free_bytes = free_bytes_by_scratch[shared_id.empty() ? worker.get_id() : shared_id];
+    free_bytes = std::max(free_bytes, worker.heartbeat.scratch_free_bytes());
   }
+  for (const auto& [scratch_id, free_bytes] : free_bytes_by_scratch) sum += free_bytes;
   return sum;
 }
 

@@ -15,6 +15,12 @@ std::string get_host_name() {
   return names.nodename;
 }
 
+std::string get_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
+
 // getrusage(2) would include the peak of the parent process before exec.
 uint64_t get_peak_rss_bytes() {
   constexpr std::string_view kField = "VmHWM:";

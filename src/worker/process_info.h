@@ -8,6 +8,9 @@ namespace rangesort {
 
 std::string get_host_name();
 
+// Distinguishes hosts that have the same name.
+std::string get_boot_id();
+
 uint64_t get_peak_rss_bytes();
 
 }  // namespace rangesort

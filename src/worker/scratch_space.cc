@@ -89,6 +89,16 @@ uint64_t get_available_bytes(const std::string& path) {
   return uint64_t{file_system.f_bavail} * file_system.f_frsize;
 }
 
+std::map<dev_t, uint64_t> get_available_bytes_by_device(const std::vector<std::string>& paths) {
+  std::map<dev_t, uint64_t> available_bytes;
+  for (const std::string& path : paths) {
+    struct stat attributes {};
+    if (::stat(path.c_str(), &attributes) != 0) continue;
+    available_bytes[attributes.st_dev] = get_available_bytes(path);
+  }
+  return available_bytes;
+}
+
 }  // namespace
 
 ScratchFile::ScratchFile(std::string path, uint64_t size_bytes, std::atomic<uint64_t>& used_bytes)
@@ -130,6 +140,10 @@ Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::
     RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), lock_subdirectory(root_path));
   }
   RS_ASSIGN_OR_RETURN(space->worker_id_, load_worker_id(space->directories_.at(0).path));
+  space->file_system_id_ = fmt::format("{} {}", get_host_name(), get_boot_id());
+  for (const auto& [device, size_bytes] : get_available_bytes_by_device(space->root_paths_)) {
+    space->file_system_id_ += fmt::format(" {}", device);
+  }
   space->measure_capacity();
   return space;
 }
@@ -208,14 +222,10 @@ void ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {
 }
 
 void ScratchSpace::measure_capacity() {
-  std::map<dev_t, uint64_t> available_bytes_by_device;
-  for (const std::string& path : root_paths_) {
-    struct stat attributes {};
-    if (::stat(path.c_str(), &attributes) != 0) continue;
-    available_bytes_by_device[attributes.st_dev] = get_available_bytes(path);
-  }
   uint64_t capacity_bytes = used_bytes_;
-  for (const auto& [device, size_bytes] : available_bytes_by_device) capacity_bytes += size_bytes;
+  for (const auto& [device, size_bytes] : get_available_bytes_by_device(root_paths_)) {
+    capacity_bytes += size_bytes;
+  }
   capacity_bytes_ = std::min(capacity_bytes, limit_bytes_);
 }
 

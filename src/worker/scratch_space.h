@@ -63,6 +63,9 @@ class ScratchSpace {
   // Equal after a restart on the same directory; different on an emptied or copied one.
   const std::string& get_worker_id() const { return worker_id_; }
 
+  // Equal for the workers of one host whose directories are on the same file systems.
+  const std::string& get_file_system_id() const { return file_system_id_; }
+
   // Deletes the temporary files of earlier processes and returns their runs, without reading them.
   // Call it once, before reserve_file.
   std::vector<RecoveredRun> recover_files();
@@ -94,6 +97,7 @@ class ScratchSpace {
   std::vector<std::string> root_paths_;
   uint64_t limit_bytes_ = 0;
   std::string worker_id_;
+  std::string file_system_id_;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;
 

@@ -141,6 +141,7 @@ Result<proto::Hello> WorkerService::create_hello(const Address& local_address) {
   hello.set_memory_bytes(options_.memory_bytes);
   hello.set_thread_count(options_.thread_count);
   hello.set_scratch_free_bytes(scratch_->get_free_bytes());
+  if (!options_.scratch_limit_bytes) hello.set_shared_scratch_id(scratch_->get_file_system_id());
   hello.set_scratch_path(options_.scratch_directories.front());
   for (const uint64_t plan_hash : runs_->get_plan_hashes()) hello.add_stored_plan_hashes(plan_hash);
   return hello;
@@ -216,7 +217,8 @@ void WorkerService::release_plan(uint64_t plan_hash) {
   const auto files = std::make_shared<std::vector<ScratchFile>>(runs_->remove_plan(plan_hash));
   maintenance_thread_->post_work([this, files] {
     files->clear();
-    outbox_.add_message(create_heartbeat());  // The next job may be waiting for this space.
+    scratch_->measure_capacity();
+    outbox_.add_message(create_heartbeat());  // The next job's maps are assigned by free space.
   });
 }
 

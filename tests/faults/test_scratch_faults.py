@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.checker import check_output
 from support.gated_job import GatedJob
 from support.namespace import Namespace
 from support.process import wait_until
@@ -77,6 +78,30 @@ def test_scratch_limit_below_the_input_size_fails_before_any_map(cluster):
     gated.add_workers(1)
     gated.submit()
     gated.run_to_success()
+
+
+def test_workers_on_one_file_system_count_its_space_once(cluster):
+    namespace = cluster.enter_context(Namespace("mount"))
+    gated = GatedJob(cluster)
+    mount_point = cluster.directory / "tmpfs"
+    namespace.mount_tmpfs(mount_point, gated.job.records.size // 2)
+    gated.add_workers(3, prefix=namespace.prefix, scratch_directory=mount_point)
+    assert gated.run_to_failure()["code"] == "scratch_exhausted"
+    assert gated.count_starts("map") == 0
+
+
+def test_queued_job_gets_the_scratch_of_its_predecessor(cluster):
+    gated = GatedJob(cluster)
+    [worker] = gated.add_workers(1, "--scratch-limit", gated.job.records.size * 5 // 4)
+    gated.run_to_gate()
+    wait_until(
+        lambda: cluster.get_worker_status(worker)["scratch_free_bytes"] < gated.job.records.size,
+        "the first job's runs leave too little scratch for a second job")
+    next_job = gated.job.replace(output="next-output")
+    next_job_id = cluster.submit_job(next_job)
+    gated.run_to_success()
+    assert cluster.wait_for_job(next_job_id)["state"] == "succeeded"
+    check_output(next_job)
 
 
 @pytest.mark.all_storages
