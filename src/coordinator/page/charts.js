@@ -91,7 +91,7 @@ function drawRowLabels(context, rows) {
   const otherCount = rows.length - labelledRows.length;
   if (otherCount === 0) return;
   context.fillStyle = getColor('muted');
-  context.fillText(`${formatCount(otherCount)} workers`, 0, rows[labelledRows.length].top + 10);
+  context.fillText(`${formatQuantity(otherCount, 'worker')}`, 0, rows[labelledRows.length].top + 10);
 }
 
 function drawBars(context, rows, getBarX) {
@@ -140,7 +140,7 @@ function drawTimeline(attempts, unhealthyWorkerIds, nowMs) {
     getElement('timeline-selection').textContent = describeBarAt(rows, event.offsetX, event.offsetY);
   };
   getElement('timeline-caption').textContent =
-    `${formatCount(bars.length)} attempts on ${formatCount(rows.length)} workers`;
+    `${formatQuantity(bars.length, 'attempt')} on ${formatQuantity(rows.length, 'worker')}`;
   getElement('timeline-legend').replaceChildren(...TASK_CATEGORIES.map(({label, color}) => {
     const swatch = createElement('i', '');
     swatch.style.background = getColor(color);

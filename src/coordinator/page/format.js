@@ -16,6 +16,10 @@ function formatCount(count) {
   return count.toLocaleString('en-US');
 }
 
+function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? '' : 's'}`;
+}
+
 function formatBytes(byteCount) {
   const units = ['B', 'kB', 'MB', 'GB', 'TB', 'PB'];
   const exponent = Math.min(Math.floor(Math.log10(Math.max(byteCount, 1)) / 3), units.length - 1);

@@ -57,7 +57,7 @@ function describeDeadline(job) {
 function renderFigures(job, nowMs) {
   const describeTasks = ({completed, total, attempts, reruns}) => [
     `${formatCount(completed)} / ${formatCount(total)}`,
-    `${formatCount(attempts)} attempts, ${formatCount(reruns)} reruns`];
+    `${formatQuantity(attempts, 'attempt')}, ${formatQuantity(reruns, 'rerun')}`];
   const remainingSeconds = Math.max(Date.parse(job.estimated_finish_time) - nowMs, 0) / 1000;
   const hasEstimate = job.state === 'running' && job.estimated_finish_time;
   const bytesPerSecond = job.input_bytes * job.progress / Math.max(job.elapsed_seconds, 0.001);
