@@ -132,6 +132,26 @@ size_t build_dictionary(size_t record_count, Workspace& workspace) {
   return size;
 }
 
+// Extrapolates from the last rows, where new values are rarest, so the result tends to be low.
+size_t estimate_dictionary_size(size_t record_count, const Workspace& workspace) {
+  const size_t sample_count = std::min<size_t>(record_count, 16);
+  size_t new_value_count = 0;
+  for (size_t row = record_count - sample_count; row < record_count; ++row) {
+    new_value_count +=
+        static_cast<size_t>(workspace.first_row_by_hash[hash_value(workspace.values[row])] == row);
+  }
+  return std::max<size_t>(2, new_value_count * record_count / sample_count);
+}
+
+// Builds the dictionary and returns its size, or returns 0 if the column is smaller without one.
+size_t choose_dictionary_size(ColumnHeader header, size_t record_count, Workspace& workspace) {
+  const size_t plain_bytes = header.get_column_bytes(record_count);
+  header.dictionary_size = estimate_dictionary_size(record_count, workspace);
+  if (header.get_column_bytes(record_count) >= plain_bytes) return 0;
+  header.dictionary_size = build_dictionary(record_count, workspace);
+  return header.get_column_bytes(record_count) >= plain_bytes ? 0 : header.dictionary_size;
+}
+
 // The last column's word ends with the record, so it may overlap the previous column.
 size_t get_word_offset(size_t column_index, size_t record_size) {
   return std::min(column_index * kWordBytes, record_size - kWordBytes);
@@ -151,11 +171,7 @@ size_t compress_columns(std::span<const std::byte> records, uint32_t record_size
                                         UINT64_MAX << 8 * (column * kWordBytes - offset), arrays);
     if (std::popcount(varying_mask) > kMaxPackedBits) varying_mask = UINT64_MAX;
     ColumnHeader header = {arrays.values[0] & ~varying_mask, varying_mask, 0};
-    if (varying_mask != 0) {
-      const size_t plain_bytes = header.get_column_bytes(record_count);
-      header.dictionary_size = build_dictionary(record_count, arrays);
-      if (header.get_column_bytes(record_count) >= plain_bytes) header.dictionary_size = 0;
-    }
+    header.dictionary_size = choose_dictionary_size(header, record_count, arrays);
     const size_t end = size_bytes + header.get_column_bytes(record_count);
     if (end + kWordBytes > output.size()) return 0;
     std::memcpy(&output[size_bytes], &header, sizeof header);
@@ -178,7 +194,10 @@ size_t compress_columns(std::span<const std::byte> records, uint32_t record_size
 bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size,
                         std::span<std::byte> records, std::span<std::byte> workspace) {
   if (record_size < kWordBytes) return false;
-  uint64_t* const dictionary = construct_workspace(workspace).dictionary.data();
+  Workspace& arrays = construct_workspace(workspace);
+  uint64_t* const dictionary = arrays.dictionary.data();
+  // Strided stores are slow if they miss the cache, so the records are assembled in the workspace.
+  auto* const decoded = reinterpret_cast<std::byte*>(arrays.values.data());
   const size_t record_count = records.size() / record_size;
   for (size_t column = divide_rounding_up(record_size, kWordBytes); column-- > 0;) {
     ColumnHeader header;
@@ -195,7 +214,7 @@ bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size
       return deposit_bits(field, mask) | constant_bits;
     };
     const std::byte* values = &payload[sizeof header];
-    std::byte* output = &records[get_word_offset(column, record_size)];
+    std::byte* output = decoded + get_word_offset(column, record_size);
     if (header.dictionary_size == 0) {
       unpack_fields(values, record_count, value_bits, output, record_size, restore_value);
     } else {
@@ -210,6 +229,7 @@ bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size
     }
     payload = payload.subspan(column_bytes);
   }
+  std::memcpy(records.data(), decoded, records.size());
   return payload.size() == kWordBytes;
 }
 
