@@ -21,6 +21,7 @@ endforeach()
 
 if(RANGESORT_BUILD_TESTS)
   add_subdirectory(bench/micro)
+  add_subdirectory(tests/fuzz)
   add_subdirectory(tests/simulation)
 endif()
 

@@ -1,0 +1,14 @@
+# run.sh sets RANGESORT_LINK_FUZZERS. In other builds the targets only give clang-tidy its commands.
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source ${sources})
+  get_filename_component(name ${source} NAME_WE)
+  if(RANGESORT_LINK_FUZZERS)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name} OBJECT EXCLUDE_FROM_ALL ${source})
+  endif()
+  target_link_libraries(${name} PRIVATE rangesort_shuffle rangesort_dataset)
+endforeach()
+# Clang 14 cannot instrument the coroutines in the rest of the coordinator.
+target_sources(log_segment_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/coordinator/state_log_format.cc)

@@ -1,0 +1,49 @@
+// The input serves as records to encode, and as a block to decode, with its checksum corrected.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "shuffle/block_codec.h"
+#include "shuffle/block_hash.h"
+
+using namespace rangesort;
+
+namespace {
+
+using Bytes = std::vector<std::byte>;
+
+Bytes workspace(kCodecWorkspaceBytes);
+
+void check_round_trip(std::span<const std::byte> records, uint32_t record_size, BlockCodec codec) {
+  Bytes block(kBlockHeaderBytes + records.size());
+  block.resize(encode_block(records, record_size, {}, codec, block, workspace).block_bytes);
+  block.shrink_to_fit();
+  Bytes decoded(records.size());
+  RS_CHECK(decode_block(block, record_size, {}, decoded, workspace).ok());
+  RS_CHECK(std::ranges::equal(decoded, records));
+}
+
+void decode_with_valid_checksum(std::span<const std::byte> bytes, uint32_t record_size) {
+  const Result<BlockHeader> header = parse_block_header(bytes, record_size);
+  if (!header.ok()) return;
+  Bytes block(bytes.data(), bytes.data() + std::min<size_t>(bytes.size(), header->block_bytes));
+  const uint64_t checksum =
+      hash_with_context(std::span(block).subspan(sizeof(uint64_t)), {0, 0, 0});
+  std::memcpy(block.data(), &checksum, sizeof checksum);
+  Bytes records(size_t{header->record_count} * record_size);
+  const Status status = decode_block(block, record_size, {}, records, workspace).status();
+  RS_CHECK(status.ok() || absl::IsDataLoss(status));
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  const auto record_size = input.ConsumeIntegralInRange<uint32_t>(1, 256);
+  const Bytes bytes = input.ConsumeBytes<std::byte>(kMaxBlockRecordBytes);
+  decode_with_valid_checksum(bytes, record_size);
+  if (bytes.size() < record_size) return 0;
+  for (const BlockCodec codec : {BlockCodec::kFast, BlockCodec::kStrong}) {
+    check_round_trip(std::span(bytes).first(bytes.size() / record_size * record_size), record_size,
+                     codec);
+  }
+  return 0;
+}
