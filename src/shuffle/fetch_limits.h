@@ -36,7 +36,8 @@ class FetchLimits {
   uint64_t get_persistent_connection_count() const {
     const uint64_t active_bytes = std::max(memory_bytes_ / 8, kMinActiveBytes);
     const uint64_t idle_bytes = memory_bytes_ - std::min(memory_bytes_, active_bytes);
-    return std::min(idle_bytes / 2 / kIdleConnectionBytes, descriptor_count_ / 4);
+    return std::min(std::max(idle_bytes / 2 / kIdleConnectionBytes, kMinPersistentCount),
+                    descriptor_count_ / 4);
   }
 
   // Returns the limit on concurrent requests of each of `slot_count` reducers.
@@ -53,6 +54,7 @@ class FetchLimits {
   static constexpr uint64_t kSendingConnectionBytes = 32 * kKiB;
   static constexpr uint64_t kReceivingConnectionBytes = 80 * kKiB;
 
+  static constexpr uint64_t kMinPersistentCount = 32;
   static constexpr uint64_t kMinTransientCount = 8;
   static constexpr uint64_t kMinTransferCount = 6;
   static constexpr uint64_t kMinActiveBytes =
