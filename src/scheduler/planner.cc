@@ -72,7 +72,8 @@ uint64_t choose_task_count(uint64_t required_count, uint64_t input_bytes,
 
 uint64_t choose_sample_count(uint64_t part_count, uint64_t record_count,
                              const RecordLayout& layout) {
-  const uint64_t key_size = layout.get_key_size();
+  // Sort entries dominate the memory of a shorter key.
+  const uint64_t key_size = std::max<uint64_t>(layout.get_key_size(), kSortBytesPerRecord);
   const uint64_t affordable_count =
       std::min(std::max(kPreferredSampleBytes / key_size, part_count * kMinSamplesPerPart),
                kMaxSampleBytes / key_size);
