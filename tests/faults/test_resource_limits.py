@@ -61,21 +61,29 @@ def test_connection_count_scales_with_peers(cluster):
 
 @pytest.mark.large
 def test_coordinator_memory_does_not_grow_with_the_slice_count(cluster):
-    cluster.start(8)
-    [coordinator] = cluster.coordinators
-    sort_bytes(cluster, SMALL_INPUT_BYTES, "--ranges", 10_000)
-    reference_bytes = coordinator.get_peak_rss_bytes()
-    coordinator.restart()
-    cluster.wait_for_workers()
     job = create_byte_job(cluster.storage, 340_000_000, "--ranges", 10_000)
-    job_id = cluster.submit_job(job)
-    cluster.wait_for_status(job_id, lambda status: status["phase"] == "reduce")
-    status = cluster.wait_for_job(job_id)
-    check_byte_output(job)
-    slice_count = status["maps"]["total"] * status["reduces"]["total"]
-    assert slice_count >= 10**7
+    coordinator = cluster.start_coordinator()
+
+    def measure_job(memory):
+        """Returns the slice count and the coordinator's peak RSS. Less memory gives more maps."""
+        workers = cluster.start(8, memory=memory)
+        job_id = cluster.submit_job(job)
+        cluster.wait_for_status(job_id, lambda status: status["phase"] == "reduce")
+        status = cluster.wait_for_job(job_id)
+        check_byte_output(job)
+        peak_rss_bytes = coordinator.get_peak_rss_bytes()
+        for process in (coordinator, *workers):
+            process.kill()
+        for directory in ("state", job.output):
+            cluster.storage.delete_directory(directory)
+        coordinator.start()
+        return status["maps"]["total"] * status["reduces"]["total"], peak_rss_bytes
+
+    reference_slice_count, reference_rss_bytes = measure_job("256MiB")
+    slice_count, rss_bytes = measure_job("16MiB")
+    assert slice_count >= max(10**7, 10 * reference_slice_count)
     # A table of slice sizes would take at least 4 bytes for each.
-    assert coordinator.get_peak_rss_bytes() - reference_bytes < 4 * slice_count
+    assert rss_bytes - reference_rss_bytes < 4 * (slice_count - reference_slice_count)
 
 
 @pytest.mark.large

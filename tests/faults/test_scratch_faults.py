@@ -124,7 +124,8 @@ def test_no_scratch_file_outlives_its_job(cluster, outcome):
         gated.run_to_success()
     elif outcome == "failed":
         cluster.storage.write_file("output/foreign_file", b"")
-        gated.run_to_failure()
+        gated.gate.open()
+        assert cluster.wait_for_job(gated.job_id, expected_status=1)["state"] == "failed"
     else:
         assert cluster.run_client("cancel", gated.job_id)["state"] == "cancelled"
         gated.gate.open()
