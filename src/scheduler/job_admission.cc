@@ -67,7 +67,7 @@ Result<const proto::JobRecord*> JobRegistry::admit_submission(Submission& submis
                       "size: cancel that job or choose another output",
                       request.output_url(), latest->job_id());
   }
-  if (latest->state() == proto::FAILED && !latest->commit_decided()) {
+  if (latest->state() == proto::FAILED && !latest->commit_decided() && !submission.published_job) {
     RS_RETURN_IF_ERROR(submission.inputs.status());
     RS_RETURN_IF_ERROR(submission.output_status);
     std::string reason = describe_input_change(*latest, submission);

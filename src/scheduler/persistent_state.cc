@@ -32,7 +32,7 @@ void apply_job_update(const proto::LogRecord& record, proto::PersistentState& st
     if (jobs.size() >= kMaxRetainedJobs && oldest != jobs.end()) jobs.erase(oldest);
     job = jobs.Add();
   }
-  if (update.has_state()) job->clear_error();
+  if (update.has_error()) job->clear_error();
   if (record.replaces_late_files()) job->clear_late_files();
   job->MergeFrom(update);
   for (const uint32_t index : record.revoked_range_indexes()) {

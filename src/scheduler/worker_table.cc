@@ -10,6 +10,7 @@ constexpr int64_t kPingIntervalMs = 1000;
 // How long a new epoch waits for known workers: after its start, and after each arrival.
 constexpr int64_t kFirstArrivalTimeoutMs = 1500;
 constexpr int64_t kNextArrivalTimeoutMs = 700;
+constexpr int64_t kReconnectTimeMs = 400;
 
 }  // namespace
 
@@ -18,7 +19,13 @@ WorkerTable::WorkerTable(Context& context)
       awaited_ids_(context.get_state().worker_ids().begin(),
                    context.get_state().worker_ids().end()),
       last_join_ms_(context.get_time()),
-      await_deadline_ms_(context.get_time() + kFirstArrivalTimeoutMs) {}
+      await_deadline_ms_(context.get_time() + kFirstArrivalTimeoutMs) {
+  // A worker may have run tasks although the record of its arrival never became durable.
+  if (std::ranges::count(context.get_state().jobs(), proto::RUNNING, &proto::JobRecord::state) !=
+      0) {
+    min_await_ms_ = context.get_time() + kReconnectTimeMs;
+  }
+}
 
 Worker* WorkerTable::find_by_session(SessionId session_id) {
   const auto match = sessions_.find(session_id);

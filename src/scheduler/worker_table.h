@@ -76,7 +76,9 @@ class WorkerTable {
   void send_pings();
 
   // True at the start of an epoch, while workers of the previous one may still report their work.
-  bool is_awaiting_workers() const { return !awaited_ids_.empty(); }
+  bool is_awaiting_workers() const {
+    return !awaited_ids_.empty() || context_.get_time() < min_await_ms_;
+  }
   // Stops waiting once none has arrived for a while; returns the ids of those that did not.
   std::set<std::string> take_overdue_worker_ids();
 
@@ -108,6 +110,7 @@ class WorkerTable {
   uint64_t attempt_count_ = 0;
   int64_t last_join_ms_;
   int64_t await_deadline_ms_;
+  int64_t min_await_ms_ = 0;
   int64_t last_ping_ms_ = 0;
 };
 

@@ -88,7 +88,10 @@ bool EventLoop::sleep_for(int64_t duration_ms) {
 
 bool EventLoop::run_until(int64_t deadline_ms, const std::function<bool()>& is_finished) {
   while (!is_finished()) {
-    if (actions_.empty() || actions_.begin()->first > deadline_ms) return false;
+    if (actions_.empty() || actions_.begin()->first > deadline_ms) {
+      now_ms_ = std::max(now_ms_, deadline_ms);
+      return false;
+    }
     auto next = actions_.extract(actions_.begin());
     now_ms_ = next.key();
     next.mapped()();

@@ -81,7 +81,6 @@ void FaultInjector::stop_faults() {
   ModelWorker& worker = *world_.workers.front();
   worker.set_slowdown(1);
   worker.start_process();
-  loop_.schedule_action(1000, [this] { stop_faults(); });  // It exits if it is being drained.
 }
 
 int64_t FaultInjector::draw_duration_ms() {
@@ -146,6 +145,7 @@ void FaultInjector::slow_worker() { draw_worker().set_slowdown(loop_.draw_percen
 
 void FaultInjector::drain_worker() {
   ModelWorker& worker = draw_worker();
+  if (worker.get_node() == 0) return;  // I8 requires one worker that takes tasks.
   proto::ClientRequest request;
   request.set_drain_worker_id(worker.get_disk().worker_id);
   send_request(world_, request, [](const proto::ClientReply&) {});
