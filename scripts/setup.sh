@@ -6,7 +6,7 @@ export repository
 
 # In 'A|B', A is the name on Debian 12 and B the name on Ubuntu 24.04.
 build_packages=(
-  g++ cmake ninja-build pkg-config 'libboost1.81-dev|libboost1.83-dev' libssl-dev
+  g++ cmake make ninja-build pkg-config 'libboost1.81-dev|libboost1.83-dev' libssl-dev
   libprotobuf-dev protobuf-compiler libpugixml-dev libxxhash-dev libdeflate-dev liblz4-dev
   libzstd-dev libfmt-dev libspdlog-dev libabsl-dev libcli11-dev nlohmann-json3-dev
   libtomlplusplus-dev

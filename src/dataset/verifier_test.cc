@@ -72,7 +72,8 @@ TEST_F(VerifierTest, DetectsOverlappingRangesWhoseManifestKeysAreOrdered) {
 }
 
 TEST_F(VerifierTest, DetectsInversionBetweenTasks) {
-  std::string content(20'000'000, '5');
+  std::string content;
+  content.resize(20'000'000, '5');
   write_output({content});
   uint64_t boundary_bytes = 0;
   const auto record_boundary = [&](const std::vector<proto::Task>& tasks) {
