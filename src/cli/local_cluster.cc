@@ -45,13 +45,10 @@ Result<FileDescriptor> reserve_port(uint16_t& port) {
   return socket;
 }
 
-// A worker advertises the address through which it reaches the coordinator, so for a coordinator
-// on all interfaces it must not use loopback.
-Address replace_wildcard_host(Address address) {
+std::string get_node_name() {
   utsname system{};
   ::uname(&system);
-  if (address.host == "0.0.0.0" || address.host == "::") address.host = system.nodename;
-  return address;
+  return system.nodename;
 }
 
 void add_argument(ChildOptions& child, const std::string& name, const std::string& value) {
@@ -141,7 +138,13 @@ Result<std::string> LocalCluster::start_coordinator(const CoordinatorOptions& op
   add_argument(child, "--retain-failed", fmt::format("{}ms", options.retain_failed_ms));
   supervisor_.add_children({std::move(child)});
   while (!read_coordinator_address(directory_).ok()) RS_RETURN_IF_ERROR(stop_.wait_for_stop(1ms));
-  return format_address(replace_wildcard_host(address));
+  if (address.host == "0.0.0.0" || address.host == "::") {
+    // The workers would otherwise advertise loopback, which workers on other hosts cannot reach.
+    worker_listen_address_ = format_address({address.host, 0});
+    address.host = get_node_name();
+    worker_advertise_address_ = format_address({address.host, 0});
+  }
+  return format_address(address);
 }
 
 Status LocalCluster::start_workers(const WorkerOptions& options, uint32_t worker_count) {
@@ -159,6 +162,8 @@ Status LocalCluster::start_workers(const WorkerOptions& options, uint32_t worker
     if (options.scratch_limit_bytes) {
       add_argument(child, "--scratch-limit", std::to_string(*options.scratch_limit_bytes));
     }
+    add_argument(child, "--listen", worker_listen_address_);
+    add_argument(child, "--advertise", worker_advertise_address_);
     add_argument(child, "--memory", std::to_string(options.memory_bytes));
     add_argument(child, "--threads", std::to_string(options.thread_count));
     child.arguments.emplace_back("--supervised");

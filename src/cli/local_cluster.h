@@ -63,6 +63,8 @@ class LocalCluster {
 
   std::string directory_;
   StopSource& stop_;
+  std::string worker_listen_address_;  // Both empty unless the coordinator is on all interfaces.
+  std::string worker_advertise_address_;
   FileDescriptor port_reservation_;
   Supervisor supervisor_;
 };

@@ -13,6 +13,7 @@ import pytest
 
 from support.checker import check_no_output, check_output, get_output_versions
 from support.cluster import BINARY
+from support.namespace import Namespace
 from support.process import wait_until
 from support.records import create_job, make_records
 
@@ -52,9 +53,9 @@ def start_blocked_sort(cluster, job, *options):
     return process, gate
 
 
-def start_cluster(cluster, name, *options):
+def start_cluster(cluster, name, *options, prefix=()):
     process = cluster.start_process("cluster", "--directory", cluster.directory / name,
-                                    "--workers", 2, "--memory", "16MiB", *options)
+                                    "--workers", 2, "--memory", "16MiB", *options, prefix=prefix)
     process.wait_for_log("cluster ready")
     return process
 
@@ -223,6 +224,16 @@ def test_cluster_joins_coordinator_and_does_not_restart_drained_worker(cluster):
     cluster.run_client("drain", drained["worker_id"])
     process.wait_for_log("is drained and is not restarted")
     assert list(list_children(process)) == [remaining["process_id"]]
+
+
+def test_cluster_on_all_interfaces_advertises_host_name(cluster):
+    namespace = cluster.enter_context(Namespace("net"))
+    namespace.run_command("ip", "link", "set", "lo", "up")
+    prefix = (*namespace.prefix, "unshare", "--uts", "sh", "-c",
+              'hostname localhost && exec "$0" "$@"')
+    start_cluster(cluster, "host", "--listen", "0.0.0.0:0", prefix=prefix)
+    log = (cluster.directory / "host/logs/coordinator.log").read_text()
+    assert re.findall(r"worker_joined .*address=(\S+):", log) == ["localhost", "localhost"]
 
 
 def test_cluster_refuses_directory_and_port_in_use(cluster):
