@@ -1,0 +1,296 @@
+"""Checks a history against the guarantees. Usage: python3 -m chaos.checker HISTORY_FILE
+
+Each check yields a message for each violation. An event is `later` than another only if it started
+after the other ended.
+"""
+
+import collections
+import sys
+
+from chaos.history import read_history
+
+BALANCE_LIMIT = 1.1
+MIN_BALANCED_RECORD_COUNT = 10_000
+MEMORY_OVERHEAD_BYTES = 32 << 20
+RETAINED_JOB_COUNT = 1000
+UNFINISHED_STATES = ("queued", "running")
+# The scenarios in which a submission may meet another job's output, or a changed input.
+REFUSABLE_SCENARIOS = ("submit_conflicting_jobs", "cancel_job", "delete_input")
+
+
+def get_output(status):
+    return "/".join(status["output"].split("/")[-2:])
+
+
+def is_later(event, other):
+    return event["start"] > other["end"]
+
+
+class IndexedHistory:
+    """A `report` is a pair of a command event and one job status in its reply."""
+
+    def __init__(self, events):
+        self.events = collections.defaultdict(list)
+        self.reads_by_output = collections.defaultdict(list)
+        self.reports_by_job = collections.defaultdict(list)
+        self.reports = []
+        for event in sorted(events, key=lambda event: event["end"]):
+            self.events[event["type"]].append(event)
+        for read in self.events["read"]:
+            self.reads_by_output[read["output"]].append(read)
+        for command in self.events["command"]:
+            reply = command["reply"]
+            # With exit status 3, the reply is an earlier status with the client's own error.
+            is_status = "job_id" in reply and command["exit_status"] != 3
+            for status in [reply] if is_status else reply.get("jobs", []):
+                self.reports.append((command, status))
+                self.reports_by_job[status["job_id"]].append((command, status))
+        self.job_commands = [command for command in self.events["command"] if "output" in command]
+        self.listings = [event for event in self.events["command"] if "jobs" in event["reply"]]
+        self.published_reads = [read for read in self.events["read"] if read["manifest"]]
+        self.digests = {event["name"]: event["digests"] for event in self.events["dataset"]}
+        self.rollbacks = [fault for fault in self.events["fault"]
+                          if fault["kind"] == "state_rollback"]
+
+    def must_remember(self, earlier, later):
+        """Returns whether the state that answered `later` includes what `earlier` was told."""
+        return is_later(later, earlier) and not any(
+            rollback["start"] <= earlier["end"] and earlier["start"] <= rollback["end"]
+            <= later["end"] for rollback in self.rollbacks)
+
+    def find_first_reports(self, predicate):
+        """Yields each job's first report whose status satisfies `predicate`."""
+        for reports in self.reports_by_job.values():
+            yield from [report for report in reports if predicate(report[1])][:1]
+
+    def find_regressions(self, was_reached, is_regressed):
+        for earlier, first in self.find_first_reports(was_reached):
+            for later, status in self.reports_by_job[first["job_id"]]:
+                if is_regressed(status) and self.must_remember(earlier, later):
+                    yield (f"job_id={first['job_id']} went from {first['state']}/{first['phase']} "
+                           f"to {status['state']}/{status['phase']} at time={later['end']}")
+
+
+def check_output_is_sorted_input(history):
+    """Each output is the stable sort that was requested, by every client that was told success."""
+    requested_digests = collections.defaultdict(set)
+    confirmed_digests = collections.defaultdict(set)
+    for command in history.job_commands:
+        digest = history.digests[command["dataset"]][command["key"]]
+        requested_digests[command["output"]].add(digest)
+        if command["reply"].get("state") == "succeeded":
+            confirmed_digests[command["output"]].add(digest)
+    for read in history.published_reads:
+        output, digest = read["output"], read["digest"]
+        if digest not in requested_digests[output] or confirmed_digests[output] - {digest}:
+            yield f"output={output} has the wrong digest={digest}"
+
+
+def check_no_partial_output(history):
+    for read in history.events["read"]:
+        for problem in read["problems"]:
+            yield f"output={read['output']}: {problem}"
+
+
+def check_success_is_published(history):
+    for command, status in history.find_first_reports(lambda job: job["state"] == "succeeded"):
+        for read in history.reads_by_output[get_output(status)]:
+            job_id = read["manifest"] and read["manifest"]["job_id"]
+            if is_later(read, command) and job_id != status["job_id"]:
+                yield f"job_id={status['job_id']} succeeded, but its output has job_id={job_id}"
+
+
+def check_output_is_immutable(history):
+    for output, reads in history.reads_by_output.items():
+        first = next((read for read in reads if read["manifest"]), None)
+        for read in reads if first else []:
+            if is_later(read, first) and any(read[name] != first[name]
+                                             for name in ("manifest", "digest")):
+                yield f"output={output} changed at time={read['end']}"
+
+
+def check_one_job_per_output(history):
+    succeeded_outputs = [get_output(status) for _, status in history.find_first_reports(
+        lambda job: job["state"] == "succeeded")]
+    groups = [("succeeded", succeeded_outputs)]
+    groups += [("unfinished", [get_output(status) for status in listing["reply"]["jobs"]
+                               if status["state"] in UNFINISHED_STATES])
+               for listing in history.listings]
+    for state, outputs in groups:
+        for output, job_count in collections.Counter(outputs).items():
+            if job_count > 1:
+                yield f"output={output} has {job_count} {state} jobs"
+
+
+def check_accepted_job_is_known(history):
+    first_commands = {job_id: reports[0][0] for job_id, reports in history.reports_by_job.items()}
+    denials = [(command, command["arguments"][0]) for command in history.job_commands
+               if (command["reply"].get("error") or {}).get("code") == "not_found"]
+    for listing in history.listings:
+        job_ids = {status["job_id"] for status in listing["reply"]["jobs"]}
+        # Jobs that are not yet logged are not listed, but count towards the retention limit.
+        if listing["listed_job_count"] < RETAINED_JOB_COUNT * 0.9:
+            denials += [(listing, job_id) for job_id in first_commands.keys() - job_ids]
+    for command, job_id in denials:
+        if job_id in first_commands and history.must_remember(first_commands[job_id], command):
+            yield f"job_id={job_id} was accepted, but is unknown at time={command['end']}"
+
+
+def check_outcome_is_final(history):
+    for state in ("succeeded", "cancelled"):
+        yield from history.find_regressions(lambda job: job["state"] == state,
+                                            lambda job: job["state"] != state)
+
+
+def check_unsuccessful_job_publishes_nothing(history):
+    for read in history.published_reads:
+        reports = history.reports_by_job.get(read["manifest"]["job_id"], [])
+        for command, status in reports:
+            # A failed job can be resumed.
+            is_final = status["state"] == "cancelled" or (
+                status["state"] == "failed" and status is reports[-1][1])
+            if is_final and (not history.rollbacks or history.must_remember(command, read)):
+                yield f"job_id={status['job_id']} is {status['state']}, but published its output"
+
+
+def check_job_never_restarts(history):
+    """A phase's tasks start only after the previous phase is logged."""
+    for tasks, earlier_phases in (("maps", ("plan", "sample")), ("reduces", ("map",))):
+        yield from history.find_regressions(lambda job: job[tasks]["completed"] > 0,
+                                            lambda job: job["phase"] in earlier_phases)
+
+
+def check_accepted_range_is_kept(history):
+    deleted_paths = [fault["target"] for fault in history.events["fault"]
+                     if fault["kind"] == "delete_staged_range"]
+    for _, status in history.find_first_reports(lambda job: job["reduces"]["reruns"] > 0):
+        # A restored state may list files that a forgotten cancellation deleted.
+        if not history.rollbacks and not any(status["job_id"] in path for path in deleted_paths):
+            yield f"job_id={status['job_id']} recomputed an accepted range"
+
+
+def check_faults_only_delay(history):
+    damaged_outputs = {command["output"] for command in history.job_commands
+                       if command["scenario"] == "delete_input"}
+    for _, status in history.find_first_reports(lambda job: job["state"] == "failed"):
+        if get_output(status) not in damaged_outputs:
+            yield f"job_id={status['job_id']} failed with error={status['error']}"
+    for command in history.job_commands:
+        if command["command"] == "submit" and "job_id" not in command["reply"] and not (
+                command["exit_status"] == 3
+                or command["exit_status"] == 2 and command["scenario"] in REFUSABLE_SCENARIOS):
+            yield f"output={command['output']} was refused with reply={command['reply']}"
+
+
+def check_failure_names_its_cause(history):
+    for _, status in history.reports:
+        error = status["error"] or {}
+        if status["state"] == "failed" and not all(map(error.get, ("code", "message", "path"))):
+            yield f"job_id={status['job_id']} failed with error={error}"
+
+
+def check_exit_status(history):
+    for command in history.events["command"]:
+        state = command["reply"].get("state")
+        expected_statuses = (0, 1, 2, 3)
+        if command["command"] in ("submit", "wait") and "--detach" not in command["arguments"]:
+            expected_statuses = {"succeeded": (0,), "failed": (1,), "cancelled": (1,),
+                                 None: (1, 2, 3)}.get(state, (3,))
+        elif command["command"] == "cancel":
+            expected_statuses = (0,) if state == "cancelled" else (1, 2, 3)
+        if command["exit_status"] not in expected_statuses:
+            yield f"{command['command']} has exit_status={command['exit_status']}, state={state}"
+
+
+def check_ranges_are_balanced(history):
+    for read in history.published_reads:
+        record_counts = [entry["record_count"] for entry in read["manifest"]["ranges"]]
+        mean = sum(record_counts) / max(len(record_counts), 1)
+        if mean >= MIN_BALANCED_RECORD_COUNT and max(record_counts) > BALANCE_LIMIT * mean:
+            yield f"output={read['output']} has record_counts={record_counts}"
+
+
+def check_memory_budget(history):
+    for event in history.events["memory"]:
+        if event["peak_bytes"] > event["budget_bytes"] + MEMORY_OVERHEAD_BYTES:
+            yield f"peak_bytes={event['peak_bytes']} with budget_bytes={event['budget_bytes']}"
+
+
+def check_no_leftover(history):
+    return (f"paths={event['paths'][:5]}" for event in history.events["leftover"])
+
+
+def check_no_crash(history):
+    return (event["message"] for event in history.events["crash"])
+
+
+def check_no_hang(history):
+    return (event["message"] for event in history.events["hang"])
+
+
+CHECKS = (check_output_is_sorted_input, check_no_partial_output, check_success_is_published,
+          check_output_is_immutable, check_one_job_per_output, check_accepted_job_is_known,
+          check_outcome_is_final, check_unsuccessful_job_publishes_nothing,
+          check_job_never_restarts, check_accepted_range_is_kept, check_faults_only_delay,
+          check_failure_names_its_cause, check_exit_status, check_ranges_are_balanced,
+          check_memory_budget, check_no_leftover, check_no_crash, check_no_hang)
+
+
+def find_violations(events):
+    """Returns the first message of each check that fails, by the check's name."""
+    history = IndexedHistory(events)
+    return {check.__name__: message for check in CHECKS
+            if (message := next(check(history), None)) is not None}
+
+
+def find_interrupted_phase(history, fault):
+    """Returns the last reported phase of a job that ran both before and after `fault`, or None."""
+    for reports in history.reports_by_job.values():
+        running = [report for report in reports if report[1]["state"] == "running"]
+        phases = [status["phase"] for command, status in running if command["end"] < fault["end"]]
+        if phases and any(is_later(command, fault) for command, _ in running):
+            return phases[-1]
+    return None
+
+
+def count_coverage(events):
+    """Returns how often each (group, name) of fault, request and outcome occurred."""
+    history = IndexedHistory(events)
+    counts = collections.Counter()
+    for fault in history.events["fault"]:
+        counts["faults", fault["kind"]] += 1
+        if phase := find_interrupted_phase(history, fault):
+            counts.update([("mid-job faults", fault["kind"]), ("mid-job faults by phase", phase)])
+    counts.update(("commands by exit status", f"{command['command']}:{command['exit_status']}")
+                  for command in history.events["command"])
+    counts.update(("jobs", reports[-1][1]["state"]) for reports in history.reports_by_job.values())
+    counts.update(("reads", "published" if read["manifest"] else "absent")
+                  for read in history.events["read"])
+    for *_, (_, status) in history.reports_by_job.values():
+        counts["recovery", "map_reruns"] += status["maps"]["reruns"]
+        counts["recovery", "reduce_reruns"] += status["reduces"]["reruns"]
+        counts["recovery", "lost_workers"] += status["workers"]["lost"]
+        counts["recovery", "rejected_stale_commits"] += status["rejected_stale_commits"]
+    return counts
+
+
+def print_coverage(counts):
+    for group in sorted({group for group, _ in counts}):
+        entries = {key[1]: count for key, count in sorted(counts.items()) if key[0] == group}
+        print(f"{group} ({sum(entries.values())}):",
+              *(f"{name}={count}" for name, count in entries.items()))
+
+
+def report_history(path):
+    """Prints the coverage and the violations of a history file, and returns the exit status."""
+    events = read_history(path)
+    print_coverage(count_coverage(events))
+    violations = find_violations(events)
+    for name, message in violations.items():
+        print(f"FAILED {name}: {message}")
+    print(f"violation_count={len(violations)}")
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(report_history(sys.argv[1]))

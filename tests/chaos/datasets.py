@@ -1,0 +1,40 @@
+"""Seeded scan events with many equal keys, and the digests of their stable sort."""
+
+import hashlib
+import operator
+
+# Each key's fields are in memcmp order within the slice.
+KEYS = {"parcel_id=0:20,scan_time=20:8:uint-be": slice(0, 28),
+        "scan_time=20:8:uint-be": slice(20, 28)}
+
+# Each returns the parcel number and the scan time of the record at `index`.
+DISTRIBUTIONS = {
+    "uniform": lambda generator, index: (generator.getrandbits(13), generator.getrandbits(2)),
+    "zipf": lambda generator, index: (int(generator.paretovariate(0.5)), generator.getrandbits(9)),
+    "hot_key": lambda generator, index: (generator.getrandbits(20) if index % 2 else 2**19, 7),
+    "one_key": lambda generator, index: (1, 1),
+    "reversed": lambda generator, index: (10**8 - 1 - index // 12, 10**9 - index // 3),
+}
+FILE_COUNT = 5
+LAST_FILE_RECORD_COUNT = 100
+
+
+class Dataset:
+    """`files` are shared by all jobs. Each job has its own copy of `last_file`, to delete."""
+
+    def __init__(self, distribution, record_count, generator):
+        self.name = distribution
+        random_size_bytes = generator.choice((8, 72))  # Compressible or not.
+        records = []
+        for index in range(record_count):
+            parcel_number, scan_time = DISTRIBUTIONS[distribution](generator, index)
+            records.append(b"1Z999AA10123%08d%b%-72b" % (
+                parcel_number % 10**8, scan_time.to_bytes(8, "big"),
+                generator.randbytes(random_size_bytes)))
+        shared_count = record_count - LAST_FILE_RECORD_COUNT
+        ends = [*sorted(generator.choices(range(shared_count), k=FILE_COUNT - 1)), shared_count]
+        self.files = [b"".join(records[start:end]) for start, end in zip([0, *ends], ends)]
+        self.last_file = b"".join(records[shared_count:])
+        self.digests = {
+            key: hashlib.sha256(b"".join(sorted(records, key=operator.itemgetter(key_slice))))
+            .hexdigest() for key, key_slice in KEYS.items()}

@@ -1,0 +1,33 @@
+"""Reads an output as a downstream consumer does."""
+
+import hashlib
+import json
+
+MANIFEST_NAME = "_manifest.json"
+
+
+def list_manifest_paths(manifest):
+    return {MANIFEST_NAME, manifest["input_list"], *(entry["path"] for entry in manifest["ranges"])}
+
+
+def observe_output(storage, output):
+    """Returns the fields of a `read` event."""
+    observation = {"output": output, "manifest": None, "digest": None, "problems": []}
+    # Listed first: whatever was visible then must be complete now.
+    visible_paths = set(storage.list_files(output)) if storage.has_atomic_directories else set()
+    manifest_text = storage.read_file(f"{output}/{MANIFEST_NAME}")
+    if manifest_text is None and not visible_paths:
+        return observation
+    try:
+        manifest = json.loads(manifest_text or "")
+    except ValueError:
+        return {**observation, "problems": [f"manifest={manifest_text} is absent or incomplete"]}
+    if visible_paths and visible_paths != list_manifest_paths(manifest):
+        observation["problems"].append(f"paths={sorted(visible_paths)} differ from the manifest")
+    digest = hashlib.sha256()
+    for entry in manifest["ranges"]:
+        content = storage.read_file(f"{output}/{entry['path']}") or b""
+        if not content or len(content) != entry["record_count"] * manifest["record_size"]:
+            observation["problems"].append(f"path={entry['path']} has size_bytes={len(content)}")
+        digest.update(content)
+    return {**observation, "manifest": manifest, "digest": digest.hexdigest()}

@@ -1,0 +1,73 @@
+"""What a client does with one output. Each scenario takes a Load, a Job and a random generator."""
+
+import dataclasses
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from chaos.datasets import KEYS, Dataset
+
+
+@dataclasses.dataclass
+class Job:
+    name: str
+    scenario: str
+    dataset: Dataset
+    key: str
+    range_count: int
+
+    @property
+    def output(self):
+        return f"outputs/{self.name}"
+
+    @property
+    def last_file_path(self):
+        return f"last_files/{self.name}.dat"
+
+
+def submit_and_wait(load, job, generator):
+    load.submit_job(job)
+
+
+def detach_and_wait(load, job, generator):
+    load.wait_for_job(job, load.submit_job(job, "--detach"))
+    load.submit_job(job)
+
+
+def submit_concurrently(load, jobs):
+    with ThreadPoolExecutor(len(jobs)) as executor:
+        list(executor.map(load.submit_job, jobs))
+
+
+def submit_duplicates(load, job, generator):
+    submit_concurrently(load, [job] * 3)
+    load.submit_job(job)
+
+
+def submit_conflicting_jobs(load, job, generator):
+    jobs = [dataclasses.replace(job, key=key) for key in KEYS]
+    submit_concurrently(load, jobs)
+    submit_concurrently(load, jobs)
+
+
+def cancel_job(load, job, generator):
+    status = load.submit_job(job, "--detach")
+    cancel_progress = generator.choice((0, generator.random(), 0.95))
+    while status.get("state") in ("queued", "running") and status["progress"] < cancel_progress:
+        time.sleep(0.05)
+        status = load.run_job_command(job, "status", status["job_id"])
+    if "job_id" in status:
+        load.run_job_command(job, "cancel", status["job_id"])
+    if generator.random() < 0.5:
+        load.submit_job(dataclasses.replace(job, key=generator.choice(list(KEYS))))
+
+
+def delete_input(load, job, generator):
+    status = load.submit_job(job, "--detach")
+    load.retry_storage(load.storage.delete_file, job.last_file_path)
+    load.wait_for_job(job, status)
+    load.retry_storage(load.storage.write_file, job.last_file_path, job.dataset.last_file)
+    load.submit_job(job)
+
+
+SCENARIOS = (submit_and_wait, detach_and_wait, submit_duplicates, submit_conflicting_jobs,
+             cancel_job, delete_input)
