@@ -1,0 +1,29 @@
+# Scratch directories and their capacity
+
+## Problem
+
+A restarted worker should keep its runs, several workers may be given one directory, and that
+directory may hold the user's own files. Admission needs the cluster's free space.
+
+## Decision
+
+A worker takes the first subdirectory that it can `flock`, and deletes only names of its own two
+patterns. Each copy of a run has a unique name, so a late report about a corrupt copy cannot delete
+its replacement. The worker id is a hash of a stored random value, the host name and the path: with
+the stored value alone, two machines cloned from one image would end each other's sessions.
+
+Up to an eighth of the open-file limit of runs stay open, and the rest are opened for each use,
+since eviction never pays under cyclic access. An open descriptor keeps a deleted file readable and
+its space occupied, so each use checks the link count and the size with one `fstat`.
+
+Inventory, deletion and `statvfs` run on a maintenance thread. Heartbeats read cached values.
+
+## Wrong guesses
+
+- The sum of the workers' free bytes was taken as the cluster's. 32 workers on one 80 GB disk
+  reported 2.52 TB. Workers now name their file systems, and each is counted once. Workers with
+  `--scratch-limit` are still summed, because the operator has divided the space.
+- A heartbeat right after deleting a job's runs was expected to free the space for the next job in
+  time. But a queued job is planned before the workers are told to delete: two 100 MB jobs on a
+  150 MB limit ended in `scratch_exhausted` for the second. Admission now counts stored runs as
+  free. If they belong to a failed job and stay, the shortage is found by the maps instead.
