@@ -8,10 +8,10 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/parallel.h"
 #include "base/random_id.h"
 #include "cli/console.h"
 #include "cli/local_cluster.h"
-#include "dataset/parallel.h"
 #include "storage/url.h"
 
 namespace rangesort {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/memory_layout.h"
-#include "dataset/parallel.h"
+#include "base/parallel.h"
 #include "dataset/utf8.h"
 #include "sort/key_text.h"
 

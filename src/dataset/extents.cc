@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/aligned_buffer.h"
-#include "dataset/parallel.h"
+#include "base/parallel.h"
 
 namespace rangesort {
 

@@ -10,8 +10,8 @@
 #include <string_view>
 #include <tuple>
 
+#include "base/parallel.h"
 #include "dataset/manifest.h"
-#include "dataset/parallel.h"
 #include "dataset/url_expansion.h"
 #include "storage/url.h"
 

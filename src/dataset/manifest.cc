@@ -6,8 +6,8 @@
 #include <algorithm>
 
 #include "base/memory_layout.h"
+#include "base/parallel.h"
 #include "dataset/extents.h"
-#include "dataset/parallel.h"
 #include "storage/storage.h"
 #include "storage/url.h"
 

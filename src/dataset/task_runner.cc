@@ -7,8 +7,8 @@
 
 #include "base/aligned_buffer.h"
 #include "base/memory_layout.h"
+#include "base/parallel.h"
 #include "dataset/generator.h"
-#include "dataset/parallel.h"
 #include "dataset/scan_task.h"
 #include "storage/url.h"
 

@@ -5,10 +5,10 @@
 #include <span>
 
 #include "base/memory_layout.h"
+#include "base/parallel.h"
 #include "dataset/extents.h"
 #include "dataset/input_listing.h"
 #include "dataset/manifest.h"
-#include "dataset/parallel.h"
 #include "dataset/scan_task.h"
 #include "dataset/url_expansion.h"
 #include "storage/url.h"

@@ -1,1 +1,1 @@
-add_source_directory(storage base)
+add_source_directory(storage rpc)

@@ -13,6 +13,10 @@ constexpr std::string_view kDataDirectoryName = "_data";
 
 }  // namespace
 
+bool ObjectStorage::is_staging_url(const std::string& url) {
+  return get_base_name(get_parent_url(url)) == kDataDirectoryName;
+}
+
 std::string ObjectStorage::get_staging_url(const std::string& output_url,
                                            const std::string& job_id) {
   return join_url(join_url(output_url, kDataDirectoryName), job_id);
@@ -72,7 +76,7 @@ Status ObjectStorage::sync_output(const std::string& /*output_url*/) { return {}
 
 Status ObjectStorage::delete_staging(const std::string& staging_url,
                                      const std::vector<std::string>& retained_urls) {
-  if (get_base_name(get_parent_url(staging_url)) != kDataDirectoryName) {
+  if (!is_staging_url(staging_url)) {
     return make_storage_error(StatusCode::kInvalidArgument, staging_url, "not a staging directory");
   }
   RS_RETURN_IF_ERROR(inject_fault("cleanup.delete", staging_url));

@@ -18,6 +18,8 @@ class ObjectStorage : public Storage {
                         const std::vector<std::string>& retained_urls) override;
 
  protected:
+  static bool is_staging_url(const std::string& url);
+
   // Deletes staged files, and the unfinished writes that they stand for.
   virtual Status delete_staged_files(const std::vector<std::string>& urls) = 0;
 };

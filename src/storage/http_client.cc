@@ -1,0 +1,191 @@
+#include "storage/http_client.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/buffer_body.hpp>
+#include <boost/beast/http/parser.hpp>
+
+namespace rangesort {
+namespace {
+
+namespace http = boost::beast::http;
+
+constexpr size_t kReadBytes = 16 * kKiB;
+constexpr size_t kMaxHeaderBytes = 64 * kKiB;
+constexpr size_t kMaxIdleConnectionCount = 32;
+constexpr std::chrono::seconds kIdleTimeout{15};  // Amazon S3 closes connections after about 20 s.
+
+Status make_reply_error(std::string_view reason) {
+  return make_error(StatusCode::kUnavailable, "invalid HTTP reply: {}", reason);
+}
+
+Status make_truncation_error() { return make_reply_error("the connection closed before its end"); }
+
+class ResponseReader {
+ public:
+  ResponseReader(HttpStream& stream, const HttpRequest& request)
+      : stream_(stream), request_(request) {
+    parser_.header_limit(kMaxHeaderBytes);
+    parser_.body_limit(UINT64_MAX);
+    parser_.skip(request.method == "HEAD");
+  }
+
+  Result<HttpResponse> read_response() {
+    while (!parser_.is_header_done()) RS_RETURN_IF_ERROR(parse_input());
+    HttpResponse response{.status_code = parser_.get().result_int()};
+    for (const auto& field : parser_.get()) {
+      response.headers[absl::AsciiStrToLower(std::string(field.name_string()))] = field.value();
+    }
+    const std::span<char> buffer = request_.response_buffer;
+    if (parser_.is_done()) return response;
+    if (!response.is_success() || buffer.empty()) {
+      RS_RETURN_IF_ERROR(read_into_string(response));
+    } else if (!parser_.content_length()) {
+      RS_ASSIGN_OR_RETURN(response.body_size_bytes, parse_body(buffer));
+      char excess = 0;
+      RS_ASSIGN_OR_RETURN(const size_t excess_bytes, parse_body({&excess, 1}));
+      response.body_size_bytes += excess_bytes;
+    } else {
+      response.body_size_bytes = *parser_.content_length();
+      if (response.body_size_bytes == buffer.size()) RS_RETURN_IF_ERROR(read_directly(buffer));
+    }
+    return response;
+  }
+
+  bool is_stream_reusable() const {
+    return (parser_.is_done() || has_read_directly_) && parser_.keep_alive() && input_.size() == 0;
+  }
+
+ private:
+  // Passes buffered input to the parser, and reads more if the parser needs it.
+  Status parse_input() {
+    boost::system::error_code error = http::error::need_more;
+    if (input_.size() > 0) input_.consume(parser_.put(input_.data(), error));
+    if (!error || error == http::error::need_buffer) return {};
+    if (error != http::error::need_more) return make_reply_error(error.message());
+    if (input_.size() > kMaxHeaderBytes) return make_reply_error("a chunk header is too long");
+    RS_ASSIGN_OR_RETURN(
+        const size_t size_bytes,
+        stream_.read_some({static_cast<char*>(input_.prepare(kReadBytes).data()), kReadBytes}));
+    input_.commit(size_bytes);
+    if (size_bytes > 0) return {};
+    if (parser_.is_header_done()) parser_.put_eof(error);
+    return error ? make_truncation_error() : Status();
+  }
+
+  // Returns the size read, which is less than that of `buffer` only at the end of the body.
+  Result<size_t> parse_body(std::span<char> buffer) {
+    http::buffer_body::value_type& body = parser_.get().body();
+    body.data = buffer.data();
+    body.size = buffer.size();
+    while (body.size > 0 && !parser_.is_done()) RS_RETURN_IF_ERROR(parse_input());
+    return buffer.size() - body.size;
+  }
+
+  Status read_into_string(HttpResponse& response) {
+    response.body_size_bytes = parser_.content_length().value_or(0);
+    std::string& body = response.body;
+    while (!parser_.is_done() && response.body_size_bytes <= request_.max_body_bytes) {
+      const size_t offset = body.size();
+      body.resize(offset + kReadBytes);
+      RS_ASSIGN_OR_RETURN(const size_t size_bytes, parse_body(std::span(body).subspan(offset)));
+      body.resize(offset + size_bytes);
+      response.body_size_bytes = body.size();
+    }
+    return {};
+  }
+
+  // Bypasses the parser, which would copy the body.
+  Status read_directly(std::span<char> buffer) {
+    size_t offset = std::min(input_.size(), buffer.size());
+    std::copy_n(static_cast<const char*>(input_.data().data()), offset, buffer.data());
+    input_.consume(offset);
+    while (offset < buffer.size()) {
+      RS_ASSIGN_OR_RETURN(const size_t size_bytes, stream_.read_some(buffer.subspan(offset)));
+      if (size_bytes == 0) return make_truncation_error();
+      offset += size_bytes;
+    }
+    has_read_directly_ = true;
+    return {};
+  }
+
+  HttpStream& stream_;
+  const HttpRequest& request_;
+  boost::beast::flat_buffer input_;
+  http::response_parser<http::buffer_body> parser_;
+  bool has_read_directly_ = false;
+};
+
+Status write_request(HttpStream& stream, std::string_view target, const HttpRequest& request) {
+  std::string header = fmt::format("{} {} HTTP/1.1\r\n", request.method, target);
+  for (const auto& [name, value] : request.headers) {
+    if (std::ranges::any_of(value, absl::ascii_iscntrl)) {
+      return make_error(StatusCode::kInvalidArgument, "header={} has a control character", name);
+    }
+    header += fmt::format("{}: {}\r\n", name, value);
+  }
+  if (request.method == "PUT" || request.method == "POST") {
+    header += fmt::format("content-length: {}\r\n", request.body.size());
+  }
+  RS_RETURN_IF_ERROR(stream.write_fully(header + "\r\n"));
+  return stream.write_fully(request.body);
+}
+
+}  // namespace
+
+std::string HttpResponse::get_header(const std::string& name) const {
+  const auto entry = headers.find(name);
+  return entry == headers.end() ? "" : entry->second;
+}
+
+Result<HttpResponse> HttpClient::send_request(const Address& address, std::string_view target,
+                                              const HttpRequest& request,
+                                              std::chrono::milliseconds timeout) {
+  RS_ASSIGN_OR_RETURN(HttpStream stream, acquire_stream(address, timeout));
+  stream.set_timeout(timeout);
+  ResponseReader reader(stream, request);
+  Result<HttpResponse> response;
+  {
+    const std::stop_callback interrupt_stream(request.stop_token, [&] { stream.interrupt(); });
+    const Status write_status = write_request(stream, target, request);
+    // A server may refuse a request and close the connection without reading the body.
+    if (!write_status.ok() && !stream.is_readable()) return write_status;
+    response = reader.read_response();
+    if (!write_status.ok() && (!response.ok() || response->is_success())) return write_status;
+  }
+  if (response.ok() && (response->is_success() || request.body.empty()) &&
+      reader.is_stream_reusable()) {
+    release_stream(address, std::move(stream));
+  }
+  return response;
+}
+
+Result<HttpStream> HttpClient::acquire_stream(const Address& address,
+                                              std::chrono::milliseconds timeout) {
+  std::unique_lock lock(mutex_);
+  for (auto entry = idle_connections_.begin(); entry != idle_connections_.end();) {
+    if (entry->address != address) {
+      ++entry;
+      continue;
+    }
+    IdleConnection connection = std::move(*entry);
+    entry = idle_connections_.erase(entry);
+    if (std::chrono::steady_clock::now() < connection.expiry_time &&
+        !connection.stream.is_readable()) {
+      return std::move(connection.stream);
+    }
+  }
+  lock.unlock();
+  return HttpStream::connect(address, certificates_, timeout);
+}
+
+void HttpClient::release_stream(const Address& address, HttpStream stream) {
+  const std::lock_guard lock(mutex_);
+  idle_connections_.push_front(
+      {address, std::move(stream), std::chrono::steady_clock::now() + kIdleTimeout});
+  if (idle_connections_.size() > kMaxIdleConnectionCount) idle_connections_.pop_back();
+}
+
+}  // namespace rangesort

@@ -1,0 +1,214 @@
+#include "storage/s3_client.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <endian.h>
+#include <libdeflate.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <random>
+
+#include "base/logging.h"
+#include "base/units.h"
+#include "storage/retry_status.h"
+#include "storage/storage_errors.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+using std::chrono::milliseconds;
+using namespace std::chrono_literals;
+
+// These limit a wait for the next byte. A stalled request is abandoned early once; its retries
+// wait longer, so that an overloaded store can still answer them.
+constexpr milliseconds kFirstAttemptTimeout = 15s;
+constexpr milliseconds kRetryTimeout = 60s;
+constexpr milliseconds kBestEffortTimeout = 3s;
+
+// The coordinator retries for longer. An endpoint that has never replied is probably mistyped.
+constexpr milliseconds kRetryPeriod = 30s;
+constexpr milliseconds kInitialRetryPeriod = 3s;
+constexpr milliseconds kMinBackoff = 20ms;
+constexpr milliseconds kMaxBackoff = 2s;
+constexpr size_t kMaxServerMessageBytes = 400;
+
+std::string compute_checksum(std::string_view content) {
+  const uint32_t checksum = htobe32(libdeflate_crc32(0, content.data(), content.size()));
+  return absl::Base64Escape({reinterpret_cast<const char*>(&checksum), sizeof(checksum)});
+}
+
+StatusCode classify_reply(unsigned http_status, std::string_view error_code) {
+  static constexpr std::pair<std::string_view, StatusCode> kCodes[] = {
+      {"BadDigest", StatusCode::kUnavailable},
+      {"XAmzContentChecksumMismatch", StatusCode::kUnavailable},
+      {"IncompleteBody", StatusCode::kUnavailable},
+      {"RequestTimeout", StatusCode::kUnavailable},
+      {"ConditionalRequestConflict", StatusCode::kUnavailable},
+      {"OperationAborted", StatusCode::kUnavailable},
+      {"NoSuchBucket", StatusCode::kInvalidArgument},
+      {"NoSuchUpload", StatusCode::kNotFound},
+      {"InvalidPart", StatusCode::kDataLoss},
+      {"QuotaExceeded", StatusCode::kResourceExhausted},
+      {"XMinioAdminBucketQuotaExceeded", StatusCode::kResourceExhausted},
+      {"ExpiredToken", StatusCode::kPermissionDenied},
+      {"InvalidToken", StatusCode::kPermissionDenied},
+      {"TokenRefreshRequired", StatusCode::kPermissionDenied},
+  };
+  for (const auto& [name, code] : kCodes) {
+    if (name == error_code) return code;
+  }
+  switch (http_status) {
+    case 200:  // An error that occurred after the status line was sent.
+    case 408:
+    case 429:
+      return StatusCode::kUnavailable;
+    case 401:
+    case 403:
+      return StatusCode::kPermissionDenied;
+    case 404:
+      return StatusCode::kNotFound;
+    case 412:
+    case 416:
+      return StatusCode::kFailedPrecondition;
+    case 501:
+      return StatusCode::kUnimplemented;
+    case 507:
+      return StatusCode::kResourceExhausted;
+    default:
+      return http_status >= 500 ? StatusCode::kUnavailable : StatusCode::kInvalidArgument;
+  }
+}
+
+// Quotes no other element: some repeat the request's credentials.
+std::string describe_reply(const S3Response& response) {
+  std::string text = fmt::format("http_status={}", response.http.status_code);
+  const std::string region = response.http.get_header("x-amz-bucket-region");
+  if (!region.empty()) text += " bucket_region=" + region;
+  if (!response.get_field("Code").empty()) {
+    text += fmt::format(" code={}: {}", response.get_field("Code"), response.get_field("Message"));
+  } else if (response.http.is_success()) {
+    text += ": the body is not a complete result";
+  }
+  std::ranges::replace_if(
+      text, [](char character) { return !absl::ascii_isprint(character); }, '?');
+  return text.substr(0, kMaxServerMessageBytes);
+}
+
+void sleep_with_jitter(milliseconds max_duration, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  const milliseconds duration(std::random_device{}() % max_duration.count());
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+}
+
+}  // namespace
+
+std::string get_s3_bucket(const std::string& url) {
+  return url.substr(0, url.find('/', kS3Scheme.size())).substr(kS3Scheme.size());
+}
+
+std::string get_s3_key(const std::string& url) {
+  const size_t slash = url.find('/', kS3Scheme.size());
+  return slash == std::string::npos ? "" : url.substr(slash + 1);
+}
+
+S3Request make_put_request(const std::string& url, std::string_view content) {
+  return {.http = {.method = "PUT",
+                   .headers = {{kChecksumHeader, compute_checksum(content)}},
+                   .body = content},
+          .url = url};
+}
+
+Result<std::unique_ptr<S3Client>> S3Client::create(const S3Settings& settings) {
+  RS_ASSIGN_OR_RETURN(const S3Credentials credentials, settings.load_credentials());
+  CertificateStore certificates;
+  if (settings.uses_tls) {
+    RS_ASSIGN_OR_RETURN(certificates, load_certificate_store(settings.ca_bundle_path));
+  }
+  return std::make_unique<S3Client>(settings, credentials, certificates);
+}
+
+S3Client::S3Client(S3Settings settings, S3Credentials credentials, CertificateStore certificates)
+    : settings_(std::move(settings)),
+      http_client_(std::move(certificates)),
+      credentials_(std::move(credentials)) {}
+
+Result<S3Response> S3Client::send_request(const S3Request& request) {
+  const auto start_time = std::chrono::steady_clock::now();
+  RetryReporter retry_reporter;
+  milliseconds timeout = request.is_best_effort ? kBestEffortTimeout : kFirstAttemptTimeout;
+  milliseconds backoff = kMinBackoff;
+  for (int attempt_count = 1; !request.http.stop_token.stop_requested(); ++attempt_count) {
+    Result<S3Response> response = send_attempt(request, timeout);
+    if (response.ok()) response->was_retried = attempt_count > 1;
+    if (!absl::IsUnavailable(response.status()) || request.is_best_effort) return response;
+    if (request.http.stop_token.stop_requested()) break;
+    if (attempt_count == 1) {
+      log_warning("retrying S3 request {}", get_message(response.status()));
+    } else if (std::chrono::steady_clock::now() - start_time >=
+               (has_received_reply_ ? kRetryPeriod : kInitialRetryPeriod)) {
+      return response;
+    }
+    retry_reporter.report_error(response.status());
+    sleep_with_jitter(backoff, request.http.stop_token);
+    backoff = std::min(2 * backoff, kMaxBackoff);
+    timeout = kRetryTimeout;
+  }
+  return make_storage_error(StatusCode::kCancelled, request.url, "the request was cancelled");
+}
+
+Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds timeout) {
+  const S3Endpoint endpoint = settings_.get_endpoint(get_s3_bucket(request.url));
+  const auto make_request_error = [&](StatusCode code, const std::string& cause) {
+    return make_storage_error(code, request.url, "{} failed: endpoint={}: {}", request.http.method,
+                              endpoint.host_header, cause);
+  };
+  const std::string target = format_request_target(
+      endpoint.bucket_path + "/" + (request.addresses_bucket ? "" : get_s3_key(request.url)),
+      request.query);
+  const S3Credentials credentials = get_credentials();
+  HttpRequest signed_request = request.http;
+  signed_request.headers["host"] = endpoint.host_header;
+  const int64_t signing_unix_ms = get_unix_ms();
+  sign_request(signed_request, target, credentials, settings_.region, signing_unix_ms);
+  Result<HttpResponse> reply =
+      http_client_.send_request(endpoint.address, target, signed_request, timeout);
+  if (!reply.ok()) return make_request_error(reply.status().code(), get_message(reply.status()));
+  has_received_reply_ = true;
+
+  S3Response response{.http = *std::move(reply)};
+  if (response.http.is_success() && request.result_element == nullptr) return response;
+  const bool is_well_formed =
+      response.xml.load_buffer(response.http.body.data(), response.http.body.size());
+  if (response.http.is_success() && is_well_formed && response.xml.child(request.result_element)) {
+    return response;
+  }
+  const std::string error_code = response.get_field("Code");
+  StatusCode code = classify_reply(response.http.status_code, error_code);
+  // The program that maintains the credentials file may not have renewed an expired token yet.
+  if (code == StatusCode::kPermissionDenied && !settings_.credentials_path.empty() &&
+      (refresh_credentials(credentials) || error_code == "ExpiredToken")) {
+    code = StatusCode::kUnavailable;
+  }
+  // The signature also expires if this process is paused before sending it.
+  if (error_code == "RequestTimeTooSkewed" && get_unix_ms() - signing_unix_ms > timeout.count()) {
+    code = StatusCode::kUnavailable;
+  }
+  return make_request_error(code, describe_reply(response));
+}
+
+S3Credentials S3Client::get_credentials() {
+  const std::lock_guard lock(credentials_mutex_);
+  return credentials_;
+}
+
+bool S3Client::refresh_credentials(const S3Credentials& used_credentials) {
+  const std::lock_guard lock(credentials_mutex_);
+  // A file that is being rewritten may be incomplete.
+  credentials_ = settings_.load_credentials().value_or(credentials_);
+  return credentials_ != used_credentials;
+}
+
+}  // namespace rangesort

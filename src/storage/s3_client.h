@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <memory>
+#include <mutex>
+#include <pugixml.hpp>
+#include <string>
+
+#include "storage/http_client.h"
+#include "storage/s3_settings.h"
+#include "storage/s3_signature.h"
+
+namespace rangesort {
+
+struct S3Request {
+  HttpRequest http;
+  std::string url;                // Also named by errors.
+  bool addresses_bucket = false;  // The request is for the bucket of `url`, not for its key.
+  QueryParameters query;
+  // The XML root element of a successful reply. Without it, status 200 is an error.
+  const char* result_element = nullptr;
+  bool is_best_effort = false;  // One attempt, with a short timeout.
+};
+
+struct S3Response {
+  // Returns the text of a child of the root element, or an empty string.
+  std::string get_field(const char* name) const { return xml.document_element().child_value(name); }
+
+  HttpResponse http;
+  pugi::xml_document xml;
+  bool was_retried = false;
+};
+
+// These return the components of s3://BUCKET/KEY. The key may be empty.
+std::string get_s3_bucket(const std::string& url);
+std::string get_s3_key(const std::string& url);
+
+inline constexpr const char* kChecksumHeader = "x-amz-checksum-crc32";
+
+// Returns a PUT of `content` with a checksum that the store verifies.
+S3Request make_put_request(const std::string& url, std::string_view content);
+
+// Signs, sends and retries requests. Thread-safe.
+class S3Client {
+ public:
+  static Result<std::unique_ptr<S3Client>> create(const S3Settings& settings);
+  S3Client(S3Settings settings, S3Credentials credentials, CertificateStore certificates);
+
+  // Returns a successful reply. Among the errors are kFailedPrecondition (412, 416), kNotFound
+  // (key or upload), and kUnavailable once transient errors outlast the retry period.
+  Result<S3Response> send_request(const S3Request& request);
+
+ private:
+  Result<S3Response> send_attempt(const S3Request& request, std::chrono::milliseconds timeout);
+  S3Credentials get_credentials();
+  // Reads the credentials file again, and returns whether `used_credentials` are outdated.
+  bool refresh_credentials(const S3Credentials& used_credentials);
+
+  S3Settings settings_;
+  HttpClient http_client_;
+  std::atomic<bool> has_received_reply_ = false;
+  std::mutex credentials_mutex_;
+  S3Credentials credentials_;
+};
+
+}  // namespace rangesort

@@ -1,0 +1,229 @@
+#include "storage/s3_storage.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "base/fault_injection.h"
+#include "base/parallel.h"
+#include "base/random_id.h"
+#include "storage/s3_upload.h"
+#include "storage/storage_errors.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+// One connection to Amazon S3 carries about 90 MB/s, and a retry repeats at most one request.
+constexpr size_t kReadConcurrency = 4;
+constexpr uint64_t kMaxRequestBytes = 16 * kMiB;
+
+// Stores differ in whether they quote an ETag.
+std::string parse_version(std::string etag) {
+  std::erase(etag, '"');
+  return etag;
+}
+
+std::string decode_form_value(std::string_view text) {
+  std::string result;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (text[index] == '%' && index + 2 < text.size()) {
+      result += absl::HexStringToBytes({&text[index + 1], 2});
+      index += 2;
+    } else {
+      result += text[index] == '+' ? ' ' : text[index];
+    }
+  }
+  return result;
+}
+
+Result<FileInfo> parse_file_info(const std::string& url, const std::string& size,
+                                 const std::string& etag) {
+  FileInfo file{.url = url, .version = parse_version(etag)};
+  if (absl::SimpleAtoi(size, &file.size_bytes)) return file;
+  return make_storage_error(StatusCode::kUnavailable, url, "the reply has no valid size");
+}
+
+Status append_listed_files(const S3Response& page, const std::string& directory_url,
+                           std::vector<FileInfo>& files) {
+  const std::string bucket_url = fmt::format("{}{}/", kS3Scheme, get_s3_bucket(directory_url));
+  const bool is_encoded = page.get_field("EncodingType") == "url";
+  for (const pugi::xml_node entry : page.xml.document_element().children("Contents")) {
+    const std::string key = entry.child_value("Key");
+    RS_ASSIGN_OR_RETURN(FileInfo file,
+                        parse_file_info(bucket_url + (is_encoded ? decode_form_value(key) : key),
+                                        entry.child_value("Size"), entry.child_value("ETag")));
+    const bool is_directory_marker = file.url.ends_with('/') && file.size_bytes == 0;
+    if (!is_directory_marker) files.push_back(std::move(file));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<FileInfo>> S3Storage::list_files(const std::string& directory_url) {
+  S3Request request{.http = {.method = "GET"},
+                    .url = directory_url,
+                    .addresses_bucket = true,
+                    .query = {{"encoding-type", "url"},
+                              {"list-type", "2"},
+                              {"prefix", get_s3_key(join_url(directory_url, ""))}},
+                    .result_element = "ListBucketResult"};
+  std::vector<FileInfo> files;
+  while (true) {
+    RS_ASSIGN_OR_RETURN(const S3Response page, client_->send_request(request));
+    RS_RETURN_IF_ERROR(append_listed_files(page, directory_url, files));
+    if (page.get_field("IsTruncated") == "false") break;
+    const std::string token = page.get_field("NextContinuationToken");
+    if (token.empty() || std::exchange(request.query["continuation-token"], token) == token) {
+      return make_storage_error(StatusCode::kUnavailable, directory_url,
+                                "the listing is truncated but has no new NextContinuationToken");
+    }
+  }
+  std::ranges::sort(files, {}, &FileInfo::url);
+  return files;
+}
+
+Result<FileInfo> S3Storage::get_file_info(const std::string& url) {
+  if (get_s3_key(url).empty()) {
+    return make_storage_error(StatusCode::kNotFound, url, "is a bucket, expected a file");
+  }
+  const S3Request request{.http = {.method = "HEAD"}, .url = url};
+  Result<S3Response> response = client_->send_request(request);
+  if (absl::IsPermissionDenied(response.status()) || absl::IsInvalidArgument(response.status())) {
+    // Only a reply with a body tells the cause, such as an expired token.
+    Status cause =
+        client_
+            ->send_request(
+                {.http = {.method = "GET", .headers = {{"range", "bytes=0-0"}}}, .url = url})
+            .status();
+    if (!cause.ok() && !absl::IsFailedPrecondition(cause)) return cause;
+    response = client_->send_request(request);
+  }
+  RS_RETURN_IF_ERROR(response.status());
+  return parse_file_info(url, response->http.get_header("content-length"),
+                         response->http.get_header("etag"));
+}
+
+Status S3Storage::read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) {
+  RS_RETURN_IF_ERROR(check_read_bounds(file, offset, buffer.size()));
+  RS_RETURN_IF_ERROR(inject_fault("input.read", file.url));
+  if (buffer.empty()) {
+    RS_ASSIGN_OR_RETURN(const FileInfo current, get_file_info(file.url));
+    return check_pinned_version(file, current);
+  }
+  const size_t request_count = divide_rounding_up(buffer.size(), kMaxRequestBytes);
+  return run_in_parallel(request_count, kReadConcurrency, [&](size_t index, size_t) {
+    const size_t start = buffer.size() * index / request_count;
+    const size_t end = buffer.size() * (index + 1) / request_count;
+    return get_range(file, offset + start, buffer.subspan(start, end - start));
+  });
+}
+
+Status S3Storage::get_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) {
+  const std::string range = fmt::format("{}-{}", offset, offset + buffer.size() - 1);
+  const Result<S3Response> response = client_->send_request(
+      {.http = {.method = "GET",
+                .headers = {{"if-match", '"' + file.version + '"'}, {"range", "bytes=" + range}},
+                .response_buffer = {reinterpret_cast<char*>(buffer.data()), buffer.size()}},
+       .url = file.url});
+  if (!response.ok() && !absl::IsFailedPrecondition(response.status())) return response.status();
+  // The reply is checked too, because some stores ignore If-Match or Range.
+  if (!response.ok() || parse_version(response->http.get_header("etag")) != file.version) {
+    return make_storage_error(StatusCode::kFailedPrecondition, file.url,
+                              "file changed: expected size_bytes={} version={}", file.size_bytes,
+                              file.version);
+  }
+  const std::string content_range = response->http.get_header("content-range");
+  const bool is_expected_range =
+      content_range.empty() ? buffer.size() == file.size_bytes
+                            : content_range == fmt::format("bytes {}/{}", range, file.size_bytes);
+  if (is_expected_range && response->http.body_size_bytes == buffer.size()) return {};
+  return make_storage_error(
+      StatusCode::kDataLoss, file.url,
+      "the reply has content_range='{}' body_size_bytes={}, expected bytes {}/{}",
+      absl::CHexEscape(content_range), response->http.body_size_bytes, range, file.size_bytes);
+}
+
+Result<std::string> S3Storage::read_file(const std::string& url, uint64_t max_size_bytes) {
+  S3Request request{.http = {.method = "GET"}, .url = url};
+  // The limit also applies to the body of an error.
+  request.http.max_body_bytes = std::max(max_size_bytes, 64 * kKiB);
+  RS_ASSIGN_OR_RETURN(S3Response response, client_->send_request(request));
+  RS_RETURN_IF_ERROR(check_size_limit(url, response.http.body_size_bytes, max_size_bytes));
+  return std::move(response.http.body);
+}
+
+Result<std::vector<std::string>> S3Storage::read_files(const std::vector<std::string>& urls,
+                                                       uint64_t max_size_bytes) {
+  std::vector<std::string> contents(urls.size());
+  const auto read_content = [&](size_t index, size_t) -> Status {
+    RS_ASSIGN_OR_RETURN(contents[index], read_file(urls[index], max_size_bytes));
+    return {};
+  };
+  RS_RETURN_IF_ERROR(run_in_parallel(urls.size(), kStorageConcurrency, read_content));
+  return contents;
+}
+
+Result<std::unique_ptr<PendingFile>> S3Storage::create_pending_file(const std::string& url,
+                                                                    uint64_t size_bytes,
+                                                                    std::span<std::byte> buffer) {
+  RS_RETURN_IF_ERROR(inject_fault("output.create", url));
+  return start_upload(*client_, url, size_bytes, buffer, is_staging_url(get_parent_url(url)));
+}
+
+uint64_t S3Storage::get_max_file_size(uint64_t buffer_bytes) {
+  return get_max_upload_size(buffer_bytes);
+}
+
+Status S3Storage::create_if_absent(const std::string& url, std::string_view content) {
+  RS_RETURN_IF_ERROR(inject_fault("create.write", url));
+  S3Request request = make_put_request(url, content);
+  request.http.headers["if-none-match"] = "*";
+  Status status = client_->send_request(request).status();
+  if (absl::IsFailedPrecondition(status)) {
+    return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
+  }
+  RS_RETURN_IF_ERROR(status);
+  return inject_fault("create.done", url);
+}
+
+Status S3Storage::prepare_directory(const std::string& directory_url) {
+  const std::string bucket = get_s3_bucket(directory_url);
+  if (const std::lock_guard lock(mutex_); probed_buckets_.contains(bucket)) return {};
+  const std::string probe_url = join_url(directory_url, ".probe-" + generate_random_id());
+  Status status = create_if_absent(probe_url, "first");
+  if (status.ok() || absl::IsAlreadyExists(status)) {
+    status = create_if_absent(probe_url, "second");
+    RS_RETURN_IF_ERROR(delete_file(probe_url));
+  }
+  if (status.ok() || absl::IsUnimplemented(status)) {
+    return make_storage_error(
+        StatusCode::kInvalidArgument, directory_url,
+        "the store does not enforce If-None-Match on PUT, which an atomic commit requires");
+  }
+  if (!absl::IsAlreadyExists(status)) return status;
+  const std::lock_guard lock(mutex_);
+  probed_buckets_.insert(bucket);
+  return {};
+}
+
+Status S3Storage::delete_file(const std::string& url) {
+  RS_CHECK(!get_s3_key(url).empty());
+  Status status = client_->send_request({.http = {.method = "DELETE"}, .url = url}).status();
+  return absl::IsNotFound(status) ? Status() : status;
+}
+
+Status S3Storage::delete_staged_files(const std::vector<std::string>& urls) {
+  return run_in_parallel(urls.size(), kStorageConcurrency, [&](size_t index, size_t) {
+    const std::string& url = urls[index];
+    if (url.ends_with(kUploadMarkerSuffix)) {
+      RS_RETURN_IF_ERROR(
+          abort_uploads(*client_, url.substr(0, url.size() - kUploadMarkerSuffix.size())));
+    }
+    return delete_file(url);
+  });
+}
+
+}  // namespace rangesort

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "storage/object_storage.h"
+#include "storage/s3_client.h"
+
+namespace rangesort {
+
+// Storage for s3://bucket/key URLs.
+class S3Storage final : public ObjectStorage {
+ public:
+  explicit S3Storage(std::unique_ptr<S3Client> client) : client_(std::move(client)) {}
+
+  Result<std::vector<FileInfo>> list_files(const std::string& directory_url) override;
+  Result<FileInfo> get_file_info(const std::string& url) override;
+  Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) override;
+  Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override;
+  Result<std::vector<std::string>> read_files(const std::vector<std::string>& urls,
+                                              uint64_t max_size_bytes) override;
+  Result<std::unique_ptr<PendingFile>> create_pending_file(const std::string& url,
+                                                           uint64_t size_bytes,
+                                                           std::span<std::byte> buffer) override;
+  uint64_t get_max_file_size(uint64_t buffer_bytes) override;
+  Status create_if_absent(const std::string& url, std::string_view content) override;
+  Status prepare_directory(const std::string& directory_url) override;
+  Status delete_file(const std::string& url) override;
+
+ private:
+  Status delete_staged_files(const std::vector<std::string>& urls) override;
+  // Fills `buffer` with one request.
+  Status get_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer);
+
+  std::unique_ptr<S3Client> client_;
+  std::mutex mutex_;
+  std::set<std::string> probed_buckets_;
+};
+
+}  // namespace rangesort
