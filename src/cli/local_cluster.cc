@@ -6,7 +6,6 @@
 #include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/utsname.h>
 
 #include <algorithm>
 #include <array>
@@ -20,6 +19,7 @@
 #include "cli/text_file.h"
 #include "rpc/cluster_secret.h"
 #include "storage/url.h"
+#include "worker/process_info.h"
 
 namespace rangesort {
 namespace {
@@ -43,12 +43,6 @@ Result<FileDescriptor> reserve_port(uint16_t& port) {
   }
   port = ntohs(address.sin_port);
   return socket;
-}
-
-std::string get_node_name() {
-  utsname system{};
-  ::uname(&system);
-  return system.nodename;
 }
 
 void add_argument(ChildOptions& child, const std::string& name, const std::string& value) {
@@ -138,10 +132,10 @@ Result<std::string> LocalCluster::start_coordinator(const CoordinatorOptions& op
   add_argument(child, "--retain-failed", fmt::format("{}ms", options.retain_failed_ms));
   supervisor_.add_children({std::move(child)});
   while (!read_coordinator_address(directory_).ok()) RS_RETURN_IF_ERROR(stop_.wait_for_stop(1ms));
-  if (address.host == "0.0.0.0" || address.host == "::") {
+  if (is_wildcard_host(address.host)) {
     // The workers would otherwise advertise loopback, which workers on other hosts cannot reach.
     worker_listen_address_ = format_address({address.host, 0});
-    address.host = get_node_name();
+    address.host = get_host_name();
     worker_advertise_address_ = format_address({address.host, 0});
   }
   return format_address(address);

@@ -28,4 +28,6 @@ std::string format_address(const Address& address);
 // Returns whether the host is `localhost` or a loopback literal. Resolves no name.
 bool is_loopback_address(const Address& address);
 
+inline bool is_wildcard_host(const std::string& host) { return host == "0.0.0.0" || host == "::"; }
+
 }  // namespace rangesort

@@ -31,8 +31,6 @@ Status check_options(const WorkerOptions& options) {
   return absl::OkStatus();
 }
 
-bool is_wildcard_host(const std::string& host) { return host == "0.0.0.0" || host == "::"; }
-
 }  // namespace
 
 Result<std::unique_ptr<WorkerService>> WorkerService::create(const WorkerOptions& options) {
