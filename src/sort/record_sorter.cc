@@ -23,7 +23,7 @@ namespace {
 
 static_assert(kSortBytesPerRecord == 2 * sizeof(uint64_t));
 
-constexpr size_t kWordsPerPass = 4;
+constexpr size_t kWordsPerPass = 8;
 constexpr size_t kMaxSampleCount = 128;
 constexpr size_t kMaxComparisonSortCount = 4;
 constexpr size_t kPrefetchDistance = 64;
@@ -167,17 +167,20 @@ class RecordSorter final : public RecordSource {
     return first_word_index + prefix.word_count - (prefix.is_full ? 1 : 0);
   }
 
+  // Stops at the word that fills a prefix.
   WordMasks sample_varying_bits(std::span<const uint64_t> entries,
                                 std::span<const KeyWord> words) const {
     const size_t stride = divide_rounding_up(entries.size(), kMaxSampleCount);
     for (size_t index = 0; index < entries.size(); index += stride) prefetch_entry(entries[index]);
     WordMasks varying_bits{};
-    for (size_t word_index = 0; word_index < words.size(); ++word_index) {
+    int free_bits = 64 - index_bit_count_;
+    for (size_t word_index = 0; word_index < words.size() && free_bits > 0; ++word_index) {
       const KeyWord& word = words[word_index];
       const uint64_t last_value = word.load_value(get_record(entries.back()));
       for (size_t index = 0; index < entries.size(); index += stride) {
         varying_bits[word_index] |= word.load_value(get_record(entries[index])) ^ last_value;
       }
+      free_bits -= std::popcount(varying_bits[word_index]);
     }
     return varying_bits;
   }
@@ -187,7 +190,9 @@ class RecordSorter final : public RecordSource {
                       const PrefixBits& prefix, WordMasks& varying_bits) const {
     static constexpr std::array kFunctions = {
         &RecordSorter::write_prefixes_of_words<1>, &RecordSorter::write_prefixes_of_words<2>,
-        &RecordSorter::write_prefixes_of_words<3>, &RecordSorter::write_prefixes_of_words<4>};
+        &RecordSorter::write_prefixes_of_words<3>, &RecordSorter::write_prefixes_of_words<4>,
+        &RecordSorter::write_prefixes_of_words<5>, &RecordSorter::write_prefixes_of_words<6>,
+        &RecordSorter::write_prefixes_of_words<7>, &RecordSorter::write_prefixes_of_words<8>};
     static_assert(kFunctions.size() == kWordsPerPass);
     (this->*kFunctions[prefix.word_count - 1])(entries, words.data(), prefix.masks, varying_bits);
   }

@@ -60,7 +60,7 @@ TEST(ExtractBitsTest, BothImplementationsMatchDefinition) {
   for (int iteration = 0; iteration < 2000; ++iteration) {
     const uint64_t value = random();
     const auto mask =
-        choose_value<uint64_t>(random, {0, UINT64_MAX, random(), random() | random()});
+        choose_value<uint64_t>(random, {0, UINT64_MAX, random(), random() | std::rotl(value, 17)});
     uint64_t expected = 0;
     for (int bit = 63; bit >= 0; --bit) {
       if ((mask >> bit & 1) != 0) expected = expected << 1 | (value >> bit & 1);
