@@ -30,7 +30,7 @@ class LocalCluster(contextlib.ExitStack):
         self._binary = binary
         self._run = run
         self._log_directory = log_directory
-        self._address = ""
+        self._address = "127.0.0.1:0"
         self._workers: list[subprocess.Popen[str]] = []
         self._job_ended = threading.Event()
         secret_path = run.directory / "secret"
@@ -41,8 +41,7 @@ class LocalCluster(contextlib.ExitStack):
     def start(self) -> None:
         workload = self._run.workload
         address_path = self._run.directory / "address"
-        self._start_process("coordinator", "coordinator", "--state", self._run.directory / "state",
-                            "--listen", "127.0.0.1:0", "--address-file", address_path)
+        self._start_coordinator("coordinator", "--address-file", address_path)
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while not address_path.exists():
             self._sleep_before(deadline)
@@ -90,6 +89,11 @@ class LocalCluster(contextlib.ExitStack):
             "largest_range_over_mean": max(record_counts) * len(record_counts) / sum(record_counts),
         }
 
+    def _start_coordinator(self, name: str, *options: object) -> None:
+        self._coordinator = self._start_process(
+            name, "coordinator", "--state", self._run.directory / "state",
+            "--listen", self._address, *options)
+
     def _start_process(self, name: str, *arguments: object) -> "subprocess.Popen[str]":
         return self.enter_context(start_process(
             [self._binary, *arguments], self._log_directory / f"{name}.log", env=self._environment))
@@ -119,6 +123,11 @@ class LocalCluster(contextlib.ExitStack):
                 break
         if self._job_ended.wait(delay_seconds):
             raise RuntimeError(f"the job ended before {fault} started")
+        if fault.action == "restart-coordinator":
+            self._coordinator.kill()
+            self._coordinator.wait()
+            self._start_coordinator("restarted-coordinator")
+            return
         targets = self._workers[:fault.worker_count]
         send_signals(targets, signal.SIGKILL if fault.action == "kill" else signal.SIGSTOP)
         if fault.action == "kill":

@@ -35,7 +35,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--fault", type=parse_fault, action="append", default=[],
         metavar="ACTION:PHASE:FRACTION[:WORKER_COUNT]",
         help="adds a run in which workers are killed with their scratch (kill), paused (pause) "
-             "or slowed 20-fold (slow), at FRACTION of phase map or reduce; may be repeated")
+             "or slowed 20-fold (slow), or in which the coordinator is killed and restarted "
+             "(restart-coordinator), at FRACTION of phase map or reduce; may be repeated")
     add("--floor", nargs="*", choices=("buffered", "direct"), default=["buffered", "direct"],
         help="the two-copy floors to measure")
     add("--peer", choices=("spark", "duckdb"), action="append", default=[],

@@ -49,7 +49,8 @@ class Fault:
 
 
 def parse_fault(text: str) -> Fault:
-    match = re.fullmatch(r"(kill|pause|slow):(map|reduce):(0(?:\.\d+)?)(?::([1-9]\d*))?", text)
+    match = re.fullmatch(
+        r"(kill|pause|slow|restart-coordinator):(map|reduce):(0(?:\.\d+)?)(?::([1-9]\d*))?", text)
     if not match:
         raise ValueError(f"fault={text} is not ACTION:PHASE:FRACTION[:WORKER_COUNT]")
     return Fault(match[1], match[2], float(match[3]), int(match[4] or 1))
