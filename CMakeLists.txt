@@ -20,6 +20,7 @@ foreach(directory base rpc storage sort dataset shuffle scheduler worker coordin
 endforeach()
 
 if(RANGESORT_BUILD_TESTS)
+  add_subdirectory(bench/cluster)
   add_subdirectory(bench/micro)
   add_subdirectory(tests/fuzz)
   add_subdirectory(tests/simulation)

@@ -1,0 +1,2 @@
+add_executable(cluster_floor cluster_floor.cc)
+target_link_libraries(cluster_floor PRIVATE rangesort_storage)
