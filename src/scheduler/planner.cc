@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/memory_layout.h"
+#include "base/s3_limits.h"
 
 namespace rangesort {
 namespace {
@@ -22,10 +23,6 @@ constexpr uint64_t kMinSamplesPerPart = 40;
 constexpr uint64_t kPreferredSampleBytes = 64 * kMiB;
 constexpr uint64_t kMaxSampleBytes = 256 * kMiB;
 constexpr uint64_t kMaxSampleBytesPerTask = 2 * kMiB;
-
-// S3 limits, which bound a range file.
-constexpr uint64_t kMinPartBytes = 5 * kMiB;
-constexpr uint64_t kMaxPartCount = 10'000;
 
 bool is_s3_url(const std::string& url) { return url.starts_with("s3://"); }
 
@@ -122,9 +119,7 @@ Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window
   }
   uint64_t min_count = 1;
   if (is_s3_url(request.output_url())) {
-    const uint64_t buffer_bytes = cluster.output_buffer_bytes;
-    const uint64_t max_file_bytes =
-        buffer_bytes >= kMinPartBytes ? kMinPartBytes * kMaxPartCount : buffer_bytes;
+    const uint64_t max_file_bytes = get_max_upload_size(cluster.output_buffer_bytes);
     // Ranges of few records may have twice the mean size.
     if (job.input_bytes() > max_file_bytes) min_count = 2 * job.input_bytes() / max_file_bytes + 1;
     if (requested_count != 0 && requested_count < min_count) {

@@ -25,16 +25,16 @@ Status make_truncation_error() { return make_reply_error("the connection closed 
 
 class ResponseReader {
  public:
-  ResponseReader(HttpStream& stream, const HttpRequest& request)
+  ResponseReader(HttpStream& stream, const HttpClientRequest& request)
       : stream_(stream), request_(request) {
     parser_.header_limit(kMaxHeaderBytes);
     parser_.body_limit(UINT64_MAX);
     parser_.skip(request.method == "HEAD");
   }
 
-  Result<HttpResponse> read_response() {
+  Result<HttpClientResponse> read_response() {
     while (!parser_.is_header_done()) RS_RETURN_IF_ERROR(parse_input());
-    HttpResponse response{.status_code = parser_.get().result_int()};
+    HttpClientResponse response{.status_code = parser_.get().result_int()};
     for (const auto& field : parser_.get()) {
       response.headers[absl::AsciiStrToLower(std::string(field.name_string()))] = field.value();
     }
@@ -84,7 +84,7 @@ class ResponseReader {
     return buffer.size() - body.size;
   }
 
-  Status read_into_string(HttpResponse& response) {
+  Status read_into_string(HttpClientResponse& response) {
     response.body_size_bytes = parser_.content_length().value_or(0);
     std::string& body = response.body;
     while (!parser_.is_done() && response.body_size_bytes <= request_.max_body_bytes) {
@@ -112,13 +112,14 @@ class ResponseReader {
   }
 
   HttpStream& stream_;
-  const HttpRequest& request_;
+  const HttpClientRequest& request_;
   boost::beast::flat_buffer input_;
   http::response_parser<http::buffer_body> parser_;
   bool has_read_directly_ = false;
 };
 
-Status write_request(HttpStream& stream, std::string_view target, const HttpRequest& request) {
+Status write_request(HttpStream& stream, std::string_view target,
+                     const HttpClientRequest& request) {
   std::string header = fmt::format("{} {} HTTP/1.1\r\n", request.method, target);
   for (const auto& [name, value] : request.headers) {
     if (std::ranges::any_of(value, absl::ascii_iscntrl)) {
@@ -135,18 +136,18 @@ Status write_request(HttpStream& stream, std::string_view target, const HttpRequ
 
 }  // namespace
 
-std::string HttpResponse::get_header(const std::string& name) const {
+std::string HttpClientResponse::get_header(const std::string& name) const {
   const auto entry = headers.find(name);
   return entry == headers.end() ? "" : entry->second;
 }
 
-Result<HttpResponse> HttpClient::send_request(const Address& address, std::string_view target,
-                                              const HttpRequest& request,
-                                              std::chrono::milliseconds timeout) {
+Result<HttpClientResponse> HttpClient::send_request(const Address& address, std::string_view target,
+                                                    const HttpClientRequest& request,
+                                                    std::chrono::milliseconds timeout) {
   RS_ASSIGN_OR_RETURN(HttpStream stream, acquire_stream(address, timeout));
   stream.set_timeout(timeout);
   ResponseReader reader(stream, request);
-  Result<HttpResponse> response;
+  Result<HttpClientResponse> response;
   {
     const std::stop_callback interrupt_stream(request.stop_token, [&] { stream.interrupt(); });
     const Status write_status = write_request(stream, target, request);

@@ -19,17 +19,17 @@ using HttpHeaders = std::map<std::string, std::string>;  // Names are in lower c
 inline constexpr uint64_t kDefaultMaxBodyBytes = 8 * kMiB;
 
 // What a request sends, and how its reply is received.
-struct HttpRequest {
+struct HttpClientRequest {
   std::string_view method;
   HttpHeaders headers;
   std::string_view body;
-  // Receives, instead of HttpResponse::body, a successful reply's body of exactly this size.
+  // Receives, instead of HttpClientResponse::body, a successful reply's body of exactly this size.
   std::span<char> response_buffer;
-  uint64_t max_body_bytes = kDefaultMaxBodyBytes;  // Of HttpResponse::body.
+  uint64_t max_body_bytes = kDefaultMaxBodyBytes;  // Of HttpClientResponse::body.
   std::stop_token stop_token;
 };
 
-struct HttpResponse {
+struct HttpClientResponse {
   bool is_success() const { return status_code / 100 == 2; }
   // Returns an empty string if the header is absent.
   std::string get_header(const std::string& name) const;
@@ -47,8 +47,9 @@ class HttpClient {
   explicit HttpClient(CertificateStore certificates) : certificates_(std::move(certificates)) {}
 
   // Sends `request` once. Errors and `timeout` are as in HttpStream.
-  Result<HttpResponse> send_request(const Address& address, std::string_view target,
-                                    const HttpRequest& request, std::chrono::milliseconds timeout);
+  Result<HttpClientResponse> send_request(const Address& address, std::string_view target,
+                                          const HttpClientRequest& request,
+                                          std::chrono::milliseconds timeout);
 
  private:
   struct IdleConnection {

@@ -94,8 +94,6 @@ Result<std::unique_ptr<PendingFile>> MemoryStorage::create_pending_file(
   return std::make_unique<MemoryPendingFile>(*this, url, size_bytes, buffer);
 }
 
-uint64_t MemoryStorage::get_max_file_size(uint64_t /*buffer_bytes*/) { return INT64_MAX; }
-
 Status MemoryStorage::create_if_absent(const std::string& url, std::string_view content) {
   return run_operation(Operation::kCreateIfAbsent, url, [&] {
     if (files_.emplace(url, make_file(std::string(content))).second) return Status();

@@ -146,8 +146,6 @@ Result<std::unique_ptr<PendingFile>> PosixStorage::create_pending_file(
   return std::make_unique<PosixPendingFile>(url, temporary_path, size_bytes, std::move(writer));
 }
 
-uint64_t PosixStorage::get_max_file_size(uint64_t /*buffer_bytes*/) { return INT64_MAX; }
-
 Status PosixStorage::create_if_absent(const std::string& url, std::string_view content) {
   const std::string temporary_path = make_temporary_path(url);
   const absl::Cleanup delete_temporary_file = [&] { ::unlink(temporary_path.c_str()); };

@@ -169,11 +169,11 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
       endpoint.bucket_path + "/" + (request.addresses_bucket ? "" : get_s3_key(request.url)),
       request.query);
   const S3Credentials credentials = get_credentials();
-  HttpRequest signed_request = request.http;
+  HttpClientRequest signed_request = request.http;
   signed_request.headers["host"] = endpoint.host_header;
   const int64_t signing_unix_ms = get_unix_ms();
   sign_request(signed_request, target, credentials, settings_.region, signing_unix_ms);
-  Result<HttpResponse> reply =
+  Result<HttpClientResponse> reply =
       http_client_.send_request(endpoint.address, target, signed_request, timeout);
   if (!reply.ok()) return make_request_error(reply.status().code(), get_message(reply.status()));
   has_received_reply_ = true;

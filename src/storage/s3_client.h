@@ -14,7 +14,7 @@
 namespace rangesort {
 
 struct S3Request {
-  HttpRequest http;
+  HttpClientRequest http;
   std::string url;                // Also named by errors.
   bool addresses_bucket = false;  // The request is for the bucket of `url`, not for its key.
   QueryParameters query;
@@ -27,7 +27,7 @@ struct S3Response {
   // Returns the text of a child of the root element, or an empty string.
   std::string get_field(const char* name) const { return xml.document_element().child_value(name); }
 
-  HttpResponse http;
+  HttpClientResponse http;
   pugi::xml_document xml;
   bool was_retried = false;
 };

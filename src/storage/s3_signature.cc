@@ -54,8 +54,8 @@ std::string format_request_target(std::string_view path, const QueryParameters& 
   return target;
 }
 
-void sign_request(HttpRequest& request, std::string_view target, const S3Credentials& credentials,
-                  std::string_view region, int64_t unix_ms) {
+void sign_request(HttpClientRequest& request, std::string_view target,
+                  const S3Credentials& credentials, std::string_view region, int64_t unix_ms) {
   const std::string timestamp =
       absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromUnixMillis(unix_ms), absl::UTCTimeZone());
   request.headers["x-amz-date"] = timestamp;

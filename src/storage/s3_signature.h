@@ -18,7 +18,7 @@ std::string format_request_target(std::string_view path, const QueryParameters& 
 
 // Adds the date, token and authorization headers to `request`, and signs all of its headers. The
 // body is not hashed; a signed checksum header covers it instead.
-void sign_request(HttpRequest& request, std::string_view target, const S3Credentials& credentials,
-                  std::string_view region, int64_t unix_ms);
+void sign_request(HttpClientRequest& request, std::string_view target,
+                  const S3Credentials& credentials, std::string_view region, int64_t unix_ms);
 
 }  // namespace rangesort

@@ -173,10 +173,6 @@ Result<std::unique_ptr<PendingFile>> S3Storage::create_pending_file(const std::s
   return start_upload(*client_, url, size_bytes, buffer, is_staging_url(get_parent_url(url)));
 }
 
-uint64_t S3Storage::get_max_file_size(uint64_t buffer_bytes) {
-  return get_max_upload_size(buffer_bytes);
-}
-
 Status S3Storage::create_if_absent(const std::string& url, std::string_view content) {
   RS_RETURN_IF_ERROR(inject_fault("create.write", url));
   S3Request request = make_put_request(url, content);

@@ -22,7 +22,6 @@ class S3Storage final : public ObjectStorage {
   Result<std::unique_ptr<PendingFile>> create_pending_file(const std::string& url,
                                                            uint64_t size_bytes,
                                                            std::span<std::byte> buffer) override;
-  uint64_t get_max_file_size(uint64_t buffer_bytes) override;
   Status create_if_absent(const std::string& url, std::string_view content) override;
   Status prepare_directory(const std::string& directory_url) override;
   Status delete_file(const std::string& url) override;

@@ -7,32 +7,23 @@
 #include "base/background_writer.h"
 #include "base/fault_injection.h"
 #include "base/random_id.h"
+#include "base/s3_limits.h"
 #include "storage/storage_errors.h"
 
 namespace rangesort {
 namespace {
 
-// Limits of the S3 API.
-constexpr uint64_t kMinPartBytes = 5 * kMiB;
-constexpr uint64_t kMaxPartCount = 10'000;
-
-constexpr uint64_t kMaxBufferBytes = 512 * kMiB;  // Keeps an object below 5 TiB.
-constexpr uint64_t kMinSpanBytes = 64 * kKiB;
 constexpr uint64_t kPreferredPartBytes = 8 * kMiB;
 constexpr uint64_t kMaxBufferedPartCount = 4;
 // Identifies the upload that created an object.
 constexpr const char* kUploadTokenHeader = "x-amz-meta-rangesort-upload";
 
-uint64_t get_usable_bytes(uint64_t buffer_bytes) {
-  return std::clamp(buffer_bytes, kMinSpanBytes, kMaxBufferBytes) - kMinSpanBytes;
-}
-
 // Divides the buffer into at least two parts if it can, so that one is filled while one is sent.
-uint64_t choose_part_size(uint64_t usable_bytes, uint64_t size_bytes) {
+uint64_t choose_part_size(uint64_t capacity_bytes, uint64_t size_bytes) {
   const uint64_t min_bytes = std::max(kMinPartBytes, divide_rounding_up(size_bytes, kMaxPartCount));
   const uint64_t preferred_count =
-      std::clamp<uint64_t>(usable_bytes / kPreferredPartBytes, 2, kMaxBufferedPartCount);
-  return usable_bytes / std::min(preferred_count, usable_bytes / min_bytes);
+      std::clamp<uint64_t>(capacity_bytes / kPreferredPartBytes, 2, kMaxBufferedPartCount);
+  return capacity_bytes / std::min(preferred_count, capacity_bytes / min_bytes);
 }
 
 std::string_view view_as_text(std::span<const std::byte> bytes) {
@@ -81,10 +72,11 @@ class MultipartUpload final : public PendingFile {
       : client_(client),
         url_(std::move(url)),
         size_bytes_(size_bytes),
-        part_bytes_(choose_part_size(get_usable_bytes(buffer.size()), size_bytes)),
+        part_bytes_(choose_part_size(get_upload_capacity(buffer.size()), size_bytes)),
         parts_(divide_rounding_up(size_bytes, part_bytes_)) {
-    const size_t thread_count = get_usable_bytes(buffer.size()) / part_bytes_;
-    writer_.emplace(buffer, BackgroundWriter::Options{part_bytes_, kMinSpanBytes, thread_count},
+    const size_t thread_count = get_upload_capacity(buffer.size()) / part_bytes_;
+    writer_.emplace(buffer,
+                    BackgroundWriter::Options{part_bytes_, kMinUploadSpanBytes, thread_count},
                     std::bind_front(&MultipartUpload::upload_part, this));
   }
 
@@ -194,11 +186,6 @@ class MultipartUpload final : public PendingFile {
 
 }  // namespace
 
-uint64_t get_max_upload_size(uint64_t buffer_bytes) {
-  const uint64_t usable_bytes = get_usable_bytes(buffer_bytes);
-  return usable_bytes < kMinPartBytes ? usable_bytes : usable_bytes * kMaxPartCount;
-}
-
 Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::string& url,
                                                   uint64_t size_bytes, std::span<std::byte> buffer,
                                                   bool creates_marker) {
@@ -207,7 +194,7 @@ Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::s
                               "size_bytes={} exceeds max_size_bytes={} for buffer_bytes={}",
                               size_bytes, get_max_upload_size(buffer.size()), buffer.size());
   }
-  if (size_bytes <= get_usable_bytes(buffer.size())) {
+  if (size_bytes <= get_upload_capacity(buffer.size())) {
     return std::make_unique<SinglePartUpload>(client, url, size_bytes, buffer);
   }
   auto upload = std::make_unique<MultipartUpload>(client, url, size_bytes, buffer);

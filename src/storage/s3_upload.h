@@ -10,8 +10,6 @@ namespace rangesort {
 // An upload of a staged file therefore has an empty marker object, its key plus this suffix.
 inline constexpr std::string_view kUploadMarkerSuffix = ".upload";
 
-uint64_t get_max_upload_size(uint64_t buffer_bytes);
-
 // See Storage::create_pending_file. `client` outlives the result.
 Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::string& url,
                                                   uint64_t size_bytes, std::span<std::byte> buffer,

@@ -90,9 +90,6 @@ class Storage {
                                                                    uint64_t size_bytes,
                                                                    std::span<std::byte> buffer) = 0;
 
-  // Returns the size of the largest pending file that a buffer of `buffer_bytes` supports.
-  virtual uint64_t get_max_file_size(uint64_t buffer_bytes) = 0;
-
   // Atomically and durably creates `url` in an existing directory. Returns kAlreadyExists if it
   // exists, which may be the effect of this call's own retry; it is then durable too.
   virtual Status create_if_absent(const std::string& url, std::string_view content) = 0;

@@ -1,0 +1,26 @@
+// The size of an object that an upload buffer supports, for the planner and the S3 back end.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/memory_layout.h"
+
+namespace rangesort {
+
+inline constexpr uint64_t kMinPartBytes = 5 * kMiB;
+inline constexpr uint64_t kMaxPartCount = 10'000;
+inline constexpr uint64_t kMinUploadSpanBytes = 64 * kKiB;  // Of PendingFile::acquire_buffer.
+
+// Returns the number of bytes of an upload buffer that hold parts.
+constexpr uint64_t get_upload_capacity(uint64_t buffer_bytes) {
+  constexpr uint64_t kMaxBufferBytes = 512 * kMiB;  // Keeps an object below 5 TiB.
+  return std::clamp(buffer_bytes, kMinUploadSpanBytes, kMaxBufferBytes) - kMinUploadSpanBytes;
+}
+
+constexpr uint64_t get_max_upload_size(uint64_t buffer_bytes) {
+  const uint64_t capacity_bytes = get_upload_capacity(buffer_bytes);
+  return capacity_bytes < kMinPartBytes ? capacity_bytes : capacity_bytes * kMaxPartCount;
+}
+
+}  // namespace rangesort
