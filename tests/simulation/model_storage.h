@@ -20,9 +20,6 @@ class ModelStorage final : public ObjectStorage {
                                                            std::span<std::byte> buffer) override {
     return world_.storage.create_pending_file(url, size_bytes, buffer);
   }
-  uint64_t get_max_file_size(uint64_t buffer_bytes) override {
-    return world_.storage.get_max_file_size(buffer_bytes);
-  }
   Status create_if_absent(const std::string& url, std::string_view content) override;
   Status prepare_directory(const std::string& directory_url) override;
   Status delete_file(const std::string& url) override;
