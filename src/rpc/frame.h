@@ -1,14 +1,12 @@
 // A frame is a 4-byte little-endian payload size followed by the payload, a protobuf message.
 #pragma once
 
+#include <google/protobuf/message_lite.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <string>
-
-namespace google::protobuf {
-class MessageLite;
-}
 
 namespace rangesort {
 

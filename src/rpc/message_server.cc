@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/logging.h"
 #include "rpc/acceptor.h"
 #include "rpc/frame_reader.h"
 
@@ -17,6 +18,7 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr auto kCloseTimeout = 5s;
+constexpr auto kLimitLogInterval = 60s;
 constexpr auto kPollTimeout = 200ms;
 // Left for the state log, input listing and the status page.
 constexpr uint64_t kReservedDescriptorCount = 64;
@@ -69,11 +71,6 @@ class EpollMessageServer final : public MessageServer {
     bool is_closing = false;
   };
 
-  static size_t compute_max_session_count() {
-    const uint64_t limit = raise_open_file_limit();
-    return limit - std::min(kReservedDescriptorCount, limit / 2);
-  }
-
   void post_command(Command command) {
     const std::lock_guard lock(mutex_);
     if (commands_.empty()) poller_.wake();
@@ -98,8 +95,18 @@ class EpollMessageServer final : public MessageServer {
         close_deadlines_.pop_front();
       }
       acceptor_.maintain_listeners();
+      log_session_limit();
     }
     apply_commands();
+  }
+
+  void log_session_limit() {
+    if (sessions_.size() < max_session_count_ || Clock::now() < next_limit_log_time_) return;
+    next_limit_log_time_ = Clock::now() + kLimitLogInterval;
+    log_warning(
+        "no further worker or client can connect: the hard open-file limit (ulimit -Hn) allows "
+        "session_count={}",
+        max_session_count_);
   }
 
   void open_session(std::unique_ptr<Stream> stream) {
@@ -204,11 +211,17 @@ class EpollMessageServer final : public MessageServer {
   Acceptor acceptor_;
   absl::flat_hash_map<SessionId, std::unique_ptr<Session>> sessions_;
   SessionId next_session_id_ = 1;
+  Clock::time_point next_limit_log_time_;
   std::vector<SessionId> readable_sessions_;
   std::deque<std::pair<Clock::time_point, SessionId>> close_deadlines_;
 };
 
 }  // namespace
+
+size_t MessageServer::compute_max_session_count() {
+  const uint64_t limit = raise_open_file_limit();
+  return limit - std::min(kReservedDescriptorCount, limit / 2);
+}
 
 Result<std::unique_ptr<MessageServer>> MessageServer::start(const Address& address,
                                                             const ClusterSecret& secret,

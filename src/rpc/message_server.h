@@ -35,6 +35,10 @@ class MessageServer {
                                                       const ClusterSecret& secret,
                                                       Callbacks callbacks);
 
+  // Raises the soft open-file limit to the hard one, and returns how many sessions it allows.
+  // Further peers wait in the listen backlog.
+  static size_t compute_max_session_count();
+
   // Writes what the sockets accept of the queued frames, closes all sessions and joins the event
   // thread. Must not run in a callback.
   virtual ~MessageServer() = default;
