@@ -18,7 +18,8 @@ Status serve_until_stopped(const CommandOptions& options, const std::string& dir
   if (worker.coordinator_addresses.empty()) {
     CoordinatorOptions coordinator = options.coordinator;
     if (coordinator.listen_address.empty()) coordinator.listen_address = kClusterAddress;
-    RS_ASSIGN_OR_RETURN(worker.coordinator_addresses, cluster.start_coordinator(coordinator));
+    RS_ASSIGN_OR_RETURN(worker.coordinator_addresses,
+                        cluster.start_coordinator(coordinator, options.worker_count));
   }
   RS_ASSIGN_OR_RETURN(
       CoordinatorClient client,

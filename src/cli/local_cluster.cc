@@ -18,6 +18,7 @@
 #include "cli/progress_display.h"
 #include "cli/text_file.h"
 #include "rpc/cluster_secret.h"
+#include "rpc/message_server.h"
 #include "storage/url.h"
 #include "worker/process_info.h"
 
@@ -110,7 +111,14 @@ LocalCluster::LocalCluster(std::string directory, Lifetime lifetime, SignalStopS
           .stop_signal = lifetime == Lifetime::kOneJob ? SIGKILL : SIGTERM,
       }) {}
 
-Result<std::string> LocalCluster::start_coordinator(const CoordinatorOptions& options) {
+Result<std::string> LocalCluster::start_coordinator(const CoordinatorOptions& options,
+                                                    uint32_t worker_count) {
+  if (const size_t limit = MessageServer::compute_max_session_count(); worker_count >= limit) {
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "--workers: {} is more than the {} that the hard open-file limit (ulimit -Hn) allows",
+        worker_count, limit - 1);
+  }
   RS_ASSIGN_OR_RETURN(Address address, parse_address(options.listen_address));
   RS_ASSIGN_OR_RETURN(const ClusterSecret secret, ClusterSecret::load(options.secret_file));
   RS_RETURN_IF_ERROR(secret.check_address(address));

@@ -50,8 +50,9 @@ class LocalCluster {
   LocalCluster(std::string directory, Lifetime lifetime, SignalStopSource& stop);
 
   // Returns the address for workers and clients once the coordinator listens. An empty state_url
-  // means DIRECTORY/state. Port 0 selects a port that is kept across restarts.
-  Result<std::string> start_coordinator(const CoordinatorOptions& options);
+  // means DIRECTORY/state. Port 0 selects a port that is kept across restarts. Refuses a
+  // `worker_count` whose sessions the open-file limit does not allow.
+  Result<std::string> start_coordinator(const CoordinatorOptions& options, uint32_t worker_count);
 
   // Worker N uses the subdirectory worker-N of each scratch directory, or of DIRECTORY/scratch if
   // there is none. Does not wait for the workers.

@@ -95,7 +95,8 @@ class LocalSort {
     coordinator.listen_address = "127.0.0.1:0";
     WorkerOptions worker = options_.worker;
     worker.scratch_directories = directories_.get_scratch_directories();
-    RS_ASSIGN_OR_RETURN(worker.coordinator_addresses, cluster.start_coordinator(coordinator));
+    RS_ASSIGN_OR_RETURN(worker.coordinator_addresses,
+                        cluster.start_coordinator(coordinator, options_.worker_count));
     RS_ASSIGN_OR_RETURN(CoordinatorClient client, create_client(worker.coordinator_addresses));
     client.retry_without_limit();
     if (options_.restart) {
