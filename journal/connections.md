@@ -74,7 +74,7 @@ network namespaces on one bridge, one run each:
 ## 1,000 workers on one machine
 
 `cluster --workers 1000 --memory 32MiB`, 10 GB of scan events, stable, 32 cores shared with
-compilers and other tests, soft open-file limit 1,024. All three outputs had the same checksum.
+compilers and other tests, soft open-file limit 1,024.
 
 | Worker priority | Wall time | Lost | Suspicions | Map attempts | Reduce attempts | Peak RSS |
 |---|---|---|---|---|---|---|

@@ -43,6 +43,13 @@ def test_more_runs_than_file_descriptors(cluster, size_bytes, min_run_count):
     assert "Too many open files" not in cluster.read_logs()
 
 
+def test_more_local_workers_than_file_descriptors_are_refused(cluster):
+    cluster.prefix = ("prlimit", "--nofile=256")
+    result = cluster.run_command("cluster", "--directory", cluster.directory / "local", "--workers",
+                                 256, "--listen", "127.0.0.1:0", expected_status=2)
+    assert "open-file limit" in result.stderr
+
+
 def test_memory_bound_holds_with_100_times_the_runs(cluster):
     [worker] = cluster.start(1)
     run_counts = [sort_bytes(cluster, size_bytes)["maps"]["total"]
