@@ -52,3 +52,14 @@ Ranges of three alternating runs, ns per record, at load average 200.
 memory (about 1 ns) and that of a VM's network (8 ns). The bottleneck is not measured: the column
 codec is cheap enough to use everywhere, and a fixed price makes a run's bytes a function of its
 records. The price of that simplicity: free text sorted entirely in memory pays for LZ4 without need.
+
+The case least favorable to compression has no network and no disk limit: 2 GB of scan events in
+memory on four local workers. CPU seconds of the whole job, user plus kernel, in three alternating
+runs beside other load:
+
+| Scratch | No compression | Automatic |
+|---|---|---|
+| tmpfs | 14.3, 11.1, 10.9 | 9.1, 11.0, 9.2 |
+| Disk | 9.2, 9.2, 10.0 | 11.1, 8.8, 10.1 |
+
+Compression adds about 0.55 s/GB of user time and saves about as much in the kernel, or more.
