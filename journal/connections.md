@@ -81,6 +81,7 @@ compilers and other tests, soft open-file limit 1,024.
 | Default | 40 s | 252 | 2,199 | 3,340 | 1,142 | 36 MiB |
 | Nice 12 | 21 s | 0 | 0 | 1,000 | 1,000 | 24 MiB |
 | Nice 12, second run | 53 s | 0 | 0 | 1,974 | 2,008 | 38 MiB |
+| Nice 12, third run | 48 s | 0 | 1,998 | 2,769 | 1,000 | 36 MiB |
 
 The shuffle was expected to fail first, but the coordinator did. Among some 2,000 runnable threads
 its fair share is under 2% of a core, for 2,700 heartbeats a second. It suspected most workers, which
@@ -88,5 +89,9 @@ doubled the load, and then workers closed their sessions because its pings had s
 `cluster` now lower the priority of their workers until they weigh as much as two threads per CPU.
 Workers started in another way do not get this.
 
-In the last row no worker was blamed, but backup attempts for apparent stragglers doubled the work.
+In the second run no worker was blamed, but backup attempts for apparent stragglers doubled the work.
 Their number had no limit at that time.
+
+In the third run no heartbeat reached the scheduler for about 8 s, twice, while it kept ticking, so
+it suspected every worker. It now suspects none while most of 64 or more workers are silent; the
+20 s loss timeout still applies. The effect of that rule on this workload is not measured.

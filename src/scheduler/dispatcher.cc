@@ -144,6 +144,7 @@ void Dispatcher::handle_tick() {
                         fmt::format("worker_id={}: it did not reconnect", worker_id));
     if (execution_) execution_->record_lost_worker();
   }
+  const bool can_suspect = !workers_.is_majority_silent();
   for (WorkerIndex index = 0; index < workers_.get_workers().size(); ++index) {
     Worker& worker = workers_.get_worker(index);
     if (!worker.is_connected()) continue;
@@ -151,7 +152,7 @@ void Dispatcher::handle_tick() {
     if (silence_ms > WorkerTable::kLossTimeoutMs) {
       context_.add_effect(CloseSession{worker.session_id});
       remove_worker(worker, fmt::format("no heartbeat for {} ms", silence_ms));
-    } else if (silence_ms > workers_.get_suspicion_timeout_ms()) {
+    } else if (can_suspect && silence_ms > workers_.get_suspicion_timeout_ms()) {
       set_suspect(worker, true);
     } else if (worker.draining && worker.attempt_ids.empty() &&
                !(execution_ && execution_->needs_worker(worker))) {

@@ -101,6 +101,15 @@ int64_t WorkerTable::get_suspicion_timeout_ms() const {
   return 2000 + 2 * static_cast<int64_t>(std::max<size_t>(sessions_.size(), 128) - 128);
 }
 
+bool WorkerTable::is_majority_silent() const {
+  constexpr size_t kMinLargeClusterSize = 64;
+  const int64_t oldest_allowed_ms = context_.get_time() - get_suspicion_timeout_ms() / 2;
+  const size_t silent_count = std::ranges::count_if(workers_, [&](const Worker& worker) {
+    return worker.is_connected() && worker.last_message_ms < oldest_allowed_ms;
+  });
+  return sessions_.size() >= kMinLargeClusterSize && 2 * silent_count > sessions_.size();
+}
+
 void WorkerTable::restart_timeouts() {
   for (Worker& worker : workers_) {
     if (worker.is_responsive()) worker.last_message_ms = context_.get_time();

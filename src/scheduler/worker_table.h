@@ -72,6 +72,9 @@ class WorkerTable {
   // A silent worker becomes suspect, and later is lost.
   int64_t get_suspicion_timeout_ms() const;
   static constexpr int64_t kLossTimeoutMs = 20'000;
+  // True if most workers of a large cluster are late at once. The likely cause is an overloaded
+  // coordinator, and duplicating their work would add to the load.
+  bool is_majority_silent() const;
   void restart_timeouts();
   void send_pings();
 
