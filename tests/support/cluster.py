@@ -236,8 +236,9 @@ class Cluster(contextlib.ExitStack):
         return "".join(process.read_log() for process in self.processes)
 
     def check_no_crash(self):
-        """Fails if a process reported a failed assertion or a sanitizer finding."""
+        """Fails if a process crashed, or reported a failed assertion or a sanitizer finding."""
         for process in self.processes:
             log = process.read_log()
             match = CRASH_PATTERN.search(log)
             assert not match, f"{process.log_path}: {log[max(match.start() - 300, 0):][:4000]}"
+            assert process.list_crash_signals() == [], process.log_path

@@ -11,6 +11,7 @@ from pathlib import Path
 
 # Only bounds a hang: no test depends on how long an operation takes.
 TIMEOUT_SECONDS = int(os.environ.get("RANGESORT_TEST_TIMEOUT_SECONDS", 180))
+CRASH_SIGNALS = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV)
 
 
 def wait_until(condition, description, timeout_seconds=TIMEOUT_SECONDS):
@@ -57,6 +58,7 @@ class Process:
         self.stdout_path = log_path.with_suffix(".stdout")
         self.environment = environment
         self._child = None
+        self._children = []
 
     @property
     def pid(self):
@@ -69,6 +71,7 @@ class Process:
             self._child = subprocess.Popen(
                 self.command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=log,
                 env={**self.environment, "RANGESORT_FAULTS": faults}, start_new_session=True)
+        self._children.append(self._child)
         return self
 
     def restart(self, faults=""):
@@ -105,6 +108,11 @@ class Process:
     def wait_for_exit(self, timeout_seconds=TIMEOUT_SECONDS):
         """Returns the exit status, or the negated number of the terminating signal."""
         return self._child.wait(timeout_seconds)
+
+    def list_crash_signals(self):
+        """Returns the signals of program errors that ended any start."""
+        return [number for number in CRASH_SIGNALS
+                if any(child.poll() == -number for child in self._children)]
 
     def read_log(self):
         return self.log_path.read_text(errors="replace")
