@@ -177,11 +177,23 @@ void TaskSet::find_stragglers(int64_t since_ms) {
   }
   if (!pending_.empty()) return;
   for (const auto& [task_index, ids] : attempt_ids_) {
-    if (ids.size() < kMaxConcurrentAttempts && std::ranges::all_of(ids, [&](const auto& id) {
-          return is_straggler(workers_.get_attempt(id), since_ms);
-        })) {
-      stragglers_.insert(task_index);
+    const auto get_attempt = [&](const std::string& id) -> auto& {
+      return workers_.get_attempt(id);
+    };
+    if (!std::ranges::all_of(
+            ids, [&](const auto& id) { return is_straggler(get_attempt(id), since_ms); }))
+      continue;
+    if (ids.size() >= kMaxConcurrentAttempts) {
+      // All of them may be on hung workers, so the least advanced gives way to another worker.
+      const RunningAttempt& last = get_attempt(*std::ranges::min_element(
+          ids, {}, [&](const auto& id) { return get_attempt(id).progress; }));
+      const int64_t age_ms = context_.get_time() - std::max(last.start_ms, since_ms);
+      if (age_ms < kStallTimeoutMs) continue;
+      histories_[last.worker_index].avoid_until_ms = context_.get_time() + 4 * age_ms;
+      forget_attempt(last);
+      workers_.abort_attempt(last.identity.attempt_id());
     }
+    stragglers_.insert(task_index);
   }
 }
 
