@@ -62,5 +62,5 @@ fi
 if [[ ${options[--workers]} != 0 ]]; then
   start_service workers rangesort cluster --directory "$directory/workers" \
     --coordinator "${coordinators//,/:7400,}:7400" --workers "${options[--workers]}" \
-    --memory "${options[--memory]}"
+    --memory "${options[--memory]}" --first-worker-port 7401
 fi

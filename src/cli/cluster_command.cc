@@ -24,7 +24,8 @@ Status serve_until_stopped(const CommandOptions& options, const std::string& dir
   RS_ASSIGN_OR_RETURN(
       CoordinatorClient client,
       CoordinatorClient::create({worker.coordinator_addresses, worker.secret_file}, stop));
-  RS_RETURN_IF_ERROR(cluster.start_workers(worker, options.worker_count));
+  RS_RETURN_IF_ERROR(
+      cluster.start_workers(worker, options.worker_count, options.first_worker_port));
 
   Status status = client.wait_for_workers(options.worker_count);
   if (absl::IsUnavailable(status)) {

@@ -186,6 +186,9 @@ void declare_cluster(OptionSet& set, CommandOptions& options) {
                   kMaxLocalWorkerCount)
       ->required();
   declare_worker_resources(set, options, " (default: in --directory)");
+  set.add_integer(
+      {"--first-worker-port", "PORT", "Worker N listens on 0.0.0.0:PORT+N (default: any ports)"},
+      options.first_worker_port, 1, UINT16_MAX - kMaxLocalWorkerCount);
   const ServerOptionHandles handles = declare_server(set, options.coordinator);
   handles.state->description("Coordinator's state (default: in --directory)");
   handles.listen->description(fmt::format("Coordinator's address (default {})", kClusterAddress));

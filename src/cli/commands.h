@@ -31,6 +31,7 @@ struct CommandOptions {
   RecordFormat record_format = RecordFormat::kRaw;
   std::string config_file;
   std::string cluster_directory;
+  uint32_t first_worker_port = 0;  // 0: any ports.
   std::string job_id;
   std::string worker_id;
   uint32_t worker_count = 0;

@@ -149,7 +149,8 @@ Result<std::string> LocalCluster::start_coordinator(const CoordinatorOptions& op
   return format_address(address);
 }
 
-Status LocalCluster::start_workers(const WorkerOptions& options, uint32_t worker_count) {
+Status LocalCluster::start_workers(const WorkerOptions& options, uint32_t worker_count,
+                                   uint32_t first_port) {
   std::vector<std::string> scratch_directories = options.scratch_directories;
   if (scratch_directories.empty())
     scratch_directories = {join_url(directory_, kScratchDirectoryName)};
@@ -164,7 +165,9 @@ Status LocalCluster::start_workers(const WorkerOptions& options, uint32_t worker
     if (options.scratch_limit_bytes) {
       add_argument(child, "--scratch-limit", std::to_string(*options.scratch_limit_bytes));
     }
-    add_argument(child, "--listen", worker_listen_address_);
+    add_argument(
+        child, "--listen",
+        first_port == 0 ? worker_listen_address_ : fmt::format("0.0.0.0:{}", first_port + index));
     add_argument(child, "--advertise", worker_advertise_address_);
     add_argument(child, "--memory", std::to_string(options.memory_bytes));
     add_argument(child, "--threads", std::to_string(options.thread_count));

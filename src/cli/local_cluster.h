@@ -56,7 +56,7 @@ class LocalCluster {
 
   // Worker N uses the subdirectory worker-N of each scratch directory, or of DIRECTORY/scratch if
   // there is none. Does not wait for the workers.
-  Status start_workers(const WorkerOptions& options, uint32_t worker_count);
+  Status start_workers(const WorkerOptions& options, uint32_t worker_count, uint32_t first_port);
 
  private:
   Result<ChildOptions> make_child(const std::string& command, const std::string& name,

@@ -13,6 +13,7 @@ constexpr int64_t kAvoidAfterFailuresMs = 30'000;
 constexpr size_t kMaxTasksConsidered = 16;
 
 constexpr size_t kMaxConcurrentAttempts = 3;
+constexpr int64_t kMinBackupLimit = 20;
 constexpr size_t kDurationHistorySize = 255;
 constexpr int64_t kMinStragglerAgeMs = 2000;
 constexpr int64_t kStallTimeoutMs = 30'000;
@@ -176,6 +177,11 @@ void TaskSet::find_stragglers(int64_t since_ms) {
     median_duration_ms_ = *middle;
   }
   if (!pending_.empty()) return;
+  // If most attempts are slow, the cluster is overloaded and backups would add to the load.
+  auto backup_count = std::ranges::count_if(
+      attempt_ids_, [](const auto& entry) { return entry.second.size() > 1; });
+  const auto max_backup_count =
+      std::max<int64_t>(kMinBackupLimit, workers_.get_connected_count() / 8);
   for (const auto& [task_index, ids] : attempt_ids_) {
     const auto get_attempt = [&](const std::string& id) -> auto& {
       return workers_.get_attempt(id);
@@ -183,6 +189,7 @@ void TaskSet::find_stragglers(int64_t since_ms) {
     if (!std::ranges::all_of(
             ids, [&](const auto& id) { return is_straggler(get_attempt(id), since_ms); }))
       continue;
+    if (ids.size() == 1 && backup_count++ >= max_backup_count) continue;
     if (ids.size() >= kMaxConcurrentAttempts) {
       // All of them may be on hung workers, so the least advanced gives way to another worker.
       const RunningAttempt& last = get_attempt(*std::ranges::min_element(
