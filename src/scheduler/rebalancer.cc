@@ -221,8 +221,8 @@ void Rebalancer::propose_cuts(Gap& gap) {
   const auto propose_sample = [&](double index, uint64_t tolerance) {
     const OrderPosition& sample =
         samples[static_cast<size_t>(std::clamp(index, 0.0, samples.size() - 1.0))];
-    const size_t match_count =
-        std::ranges::equal_range(samples, get_value(sample), {}, get_value).size();
+    const size_t match_count = std::ranges::upper_bound(samples, get_value(sample), {}, get_value) -
+                               std::ranges::lower_bound(samples, get_value(sample), {}, get_value);
     OrderPosition value_start = get_value_start(sample.key, parameters_.value_size);
     if (match_count * stride <= tolerance && !ranks_.contains(value_start)) {
       proposed_cuts_.push_back(std::move(value_start));
