@@ -82,16 +82,19 @@ Result<bool> delete_tree(const std::string& path, const std::set<std::string>& r
   for (int pass_count = 0; pass_count < kMaxDeletePassCount; ++pass_count) {
     RS_ASSIGN_OR_RETURN(const std::vector<std::string> names, read_directory(path));
     bool has_retained_entry = false;
+    bool has_renamed_entry = false;
     for (const std::string& name : names) {
       const std::string entry_path = join_url(path, name);
       RS_RETURN_IF_ERROR(inject_fault("cleanup.delete", entry_path));
       if (name.starts_with(kAssemblyPrefix)) {
         RS_RETURN_IF_ERROR(discard_assembly(entry_path));
+        has_renamed_entry = true;
         continue;
       }
       RS_ASSIGN_OR_RETURN(const bool is_deleted, delete_tree(entry_path, retained_paths));
       has_retained_entry |= !is_deleted;
     }
+    if (has_renamed_entry) continue;
     if (has_retained_entry) return false;
     if (::rmdir(path.c_str()) == 0 || errno == ENOENT) return true;
     if (errno != ENOTEMPTY) return make_errno_error(errno, "rmdir", path);

@@ -1,0 +1,73 @@
+#include "storage/s3_settings.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+
+#include "base/random_id.h"
+
+namespace rangesort {
+namespace {
+
+using Environment = std::map<std::string, std::string>;
+
+Result<S3Settings> read_settings(const Environment& environment) {
+  return read_s3_settings([&](const char* name) {
+    return environment.contains(name) ? environment.at(name).c_str() : nullptr;
+  });
+}
+
+TEST(S3SettingsTest, ChoosesEndpoint) {
+  const struct {
+    std::string url, bucket, expected;
+  } test_cases[] = {
+      {"", "data", "data.s3.eu-west-1.amazonaws.com:443 data.s3.eu-west-1.amazonaws.com tls=true"},
+      {"", "a.b", "s3.eu-west-1.amazonaws.com:443 s3.eu-west-1.amazonaws.com/a.b tls=true"},
+      {" HTTP://Store:9000/\r", "data", "store:9000 store:9000/data tls=false"},
+      {"https://store:443", "data", "store:443 store/data tls=true"},
+      {"http://[::1]", "data", "[::1]:80 [::1]/data tls=false"},
+  };
+  for (const auto& [url, bucket, expected] : test_cases) {
+    const S3Settings settings =
+        read_settings({{"AWS_ENDPOINT_URL", url}, {"AWS_REGION", "eu-west-1"}}).value();
+    const S3Endpoint endpoint = settings.get_endpoint(bucket);
+    EXPECT_EQ(fmt::format("{} {}{} tls={}", format_address(endpoint.address), endpoint.host_header,
+                          endpoint.bucket_path, settings.uses_tls),
+              expected);
+  }
+}
+
+TEST(S3SettingsTest, NamesInvalidVariableWithoutCredentials) {
+  const std::pair<std::string, std::string> variables[] = {
+      {"AWS_ENDPOINT_URL", "store:9000"},
+      {"AWS_ENDPOINT_URL", "http://"},
+      {"AWS_ENDPOINT_URL", "http://store/bucket"},
+      {"AWS_ENDPOINT_URL", "http://store:99999"},
+      {"AWS_ENDPOINT_URL", "http://user:password@store"},
+      {"AWS_REGION", "a.b/"},
+      {"AWS_SECRET_ACCESS_KEY", "password"}};
+  for (const auto& variable : variables) {
+    const std::string message = get_message(read_settings({variable}).status());
+    EXPECT_NE(message.find(variable.first), std::string::npos) << variable.second;
+    EXPECT_EQ(message.find("password"), std::string::npos);
+  }
+}
+
+TEST(S3SettingsTest, ReadsProfileOfCredentialsFile) {
+  const std::string path = testing::TempDir() + generate_random_id();
+  std::ofstream(path) << "\xEF\xBB\xBF[ batch ]\r\nAWS_ACCESS_KEY_ID = id # comment\r\n"
+                         "#aws_access_key_id=old\r\naws_secret_access_key=a/b+c\r\n"
+                         "aws_session_token: token==\r\n[default]\r\naws_access_key_id=other";
+  Environment environment = {{"AWS_SHARED_CREDENTIALS_FILE", path}};
+  EXPECT_EQ(read_settings(environment)->load_credentials().status().code(),
+            StatusCode::kInvalidArgument);
+  environment["AWS_PROFILE"] = "batch";
+  EXPECT_EQ(read_settings(environment)->load_credentials().value(),
+            (S3Credentials{"id", "a/b+c", "token=="}));
+  std::filesystem::remove(path);
+}
+
+}  // namespace
+}  // namespace rangesort

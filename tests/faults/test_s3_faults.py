@@ -1,0 +1,209 @@
+"""Jobs whose input, output and state are on MinIO, behind a proxy that injects bad replies."""
+
+import itertools
+import ssl
+import subprocess
+
+import pytest
+
+from support.checker import check_no_output, check_output
+from support.process import wait_until
+from support.records import create_job, make_records
+from support.s3_proxy import Reply, Request, S3Proxy, make_error_action
+
+pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+
+LIST_INPUT = r"^GET .*prefix=input"
+READ_INPUT = r"^GET /[^/]+/input/"
+CREATE_UPLOAD = r"^POST .*\?uploads="
+UPLOAD_PART = r"^PUT .*\?partNumber="
+COMPLETE_UPLOAD = r"^POST .*\?uploadId="
+PUT_MANIFEST = r"^PUT .*/_manifest\.json"
+PUT_SEGMENT = r"^PUT .*\.segment"
+
+
+@pytest.fixture
+def proxy(cluster, minio_server):
+    created = cluster.enter_context(S3Proxy(minio_server.address))
+    cluster.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{created.server_port}"
+    return created
+
+
+@pytest.fixture
+def job(storage):
+    """A job whose one range needs a multipart upload."""
+    return create_job(storage, make_records(130_000), "--ranges", 1)
+
+
+def run_to_success(cluster, job):
+    cluster.start(1)
+    status = cluster.run_job(job)
+    check_output(job)
+    return status
+
+
+def send_incomplete_result(request):
+    request.send_reply(Reply(200, b"<CompleteMultipartUploadResult><ETag>1</ETag>"))
+
+
+def send_empty_success(request):
+    request.send_reply(Reply(200, b""))
+
+
+def make_header_action(name, value):
+    def replace_header(request):
+        reply = request.fetch_reply()
+        request.send_reply(Reply(reply.status, reply.body, {**reply.headers, name: value}))
+    return replace_header
+
+
+TRANSIENT_FAULTS = {
+    "lost_commit_reply": (PUT_MANIFEST, [Request.drop_reply]),
+    "commit_conflict": (PUT_MANIFEST, [make_error_action(409, "ConditionalRequestConflict")]),
+    "lost_segment_replies": (PUT_SEGMENT, [Request.drop_reply, Request.forward_request] * 5),
+    "error_inside_200": (COMPLETE_UPLOAD, [make_error_action(200, "InternalError"),
+                                           send_incomplete_result, send_empty_success]),
+    "lost_completion_reply": (COMPLETE_UPLOAD, [Request.drop_reply]),
+    "lost_creation_reply": (CREATE_UPLOAD, [Request.drop_reply]),
+    "corrupt_part": (UPLOAD_PART, [Request.corrupt_request]),
+    "throttling": ("", [make_error_action(503, "SlowDown"), Request.forward_request] * 20),
+    "truncated_listing": (LIST_INPUT, [Request.truncate_reply]),
+    "truncated_input": (READ_INPUT, [Request.truncate_reply, Request.forward_request] * 4),
+    "stalled_input": (READ_INPUT, [Request.stall_reply]),
+}
+
+
+@pytest.mark.parametrize("fault", TRANSIENT_FAULTS)
+def test_transient_fault_is_retried(cluster, proxy, job, fault):
+    pattern, actions = TRANSIENT_FAULTS[fault]
+    rule = proxy.add_rule(pattern, actions)
+    status = run_to_success(cluster, job)
+    assert rule.match_count == len(actions)
+    assert status["reduces"]["reruns"] == 0
+    wait_until(lambda: "retrying S3 request" in cluster.read_logs(), "the request is retried")
+
+
+def test_chunked_replies_reuse_connections(cluster, proxy, job):
+    rule = proxy.add_rule("^GET", itertools.repeat(Request.send_chunked_reply))
+    run_to_success(cluster, job)
+    assert rule.match_count > 0
+    assert proxy.connection_count < proxy.request_count / 2
+
+
+@pytest.mark.parametrize("pattern, action, expected_message", [
+    (UPLOAD_PART, make_error_action(507, "XMinioStorageFull"), "XMinioStorageFull"),
+    (READ_INPUT, make_error_action(403, "AccessDenied"), "AccessDenied"),
+    (READ_INPUT, make_header_action("etag", '"other"'), "file changed"),
+    (READ_INPUT, make_header_action("content-range", "bytes 0-0/1"), "content_range"),
+], ids=["full", "denied", "ignored_if_match", "ignored_range"])
+def test_permanent_fault_fails_job_until_removed(cluster, proxy, job, pattern, action,
+                                                 expected_message):
+    proxy.add_rule(pattern, itertools.repeat(action))
+    cluster.start(1)
+    error = cluster.run_job(job, expected_status=1)["error"]
+    assert expected_message in error["message"]
+    assert error["path"].startswith("s3://")
+    check_no_output(job)
+    proxy.rules.clear()
+    cluster.run_job(job)
+    check_output(job)
+
+
+@pytest.mark.parametrize("pattern", [UPLOAD_PART, PUT_MANIFEST], ids=["worker", "coordinator"])
+def test_outage_blocks_job(cluster, proxy, job, pattern):
+    proxy.add_rule(pattern, itertools.repeat(make_error_action(503, "SlowDown")))
+    cluster.start(1)
+    job_id = cluster.submit_job(job)
+    cluster.wait_for_status(job_id, lambda status: "SlowDown" in (status["blocked_reason"] or ""))
+    proxy.rules.clear()
+    cluster.wait_for_job(job_id)
+    check_output(job)
+
+
+def test_upload_of_killed_worker_is_aborted(cluster, job):
+    [worker] = cluster.start(1, faults="output.write=kill@2")
+    job_id = cluster.submit_job(job)
+    worker.wait_for_exit()
+    assert job.storage.list_temporary_entries(job.output)
+    cluster.start(1)
+    cluster.wait_for_job(job_id)
+    check_output(job)
+
+
+def test_store_that_ignores_conditions_is_refused(cluster, proxy, job):
+    proxy.add_rule(r"\nif-none-match: ", itertools.repeat(send_empty_success))
+    result = cluster.run_command("coordinator", "--state", cluster.state_url, "--listen",
+                                 cluster.reserve_address(), expected_status=2)
+    assert "If-None-Match" in result.stderr
+    cluster.state_url = cluster.directory / "state"
+    cluster.start(1)
+    assert "If-None-Match" in cluster.run_job(job, expected_status=None)["error"]["message"]
+    assert job.storage.list_files(job.output) == []
+
+
+def test_expired_credentials_are_read_again(cluster, proxy, job):
+    key_id = cluster.environment.pop("AWS_ACCESS_KEY_ID")
+    secret = cluster.environment.pop("AWS_SECRET_ACCESS_KEY")
+    path = cluster.directory / "credentials"
+    cluster.environment.update(AWS_SHARED_CREDENTIALS_FILE=str(path), AWS_PROFILE="batch")
+    path.write_text("[batch]\naws_access_key_id=old\naws_secret_access_key=old-secret\n"
+                    "aws_session_token=old-token\n")
+    rule = proxy.add_rule(r"\nx-amz-security-token: old-token",
+                          itertools.repeat(make_error_action(400, "ExpiredToken")))
+    cluster.start_coordinator()
+    wait_until(lambda: rule.match_count >= 2, "the expired token is retried")
+    path.write_text(f"[batch]\naws_access_key_id={key_id}\naws_secret_access_key={secret}\n")
+    run_to_success(cluster, job)
+    assert not any(text in cluster.read_logs() for text in (secret, "old-secret", "old-token"))
+
+
+def run_failing_command(cluster, url=None, **environment):
+    result = cluster.run_command("verify", url or cluster.storage.get_url("output"),
+                                 expected_status=None, environment=environment)
+    assert result.returncode > 0
+    return result.stderr
+
+
+def test_wrong_setting_is_named(cluster):
+    assert "SignatureDoesNotMatch" in run_failing_command(cluster, AWS_SECRET_ACCESS_KEY="wrong")
+    assert "no S3 credentials" in run_failing_command(cluster, AWS_ACCESS_KEY_ID="",
+                                                      AWS_SECRET_ACCESS_KEY="")
+    assert "control character" in run_failing_command(cluster, AWS_SESSION_TOKEN="two\nlines")
+    assert "NoSuchBucket" in run_failing_command(cluster, "s3://absent-bucket/output")
+    address = cluster.reserve_address()
+    assert f"endpoint={address}: connect failed" in run_failing_command(
+        cluster, AWS_ENDPOINT_URL=f"http://{address}")
+
+
+def enable_tls(cluster, proxy, host, certificate_name):
+    """Gives the proxy a self-signed certificate, and returns its path."""
+    certificate_path, key_path = cluster.directory / "server.crt", cluster.directory / "server.key"
+    subprocess.run(
+        ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test", "-addext",
+         f"subjectAltName={certificate_name}", "-keyout", key_path, "-out", certificate_path],
+        check=True, capture_output=True)
+    proxy.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    proxy.tls_context.load_cert_chain(certificate_path, key_path)
+    cluster.environment["AWS_ENDPOINT_URL"] = f"https://{host}:{proxy.server_port}"
+    return str(certificate_path)
+
+
+@pytest.mark.parametrize("host, certificate_name", [("127.0.0.1", "IP:127.0.0.1"),
+                                                    ("localhost", "DNS:localhost")])
+def test_https_with_trusted_certificate(cluster, proxy, job, host, certificate_name):
+    cluster.environment["AWS_CA_BUNDLE"] = enable_tls(cluster, proxy, host, certificate_name)
+    rule = proxy.add_rule(READ_INPUT, [Request.truncate_reply])
+    run_to_success(cluster, job)
+    assert rule.match_count == 1
+
+
+@pytest.mark.parametrize("host, certificate_name, is_trusted, expected_message", [
+    ("127.0.0.1", "IP:127.0.0.1", False, "self-signed"),
+    ("127.0.0.1", "DNS:store.invalid", True, "IP address mismatch"),
+    ("localhost", "DNS:store.invalid", True, "hostname mismatch")])
+def test_https_refuses_bad_certificate(cluster, proxy, host, certificate_name, is_trusted,
+                                       expected_message):
+    path = enable_tls(cluster, proxy, host, certificate_name)
+    assert expected_message in run_failing_command(cluster,
+                                                   AWS_CA_BUNDLE=path if is_trusted else "")
+    assert proxy.request_count == 0
