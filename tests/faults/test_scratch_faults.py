@@ -97,7 +97,7 @@ def test_queued_job_gets_the_scratch_of_its_predecessor(cluster):
     wait_until(
         lambda: cluster.get_worker_status(worker)["scratch_free_bytes"] < gated.job.records.size,
         "the first job's runs leave too little scratch for a second job")
-    next_job = gated.job.replace(output="next-output")
+    next_job = gated.job.replace(output="next-night")
     next_job_id = cluster.submit_job(next_job)
     gated.run_to_success()
     assert cluster.wait_for_job(next_job_id)["state"] == "succeeded"
