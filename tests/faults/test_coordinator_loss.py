@@ -8,6 +8,7 @@ import pytest
 from support.checker import (check_no_output, check_output, get_output_versions, is_published,
                              list_leftovers)
 from support.gated_job import TRACE_RULES, GatedJob
+from support.namespace import Namespace
 from support.process import wait_until
 from support.storage import parametrize_points
 
@@ -117,6 +118,26 @@ def test_failed_log_append_is_retried(cluster, point):
     gated.add_workers(2)
     gated.check_repeated_work(gated.run_to_success())
     assert coordinator.count_faults(point) == 1
+
+
+def test_full_state_disk_blocks_the_job_until_there_is_space(cluster):
+    namespace = cluster.enter_context(Namespace("mount"))
+    mount_point = cluster.directory / "state-disk"
+    namespace.mount_tmpfs(mount_point, 2**22)
+    cluster.state_url = mount_point / "state"
+    cluster.start_coordinator(prefix=namespace.prefix)
+    gated = GatedJob(cluster)
+    gated.add_workers(2)
+    gated.run_to_gate()
+    with pytest.raises(OSError, match="No space left on device"):
+        namespace.resolve_path(mount_point / "filler").write_bytes(bytes(2**22))
+    gated.gate.open()
+    gated.wait_for_status(
+        lambda status: status["reduces"]["completed"] == status["reduces"]["total"]
+        and "No space left on device" in str(status["blocked_reason"]))
+    check_no_output(gated.job)
+    namespace.resize_tmpfs(mount_point, 2**23)
+    gated.check_repeated_work(gated.run_to_success())
 
 
 @pytest.mark.all_storages

@@ -60,9 +60,12 @@ def test_every_connection_is_reset(cluster):
     assert gated.run_to_success()["reduces"]["reruns"] == 0
 
 
-@pytest.mark.parametrize("heals_before_success", [False, True])
-def test_link_between_hosts_drops_all_packets(cluster, heals_before_success):
-    """Two network namespaces are two hosts. Their only link is a veth pair."""
+@pytest.fixture
+def other_host(cluster):
+    """Moves `cluster` to network namespace 192.0.2.1, and returns namespace 192.0.2.2.
+
+    Their only link is a veth pair.
+    """
     main_host = cluster.enter_context(Namespace("net"))
     other_host = cluster.enter_context(Namespace("net", parent=main_host))
     main_host.run_command("ip", "link", "add", "eth0", "type", "veth", "peer", "name", "eth0",
@@ -75,6 +78,21 @@ def test_link_between_hosts_drops_all_packets(cluster, heals_before_success):
     cluster.coordinator_addresses = ["192.0.2.1:7000"]
     cluster.coordinators.append(cluster.start_process(
         "coordinator", "--state", cluster.state_url, "--listen", "192.0.2.1:7000"))
+    return other_host
+
+
+def test_reducer_that_reaches_no_holder_is_replaced_and_no_map_reruns(cluster, other_host):
+    gated = GatedJob(cluster)
+    gated.add_workers(3, address="127.0.0.1:0")
+    [isolated_worker] = gated.add_workers(1, address="192.0.2.2:0", prefix=other_host.prefix)
+    gated.submit()
+    [event] = gated.wait_for_events("worker_isolated")
+    assert gated.run_to_success()["maps"]["reruns"] == 0
+    assert cluster.get_worker_status(isolated_worker)["worker_id"] in event["message"]
+
+
+@pytest.mark.parametrize("heals_before_success", [False, True])
+def test_link_between_hosts_drops_all_packets(cluster, other_host, heals_before_success):
     gated = GatedJob(cluster)
     gated.add_workers(2, address="192.0.2.1:0")
     victims = gated.add_workers(2, address="192.0.2.2:0", prefix=other_host.prefix)
