@@ -17,3 +17,5 @@ A paused standby can still write into the truncated part, so a takeover, unlike 
 ## Evidence
 
 `state_log_test.cc` interrupts an append, a takeover and a compaction before and after each storage operation, on logs of ten lengths, with an outage or with a rival that appends and truncates. A new coordinator must then read exactly the confirmed records.
+
+The tests caught each of three planted bugs: deleting epoch segments, ignoring the listing after a takeover, and accepting an existing segment without comparing its content.
