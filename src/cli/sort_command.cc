@@ -103,8 +103,7 @@ class LocalSort {
       RS_RETURN_IF_ERROR(cancel_unfinished_jobs(client));
       is_resumable_ = false;
     }
-    RS_RETURN_IF_ERROR(
-        cluster.start_workers(worker, options_.worker_count, options.first_worker_port));
+    RS_RETURN_IF_ERROR(cluster.start_workers(worker, options_.worker_count, /*first_port=*/0));
     if (!options_.dry_run) return run_job(client);
     RS_RETURN_IF_ERROR(client.wait_for_workers(options_.worker_count));
     return run_dry_run(client, request_, options_.client.json);
