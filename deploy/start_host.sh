@@ -42,10 +42,10 @@ create_bucket() {
 
 endpoints=()
 for host; do endpoints+=("http://$host:9000$(realpath "$directory")/store"); done
-# MINIO_CI_CD permits a directory on the root file system.
+# MINIO_CI_CD permits a directory on the root file system. --no-compat omits an MD5 of each upload.
 MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_CI_CD=on \
   MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CALLHOME_ENABLE=off \
-  start_service store minio server --address :9000 "${endpoints[@]}"
+  start_service store minio --no-compat server --address :9000 "${endpoints[@]}"
 until create_bucket; do
   if ((SECONDS > 300)); then
     echo "the store is not ready after $SECONDS s: see $directory/store.log" >&2
