@@ -53,7 +53,7 @@ class PosixStorage:
     def list_temporary_entries(self, output):
         """Returns the hidden siblings of directory `output` that belong to it."""
         directory = self.root / output
-        return [path.name for path in directory.parent.glob(f".*{directory.name}*")]
+        return [path.name for path in directory.parent.glob(f".{directory.name}.*")]
 
 
 class S3Storage:
