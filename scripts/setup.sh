@@ -13,7 +13,7 @@ build_packages=(
 )
 test_packages=(
   libgtest-dev libgmock-dev librapidcheck-dev dpkg-dev file git iproute2 nftables openssl procps
-  systemd tcpdump 'chromium|chromium-browser' 'chromium-driver|chromium-chromedriver'
+  strace systemd tcpdump 'chromium|chromium-browser' 'chromium-driver|chromium-chromedriver'
   python3-boto3 python3-jsonschema python3-numpy python3-pip python3-prometheus-client
   python3-pytest python3-pytest-xdist python3-selenium python3-setuptools python3-wheel
   python3-xxhash python3-yaml

@@ -1,6 +1,9 @@
 #include "cli/coordinator_client.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "cli/progress_display.h"
 
 namespace rangesort {
 namespace {
@@ -35,18 +38,31 @@ CoordinatorClient::CoordinatorClient(const ClientOptions& options, std::vector<A
   if (options.timeout) deadline_ = Clock::now() + *options.timeout;
 }
 
-Result<proto::ClientReply> CoordinatorClient::send_request(const proto::ClientRequest& request) {
+Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest request) {
+  request.set_has_other_coordinators(addresses_.size() > 1);
   std::optional<Clock::time_point> outage_start;
   for (milliseconds delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
     std::string causes;
+    std::optional<proto::ClientReply> stale_reply;
     for (size_t attempt = 0; attempt < addresses_.size(); ++attempt) {
       Result<proto::ClientReply> reply = send_to_current_address(request);
-      if (reply.ok()) return reply;
-      RS_RETURN_IF_ERROR(stop_->get_stop_reason());
-      if (!absl::IsUnavailable(reply.status())) return reply;
-      causes += (causes.empty() ? "" : "; ") + get_message(reply.status());
+      if (reply.ok()) {
+        if (!reply->may_be_stale()) return reply;
+        stale_reply = *std::move(reply);
+      } else {
+        RS_RETURN_IF_ERROR(stop_->get_stop_reason());
+        if (!absl::IsUnavailable(reply.status())) return reply;
+        causes += (causes.empty() ? "" : "; ") + get_message(reply.status());
+      }
       connection_.reset();
       address_index_ = (address_index_ + 1) % addresses_.size();
+    }
+    if (stale_reply) {
+      if (!std::exchange(has_warned_of_stale_reply_, true)) {
+        print_above_progress(
+            "warning: the coordinator cannot write its state log, so its replies may be stale");
+      }
+      return *std::move(stale_reply);
     }
     Status outage = make_error(StatusCode::kUnavailable, "no coordinator is available: {}", causes);
     if (!outage_start && on_outage_) on_outage_(outage);
@@ -82,6 +98,8 @@ Result<proto::ClientReply> CoordinatorClient::send_to_current_address(
   stop_->set_stop_callback({}).IgnoreError();
   if (!reply.ok()) {
     connection_.reset();  // A late reply must not be taken for that of the next request.
+    // Data that was damaged in transit says nothing about the job.
+    if (absl::IsDataLoss(reply.status())) return absl::UnavailableError(reply.status().message());
   } else if (reply->error_code() != 0) {
     return Status(static_cast<StatusCode>(reply->error_code()), reply->error_message());
   }

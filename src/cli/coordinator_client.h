@@ -34,8 +34,9 @@ class CoordinatorClient {
 
   // Returns the reply, or the error that it carries. Other errors: kUnavailable after
   // connect_timeout without a leader, kDeadlineExceeded after timeout, the reason of a stop
-  // request, and the permanent errors of MessageConnection::connect.
-  Result<proto::ClientReply> send_request(const proto::ClientRequest& request);
+  // request, and the permanent errors of MessageConnection::connect. A reply that may be stale is
+  // returned, with a warning, only if no other coordinator leads.
+  Result<proto::ClientReply> send_request(proto::ClientRequest request);
 
   // Sends a request for the worker list.
   Result<uint32_t> count_alive_workers();
@@ -70,6 +71,7 @@ class CoordinatorClient {
   std::function<void(const Status&)> on_outage_;
   size_t address_index_ = 0;
   bool has_reply_ = false;
+  bool has_warned_of_stale_reply_ = false;
   std::unique_ptr<MessageConnection> connection_;
 };
 

@@ -81,12 +81,51 @@ void Leader::handle_log_progress(const LogProgress& progress) {
     log_error_ = progress.append_error;
     scheduler_.handle_log_error(log_error_);
   }
+  while (!unconfirmed_requests_.empty()) {
+    const UnconfirmedRequest& entry = unconfirmed_requests_.front();
+    if (entry.confirmation <= progress.confirmation) {
+      confirmed_sessions_.insert(entry.session_id);
+    } else if (!is_log_blocked()) {
+      break;
+    }
+    start_request(entry.session_id, entry.request);
+    unconfirmed_requests_.pop_front();
+  }
+  if (is_log_blocked()) fail_over_blocked_requests();
+}
+
+void Leader::fail_over_blocked_requests() {
+  std::vector<RequestId> request_ids;
+  for (const auto& [request_id, pending] : pending_requests_) {
+    if (pending.fails_over) request_ids.push_back(request_id);
+  }
+  for (const RequestId request_id : request_ids) {
+    scheduler_.handle_request_abandoned(request_id);
+    send_reply(request_id, make_error_reply(make_blocked_log_error()));
+  }
+}
+
+Status Leader::make_blocked_log_error() const {
+  return make_error(StatusCode::kUnavailable, "the leader of epoch={} cannot write its log: {}",
+                    epoch_, get_message(log_error_));
 }
 
 void Leader::handle_request(SessionId session_id, const proto::ClientRequest& request) {
+  if (confirmed_sessions_.contains(session_id) || is_log_blocked()) {
+    return start_request(session_id, request);
+  }
+  unconfirmed_requests_.push_back({session_id, services_.log.request_confirmation(), request});
+}
+
+void Leader::start_request(SessionId session_id, const proto::ClientRequest& request) {
   const RequestId request_id = ++last_request_id_;
-  pending_requests_[request_id].session_id = session_id;
-  if (request.has_submit()) {
+  const bool waits_for_log = request.has_submit() || request.has_cancel_job_id();
+  pending_requests_[request_id] = {session_id, waits_for_log && request.has_other_coordinators()};
+  if (is_log_blocked() && pending_requests_[request_id].fails_over) {
+    fail_over_blocked_requests();
+  } else if (request.has_confirm_leader()) {
+    send_reply(request_id, {});
+  } else if (request.has_submit()) {
     start_submission(request_id, request.submit(), /*is_dry_run=*/false);
   } else if (request.has_dry_run()) {
     start_submission(request_id, request.dry_run(), /*is_dry_run=*/true);
@@ -96,6 +135,9 @@ void Leader::handle_request(SessionId session_id, const proto::ClientRequest& re
 }
 
 void Leader::handle_client_closed(SessionId session_id) {
+  confirmed_sessions_.erase(session_id);
+  std::erase_if(unconfirmed_requests_,
+                [&](const UnconfirmedRequest& entry) { return entry.session_id == session_id; });
   std::erase_if(pending_requests_, [&](const auto& entry) {
     if (entry.second.session_id != session_id) return false;
     scheduler_.handle_request_abandoned(entry.first);
@@ -168,7 +210,13 @@ void Leader::send_reply(RequestId request_id, proto::ClientReply reply) {
     dry_run_reply.mutable_dry_run()->mutable_probes()->Swap(reply.mutable_batch());
     reply = std::move(dry_run_reply);
   }
-  services_.server.send_frame(node.mapped().session_id, make_frame(reply));
+  const SessionId session_id = node.mapped().session_id;
+  const bool may_be_stale = is_log_blocked() || !confirmed_sessions_.contains(session_id);
+  if (may_be_stale && static_cast<StatusCode>(reply.error_code()) == StatusCode::kNotFound) {
+    reply = make_error_reply(make_blocked_log_error());
+  }
+  reply.set_may_be_stale(may_be_stale && !reply.has_batch());
+  services_.server.send_frame(session_id, make_frame(reply));
 }
 
 void Leader::apply_effect(SendMessage& effect) {

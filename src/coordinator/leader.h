@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,8 +50,20 @@ class Leader : public std::enable_shared_from_this<Leader> {
 
   struct PendingRequest {
     SessionId session_id;
+    bool fails_over = false;           // Ends with kUnavailable if the state log is blocked.
     proto::ClientReply dry_run_reply;  // Of a dry run that waits for its probes.
   };
+
+  // A leader learns of its successor only by writing, so a session's first request waits for that.
+  struct UnconfirmedRequest {
+    SessionId session_id;
+    uint64_t confirmation;
+    proto::ClientRequest request;
+  };
+
+  void start_request(SessionId session_id, const proto::ClientRequest& request);
+  void fail_over_blocked_requests();
+  Status make_blocked_log_error() const;
 
   // Runs `work` on a background thread, then its result on the scheduler thread.
   void run_in_background(std::function<Continuation()> work);
@@ -72,6 +86,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   Scheduler scheduler_;
 
   std::map<RequestId, PendingRequest> pending_requests_;
+  std::deque<UnconfirmedRequest> unconfirmed_requests_;
+  std::set<SessionId> confirmed_sessions_;
   RequestId last_request_id_ = 0;
   // Counts the output results that found a published manifest.
   uint64_t publication_count_ = 0;

@@ -95,10 +95,15 @@ void LogDriver::raise_epoch(uint64_t epoch, uint64_t minimum_epoch) {
   condition_.notify_all();
 }
 
-void LogDriver::confirm_role(std::chrono::milliseconds timeout) {
-  std::unique_lock lock(mutex_);
-  const uint64_t confirmation = ++requested_confirmation_;
+uint64_t LogDriver::request_confirmation() {
+  const std::lock_guard lock(mutex_);
   condition_.notify_all();
+  return ++requested_confirmation_;
+}
+
+void LogDriver::confirm_role(std::chrono::milliseconds timeout) {
+  const uint64_t confirmation = request_confirmation();
+  std::unique_lock lock(mutex_);
   condition_.wait_for(lock, timeout,
                       [&] { return is_standby_ || completed_confirmation_ >= confirmation; });
 }
@@ -108,6 +113,7 @@ LogProgress LogDriver::take_progress() {
   std::optional<Election> election = std::exchange(progress_.election, std::nullopt);
   LogProgress progress = progress_;
   progress.election = std::move(election);
+  progress.confirmation = completed_confirmation_;
   if (progress.append_error.ok() && write_start_time_ &&
       Clock::now() - *write_start_time_ > kLateWriteThreshold) {
     const std::string cause = get_storage_retry_error();

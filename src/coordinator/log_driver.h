@@ -36,6 +36,7 @@ struct LogProgress {
   uint64_t epoch = 0;                // 0: not the leader.
   std::optional<Election> election;  // Set in the first progress of an epoch.
   uint64_t durable_sequence = 0;     // The number of this epoch's records that are durable.
+  uint64_t confirmation = 0;         // See request_confirmation.
   Status append_error;               // Why the current append is late, if it is.
   Status fatal_error;                // The driver has stopped.
 };
@@ -57,6 +58,10 @@ class LogDriver {
 
   // Ends `epoch` at once, and starts one of at least `minimum_epoch` unless fenced.
   void raise_epoch(uint64_t epoch, uint64_t minimum_epoch);
+
+  // Returns the value that LogProgress::confirmation reaches once a write that starts after this
+  // call is durable.
+  uint64_t request_confirmation();
 
   // Blocks until a write that starts after this call is durable, the driver is a standby or has
   // stopped, or `timeout` has passed.

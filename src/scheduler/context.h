@@ -51,6 +51,7 @@ class Context {
   void handle_output_result(const std::string& job_id, const OutputResult& result);
 
   void set_log_error(const Status& status) { log_error_ = status; }
+  bool is_log_blocked() const { return !log_error_.ok(); }
   // Returns why the log or the job's output operation is being retried, if either is.
   Status get_storage_error(const std::string& job_id) const;
 

@@ -121,7 +121,11 @@ void WorkerTable::send_pings() {
   if (context_.get_time() - last_ping_ms_ < kPingIntervalMs) return;
   last_ping_ms_ = context_.get_time();
   const auto message = std::make_shared<proto::CoordinatorMessage>();
-  message->set_ping(true);
+  if (context_.is_log_blocked()) {
+    message->set_log_blocked(true);
+  } else {
+    message->set_ping(true);
+  }
   for (const auto& [session_id, index] : sessions_) {
     context_.add_effect(SendMessage{session_id, message});
   }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "rpc/client.pb.h"
 #include "rpc/message_connection.h"
 
 namespace rangesort {
@@ -19,6 +20,8 @@ constexpr milliseconds kMinRetryDelay(2);
 constexpr milliseconds kMaxRetryDelay(200);
 constexpr milliseconds kWelcomeTimeout(10'000);
 constexpr milliseconds kInitialHeartbeatInterval(250);
+constexpr milliseconds kLeaderQueryTimeout(2000);
+constexpr milliseconds kLeaderQueryInterval(500);
 
 // A paused coordinator accepts connections and never answers, and must not keep the worker from
 // its successor for long. An occasional long timeout reaches one that is only overloaded.
@@ -27,18 +30,34 @@ milliseconds get_connect_timeout(size_t address_count, size_t failure_count) {
   return milliseconds(address_count == 1 || round % 32 == 31 ? 5000 : 1000);
 }
 
+bool is_confirmed_leader(const Address& address, const ClusterSecret& secret) {
+  const auto connection =
+      MessageConnection::connect(address, secret, PeerRole::kClient, kLeaderQueryTimeout);
+  proto::ClientRequest request;
+  request.set_confirm_leader(true);
+  proto::ClientReply reply;
+  return connection.ok() && (*connection)->send_message(request).ok() &&
+         (*connection)->receive_message(reply, kLeaderQueryTimeout).ok() &&
+         reply.error_code() == 0 && !reply.may_be_stale();
+}
+
 class CoordinatorLink {
  public:
-  CoordinatorLink(Outbox& outbox, SessionHandler& handler, std::stop_token stop_token)
-      : outbox_(outbox), handler_(handler), stop_token_(std::move(stop_token)) {}
+  CoordinatorLink(const std::vector<Address>& addresses, const ClusterSecret& secret,
+                  Outbox& outbox, SessionHandler& handler, std::stop_token stop_token)
+      : addresses_(addresses),
+        secret_(secret),
+        outbox_(outbox),
+        handler_(handler),
+        stop_token_(std::move(stop_token)) {}
 
-  Status run_sessions(const std::vector<Address>& addresses, const ClusterSecret& secret) {
-    std::vector<Status> logged_errors(addresses.size());
-    for (size_t index = 0; !stop_token_.stop_requested(); index = (index + 1) % addresses.size()) {
-      const Address& address = addresses[index];
+  Status run_sessions() {
+    std::vector<Status> logged_errors(addresses_.size());
+    for (size_t index = 0; !stop_token_.stop_requested(); index = (index + 1) % addresses_.size()) {
+      const Address& address = addresses_[index];
       const auto connection =
-          MessageConnection::connect(address, secret, PeerRole::kWorker,
-                                     get_connect_timeout(addresses.size(), failure_count_));
+          MessageConnection::connect(address, secret_, PeerRole::kWorker,
+                                     get_connect_timeout(addresses_.size(), failure_count_));
       Status error = connection.status();
       if (connection.ok()) {
         RS_ASSIGN_OR_RETURN(proto::Hello hello,
@@ -52,8 +71,8 @@ class CoordinatorLink {
         log_warning("coordinator_unavailable address={}: {}", format_address(address),
                     get_message(error));
       }
-      if (++failure_count_ % addresses.size() == 0) {
-        const size_t round = std::min<size_t>(failure_count_ / addresses.size(), 16);
+      if (++failure_count_ % addresses_.size() == 0) {
+        const size_t round = std::min<size_t>(failure_count_ / addresses_.size(), 16);
         std::this_thread::sleep_for(std::min(kMinRetryDelay * (1 << round), kMaxRetryDelay));
       }
     }
@@ -95,8 +114,22 @@ class CoordinatorLink {
       RS_RETURN_IF_ERROR(
           connection.receive_message(message, milliseconds(welcome.silence_timeout_ms())));
       if (message.has_exit()) return absl::OkStatus();
+      if (message.has_log_blocked() && has_successor(address)) {
+        return make_error(StatusCode::kUnavailable, "another coordinator has taken over");
+      }
       RS_RETURN_IF_ERROR(handler_.handle_message(std::move(message)));
     }
+  }
+
+  // A leader that is cut off from storage cannot learn of its successor. The session stays open
+  // meanwhile, so a storage outage of all coordinators costs no work.
+  bool has_successor(const Address& address) {
+    if (Clock::now() < next_leader_query_time_) return false;
+    const bool is_replaced = std::ranges::any_of(addresses_, [&](const Address& other) {
+      return &other != &address && is_confirmed_leader(other, secret_);
+    });
+    next_leader_query_time_ = Clock::now() + kLeaderQueryInterval;
+    return is_replaced;
   }
 
   void send_messages(MessageConnection& connection, const std::stop_token& stop_token) {
@@ -111,10 +144,13 @@ class CoordinatorLink {
     }
   }
 
+  const std::vector<Address>& addresses_;
+  const ClusterSecret& secret_;
   Outbox& outbox_;
   SessionHandler& handler_;
   const std::stop_token stop_token_;
   uint64_t highest_epoch_ = 0;
+  Clock::time_point next_leader_query_time_;
   size_t failure_count_ = 0;  // Since the last Welcome.
   std::atomic<milliseconds> heartbeat_interval_ = kInitialHeartbeatInterval;
 };
@@ -124,7 +160,7 @@ class CoordinatorLink {
 Status run_coordinator_link(const std::vector<Address>& addresses, const ClusterSecret& secret,
                             Outbox& outbox, SessionHandler& handler,
                             const std::stop_token& stop_token) {
-  return CoordinatorLink(outbox, handler, stop_token).run_sessions(addresses, secret);
+  return CoordinatorLink(addresses, secret, outbox, handler, stop_token).run_sessions();
 }
 
 }  // namespace rangesort

@@ -54,6 +54,8 @@ class IndexedHistory:
 
     def must_remember(self, earlier, later):
         """Returns whether the state that answered `later` includes what `earlier` was told."""
+        if "replies may be stale" in later.get("stderr", ""):
+            return False
         return is_later(later, earlier) and not any(
             rollback["start"] <= earlier["end"] and earlier["start"] <= rollback["end"]
             <= later["end"] for rollback in self.rollbacks)

@@ -18,6 +18,7 @@ COORDINATOR_POINTS = (
       for record in ("job", "partitioning", "ranges", "acceptance", "commit", "success")),
     "coordinator.after_inspection", "publish.start", "publish.manifest", "publish.rename",
     "publish.done", "cleanup.delete")
+LOG_WRITE_POINTS = ("coordinator.lease", "coordinator.before_append")
 # Below and above the timeouts for suspicion (2 s), takeover (3 s) and reconnection (4 s).
 OUTAGE_SECONDS = (0.05, 0.3, 1, 2.5, 4, 6)
 RESTART_DELAY_SECONDS = (0, 0, 0.2, 1, 4)
@@ -33,7 +34,8 @@ class FaultInjector:
         self._state_version = 0
         self._state_backup_time = None
         self._proxies = {}
-        self._outage_ends = {}  # By process or proxy.
+        self._log_gates = []  # One for each coordinator.
+        self._outage_ends = {}  # By process, proxy or gate.
         self._is_injecting = True
         self._budget_bytes = int(cluster.storage.worker_memory.removesuffix("MiB")) << 20
 
@@ -45,8 +47,10 @@ class FaultInjector:
             cluster.reserve_standby_address()
         for index in range(len(cluster.coordinator_addresses)):
             self._proxy_storage(f"coordinator-{index}")
+            self._log_gates.append(cluster.create_gate())
+            self._log_gates[index].open()
             cluster.start_coordinator(*["--standby"][:index],
-                                      faults=self._draw_rules(is_worker=False))
+                                      faults=self._draw_coordinator_rules(index))
         for index in range(self._generator.randint(2, 5)):
             self._start_worker(f"worker-{index}")
         return self._proxy_coordinators("clients")
@@ -58,7 +62,7 @@ class FaultInjector:
              self.pause_worker, self.kill_leader, self.pause_leader, self.kill_all_processes,
              self.cut_link, self.isolate_node, self.reset_connections, self.flip_bit_in_transit,
              self.corrupt_run, self.truncate_run, self.delete_run, self.delete_staged_range,
-             self.back_up_state], self._generator.randint(4, 9))
+             self.back_up_state, self.block_state_log, self.restart_standby], self._generator.randint(4, 9))
         end_time = time.monotonic() + duration_seconds
         next_fault_time = time.monotonic() + 0.5
         while (now := time.monotonic()) < end_time:
@@ -137,6 +141,18 @@ class FaultInjector:
 
     def pause_leader(self):
         return self._pause_process(self._find_leader())
+
+    def restart_standby(self):
+        """The first coordinator has no --standby, so its start replaces a live leader."""
+        coordinator = self._choose_available(self._cluster.coordinators)
+        return coordinator is not self._find_leader() and self._kill_process(coordinator, [0])
+
+    def block_state_log(self):
+        if leader := self._find_leader():
+            gate = self._log_gates[self._cluster.coordinators.index(leader)]
+            gate.close()
+            self._start_outage(gate, (1, 4, 8))
+        return leader and leader.log_path.stem
 
     def kill_all_processes(self):
         return self._find_leader() and [self._kill_process(process, (0, 0.2, 0.5))
@@ -245,20 +261,26 @@ class FaultInjector:
             "--advertise", self._create_proxy("peers", name, address) if is_proxied else address,
             "--scratch", scratch_directory, "--memory", self._budget_bytes,
             "--threads", self._generator.randint(1, 2),
-            faults=self._draw_rules(is_worker=True), process_type=Worker)
+            faults=self._draw_worker_rules(), process_type=Worker)
         worker.scratch_directory = scratch_directory
         cluster.workers.append(worker)
 
-    def _draw_rules(self, is_worker):
-        """Slows tasks so that faults interrupt them, and places a fault in a brief step."""
+    def _draw_crash_rule(self, points):
+        """Reaches steps that are too brief for a fault at a random time."""
         generator = self._generator
-        rules = [f"{point}=sleep:{generator.choice((10, 60, 200))}"
-                 for point in ("map.start", "reduce.window") if is_worker]
-        if generator.random() < 0.5:
-            point = generator.choice(WORKER_POINTS if is_worker else COORDINATOR_POINTS)
-            action = generator.choice(("kill", "stop"))
-            rules.append(f"{point}={action}@{generator.randint(1, 4)}")
-        return ",".join(rules) if self._is_injecting else ""
+        action = generator.choice(("kill", "stop"))
+        return generator.choice(
+            ("", f"{generator.choice(points)}={action}@{generator.randint(1, 4)}"))
+
+    def _draw_worker_rules(self):
+        """Also slows tasks, so that faults interrupt them."""
+        return ",".join([self._draw_crash_rule(WORKER_POINTS),
+                         *(f"{point}=sleep:{self._generator.choice((10, 60, 200))}"
+                           for point in ("map.start", "reduce.window"))])
+
+    def _draw_coordinator_rules(self, index):
+        return ",".join([self._draw_crash_rule(COORDINATOR_POINTS),
+                         *map(self._log_gates[index].make_rule, LOG_WRITE_POINTS)])
 
     def _choose_available(self, processes):
         available = [process for process in processes if process not in self._outage_ends]
@@ -294,13 +316,18 @@ class FaultInjector:
     def _end_outage(self, target):
         if target in self._proxies.values():
             target.heal()
+        elif target in self._log_gates:
+            target.open()
         elif target.is_running():
             target.resume()
         else:
             if (exit_status := target.wait_for_exit()) not in (0, -signal.SIGKILL, -signal.SIGTERM):
                 self._history.record_event(
                     "crash", message=f"{target.log_path}: exit_status={exit_status}")
-            target.start(self._draw_rules(is_worker=target in self._cluster.workers))
+            coordinators = self._cluster.coordinators
+            rules = (self._draw_coordinator_rules(coordinators.index(target))
+                     if target in coordinators else self._draw_worker_rules())
+            target.start(rules if self._is_injecting else "")
 
     def _record_fault_point(self, process, action, durations_seconds):
         points = re.findall(rf"fault injected point=(\S+) action={action}", process.read_log())

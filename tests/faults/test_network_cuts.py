@@ -112,3 +112,20 @@ def test_link_between_hosts_drops_all_packets(cluster, other_host, heals_before_
         status = gated.run_to_success()
         assert gated.count_starts("map") == status["maps"]["total"] + lost_run_count
         check_return_changes_nothing(gated, heal_network)
+
+
+def test_submit_keeps_waiting_after_a_bit_flip_in_a_reply(cluster):
+    gated = GatedJob(cluster)
+    gated.add_workers(1)
+    proxy = cluster.create_proxy(cluster.coordinator_addresses[0])
+    client = cluster.start_process("submit", "--coordinator", proxy.address,
+                                   *gated.job.get_options())
+    # At most one of the offsets is in a TLS record header, where a flip is another kind of error.
+    for flip_count, offset_bytes in enumerate((1000, 1020), 1):
+        proxy.flip_bit(offset_bytes)
+        wait_until(lambda: proxy.flipped_bit_count == flip_count or not client.is_running(),
+                   "a reply is damaged")
+    gated.gate.open()
+    assert client.wait_for_exit() == 0
+    assert proxy.flipped_bit_count == 2
+    check_output(gated.job)

@@ -1,0 +1,30 @@
+"""A fixed subset of the chaos runs, and the client load by itself."""
+
+import subprocess
+import sys
+
+import pytest
+
+from chaos.checker import count_coverage, find_violations
+from chaos.history import read_history
+from chaos.run import record_run
+from support.cluster import BINARY, REPOSITORY
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_history_under_random_faults_has_no_violation(cluster, seed):
+    events = record_run(cluster, seed, duration_seconds=12)
+    assert find_violations(events) == {}
+    assert any(group == "faults" for group, _ in count_coverage(events))
+
+
+@pytest.mark.all_storages
+def test_load_needs_only_the_standard_library(cluster):
+    cluster.start(2)
+    history_path = cluster.directory / "history.jsonl"
+    subprocess.run([sys.executable, "-S", "-m", "chaos.load", "--binary", BINARY,
+                    *cluster.get_coordinator_option(), "--storage", cluster.storage.get_url("load"),
+                    "--duration", "2", "--records", "3000", "--history", history_path],
+                   cwd=REPOSITORY / "tests", env=cluster.environment, check=True)
+    assert count_coverage(read_history(history_path))["reads", "published"] > 0

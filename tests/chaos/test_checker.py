@@ -1,0 +1,123 @@
+"""Each check fails on a history that breaks its guarantee."""
+
+import json
+
+import pytest
+
+from chaos import checker
+from chaos.reader import observe_output
+from chaos.storage_client import PosixClient
+
+OUTPUT = "outputs/0-0"
+ERROR = {"code": "input_changed", "message": "the file is gone", "path": "/input"}
+
+
+def make_status(state, job_id="a", phase="reduce", error=None, reduce_rerun_count=0):
+    return {"job_id": job_id, "output": f"/load/{OUTPUT}", "state": state, "phase": phase,
+            "error": error, "maps": {"completed": 1},
+            "reduces": {"completed": 1, "reruns": reduce_rerun_count}}
+
+
+def make_command(reply, command="submit", exit_status=0, key="first", scenario="submit_and_wait"):
+    return {"type": "command", "command": command, "arguments": ["a"], "exit_status": exit_status,
+            "reply": reply, "output": OUTPUT, "dataset": "scans", "key": key, "scenario": scenario}
+
+
+def make_listing(*statuses):
+    return {"type": "command", "command": "status", "arguments": [], "exit_status": 0,
+            "reply": {"jobs": statuses}, "listed_job_count": len(statuses)}
+
+
+def make_read(job_id="a", digest="first digest", record_counts=(10_000, 10_000), problems=()):
+    manifest = {"job_id": job_id, "ranges": [{"record_count": count} for count in record_counts]}
+    return {"type": "read", "output": OUTPUT, "manifest": job_id and manifest, "digest": digest,
+            "problems": problems}
+
+
+def find_failed_checks(*events):
+    """Gives the events consecutive times, unless they have their own."""
+    dataset = {"type": "dataset", "name": "scans",
+               "digests": {"first": "first digest", "second": "second digest"}}
+    return set(checker.find_violations([{"start": index, "end": index + 0.5, **event}
+                                        for index, event in enumerate([dataset, *events])]))
+
+
+RUNNING = make_listing(make_status("running"))
+SUCCESS = make_command(make_status("succeeded"))
+CANCELLATION = make_command(make_status("cancelled"), "cancel")
+INPUT_FAILURE = make_command(make_status("failed", error=ERROR), exit_status=1,
+                             scenario="delete_input")
+ROLLBACK = {"type": "fault", "kind": "state_rollback"}
+VIOLATIONS = [
+    (checker.check_output_is_sorted_input, [SUCCESS, make_read(digest="other")]),
+    (checker.check_output_is_sorted_input,
+     [SUCCESS, make_command(make_status("succeeded"), key="second"), make_read()]),
+    (checker.check_no_partial_output, [make_read(None, problems=["no manifest"])]),
+    (checker.check_success_is_published, [SUCCESS, make_read(None)]),
+    (checker.check_success_is_published, [SUCCESS, make_read("b")]),
+    (checker.check_output_is_immutable, [make_read(), make_read(None), SUCCESS]),
+    (checker.check_output_is_immutable, [SUCCESS, make_read(), make_read(record_counts=[20_000])]),
+    (checker.check_one_job_per_output, [SUCCESS, make_command(make_status("succeeded", "b"))]),
+    (checker.check_one_job_per_output,
+     [make_listing(make_status("running"), make_status("queued", "b"))]),
+    (checker.check_accepted_job_is_known, [RUNNING, make_listing()]),
+    (checker.check_accepted_job_is_known, [RUNNING, ROLLBACK, make_listing()]),
+    (checker.check_accepted_job_is_known, [ROLLBACK, RUNNING, make_listing()]),
+    (checker.check_accepted_job_is_known,
+     [RUNNING, make_command({"error": {"code": "not_found"}}, "wait", 2)]),
+    (checker.check_outcome_is_final, [SUCCESS, RUNNING]),
+    (checker.check_outcome_is_final, [CANCELLATION, RUNNING]),
+    (checker.check_unsuccessful_job_publishes_nothing, [CANCELLATION, make_read()]),
+    (checker.check_unsuccessful_job_publishes_nothing, [make_read(), INPUT_FAILURE]),
+    (checker.check_job_never_restarts,
+     [RUNNING, make_listing(make_status("running", phase="sample"))]),
+    (checker.check_accepted_range_is_kept,
+     [make_listing(make_status("running", reduce_rerun_count=1))]),
+    (checker.check_faults_only_delay, [make_listing(make_status("failed", error=ERROR))]),
+    (checker.check_faults_only_delay, [make_command({"error": ERROR}, exit_status=2)]),
+    (checker.check_failure_names_its_cause, [{**INPUT_FAILURE, "reply": make_status("failed")}]),
+    (checker.check_exit_status, [{**INPUT_FAILURE, "exit_status": 0}]),
+    (checker.check_exit_status, [make_command(make_status("running"), exit_status=1)]),
+    (checker.check_exit_status, [make_command(make_status("succeeded"), "cancel")]),
+    (checker.check_ranges_are_balanced, [SUCCESS, make_read(record_counts=[8_999, 11_001])]),
+    (checker.check_memory_budget,
+     [{"type": "memory", "peak_bytes": 49 << 20, "budget_bytes": 16 << 20}]),
+    (checker.check_no_leftover, [{"type": "leftover", "paths": ["part.tmp"]}]),
+    (checker.check_no_crash, [{"type": "crash", "message": "SIGSEGV"}]),
+    (checker.check_no_hang, [{"type": "hang", "message": "submit"}]),
+]
+
+
+@pytest.mark.parametrize(("check", "events"), VIOLATIONS)
+def test_violation_fails_only_its_check(check, events):
+    assert find_failed_checks(*events) == {check.__name__}
+
+
+def test_every_check_has_a_violation():
+    assert {check for check, _ in VIOLATIONS} == set(checker.CHECKS)
+
+
+@pytest.mark.parametrize("events", [
+    [RUNNING, make_read(None), INPUT_FAILURE, RUNNING, make_read(), SUCCESS, make_read()],
+    [SUCCESS, {**make_read(None), "start": 0}, {**RUNNING, "start": 0}],
+    [RUNNING, {**ROLLBACK, "start": 0}, make_listing()],
+], ids=["resumed_job", "concurrent_requests", "job_accepted_after_the_backup"])
+def test_valid_history_passes(events):
+    assert find_failed_checks(*events) == set()
+
+
+@pytest.mark.parametrize(("path", "content"), [
+    ("_manifest.json", None), ("_manifest.json", b"{"), ("part-00000.dat", None),
+    ("part-00000.dat", b"a"), ("part-00001.dat", b"ab")])
+def test_reader_reports_partial_output(tmp_path, path, content):
+    storage = PosixClient(tmp_path)
+    storage.write_file("output/_inputs.json", b"{}")
+    storage.write_file("output/part-00000.dat", b"ab")
+    storage.write_file("output/_manifest.json", json.dumps(
+        {"record_size": 1, "input_list": "_inputs.json",
+         "ranges": [{"path": "part-00000.dat", "record_count": 2}]}).encode())
+    assert observe_output(storage, "output")["problems"] == []
+    storage.delete_file(f"output/{path}")
+    if content is not None:
+        storage.write_file(f"output/{path}", content)
+    assert observe_output(storage, "output")["problems"]

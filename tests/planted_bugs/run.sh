@@ -1,0 +1,51 @@
+#!/bin/bash
+# Usage: tests/planted_bugs/run.sh
+# Shows that the checks can fail. In a temporary copy of the tracked files, each check must pass,
+# and then fail with the expected message once its patch is applied. Needs ./test.sh's packages.
+set -euo pipefail
+cd "$(dirname "$(realpath "$0")")/../.."
+
+copy_directory=$(mktemp -d)
+trap 'rm -rf "$copy_directory"' EXIT
+git ls-files -z | xargs -0 cp --parents --target-directory "$copy_directory"
+cd "$copy_directory"
+unset RANGESORT_BINARY
+export PYTHONPATH=tests TMPDIR=$copy_directory
+
+exit_with_error() {
+  tail -n 40 output.log
+  echo "FAILED: $1"
+  exit 1
+}
+
+build_programs() {
+  cmake --build build --target rangesort simulator >output.log 2>&1 || exit_with_error "build"
+}
+
+# Usage: check_planted_bug PATCH_NAME EXPECTED_PATTERN COMMAND...
+check_planted_bug() {
+  local name=$1 expected_pattern=$2 command=("${@:3}")
+  build_programs
+  "${command[@]}" >output.log 2>&1 || exit_with_error "the check of $name fails without the patch"
+  git apply "tests/planted_bugs/$name.patch"
+  build_programs
+  if "${command[@]}" >output.log 2>&1 || ! grep -qE "$expected_pattern" output.log; then
+    exit_with_error "$name is not detected with expected_pattern=$expected_pattern"
+  fi
+  echo "detected $name: $(grep -m 1 -E "$expected_pattern" output.log)"
+  git apply --reverse "tests/planted_bugs/$name.patch"
+}
+
+simulator=(build/tests/simulation/simulator --count 1000)
+pytest=(/usr/bin/python3 -m pytest -c tests/pytest.ini)
+git init --quiet
+cmake -B build -G Ninja -DRANGESORT_BUILD_TESTS=ON >output.log 2>&1 || exit_with_error "configure"
+
+check_planted_bug accept_stale_attempt 'FAILED seed=[0-9]+: I3' "${simulator[@]}"
+check_planted_bug skip_fencing 'FAILED seed=[0-9]+: I[1-4]' "${simulator[@]}"
+check_planted_bug treat_missing_run_as_empty '^E .*the slices have record_count' "${pytest[@]}" \
+  'tests/faults/test_shuffle_data.py::test_only_the_damaged_run_is_regenerated[posix-unlink]'
+check_planted_bug publish_before_fsync '^E .*before fsync of its content' "${pytest[@]}" \
+  tests/faults/test_durability_order.py
+check_planted_bug drop_record 'FAILED .* check_output_is_sorted_input' \
+  /usr/bin/python3 -m chaos.run --storage posix --count 2 --duration 3
