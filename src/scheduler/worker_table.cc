@@ -132,7 +132,8 @@ void WorkerTable::send_pings() {
 }
 
 std::set<std::string> WorkerTable::take_overdue_worker_ids() {
-  if (context_.get_time() < await_deadline_ms_) return {};
+  // Waiting for the first worker costs nothing, and all may still be with a replaced leader.
+  if (context_.get_time() < await_deadline_ms_ || workers_.empty()) return {};
   for (const std::string& worker_id : awaited_ids_) {
     proto::LogRecord record;
     record.set_departed_worker_id(worker_id);

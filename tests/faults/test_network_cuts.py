@@ -123,6 +123,7 @@ def test_submit_keeps_waiting_after_a_bit_flip_in_a_reply(cluster):
     # At most one of the offsets is in a TLS record header, where a flip is another kind of error.
     for flip_count, offset_bytes in enumerate((1000, 1020), 1):
         proxy.flip_bit(offset_bytes)
+        proxy.reset_connections()
         wait_until(lambda: proxy.flipped_bit_count == flip_count or not client.is_running(),
                    "a reply is damaged")
     gated.gate.open()
