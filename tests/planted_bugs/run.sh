@@ -43,7 +43,8 @@ cmake -B build -G Ninja -DRANGESORT_BUILD_TESTS=ON >output.log 2>&1 || exit_with
 
 check_planted_bug accept_stale_attempt 'FAILED seed=[0-9]+: I3' "${simulator[@]}"
 check_planted_bug skip_fencing 'FAILED seed=[0-9]+: I[1-4]' "${simulator[@]}"
-check_planted_bug treat_missing_run_as_empty '^E .*the slices have record_count' "${pytest[@]}" \
+# The reducer rejects the incomplete window, so the bug shows as a repeated reduce.
+check_planted_bug treat_missing_run_as_empty '^> .*count_starts..reduce' "${pytest[@]}" \
   'tests/faults/test_shuffle_data.py::test_only_the_damaged_run_is_regenerated[posix-unlink]'
 check_planted_bug publish_before_fsync '^E .*before fsync of its content' "${pytest[@]}" \
   tests/faults/test_durability_order.py
