@@ -18,6 +18,8 @@ COORDINATOR_POINTS = (
       for record in ("job", "partitioning", "ranges", "acceptance", "commit", "success")),
     "coordinator.after_inspection", "publish.start", "publish.manifest", "publish.rename",
     "publish.done", "cleanup.delete")
+# On S3, each of two threads needs buffers for a multipart upload.
+WORKER_MEMORY_BYTES = {"posix": 16 << 20, "s3": 192 << 20}
 LOG_WRITE_POINTS = ("coordinator.lease", "coordinator.before_append")
 # Below and above the timeouts for suspicion (2 s), takeover (3 s) and reconnection (4 s).
 OUTAGE_SECONDS = (0.05, 0.3, 1, 2.5, 4, 6)
@@ -37,7 +39,7 @@ class FaultInjector:
         self._log_gates = []  # One for each coordinator.
         self._outage_ends = {}  # By process, proxy or gate.
         self._is_injecting = True
-        self._budget_bytes = int(cluster.storage.worker_memory.removesuffix("MiB")) << 20
+        self._budget_bytes = WORKER_MEMORY_BYTES[cluster.storage.name]
 
     def start_cluster(self):
         """Returns the coordinator addresses for clients."""
