@@ -8,6 +8,7 @@ import argparse
 import os
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from pathlib import Path
