@@ -39,3 +39,7 @@ if ! grep -Eq '"late_files": ?\[\]' <<<"$job_status"; then
   echo "output=$output_url lacks the files in late_files: sort both into a new output" >&2
   exit 4
 fi
+if ! grep -Eq '"input_warning": ?null' <<<"$job_status"; then
+  echo "output=$output_url may lack input records: see input_warning" >&2
+  exit 4
+fi

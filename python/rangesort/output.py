@@ -46,9 +46,11 @@ class SortedOutput:
         `from_key` is inclusive and `to_key` exclusive. `shard` is (index, count): one of `count`
         consecutive parts of the selected records, which never divide a value of the first key
         field. Raises DataLossError at once if a needed file is missing or has the wrong size, and
-        before the last records of a file that is read in full if its checksum is wrong.
+        before the last records of a file that is read in full if its checksum is wrong. A shard of
+        the whole output ends by checking the rest of a file that starts in it, so all shards
+        together check every file.
         """
-        chunks = self._read_chunks(self._select_positions(from_key, to_key, prefix, shard))
+        chunks = self._read_selection(from_key, to_key, prefix, shard)
         return itertools.chain.from_iterable(map(self._split_records, chunks))
 
     def read_arrays(self, *, from_key: Key | None = None, to_key: Key | None = None,
@@ -63,8 +65,13 @@ class SortedOutput:
         if record_dtype.itemsize != self.manifest.record_size:
             raise ValueError(f"dtype has itemsize={record_dtype.itemsize}, not "
                              f"record_size={self.manifest.record_size}")
-        chunks = self._read_chunks(self._select_positions(from_key, to_key, prefix, shard))
+        chunks = self._read_selection(from_key, to_key, prefix, shard)
         return (np.frombuffer(chunk, record_dtype) for chunk in chunks)
+
+    def _read_selection(self, from_key: Key | None, to_key: Key | None, prefix: Key | None,
+                        shard: tuple[int, int] | None) -> Iterator[bytes]:
+        return self._read_chunks(self._select_positions(from_key, to_key, prefix, shard),
+                                 checks_remainder=(from_key, to_key, prefix) == (None, None, None))
 
     def _select_positions(self, from_key: Key | None, to_key: Key | None, prefix: Key | None,
                           shard: tuple[int, int] | None) -> range:
@@ -116,7 +123,7 @@ class SortedOutput:
     def _read_key(self, position: int) -> bytes:
         return self._layout.extract_key(next(self._read_chunks(range(position, position + 1))))
 
-    def _read_chunks(self, positions: range) -> Iterator[bytes]:
+    def _read_chunks(self, positions: range, checks_remainder: bool = False) -> Iterator[bytes]:
         if not positions:
             return iter(())
         readers = []
@@ -125,7 +132,8 @@ class SortedOutput:
             entry, start = self.manifest.ranges[index], self._range_starts[index]
             self._check_size(entry)
             readers.append(self._read_file(entry, max(positions.start - start, 0),
-                                           min(positions.stop - start, entry.record_count)))
+                                           min(positions.stop - start, entry.record_count),
+                                           checks_remainder))
         return itertools.chain.from_iterable(readers)
 
     def _check_size(self, entry: Range) -> None:
@@ -140,22 +148,25 @@ class SortedOutput:
                                           f"size_bytes={entry.size_bytes}")
         self._checked_paths.add(entry.path)
 
-    def _read_file(self, entry: Range, begin_index: int, end_index: int) -> Iterator[bytes]:
+    def _read_file(self, entry: Range, begin_index: int, end_index: int,
+                   checks_remainder: bool) -> Iterator[bytes]:
         record_size = self.manifest.record_size
         chunk_record_count = CHUNK_BYTES // record_size
         checksum = 0
-        for index in range(begin_index, end_index, chunk_record_count):
-            size_bytes = min(chunk_record_count, end_index - index) * record_size
+        read_end_index = entry.record_count if checks_remainder and begin_index == 0 else end_index
+        for index in range(begin_index, read_end_index, chunk_record_count):
+            size_bytes = min(chunk_record_count, read_end_index - index) * record_size
             chunk = self._directory.read_range(entry.path, index * record_size, size_bytes)
             if len(chunk) != size_bytes:
                 raise self._make_error(entry, "it was truncated during the read")
-            if end_index - begin_index == entry.record_count:
+            if read_end_index - begin_index == entry.record_count:
                 checksum += sum(map(xxhash.xxh3_64_intdigest, self._split_records(chunk)))
                 checksum %= CHECKSUM_MODULUS
-                if index + chunk_record_count >= end_index and checksum != entry.checksum:
+                if index + chunk_record_count >= read_end_index and checksum != entry.checksum:
                     raise self._make_error(entry, f"checksum={checksum:016x} differs from the "
                                                   f"manifest's checksum={entry.checksum:016x}")
-            yield chunk
+            if index < end_index:
+                yield chunk[:(end_index - index) * record_size]
 
     def _split_records(self, chunk: bytes) -> list[bytes]:
         return np.frombuffer(chunk, f"V{self.manifest.record_size}").tolist()

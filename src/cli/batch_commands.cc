@@ -29,24 +29,13 @@ uint64_t sum_task_bytes(const Tasks& tasks) {
   return size_bytes;
 }
 
-Result<TaskResults> run_tasks_locally(const std::string& phase, const Tasks& tasks) {
-  ProgressDisplay display;
-  Progress progress{.phase = phase, .total_bytes = sum_task_bytes(tasks)};
-  const int64_t start_unix_ms = get_unix_ms();
-  return make_local_task_runner([&](double fraction) {
-    progress.fraction = fraction;
-    progress.elapsed_seconds = get_seconds_since(start_unix_ms);
-    progress.remaining_seconds = progress.elapsed_seconds * (1 - fraction) / fraction;
-    if (progress.elapsed_seconds >= kProgressDelaySeconds) display.show_progress(progress);
-    return Status();
-  })(tasks);
-}
-
-Result<TaskResults> run_tasks_on_workers(const ClientOptions& options, const Tasks& tasks) {
+Result<TaskResults> run_tasks_on_workers(const ClientOptions& options, const Tasks& tasks,
+                                         std::function<void(double)> show_progress) {
   StopSource stop;
   RS_ASSIGN_OR_RETURN(CoordinatorClient client, CoordinatorClient::create(options, stop));
   RS_ASSIGN_OR_RETURN(const uint32_t worker_count, client.count_alive_workers());
   if (worker_count == 0) print_diagnostic_line("blocked: no worker is connected");
+  client.set_progress_callback(std::move(show_progress));
   proto::ClientRequest request;
   request.mutable_batch()->mutable_tasks()->Add(tasks.begin(), tasks.end());
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, client.send_request(request));
@@ -68,8 +57,21 @@ Result<TaskResults> run_tasks_on_workers(const ClientOptions& options, const Tas
 
 TaskRunner make_task_runner(const ClientOptions& options, const std::string& phase) {
   return [options, phase](const Tasks& tasks) {
-    return options.coordinator_addresses.empty() ? run_tasks_locally(phase, tasks)
-                                                 : run_tasks_on_workers(options, tasks);
+    ProgressDisplay display;
+    Progress progress{.phase = phase, .total_bytes = sum_task_bytes(tasks)};
+    const auto show_progress = [&, start_unix_ms = get_unix_ms()](double fraction) {
+      progress.fraction = fraction;
+      progress.elapsed_seconds = get_seconds_since(start_unix_ms);
+      if (fraction > 0) progress.remaining_seconds = progress.elapsed_seconds * (1 / fraction - 1);
+      if (progress.elapsed_seconds >= kProgressDelaySeconds) display.show_progress(progress);
+    };
+    if (!options.coordinator_addresses.empty()) {
+      return run_tasks_on_workers(options, tasks, show_progress);
+    }
+    return make_local_task_runner([&](double fraction) {
+      show_progress(fraction);
+      return Status();
+    })(tasks);
   };
 }
 

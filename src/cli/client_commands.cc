@@ -43,7 +43,8 @@ Row format_row(const proto::JobStatus& job) {
           fmt::format("{}%", static_cast<int>(job.progress() * 100)),
           format_size(job.input_bytes()),
           format_duration(job.elapsed_seconds()),
-          job.output()};
+          job.output(),
+          job.has_error() ? job.error().code() : job.blocked_reason()};
 }
 
 Row format_row(const proto::WorkerStatus& worker) {
@@ -126,8 +127,9 @@ Result<ExitStatus> run_status(const CommandOptions& options) {
   }
   request.set_list_jobs(true);
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options.client, request));
-  return print_list(reply.jobs(), options.client.json, "jobs",
-                    {"JOB_ID", "STATE", "PHASE", "PROGRESS", "INPUT", "ELAPSED", "OUTPUT"});
+  return print_list(
+      reply.jobs(), options.client.json, "jobs",
+      {"JOB_ID", "STATE", "PHASE", "PROGRESS", "INPUT", "ELAPSED", "OUTPUT", "PROBLEM"});
 }
 
 Result<ExitStatus> run_events(const CommandOptions& options) {

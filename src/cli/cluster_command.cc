@@ -3,12 +3,23 @@
 
 #include "cli/commands.h"
 #include "cli/local_cluster.h"
+#include "coordinator/http_token.h"
 
 namespace rangesort {
 namespace {
 
 constexpr int kLockRetryCount = 100;
 constexpr std::chrono::milliseconds kLockRetryDelay{20};
+
+Status print_status_page_url(const CoordinatorOptions& options, const std::string& directory) {
+  if (options.http_address.empty()) return {};
+  RS_ASSIGN_OR_RETURN(const std::string address, read_http_address(directory));
+  RS_ASSIGN_OR_RETURN(const ClusterSecret secret, ClusterSecret::load(options.secret_file));
+  RS_ASSIGN_OR_RETURN(const HttpToken token, load_http_token(options.http_token_file, secret));
+  print_diagnostic_line(fmt::format(
+      "status page: http://{}/ (any user name; the password is in {})", address, token.path));
+  return {};
+}
 
 // Returns the reason for stopping, which is never OK.
 Status serve_until_stopped(const CommandOptions& options, const std::string& directory,
@@ -20,6 +31,7 @@ Status serve_until_stopped(const CommandOptions& options, const std::string& dir
     if (coordinator.listen_address.empty()) coordinator.listen_address = kClusterAddress;
     RS_ASSIGN_OR_RETURN(worker.coordinator_addresses,
                         cluster.start_coordinator(coordinator, options.worker_count));
+    RS_RETURN_IF_ERROR(print_status_page_url(coordinator, directory));
   }
   RS_ASSIGN_OR_RETURN(
       CoordinatorClient client,

@@ -1,6 +1,7 @@
 #include "cli/coordinator_client.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "cli/progress_display.h"
@@ -12,6 +13,7 @@ using std::chrono::milliseconds;
 
 // A coordinator that completes no handshake within this time counts as paused or cut off.
 constexpr milliseconds kResponseTimeout{3000};
+constexpr milliseconds kFullStateDiskTimeout{5000};
 constexpr milliseconds kMinRetryDelay{2};
 constexpr milliseconds kMaxRetryDelay{250};
 
@@ -19,11 +21,14 @@ constexpr milliseconds kMaxRetryDelay{250};
 
 Result<CoordinatorClient> CoordinatorClient::create(const ClientOptions& options,
                                                     StopSource& stop) {
-  if (options.coordinator_addresses.empty()) {
-    return make_error(StatusCode::kInvalidArgument, "--coordinator is required");
+  const char* address_list = options.coordinator_addresses.empty()
+                                 ? std::getenv("RANGESORT_COORDINATOR")
+                                 : options.coordinator_addresses.c_str();
+  if (address_list == nullptr) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "--coordinator is required, or RANGESORT_COORDINATOR");
   }
-  RS_ASSIGN_OR_RETURN(std::vector<Address> addresses,
-                      parse_address_list(options.coordinator_addresses));
+  RS_ASSIGN_OR_RETURN(std::vector<Address> addresses, parse_address_list(address_list));
   RS_ASSIGN_OR_RETURN(ClusterSecret secret, ClusterSecret::load(options.secret_file));
   for (const Address& address : addresses) RS_RETURN_IF_ERROR(secret.check_address(address));
   return CoordinatorClient(options, std::move(addresses), std::move(secret), stop);
@@ -34,7 +39,8 @@ CoordinatorClient::CoordinatorClient(const ClientOptions& options, std::vector<A
     : addresses_(std::move(addresses)),
       secret_(std::move(secret)),
       stop_(&stop),
-      connect_timeout_(options.connect_timeout) {
+      connect_timeout_(options.connect_timeout),
+      fails_on_full_state_disk_(options.fails_on_full_state_disk) {
   if (options.timeout) deadline_ = Clock::now() + *options.timeout;
 }
 
@@ -57,13 +63,7 @@ Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest 
       connection_.reset();
       address_index_ = (address_index_ + 1) % addresses_.size();
     }
-    if (stale_reply) {
-      if (!std::exchange(has_warned_of_stale_reply_, true)) {
-        print_above_progress(
-            "warning: the coordinator cannot write its state log, so its replies may be stale");
-      }
-      return *std::move(stale_reply);
-    }
+    if (stale_reply) return *std::move(stale_reply);
     Status outage = make_error(StatusCode::kUnavailable, "no coordinator is available: {}", causes);
     if (!outage_start && on_outage_) on_outage_(outage);
     if (!outage_start) outage_start = Clock::now();
@@ -111,13 +111,17 @@ Result<proto::ClientReply> CoordinatorClient::exchange_messages(
   // Even after the deadline, one request is sent: `wait --timeout 0s` reports a finished job.
   if (has_reply_) RS_RETURN_IF_ERROR(check_deadline());
   RS_RETURN_IF_ERROR(connection_->send_message(request));
+  const Clock::time_point start_time = Clock::now();
   proto::ClientReply reply;
   while (true) {
     const Status status = connection_->receive_message(reply, kResponseTimeout);
     if (!absl::IsDeadlineExceeded(status)) {
       RS_RETURN_IF_ERROR(status);
-      has_reply_ = true;
-      return reply;
+      RS_RETURN_IF_ERROR(handle_log_error(reply));
+      if (!reply.is_interim()) break;
+      if (on_progress_) on_progress_(reply.batch_progress());
+      if (Clock::now() - start_time >= kResponseTimeout) RS_RETURN_IF_ERROR(check_deadline());
+      continue;
     }
     RS_RETURN_IF_ERROR(check_deadline());
     // A listing or a batch may take any time, so a handshake shows whether the coordinator runs.
@@ -127,6 +131,24 @@ Result<proto::ClientReply> CoordinatorClient::exchange_messages(
                         format_address(addresses_[address_index_]));
     }
   }
+  has_reply_ = true;
+  return reply;
+}
+
+Status CoordinatorClient::handle_log_error(const proto::ClientReply& reply) {
+  Status error(static_cast<StatusCode>(reply.log_error_code()), reply.log_error_message());
+  if (!error.ok() && !std::exchange(has_warned_of_log_error_, true)) {
+    print_above_progress(
+        fmt::format("warning: coordinator {} cannot write its state log, so jobs wait and replies "
+                    "may be stale: {}",
+                    format_address(addresses_[address_index_]), get_message(error)));
+  }
+  if (!fails_on_full_state_disk_ || !absl::IsResourceExhausted(error)) {
+    full_state_disk_time_.reset();
+    return {};
+  }
+  if (!full_state_disk_time_) full_state_disk_time_ = Clock::now();
+  return Clock::now() - *full_state_disk_time_ < kFullStateDiskTimeout ? Status() : error;
 }
 
 Result<std::unique_ptr<MessageConnection>> CoordinatorClient::open_connection() const {

@@ -17,12 +17,14 @@
 namespace rangesort {
 
 struct ClientOptions {
-  std::string coordinator_addresses;  // HOST:PORT[,HOST:PORT]...
+  std::string coordinator_addresses;  // HOST:PORT[,HOST:PORT]...; empty: $RANGESORT_COORDINATOR.
   std::string secret_file;
   // How long a request is retried while no coordinator leads.
   std::chrono::milliseconds connect_timeout = std::chrono::seconds(10);
   std::optional<std::chrono::milliseconds> timeout;  // For all requests together.
   bool json = false;
+  // Requests return kResourceExhausted once the disk of the state log has stayed full for 5 s.
+  bool fails_on_full_state_disk = false;
 };
 
 // Sends requests to whichever of several coordinators leads. Every request is idempotent, so one
@@ -52,6 +54,11 @@ class CoordinatorClient {
     on_outage_ = std::move(callback);
   }
 
+  // `callback` gets the fraction of a batch that is done, several times a second.
+  void set_progress_callback(std::function<void(double)> callback) {
+    on_progress_ = std::move(callback);
+  }
+
  private:
   using Clock = std::chrono::steady_clock;
 
@@ -62,16 +69,20 @@ class CoordinatorClient {
   Result<proto::ClientReply> exchange_messages(const proto::ClientRequest& request);
   Result<std::unique_ptr<MessageConnection>> open_connection() const;
   Status check_deadline() const;
+  Status handle_log_error(const proto::ClientReply& reply);
 
   std::vector<Address> addresses_;
   ClusterSecret secret_;
   StopSource* stop_;
   std::optional<std::chrono::milliseconds> connect_timeout_;
+  bool fails_on_full_state_disk_;
   std::optional<Clock::time_point> deadline_;
   std::function<void(const Status&)> on_outage_;
+  std::function<void(double)> on_progress_;
+  std::optional<Clock::time_point> full_state_disk_time_;  // When it was first reported.
   size_t address_index_ = 0;
   bool has_reply_ = false;
-  bool has_warned_of_stale_reply_ = false;
+  bool has_warned_of_log_error_ = false;
   std::unique_ptr<MessageConnection> connection_;
 };
 

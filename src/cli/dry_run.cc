@@ -100,7 +100,7 @@ Result<ExitStatus> run_dry_run(CoordinatorClient& client, const proto::JobReques
   }
   for (const std::string& notice : reply.notices()) print_diagnostic_line("notice: " + notice);
   if (dry_run.scratch_needed_bytes() > dry_run.scratch_free_bytes()) {
-    print_diagnostic_line("warning: the job needs more scratch space than is free");
+    print_diagnostic_line("warning: the job needs more scratch space than is free, and would fail");
   }
   for (const StorageProblem& problem : problems) {
     print_diagnostic_line(fmt::format("error: worker {} cannot reach storage: {}",

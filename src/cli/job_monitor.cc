@@ -10,6 +10,7 @@ namespace rangesort {
 namespace {
 
 constexpr uint32_t kProgressIntervalMs = 200;
+constexpr auto kBlockedReasonInterval = std::chrono::seconds(60);
 // The outcome of a job does not depend on its cleanup, which a storage outage can delay.
 constexpr auto kCleanupTimeout = std::chrono::seconds(60);
 
@@ -70,10 +71,17 @@ Status JobMonitor::update_job(const proto::ClientRequest& request) {
   for (const std::string& notice : reply.notices()) print_once("notice: " + notice);
   for (const std::string& warning : format_warnings(job_)) print_once(warning);
   // Not on submission, when workers may still be starting.
-  if (request.has_wait() && job_.has_blocked_reason()) {
-    print_once("blocked: " + job_.blocked_reason());
-  }
+  if (request.has_wait() && job_.has_blocked_reason()) print_blocked_reason(job_.blocked_reason());
   return {};
+}
+
+void JobMonitor::print_blocked_reason(const std::string& reason) {
+  // The text after the first colon names the file of the latest retry.
+  auto& next_print_time = next_blocked_print_times_[reason.substr(0, reason.find(':'))];
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_print_time) return;
+  next_print_time = now + kBlockedReasonInterval;
+  print_above_progress("blocked: " + reason);
 }
 
 void JobMonitor::print_once(const std::string& message) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -34,12 +36,14 @@ class JobMonitor {
  private:
   Status update_job(const proto::ClientRequest& request);
   void print_once(const std::string& message);
+  void print_blocked_reason(const std::string& reason);
 
   CoordinatorClient& client_;
   ProgressDisplay display_;
   std::optional<proto::ClientRequest> submission_;
   proto::JobStatus job_;
   std::set<std::string> printed_messages_;
+  std::map<std::string, std::chrono::steady_clock::time_point> next_blocked_print_times_;
 };
 
 // Prints the outcome of following a job: `status` is the result of wait_for_end and `job`

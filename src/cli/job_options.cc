@@ -28,7 +28,8 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   if (!options.input_list_file.empty()) {
     RS_ASSIGN_OR_RETURN(const std::string text, read_text_file(options.input_list_file));
     for (const std::string& url : split_nonblank_lines(text)) {
-      RS_ASSIGN_OR_RETURN(*request.add_input_urls(), resolve_url_option("--input-list", url));
+      RS_ASSIGN_OR_RETURN(*request.add_input_urls(),
+                          resolve_url_option("--input-list", expand_home_directory(url)));
     }
     if (request.input_urls_size() == static_cast<int>(options.input_urls.size())) {
       return make_error(kInvalid, "--input-list {} holds no URL", options.input_list_file);

@@ -17,7 +17,8 @@ std::string format_headline(const proto::JobStatus& job) {
   std::string line =
       fmt::format("job {} {}: {}, {}", job.job_id(), get_job_state_name(job.state()),
                   format_size(job.input_bytes()), format_duration(job.elapsed_seconds()));
-  if (job.state() == proto::SUCCEEDED && job.elapsed_seconds() > 0) {
+  // A job that is known only from its manifest has no tasks, and may have been stopped for long.
+  if (job.state() == proto::SUCCEEDED && job.elapsed_seconds() > 0 && job.maps().total() > 0) {
     line += fmt::format(", {:.2f} GB/s",
                         static_cast<double>(job.input_bytes()) / job.elapsed_seconds() / 1e9);
   }
@@ -53,7 +54,7 @@ std::string format_task_counts(const proto::JobStatus& job) {
 std::string format_failure_cost(const proto::JobStatus& job) {
   const uint64_t rerun_count = job.maps().reruns() + job.reduces().reruns();
   if (job.workers().lost() + rerun_count + job.rejected_stale_commits() == 0) {
-    return job.has_error() ? "" : "none";
+    return job.has_error() || job.stopped_seconds() > 0 ? "" : "none";
   }
   return fmt::format(
       "workers lost {}, map reruns {}, reduce reruns {}, re-executed {}, stale commits rejected {}",
@@ -105,6 +106,7 @@ std::vector<std::string> format_warnings(const proto::JobStatus& job) {
     lines.push_back(fmt::format("warning: {} more late files; --json lists them all",
                                 job.late_files_size() - kMaxListedLateFiles));
   }
+  if (!job.input_warning().empty()) lines.push_back("warning: input: " + job.input_warning());
   return lines;
 }
 
@@ -120,8 +122,16 @@ std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now
   add_line("phases", format_phase_times(job));
   add_line("bottleneck", format_bottleneck(job));
   add_line("failures", format_failure_cost(job));
+  if (job.stopped_seconds() > 0) {
+    add_line("resumed", fmt::format("after {}, which the elapsed time excludes",
+                                    format_duration(job.stopped_seconds())));
+  }
   if (job.has_error()) add_line("error", format_error(job.error()));
-  if (job.error().retryable()) {
+  if (job.state() == proto::SUCCEEDED && job.late_files_size() > 0) {
+    add_line("next step", "sort this output and the late files into a new --output");
+  } else if (job.state() == proto::FAILED && job.phase() == proto::DONE) {
+    add_line("next step", "none: the job was replaced or has expired, and its work is deleted");
+  } else if (job.error().retryable()) {
     add_line("next step", "fix the cause and run the same command: finished work is kept");
   }
   return lines;

@@ -98,6 +98,12 @@ Result<std::string> read_coordinator_address(const std::string& directory) {
   return text.substr(0, text.find('\n'));
 }
 
+Result<std::string> read_http_address(const std::string& directory) {
+  RS_ASSIGN_OR_RETURN(const std::string text,
+                      read_text_file(join_url(directory, kAddressFileName)));
+  return split_nonblank_lines(text).at(1);
+}
+
 LocalCluster::LocalCluster(std::string directory, Lifetime lifetime, SignalStopSource& stop)
     : directory_(std::move(directory)),
       stop_(stop),

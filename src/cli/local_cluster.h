@@ -37,6 +37,9 @@ Result<FileDescriptor> lock_cluster_directory(const std::string& directory);
 // Returns the address of the coordinator last started in `directory`.
 Result<std::string> read_coordinator_address(const std::string& directory);
 
+// Returns the --http address of the coordinator last started in `directory`. Requires: it has one.
+Result<std::string> read_http_address(const std::string& directory);
+
 // The processes append to DIRECTORY/logs/NAME.log, are restarted when they exit, and never outlive
 // this object or this process. Not thread-safe.
 class LocalCluster {

@@ -1,6 +1,7 @@
 #include "cli/option_set.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <CLI/CLI.hpp>
 
 #include <algorithm>
@@ -47,6 +48,7 @@ CLI::Option* OptionSet::add_flag(const std::string& name, const std::string& hel
 CLI::Option* OptionSet::add_string(const Description& description, std::string& target) {
   return command_.add_option(description.name, target, description.help)
       ->type_name(description.value_name)
+      ->transform(expand_home_directory)
       ->check(check_not_empty);
 }
 
@@ -57,11 +59,12 @@ CLI::Option* OptionSet::add_strings(const Description& description,
       ->expected(1, kMaxValueCount)
       ->allow_extra_args(false)
       ->type_name(description.value_name)
+      ->transform(expand_home_directory)
       ->check(check_not_empty);
 }
 
 CLI::Option* OptionSet::add_url(const Description& description, std::string& target) {
-  return add_value(description, target, normalize_url);
+  return add_value(description, target, normalize_url)->transform(expand_home_directory);
 }
 
 Status OptionSet::apply_config_file(const std::string& path) {
@@ -78,7 +81,10 @@ Status OptionSet::apply_config_file(const std::string& path) {
     });
     if (is_overridden || arguments.empty()) continue;
     try {
-      option->add_result(arguments)->run_callback();
+      const bool is_comma_separated = name == "key" || name == "coordinator";
+      option
+          ->add_result(is_comma_separated ? std::vector{absl::StrJoin(arguments, ",")} : arguments)
+          ->run_callback();
     } catch (const CLI::Error& error) {
       return make_error(StatusCode::kInvalidArgument, "{}: {}", path, error.what());
     }

@@ -133,7 +133,8 @@ class LocalSort {
   Result<CoordinatorClient> create_client(const std::string& address) {
     return CoordinatorClient::create({.coordinator_addresses = address,
                                       .secret_file = options_.client.secret_file,
-                                      .connect_timeout = {}},
+                                      .connect_timeout = {},
+                                      .fails_on_full_state_disk = true},
                                      stop_);
   }
 
@@ -149,6 +150,7 @@ class LocalSort {
 Result<ExitStatus> run_sort(const CommandOptions& options) {
   RS_ASSIGN_OR_RETURN(proto::JobRequest request, make_job_request(options.job));
   request.set_expected_worker_count(options.worker_count);
+  request.set_stops_with_client(true);
   RS_ASSIGN_OR_RETURN(SortDirectories directories,
                       SortDirectories::locate(request.output_url(),
                                               options.worker.scratch_directories, options.dry_run));

@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstring>
+#include <filesystem>
 
 #include "base/file_descriptor.h"
 #include "cli/console.h"
@@ -92,8 +93,13 @@ std::string describe_exit(const ChildOptions& options, int wait_status) {
           ? fmt::format("{} was terminated by signal {} ({})", options.name, WTERMSIG(wait_status),
                         ::strsignal(WTERMSIG(wait_status)))
           : fmt::format("{} exited with status {}", options.name, WEXITSTATUS(wait_status));
-  if (is_error_exit(wait_status)) description += ": " + read_last_line(options.log_path);
-  return description;
+  if (!is_error_exit(wait_status)) return description;
+  // On a full disk the log lacks the child's last lines.
+  std::error_code ignored;
+  const bool is_disk_full = std::filesystem::space(options.log_path, ignored).available == 0;
+  return description + ": " +
+         (is_disk_full ? get_message(make_errno_error(ENOSPC, "write", options.log_path))
+                       : read_last_line(options.log_path));
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cerrno>
+#include <cstdlib>
 
 #include "base/file_descriptor.h"
 #include "base/memory_layout.h"
@@ -52,6 +53,12 @@ std::vector<std::string> split_nonblank_lines(std::string_view text) {
       absl::StrSplit(std::string(text), absl::ByAnyChar("\r\n"), absl::SkipWhitespace());
   for (std::string& line : lines) absl::StripAsciiWhitespace(&line);
   return lines;
+}
+
+std::string expand_home_directory(std::string path) {
+  const char* home = std::getenv("HOME");
+  if (home != nullptr && (path == "~" || path.starts_with("~/"))) path.replace(0, 1, home);
+  return path;
 }
 
 }  // namespace rangesort

@@ -1,4 +1,4 @@
-// Text files as editors save them.
+// Text files as editors save them, and paths as users type them.
 #pragma once
 
 #include <string>
@@ -15,5 +15,8 @@ Result<std::string> read_text_file(const std::string& path);
 
 // Splits at LF, CRLF or CR, trims the whitespace around each line, and omits blank lines.
 std::vector<std::string> split_nonblank_lines(std::string_view text);
+
+// Replaces a leading `~` component by $HOME, which no shell does in a file or in --option=~/path.
+std::string expand_home_directory(std::string path);
 
 }  // namespace rangesort

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/status.h"
 #include "rpc/client.pb.h"
 
 namespace rangesort {
@@ -19,8 +20,8 @@ struct SnapshotQuery {
 
 struct ClusterSnapshot {
   int64_t unix_ms = 0;
-  uint64_t epoch = 0;  // 0: this coordinator is a standby.
-  bool is_log_blocked = false;
+  uint64_t epoch = 0;                  // 0: this coordinator is a standby.
+  Status log_error;                    // Why an append or a takeover is being retried.
   std::vector<proto::JobStatus> jobs;  // In submission order.
   std::vector<proto::WorkerStatus> workers;
   std::optional<proto::JobDetails> details;

@@ -30,6 +30,7 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kPauseThreshold = 2s;
 // How long events wait for the log to tell the role, at the start and after a pause.
 constexpr auto kRoleTimeout = 1s;
+constexpr auto kInterimReplyInterval = 250ms;
 constexpr auto kSnapshotTimeout = 2s;
 constexpr auto kShutdownTimeout = 2s;
 
@@ -137,11 +138,11 @@ class Server {
   }
 
   ClusterSnapshot make_snapshot(const SnapshotQuery& query) {
-    ClusterSnapshot snapshot{.unix_ms = get_scheduler_time_ms(Clock::now())};
+    ClusterSnapshot snapshot{.unix_ms = get_scheduler_time_ms(Clock::now()),
+                             .log_error = log_error_};
     if (!leader_) return snapshot;
     const Scheduler& scheduler = leader_->get_scheduler();
     snapshot.epoch = leader_->get_epoch();
-    snapshot.is_log_blocked = leader_->is_log_blocked();
     if (query.includes_jobs) snapshot.jobs = scheduler.get_job_statuses();
     if (query.includes_workers) snapshot.workers = scheduler.get_worker_statuses();
     snapshot.details = scheduler.get_job_details(query.details_job_id);
@@ -161,6 +162,10 @@ class Server {
       if (leader_) leader_->get_scheduler().handle_tick();
     }
     if (leader_) leader_->apply_effects();
+    if (leader_ && iteration_time_ >= next_interim_reply_time_) {
+      next_interim_reply_time_ = iteration_time_ + kInterimReplyInterval;
+      leader_->send_interim_replies();
+    }
     return {};
   }
 
@@ -168,6 +173,7 @@ class Server {
   Status follow_log() {
     LogProgress progress = log_.take_progress();
     RS_RETURN_IF_ERROR(progress.fatal_error);
+    log_error_ = progress.append_error;
     if (leader_ && leader_->get_epoch() != progress.epoch) {
       leader_.reset();
       for (const auto& [session_id, role] : sessions_) message_server_->close_session(session_id);
@@ -232,7 +238,8 @@ class Server {
     } else {
       const Status error = make_error(StatusCode::kUnavailable, "coordinator {} is not the leader",
                                       format_address(message_server_->get_address()));
-      message_server_->send_frame(session_id, make_frame(make_error_reply(error)));
+      message_server_->send_frame(session_id,
+                                  make_reply_frame(make_error_reply(error), log_error_));
     }
     return true;
   }
@@ -252,7 +259,9 @@ class Server {
   const int64_t start_unix_ms_ = get_unix_ms();
   Clock::time_point iteration_time_ = start_time_;
   Clock::time_point next_tick_time_ = start_time_;
+  Clock::time_point next_interim_reply_time_ = start_time_;
   bool is_stop_requested_ = false;
+  Status log_error_;
 
   EventQueue events_;
   BackgroundThreads threads_;

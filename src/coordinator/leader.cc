@@ -6,6 +6,7 @@
 #include <utility>
 #include <variant>
 
+#include "base/fault_injection.h"
 #include "base/logging.h"
 #include "base/units.h"
 #include "coordinator/output_operation.h"
@@ -18,19 +19,31 @@ namespace {
 // Late files are only reported, so unreachable input storage must not hold up a commit.
 constexpr std::chrono::seconds kLateFileTimeout{10};
 
-std::vector<std::string> list_late_files(const proto::JobRecord& job, BackgroundThreads& threads) {
-  auto promise = std::make_shared<std::promise<Result<std::vector<std::string>>>>();
-  auto future = promise->get_future();
-  threads.start_thread(
-      [promise, request = job.request(),
-       inputs = std::vector<proto::InputFile>(job.inputs().begin(), job.inputs().end())] {
-        promise->set_value(find_late_files(request, inputs));
+// Sets late_files and input_warning of `result`.
+void report_input_changes(const proto::JobRecord& job, BackgroundThreads& threads,
+                          OutputResult& result) {
+  auto task = std::make_shared<std::packaged_task<Result<InputChanges>()>>(
+      [request = job.request(),
+       inputs = std::vector<proto::InputFile>(job.inputs().begin(),
+                                              job.inputs().end())]() -> Result<InputChanges> {
+        RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
+        return find_input_changes(request, inputs);
       });
-  Result<std::vector<std::string>> late_files = absl::DeadlineExceededError("listing timed out");
-  if (future.wait_for(kLateFileTimeout) == std::future_status::ready) late_files = future.get();
-  if (late_files.ok()) return *std::move(late_files);
-  log_warning("late files unknown job_id={}: {}", job.job_id(), get_message(late_files.status()));
-  return {};
+  auto future = task->get_future();
+  threads.start_thread([task] { (*task)(); });
+  Result<InputChanges> changes = absl::DeadlineExceededError("the listing timed out");
+  if (future.wait_for(kLateFileTimeout) == std::future_status::ready) changes = future.get();
+  if (!changes.ok()) {
+    result.late_files.assign(job.late_files().begin(), job.late_files().end());
+    result.input_warning =
+        "late files are unknown until the job is submitted again: " + get_message(changes.status());
+    return;
+  }
+  result.late_files = std::move(changes->late_urls);
+  if (changes->modified_urls.empty()) return;
+  result.input_warning = fmt::format(
+      "file_count={} changed after being read, first path={}; the output has the earlier content",
+      changes->modified_urls.size(), changes->modified_urls[0]);
 }
 
 OutputResult run_output_operation(const OutputOperation& operation, const std::string& epoch_id,
@@ -39,7 +52,7 @@ OutputResult run_output_operation(const OutputOperation& operation, const std::s
   if (!storage.ok()) return {.status = storage.status()};
   OutputResult result = execute_output_operation(**storage, operation, epoch_id, get_unix_ms());
   if (operation.kind == OutputOperation::Kind::kCheck && result.status.ok()) {
-    result.late_files = list_late_files(operation.job, threads);
+    report_input_changes(operation.job, threads, result);
   }
   return result;
 }
@@ -61,6 +74,12 @@ proto::ClientReply make_error_reply(const Status& status) {
   reply.set_error_code(static_cast<int32_t>(status.code()));
   reply.set_error_message(get_message(status));
   return reply;
+}
+
+Frame make_reply_frame(proto::ClientReply reply, const Status& log_error) {
+  reply.set_log_error_code(static_cast<int32_t>(log_error.code()));
+  reply.set_log_error_message(get_message(log_error));
+  return make_frame(reply);
 }
 
 Leader::Leader(Services services, const SchedulerOptions& options, proto::PersistentState state,
@@ -216,7 +235,16 @@ void Leader::send_reply(RequestId request_id, proto::ClientReply reply) {
     reply = make_error_reply(make_blocked_log_error());
   }
   reply.set_may_be_stale(may_be_stale && !reply.has_batch());
-  services_.server.send_frame(session_id, make_frame(reply));
+  services_.server.send_frame(session_id, make_reply_frame(std::move(reply), log_error_));
+}
+
+void Leader::send_interim_replies() {
+  for (const auto& [request_id, pending] : pending_requests_) {
+    proto::ClientReply reply;
+    reply.set_is_interim(true);
+    reply.set_batch_progress(scheduler_.compute_batch_progress(request_id));
+    services_.server.send_frame(pending.session_id, make_reply_frame(std::move(reply), log_error_));
+  }
 }
 
 void Leader::apply_effect(SendMessage& effect) {

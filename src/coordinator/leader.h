@@ -19,6 +19,7 @@
 namespace rangesort {
 
 proto::ClientReply make_error_reply(const Status& status);
+Frame make_reply_frame(proto::ClientReply reply, const Status& log_error);
 
 // Used only on the scheduler thread. Storage work runs on background threads, and its results are
 // dropped if the Leader has been destroyed by then. Must be owned by a shared_ptr.
@@ -41,6 +42,9 @@ class Leader : public std::enable_shared_from_this<Leader> {
   void handle_log_progress(const LogProgress& progress);
   void handle_request(SessionId session_id, const proto::ClientRequest& request);
   void handle_client_closed(SessionId session_id);
+
+  // Sends an interim reply for each request that has no final one yet.
+  void send_interim_replies();
 
   // Performs the effects of all events since the last call.
   void apply_effects();

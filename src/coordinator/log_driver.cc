@@ -134,6 +134,7 @@ Status LogDriver::run_roles() {
     status = take_over();
     while (is_transient(status)) {
       log_warning("state log takeover failed, retrying: {}", get_message(status));
+      update_progress([&] { progress_.append_error = status; });
       if (!sleep_until(Clock::now() + options_.poll_interval)) return absl::CancelledError();
       status = take_over();
     }
@@ -145,7 +146,7 @@ Status LogDriver::run_roles() {
     if (status.ok()) status = lead_epochs();
     if (is_fatal(status) || absl::IsCancelled(status)) return status;
     update_progress([&] {
-      progress_ = {};
+      progress_ = {.append_error = is_fenced(status) ? Status() : status};
       write_start_time_.reset();
       is_standby_ = true;
     });
@@ -167,6 +168,7 @@ Status LogDriver::watch_leader(bool has_read_log) {
       log_warning("state log read failed, retrying: {}", get_message(error));
     }
     previous_error = error;
+    if (has_advanced.value_or(false)) update_progress([&] { progress_.append_error = {}; });
     has_read_log = has_read_log || error.ok();
     idle_poll_count = has_advanced.value_or(true) ? 0 : idle_poll_count + 1;
     if (idle_poll_count >= get_takeover_poll_count()) return {};
@@ -178,6 +180,7 @@ Status LogDriver::watch_leader(bool has_read_log) {
 }
 
 Status LogDriver::take_over() {
+  update_progress([&] { write_start_time_ = Clock::now(); });
   RS_RETURN_IF_ERROR(inject_fault("coordinator.before_log.epoch"));
   RS_RETURN_IF_ERROR(measure_write([&] { return log_.take_over(generate_random_id()); }));
   return inject_fault("coordinator.after_log.epoch");

@@ -37,7 +37,7 @@ struct LogProgress {
   std::optional<Election> election;  // Set in the first progress of an epoch.
   uint64_t durable_sequence = 0;     // The number of this epoch's records that are durable.
   uint64_t confirmation = 0;         // See request_confirmation.
-  Status append_error;               // Why the current append is late, if it is.
+  Status append_error;               // Why the current append or takeover is late, if it is.
   Status fatal_error;                // The driver has stopped.
 };
 

@@ -47,10 +47,6 @@ std::string format_label(std::string_view name, std::string_view value) {
   return fmt::format(R"({}="{}")", name, value);
 }
 
-double get_end_unix_seconds(const Job& job) {
-  return job.submit_unix_ms() / 1000.0 + job.elapsed_seconds();
-}
-
 void write_worker_metrics(MetricWriter& writer, const std::vector<Worker>& workers) {
   writer.start_metric("workers", "Workers by state.");
   for (const char* state : {"alive", "suspect", "draining", "drained", "lost"}) {
@@ -86,7 +82,7 @@ void write_job_totals(MetricWriter& writer, const std::vector<Job>& jobs) {
   double success_seconds = 0;
   for (const Job& job : jobs) {
     if (job.state() != proto::SUCCEEDED) continue;
-    success_seconds = std::max(success_seconds, get_end_unix_seconds(job));
+    success_seconds = std::max(success_seconds, job.estimated_finish_unix_ms() / 1000.0);
   }
   writer.add_metric("last_success_timestamp_seconds", "When a job last succeeded, or 0.",
                     success_seconds);
@@ -111,7 +107,7 @@ void write_job_metrics(MetricWriter& writer, const std::vector<const Job*>& jobs
     }
   };
   add_metric("job_progress_ratio", "Progress from 0 to 1.", &Job::progress);
-  add_metric("job_elapsed_seconds", "Time since submission.", &Job::elapsed_seconds);
+  add_metric("job_elapsed_seconds", "Time spent queued or running.", &Job::elapsed_seconds);
   add_metric("job_input_bytes", "Size of the input.", &Job::input_bytes);
   add_metric("job_running", "1 if the job is running.",
              [](const Job& job) { return job.state() == proto::RUNNING; });
@@ -162,7 +158,7 @@ std::string format_metrics(const ClusterSnapshot& snapshot) {
 
   writer.add_metric("epoch", "Increases with each restart or takeover.", snapshot.epoch);
   writer.add_metric("state_log_blocked", "1 while writes to --state fail.",
-                    snapshot.is_log_blocked);
+                    !snapshot.log_error.ok());
   write_worker_metrics(writer, snapshot.workers);
   write_job_totals(writer, snapshot.jobs);
   const std::vector<const Job*> reported_jobs = select_reported_jobs(snapshot.jobs);

@@ -69,7 +69,7 @@ const char* get_role_name(const ClusterSnapshot& snapshot) {
 }
 
 HttpResponse make_health_response(const ClusterSnapshot& snapshot) {
-  if (snapshot.is_log_blocked) return make_error_response(503, "the state log cannot be written");
+  if (!snapshot.log_error.ok()) return make_error_response(503, "the state log cannot be written");
   return make_json_response({{"role", get_role_name(snapshot)}});
 }
 
@@ -78,12 +78,15 @@ HttpResponse make_metrics_response(const ClusterSnapshot& snapshot) {
 }
 
 HttpResponse make_status_response(const ClusterSnapshot& snapshot) {
-  return make_json_response({{"role", get_role_name(snapshot)},
-                             {"epoch", snapshot.epoch},
-                             {"version", get_program_version()},
-                             {"time", format_timestamp(snapshot.unix_ms)},
-                             {"jobs", convert_to_json_array(snapshot.jobs)},
-                             {"workers", convert_to_json_array(snapshot.workers)}});
+  return make_json_response(
+      {{"role", get_role_name(snapshot)},
+       {"epoch", snapshot.epoch},
+       {"version", get_program_version()},
+       {"time", format_timestamp(snapshot.unix_ms)},
+       {"state_log_error",
+        snapshot.log_error.ok() ? Json() : Json(get_message(snapshot.log_error))},
+       {"jobs", convert_to_json_array(snapshot.jobs)},
+       {"workers", convert_to_json_array(snapshot.workers)}});
 }
 
 // `snapshot` has either the details of `job_id` or the statuses of all jobs.

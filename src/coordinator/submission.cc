@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/fault_injection.h"
+#include "base/parallel.h"
 #include "base/random_id.h"
 #include "dataset/extents.h"
 #include "dataset/input_listing.h"
@@ -68,7 +69,11 @@ Result<Submission> inspect_submission(const proto::JobRequest& request) {
   } else {
     submission.inputs = listing.status();
   }
-  RS_RETURN_IF_ERROR(convert_to_refusal(inspect_output(submission)));
+  if (const Status status = convert_to_refusal(inspect_output(submission)); !status.ok()) {
+    // Its mounts and credentials may differ from the client's.
+    return make_error(status.code(), "the coordinator cannot use the output: {}",
+                      get_message(status));
+  }
   RS_RETURN_IF_ERROR(inject_fault("coordinator.after_inspection", request.output_url()));
   return submission;
 }
@@ -82,6 +87,11 @@ Result<std::string> read_sample_keys(const Submission& submission) {
   for (const proto::InputFile& file : *submission.inputs) {
     if (file.size_bytes() > 0) *extents.Add() = make_extent(file, 0, file.size_bytes());
   }
+  RS_RETURN_IF_ERROR(convert_to_refusal(
+      run_in_parallel(extents.size(), kStorageConcurrency, [&](size_t index, size_t) {
+        std::byte first_byte{};
+        return read_file_range(extents[static_cast<int>(index)].file(), 0, {&first_byte, 1});
+      })));
   const uint64_t record_count = get_total_bytes(extents) / record_size;
   const uint64_t key_count = std::min(kSampleKeyCount, record_count);
   std::vector<std::byte> record(record_size);

@@ -13,6 +13,7 @@ namespace rangesort {
 Result<Submission> inspect_submission(const proto::JobRequest& request);
 
 // Returns the concatenated normalized keys of a few evenly spaced input records, for a dry run.
+// Returns kInvalidArgument if any input file is unreadable.
 Result<std::string> read_sample_keys(const Submission& submission);
 
 }  // namespace rangesort

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 #include <string_view>
 #include <tuple>
 
@@ -71,6 +72,11 @@ Status check_expansion(const proto::JobRequest& request, const std::string& url,
     }
   }
   if (!expansion.files.empty() || !expansion.sorted_outputs.empty()) return absl::OkStatus();
+  std::error_code ignored;
+  const bool is_directory = is_s3_url(url) ? !expansion.is_glob && !expansion.hidden_urls.empty()
+                                           : std::filesystem::is_directory(url, ignored);
+  // Among several URLs, an empty directory is more likely a missing mount than an empty dataset.
+  if (is_directory && request.allow_empty() && request.input_urls_size() == 1) return {};
   if (expansion.hidden_urls.empty()) return make_refusal(url, "matches no file");
   return make_refusal(url,
                       "matches no file; names starting with '.' or '_' are skipped, such as {}",
@@ -176,18 +182,24 @@ Result<InputListing> list_inputs(const proto::JobRequest& request) {
   return listing;
 }
 
-Result<std::vector<std::string>> find_late_files(
-    const proto::JobRequest& request, const std::vector<proto::InputFile>& pinned_files) {
+Result<InputChanges> find_input_changes(const proto::JobRequest& request,
+                                        const std::vector<proto::InputFile>& pinned_files) {
   RS_ASSIGN_OR_RETURN(const std::vector<UrlExpansion> expansions, expand_input_urls(request));
-  absl::flat_hash_set<std::string_view> known_urls;
-  for (const proto::InputFile& file : pinned_files) known_urls.insert(file.url());
-  std::vector<std::string> late_urls;
+  absl::flat_hash_map<std::string_view, const proto::InputFile*> known_files;
+  for (const proto::InputFile& file : pinned_files) known_files[file.url()] = &file;
+  InputChanges changes;
   for (const UrlExpansion& expansion : expansions) {
     for (const proto::InputFile& file : expansion.files) {
-      if (known_urls.insert(file.url()).second) late_urls.push_back(file.url());
+      const auto [entry, is_late] = known_files.try_emplace(file.url(), &file);
+      if (is_late) {
+        changes.late_urls.push_back(file.url());
+      } else if (entry->second->size_bytes() != file.size_bytes() ||
+                 entry->second->version() != file.version()) {
+        changes.modified_urls.push_back(file.url());
+      }
     }
   }
-  return late_urls;
+  return changes;
 }
 
 }  // namespace rangesort

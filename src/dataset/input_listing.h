@@ -23,9 +23,14 @@ struct InputListing {
 // file and the cause; kUnavailable means that storage could not be reached.
 Result<InputListing> list_inputs(const proto::JobRequest& request);
 
-// Returns the URLs of the files that `request.input_urls` match now and that are not in
-// `pinned_files`, in input order. Validates nothing: a URL may match no file any more.
-Result<std::vector<std::string>> find_late_files(const proto::JobRequest& request,
-                                                 const std::vector<proto::InputFile>& pinned_files);
+struct InputChanges {
+  std::vector<std::string> late_urls;      // Of files that are not pinned.
+  std::vector<std::string> modified_urls;  // Of pinned files with another size or version.
+};
+
+// Compares the files that `request.input_urls` match now with `pinned_files`. Validates nothing: a
+// URL may match no file any more. Both lists are in input order.
+Result<InputChanges> find_input_changes(const proto::JobRequest& request,
+                                        const std::vector<proto::InputFile>& pinned_files);
 
 }  // namespace rangesort

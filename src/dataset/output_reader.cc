@@ -33,19 +33,24 @@ class ReadAheadPipeline {
   ReadAheadPipeline(uint32_t record_size, const RecordConsumer& consume)
       : record_size_(record_size), consume_(consume) {}
 
-  // `range` and `file` must outlive the pipeline.
+  // With `checks_remainder`, a part at offset 0 has its whole file checked. `range` and `file`
+  // must outlive the pipeline.
   Status add_part(const ManifestRange& range, const proto::InputFile& file, uint64_t offset_bytes,
-                  uint64_t end_bytes) {
-    const bool is_whole_file = end_bytes - offset_bytes == range.size_bytes;
-    while (offset_bytes < end_bytes) {
+                  uint64_t end_bytes, bool checks_remainder) {
+    const bool is_whole_file =
+        offset_bytes == 0 && (checks_remainder || end_bytes == range.size_bytes);
+    while (offset_bytes < (is_whole_file ? range.size_bytes : end_bytes)) {
       if (chunks_.size() == kReadAheadChunkCount) RS_RETURN_IF_ERROR(consume_next_chunk());
+      const bool is_selected = offset_bytes < end_bytes;
       const uint64_t size_bytes =
-          std::min(get_read_size(kChunkBytes, record_size_), end_bytes - offset_bytes);
+          std::min(get_read_size(kChunkBytes, record_size_),
+                   (is_selected ? end_bytes : range.size_bytes) - offset_bytes);
       if (spare_buffer_.size() < size_bytes) {
         RS_ASSIGN_OR_RETURN(spare_buffer_, AlignedBuffer::allocate(size_bytes));
       }
       Chunk& chunk = chunks_.emplace_back(Chunk{
           .range = is_whole_file ? &range : nullptr,
+          .is_selected = is_selected,
           .extent = make_extent(file, offset_bytes, size_bytes),
           .buffer = std::move(spare_buffer_),
       });
@@ -63,6 +68,7 @@ class ReadAheadPipeline {
  private:
   struct Chunk {
     const ManifestRange* range;  // Null unless the whole file is read.
+    bool is_selected;            // Otherwise it is read only for its checksum.
     proto::Extent extent;
     AlignedBuffer buffer;
     std::future<Result<uint64_t>> checksum;  // Last, so that destruction first waits for the read.
@@ -87,7 +93,7 @@ class ReadAheadPipeline {
       RS_RETURN_IF_ERROR(check_range_checksum(*chunk.range, extent.file().url(),
                                               std::exchange(file_checksum_, 0)));
     }
-    RS_RETURN_IF_ERROR(consume_(chunk.get_records()));
+    if (chunk.is_selected) RS_RETURN_IF_ERROR(consume_(chunk.get_records()));
     spare_buffer_ = std::move(chunk.buffer);
     chunks_.pop_front();
     return absl::OkStatus();
@@ -126,7 +132,8 @@ class ManifestOutputReader final : public OutputReader {
     if (selection.shard) {
       RS_ASSIGN_OR_RETURN(interval, locate_shard(*selection.shard, interval, locator));
     }
-    return interval.begin < interval.end ? read_interval(interval, locator, consume)
+    const bool has_key = selection.prefix_key || selection.from_key || selection.to_key;
+    return interval.begin < interval.end ? read_interval(interval, !has_key, locator, consume)
                                          : absl::OkStatus();
   }
 
@@ -170,7 +177,7 @@ class ManifestOutputReader final : public OutputReader {
     return RecordInterval{begin, end};
   }
 
-  Status read_interval(RecordInterval interval, RecordLocator& locator,
+  Status read_interval(RecordInterval interval, bool checks_remainder, RecordLocator& locator,
                        const RecordConsumer& consume) const {
     size_t range_index = locator.find_range_index(interval.begin);
     RS_ASSIGN_OR_RETURN(const std::span<const proto::InputFile> files,
@@ -182,7 +189,7 @@ class ManifestOutputReader final : public OutputReader {
       const uint64_t begin = std::max(interval.begin, range_start) - range_start;
       const uint64_t end = std::min(interval.end - range_start, range.record_count);
       RS_RETURN_IF_ERROR(pipeline.add_part(range, file, begin * manifest_.record_size,
-                                           end * manifest_.record_size));
+                                           end * manifest_.record_size, checks_remainder));
     }
     return pipeline.consume_remaining_chunks();
   }

@@ -50,7 +50,8 @@ class OutputReader {
 
   // Returns kInvalidArgument for an invalid key or shard. Checks the existence and size of all
   // files that it needs before the first call of `consume`. A file that is read in full is checked
-  // against its checksum before its last records are passed on.
+  // against its checksum before its last records are passed on. A shard of the whole output also
+  // reads and checks the rest of a file that starts in it, so all shards together check every file.
   virtual Status read_records(const RecordSelection& selection,
                               const RecordConsumer& consume) const = 0;
 };

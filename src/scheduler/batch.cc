@@ -77,6 +77,11 @@ void Batch::handle_attempt_end(const RunningAttempt& attempt, const proto::TaskR
   }
 }
 
+double Batch::compute_progress() const {
+  const double remaining_count = tasks_.get_needed_count() - tasks_.sum_progress();
+  return reply_.results().empty() ? 1 : 1 - remaining_count / reply_.results_size();
+}
+
 std::optional<proto::BatchReply> Batch::take_reply() {
   if (!has_failed_ && tasks_.get_needed_count() > 0) return std::nullopt;
   return std::move(reply_);

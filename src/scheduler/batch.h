@@ -16,6 +16,8 @@ class Batch {
   TaskSet& get_tasks() { return tasks_; }
   // `result` is null if the session ended.
   void handle_attempt_end(const RunningAttempt& attempt, const proto::TaskResult* result);
+  // Returns a fraction from 0 to 1.
+  double compute_progress() const;
   // Returns the reply once every task has a result or one has failed for good.
   std::optional<proto::BatchReply> take_reply();
 

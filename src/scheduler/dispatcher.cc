@@ -217,6 +217,11 @@ void Dispatcher::start_batch(RequestId request_id, const proto::BatchRequest& re
   batches_[batch_id] = {request_id, std::make_unique<Batch>(context_, workers_, batch_id, request)};
 }
 
+double Dispatcher::compute_batch_progress(RequestId request_id) const {
+  const auto pending = batches_.find(get_batch_id(request_id));
+  return pending == batches_.end() ? 0 : pending->second.batch->compute_progress();
+}
+
 const proto::JobDetails* Dispatcher::find_details(const std::string& job_id) const {
   const auto match =
       std::ranges::find(recent_details_, job_id, &std::pair<std::string, proto::JobDetails>::first);

@@ -24,6 +24,7 @@ class Dispatcher {
   void dispatch_work();
 
   void start_batch(RequestId request_id, const proto::BatchRequest& request);
+  double compute_batch_progress(RequestId request_id) const;
   void abandon_batch(RequestId request_id) { batches_.erase(get_batch_id(request_id)); }
   // Ends the job's execution, if it has one, and then the job.
   void end_job(const proto::JobRecord& job, proto::JobState state,

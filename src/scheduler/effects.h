@@ -67,6 +67,7 @@ struct OutputResult {
   Manifest manifest = Manifest::kAbsent;
   std::vector<uint32_t> missing_range_indexes;
   std::vector<std::string> late_files;
+  std::string input_warning;  // As in JobRecord.
 };
 
 // A line for the process log.

@@ -9,8 +9,6 @@
 namespace rangesort {
 namespace {
 
-constexpr int kMaxLateFiles = 1000;
-
 bool is_same_job(const proto::JobRequest& left, const proto::JobRequest& right) {
   return std::ranges::equal(left.input_urls(), right.input_urls()) && left.key() == right.key() &&
          left.record_size() == right.record_size();
@@ -54,6 +52,7 @@ Result<const proto::JobRecord*> JobRegistry::admit_submission(Submission& submis
   const bool is_in_use = latest != nullptr && !latest->released();
   if (submission.published_job &&
       !(is_in_use && latest->job_id() == submission.published_job->job_id())) {
+    submission.notices.emplace_back("the job had already finished; its output is unchanged");
     return attach_to_published_job(submission);
   }
   if (!is_in_use) {
@@ -83,6 +82,11 @@ Result<const proto::JobRecord*> JobRegistry::admit_submission(Submission& submis
       return create_job(submission, latest);
     }
   }
+  if (request.range_count() != latest->request().range_count() ||
+      request.range_size_bytes() != latest->request().range_size_bytes()) {
+    submission.notices.push_back(fmt::format(
+        "job_id={} keeps the --ranges or --range-size of its first submission", latest->job_id()));
+  }
   return attach_to_job(*latest, submission);
 }
 
@@ -99,6 +103,8 @@ Result<const proto::JobRecord*> JobRegistry::attach_to_job(const proto::JobRecor
     proto::JobRecord update;
     update.set_state(proto::QUEUED);
     update.set_end_unix_ms(0);
+    update.set_stopped_ms(job.stopped_ms() +
+                          std::max<int64_t>(context_.get_time() - job.end_unix_ms(), 0));
     update.set_deadline_unix_ms(request.deadline_unix_ms());
     set_job_state(job, std::move(update));
     context_.record_event(job, "job_resumed", "submitted again");
@@ -174,11 +180,12 @@ void JobRegistry::update_late_files(const proto::JobRecord& job, const proto::Jo
   for (const proto::InputFile& file : pinned.inputs()) pinned_urls.insert(file.url());
   proto::LogRecord record;
   for (const proto::InputFile& file : *submission.inputs) {
-    if (pinned_urls.contains(file.url()) || record.job().late_files_size() >= kMaxLateFiles)
-      continue;
-    record.mutable_job()->add_late_files(file.url());
+    if (!pinned_urls.contains(file.url())) record.mutable_job()->add_late_files(file.url());
   }
-  if (std::ranges::equal(record.job().late_files(), job.late_files())) return;
+  const bool clears_warning =
+      !job.input_warning().empty() && describe_input_change(pinned, submission).empty();
+  if (!clears_warning && std::ranges::equal(record.job().late_files(), job.late_files())) return;
+  if (clears_warning) record.mutable_job()->set_input_warning("");
   record.set_replaces_late_files(true);
   record.mutable_job()->set_job_id(job.job_id());
   context_.append_record(std::move(record));

@@ -275,6 +275,7 @@ void JobExecution::commit_output() {
   record.set_replaces_late_files(true);
   record.mutable_job()->set_job_id(job_.job_id());
   record.mutable_job()->set_commit_decided(true);
+  record.mutable_job()->set_input_warning(result->input_warning);
   record.mutable_job()->mutable_late_files()->Add(result->late_files.begin(),
                                                   result->late_files.end());
   barrier_sequence_ = context_.append_record(std::move(record));

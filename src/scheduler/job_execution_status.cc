@@ -4,29 +4,28 @@
 
 #include "scheduler/job_execution.h"
 #include "scheduler/persistent_state.h"
+#include "scheduler/status_builder.h"
 
 namespace rangesort {
 namespace {
 
-constexpr double kMapShareOfTime = 0.45;
 constexpr double kMinProgressForEstimate = 0.01;
 
 }  // namespace
 
 double JobExecution::compute_progress() {
-  const auto get_fraction = [&](proto::TaskKind kind, double completed_count, uint64_t total) {
+  const auto sum_progress = [&](proto::TaskKind kind) -> double {
     const TaskSet* tasks = find_task_set(kind);
-    const double running_count = tasks == nullptr ? 0 : tasks->sum_progress();
-    return total == 0 ? 0 : std::min(1.0, (completed_count + running_count) / total);
+    return tasks == nullptr ? 0 : tasks->sum_progress();
   };
-  return kMapShareOfTime * get_fraction(proto::MAP_TASK, job_.runs_size(), job_.maps().total()) +
-         (1 - kMapShareOfTime) *
-             get_fraction(proto::REDUCE_TASK, job_.accepted_files_size(), job_.reduces().total());
+  return compute_job_progress(job_, sum_progress(proto::MAP_TASK),
+                              sum_progress(proto::REDUCE_TASK));
 }
 
 std::string JobExecution::get_blocked_reason() {
   if (const Status error = context_.get_storage_error(job_.job_id()); !error.ok()) {
-    return "storage is unavailable: " + get_message(error);
+    return fmt::format("{}storage is unavailable: {}", context_.is_log_blocked() ? "state " : "",
+                       get_message(error));
   }
   if (get_phase(job_) == proto::COMMIT) return {};
   size_t usable_count = 0;

@@ -41,11 +41,17 @@ void JobRegistry::set_job_state(const proto::JobRecord& job, proto::JobRecord up
 }
 
 void JobRegistry::start_job(const proto::JobRecord& job) {
+  proto::JobRecord update;
   if (job.state() == proto::RUNNING) {
+    if (job.request().stops_with_client()) {
+      int64_t stopped_ms = context_.get_time() - job.submit_unix_ms();
+      for (const auto& [phase, duration_ms] : job.phase_ms()) stopped_ms -= duration_ms;
+      update.set_stopped_ms(std::max<int64_t>(stopped_ms, 0));
+      context_.update_job(job, std::move(update));
+    }
     return context_.record_event(job, "coordinator_started",
                                  fmt::format("epoch={}", context_.get_options().epoch));
   }
-  proto::JobRecord update;
   update.set_state(proto::RUNNING);
   set_job_state(job, std::move(update));
 }

@@ -54,7 +54,8 @@ class Scheduler::Implementation {
   Status cancel_job(const proto::JobRecord& job) {
     if (job.state() == proto::SUCCEEDED || job.commit_decided()) {
       return make_error(StatusCode::kFailedPrecondition,
-                        "job_id={} cannot be cancelled: its output is committed", job.job_id());
+                        "job_id={} cannot be cancelled: its output is committed{}", job.job_id(),
+                        job.state() == proto::FAILED ? "; submit it again to publish it" : "");
     }
     if (job.state() != proto::CANCELLED) dispatcher.end_job(job, proto::CANCELLED);
     return {};
@@ -225,6 +226,10 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
   reply.set_scratch_free_bytes(sum_scratch_free_bytes(implementation_->workers, reply.plan()));
   reply.set_worker_count(capacities.size());
   return reply;
+}
+
+double Scheduler::compute_batch_progress(RequestId request_id) const {
+  return implementation_->dispatcher.compute_batch_progress(request_id);
 }
 
 std::vector<proto::JobStatus> Scheduler::get_job_statuses() const {

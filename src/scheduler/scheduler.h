@@ -65,6 +65,8 @@ class Scheduler {
   // Fills all of a dry run's reply but `sampled_keys` and `probes`.
   Result<proto::DryRunReply> plan_dry_run(const Submission& submission) const;
 
+  // Returns a fraction from 0 to 1, or 0 if the request has no running batch.
+  double compute_batch_progress(RequestId request_id) const;
   std::vector<proto::JobStatus> get_job_statuses() const;
   std::vector<proto::WorkerStatus> get_worker_statuses() const;
   std::optional<proto::JobDetails> get_job_details(const std::string& job_id) const;

@@ -8,6 +8,17 @@
 
 namespace rangesort {
 
+double compute_job_progress(const proto::JobRecord& job, double running_map_count,
+                            double running_reduce_count) {
+  constexpr double kMapShareOfTime = 0.45;
+  const auto get_fraction = [](double task_count, uint64_t total) {
+    return total == 0 ? 0 : std::min(1.0, task_count / total);
+  };
+  return kMapShareOfTime * get_fraction(job.runs_size() + running_map_count, job.maps().total()) +
+         (1 - kMapShareOfTime) *
+             get_fraction(job.accepted_files_size() + running_reduce_count, job.reduces().total());
+}
+
 proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState durable_state,
                                   int64_t now_ms) {
   proto::JobStatus status;
@@ -20,10 +31,12 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   const proto::Phase phase = get_phase(job);
   status.set_phase(phase == proto::DONE && is_unfinished(state) ? proto::COMMIT : phase);
   const int64_t end_ms = is_unfinished(job.state()) ? now_ms : job.end_unix_ms();
-  status.set_elapsed_seconds(std::max<int64_t>(end_ms - job.submit_unix_ms(), 0) / 1000.0);
+  status.set_elapsed_seconds(
+      std::max<int64_t>(end_ms - job.submit_unix_ms() - job.stopped_ms(), 0) / 1000.0);
+  status.set_stopped_seconds(job.stopped_ms() / 1000.0);
   status.set_submit_unix_ms(job.submit_unix_ms());
   status.set_input_bytes(job.input_bytes());
-  status.set_progress(job.state() == proto::SUCCEEDED ? 1 : 0);
+  status.set_progress(job.state() == proto::SUCCEEDED ? 1 : compute_job_progress(job, 0, 0));
   if (job.state() == proto::SUCCEEDED) status.set_estimated_finish_unix_ms(end_ms);
   if (job.deadline_unix_ms() != 0) status.set_deadline_unix_ms(job.deadline_unix_ms());
 
@@ -36,6 +49,7 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   status.mutable_workers()->set_lost(job.lost_worker_count());
   status.set_rejected_stale_commits(job.rejected_attempt_ids_size());
   *status.mutable_late_files() = job.late_files();
+  status.set_input_warning(job.input_warning());
   status.set_reexecuted_bytes(job.reexecuted_bytes());
   status.set_shuffle_bytes(job.shuffle_bytes());
   status.set_slot_bytes(job.plan().slot_bytes());

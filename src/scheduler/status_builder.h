@@ -5,6 +5,10 @@
 
 namespace rangesort {
 
+// Returns a fraction from 0 to 1. The arguments are the summed fractions of the running tasks.
+double compute_job_progress(const proto::JobRecord& job, double running_map_count,
+                            double running_reduce_count);
+
 // Fills what the record holds. `durable_state` is the state that clients may be told.
 proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState durable_state,
                                   int64_t now_ms);

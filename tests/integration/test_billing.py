@@ -81,6 +81,18 @@ def test_reader_and_command_agree_on_shards(cluster):
                 "read", url, "--shard", f"{index}/7", *options).stdout
 
 
+@pytest.mark.parametrize("range_index", [0, 3, 5])
+def test_one_shard_detects_corruption_of_a_file_that_several_share(cluster, range_index):
+    job = publish_records(cluster, make_skewed_records(hot_fraction=0))
+    url = damage_range(job, range_index, "corrupt")
+    results = [cluster.run_command("read", get_output_url(job), "--shard", f"{index}/17",
+                                   expected_status=None) for index in range(17)]
+    [shard_index] = [index for index, result in enumerate(results) if result.returncode != 0]
+    assert url in results[shard_index].stderr
+    with pytest.raises(rangesort.DataLossError, match="checksum="):
+        list(rangesort.SortedOutput(get_output_url(job)).read_arrays(shard=(shard_index, 17)))
+
+
 def test_reader_refuses_invalid_arguments(cluster, storage):
     job = publish_records(cluster, make_random_records(0))
     output = rangesort.SortedOutput(get_output_url(job))

@@ -150,3 +150,22 @@ def test_invalid_file_is_refused(cluster, storage, option, content, expected_mes
     storage.write_file("file", content)
     result = cluster.run_command(*SORT.split(), option, "file", expected_status=2)
     assert expected_message in result.stderr
+
+
+def test_config_takes_home_paths_and_an_array_of_key_fields(cluster, storage):
+    job = create_job(storage, make_records(3000))
+    storage.write_file("list.txt", b"~/input\n")
+    storage.write_file("job.toml", f'input_list = "~/list.txt"\noutput = "~/output"\n'
+                                   f'scratch = ["~/scratch"]\nkey = {KEY.split(",")}'.encode())
+    cluster.run_command("sort", "--config=~/job.toml", "--workers", 1,
+                        environment={"HOME": str(storage.root)})
+    check_output(job)
+    assert not (storage.root / "~").exists()
+
+
+def test_empty_directory_needs_allow_empty_and_an_absent_one_is_refused(cluster, storage):
+    cluster.run_command(*SORT.split(), "--workers", 1, "--allow-empty", expected_status=2)
+    (storage.root / "input").mkdir()
+    cluster.run_command(*SORT.split(), "--workers", 1, expected_status=2)
+    cluster.run_command(*SORT.split(), "--workers", 1, "--allow-empty")
+    assert json.loads(storage.read_file("output/_manifest.json"))["ranges"] == []

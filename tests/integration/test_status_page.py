@@ -161,6 +161,12 @@ def test_page_selects_jobs_and_reports_coordinator_outage(cluster, storage, page
     wait_until(lambda: not page.get_text("#connection-alert"), "the page reconnects")
 
 
+def test_page_reports_unwritable_state_log_without_any_job(cluster, page):
+    api = HttpApi(cluster, faults="coordinator.lease=enospc")
+    page.open(api)
+    page.wait_for_text("#state-alert", "No space left on device")
+
+
 def test_lost_worker_is_visible_among_1000(cluster, storage, page):
     api = HttpApi(cluster)
     cluster.start(1)

@@ -32,11 +32,15 @@ function renderAlerts(job) {
   if (job.error) {
     const {code, message, path, worker, retryable} = job.error;
     addAlert('bad', [`${code}: ${message}`, path && `Path: ${path}`, worker && `Worker: ${worker}`,
-      retryable && 'Fix the cause and submit the same job again to resume it.']
+      retryable && job.phase !== 'done' && 'Fix the cause and submit the same job again to resume it.']
       .filter(Boolean).join('\n'));
   }
   if (job.blocked_reason) addAlert('warning', `Blocked: ${job.blocked_reason}`);
-  if (job.deadline_at_risk) addAlert('warning', `The deadline, ${formatTime(job.deadline)} UTC, is at risk.`);
+  if (job.deadline_at_risk) {
+    const verdict = job.state === 'succeeded' ? 'was missed' : 'is at risk';
+    addAlert('warning', `The deadline, ${formatTime(job.deadline)} UTC, ${verdict}.`);
+  }
+  if (job.input_warning) addAlert('warning', `Input: ${job.input_warning}`);
   if (job.late_files.length > 0) {
     addAlert('warning', [`Late input files, not in this output: ${formatCount(job.late_files.length)}`,
       ...job.late_files.slice(0, 10)].join('\n'));
@@ -46,9 +50,7 @@ function renderAlerts(job) {
 
 function describeDeadline(job) {
   if (!job.deadline) return ['none', ''];
-  const finishMs = job.state === 'succeeded' ?
-    Date.parse(job.submit_time) + 1000 * job.elapsed_seconds : Date.parse(job.estimated_finish_time);
-  const marginSeconds = (Date.parse(job.deadline) - finishMs) / 1000;
+  const marginSeconds = (Date.parse(job.deadline) - Date.parse(job.estimated_finish_time)) / 1000;
   const caption = `${formatTime(job.deadline)} UTC`;
   if (Number.isNaN(marginSeconds)) return ['no estimate', caption];
   return [`${formatDuration(Math.abs(marginSeconds))} ${marginSeconds < 0 ? 'late' : 'early'}`, caption];
@@ -141,6 +143,9 @@ function renderPage() {
   const nowMs = Date.parse(status.time);
   const role = status.role === 'leader' ? `leader, epoch ${status.epoch}` : 'standby: open the page of the leader';
   getElement('coordinator').textContent = `${role} · version ${status.version} · ${formatTime(status.time)} UTC`;
+  getElement('state-alert').hidden = !status.state_log_error;
+  getElement('state-alert').textContent =
+    `No job starts or ends until the state log (--state) can be written: ${status.state_log_error}`;
 
   const filter = getElement('worker-filter').value.trim();
   const workers = status.workers.filter((worker) => `${worker.worker_id} ${worker.address}`.includes(filter));
