@@ -8,6 +8,7 @@
 #include "base/random_id.h"
 #include "dataset/extents.h"
 #include "dataset/input_listing.h"
+#include "dataset/output_reader.h"
 #include "dataset/publication.h"
 #include "sort/record_layout.h"
 #include "storage/url.h"
@@ -46,6 +47,9 @@ Status inspect_output(Submission& submission) {
                         job_id);
     }
     submission.published_staging_url = storage->get_staging_url(output_url, job_id);
+    // A repeated submission must not report success for an output that has since lost a file.
+    RS_ASSIGN_OR_RETURN(const auto reader, OutputReader::open(output_url));
+    RS_RETURN_IF_ERROR(reader->check_files());
   }
   return {};
 }

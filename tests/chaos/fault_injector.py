@@ -64,7 +64,8 @@ class FaultInjector:
              self.pause_worker, self.kill_leader, self.pause_leader, self.kill_all_processes,
              self.cut_link, self.isolate_node, self.reset_connections, self.flip_bit_in_transit,
              self.corrupt_run, self.truncate_run, self.delete_run, self.delete_staged_range,
-             self.back_up_state, self.block_state_log, self.restart_standby], self._generator.randint(4, 9))
+             self.back_up_state, self.block_state_log, self.restart_standby],
+            self._generator.randint(4, 9))
         end_time = time.monotonic() + duration_seconds
         next_fault_time = time.monotonic() + 0.5
         while (now := time.monotonic()) < end_time:

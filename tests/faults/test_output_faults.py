@@ -108,3 +108,13 @@ def test_output_that_another_writer_takes_is_not_replaced(cluster):
     cluster.run_client("cancel", gated.job_id)
     assert cluster.storage.list_files("output") == ["output/invoices.csv"]
     assert cluster.storage.read_file("output/invoices.csv") == b"foreign data"
+
+
+@pytest.mark.all_storages
+def test_repeated_submission_is_refused_if_the_output_lost_a_file(cluster):
+    gated = GatedJob(cluster)
+    gated.add_workers(1)
+    gated.run_to_success()
+    path = check_output(gated.job)["ranges"][1]["path"]
+    cluster.storage.delete_file(f"output/{path}")
+    assert path in cluster.run_job(gated.job, expected_status=2)["error"]["message"]

@@ -1,0 +1,86 @@
+# Audit of the guarantees
+
+The fault tests place one fault at a known step, and the simulator models the workers and the
+clients. Neither shows what real clients are told while faults overlap. This audit, done apart from
+the code's authors, lists the promises, records client histories, and checks each against each.
+
+## Promises and their checks
+
+The `check_` functions are in `tests/chaos/checker.py`. `test_checker.py` makes each one fail.
+
+| Promise | Check |
+|---|---|
+| Output is exactly the input, in stable key order, for every client that was told success | `check_output_is_sorted_input` (SHA-256 against Python's `sorted`) |
+| Readers never see partial output | `check_no_partial_output` |
+| Success is reported only after the commit | `check_success_is_published` |
+| Files are durable before they are published or confirmed | `tests/faults/test_durability_order.py` |
+| Published files are never changed or deleted | `check_output_is_immutable` |
+| One job publishes to an output; a repeated submission attaches | `check_one_job_per_output`, `check_faults_only_delay` |
+| What a client was told is in the log first | `check_accepted_job_is_known`, `check_outcome_is_final` |
+| A cancelled or failed job publishes nothing | `check_unsuccessful_job_publishes_nothing` |
+| Crashes, pauses and cuts only delay a job | `check_faults_only_delay`, `check_no_crash` |
+| A job finishes once a worker, a coordinator and storage are healthy | `check_no_hang` |
+| A job never restarts from zero; accepted ranges are kept | `check_job_never_restarts`, `check_accepted_range_is_kept` |
+| A failure has exit status 1, a path and a cause | `check_exit_status`, `check_failure_names_its_cause` |
+| No range exceeds 1.1 times the mean | `check_ranges_are_balanced` |
+| Peak RSS is within the budget plus 32 MiB | `check_memory_budget` |
+| After a job, only listed files remain | `check_no_leftover` |
+| One attempt per range is accepted; a replaced leader cannot append | Not visible to clients: the simulator |
+| Only lost maps rerun, with the same checksum | Not visible to clients: `test_worker_loss.py`, `test_input_faults.py` |
+
+The checker makes two exemptions. A state restored from a backup may forget what clients were told
+since the backup; such runs are not checked for leftovers or recomputed ranges. A reply that comes
+with the warning "may be stale" may be older than an earlier one.
+
+## Design
+
+- A job of 15 MB takes a fraction of a second, so tasks are slowed by 10 to 200 ms and three clients
+  keep the queue full. A fault counts as mid-job only if one job was reported running both before
+  and after it, which undercounts.
+- Random times almost never hit the commit, so half of the process starts also carry a rule that
+  kills or pauses the process at one step, such as those of logging and publishing.
+- Each run draws 4 to 9 of the 19 fault kinds, so that a kind repeats and overlaps within a run.
+- The load uses only the standard library, with its own S3 signing, to run on hosts without packages.
+
+## Findings
+
+| Finding | Found by | Resolution |
+|---|---|---|
+| A leader cut off from storage kept its workers and clients, so the job hung beside a healthy successor | Reading the code | Workers and clients look for a successor: `test_replaced_leader.py` |
+| That leader called its successor's jobs unknown, with exit status 2 | Reading the code | A session's first request waits for a log write |
+| The successor stopped waiting for workers before any had moved, and reran 2 intact maps | The test of the first fix | It waits until the first one arrives |
+| One flipped bit in a reply ended `submit` with status 1 while its job ran on | 4 of the first 48 chaos runs | The client reconnects |
+| A repeated `submit` reported success for an output that had lost a file | Trying it | Refused, naming the file |
+| The manual gave `input_changed` for a deleted input; the code is `input_unreadable` | The histories | Manual corrected |
+
+Rejected for the first finding: closing all sessions while the log is blocked. A slow store would
+then restart `generate` and `verify`, and reconnect every worker, with no successor to find.
+Rejected for the second: a time lease, since a coordinator without `--standby` takes over at once.
+
+A wrong guess: 96 MiB with two threads is enough on S3. It allows no multipart upload, so 40 of 50
+runs had jobs fail with `plan_impossible`, as the limit requires. The runner now uses 192 MiB.
+
+Not fixed, because another program has to damage durable storage:
+
+- A staged range that is overwritten with as many bytes before the commit is published. The commit
+  checks sizes; rereading the files would add a pass. The manifest has the right checksum.
+- If the state directory is deleted under a live leader, the job blocks on POSIX storage. On S3 it
+  finishes, but a restarted coordinator does not serve from the remainder of that log.
+
+## Planted bugs
+
+| Patch | Detected by |
+|---|---|
+| `accept_stale_attempt` | Simulator, seed 76 |
+| `skip_fencing` | Simulator, seed 4 |
+| `treat_missing_run_as_empty` | `test_only_the_damaged_run_is_regenerated`, as a repeated reduce. A failed job was expected, but the window's record count rejects the empty slice and the retry succeeds. |
+| `publish_before_fsync` | `test_durability_order.py` |
+| `drop_record` | `check_output_is_sorted_input` |
+
+## Results
+
+Half of the runs use MinIO. Each has 12 s of faults.
+
+| Seeds | Faults | Mid-job | Jobs | Commands | Violations and hangs |
+|---|---|---|---|---|---|
+| 1 to 300, before the fix of the repeated `submit` | 5,840 | 3,851 | 1,832 | 15,180 | 0 |
