@@ -84,3 +84,4 @@ Half of the runs use MinIO. Each has 12 s of faults.
 | Seeds | Faults | Mid-job | Jobs | Commands | Violations and hangs |
 |---|---|---|---|---|---|
 | 1 to 300, before the fix of the repeated `submit` | 5,840 | 3,851 | 1,832 | 15,180 | 0 |
+| 301 to 600, after all fixes above | 5,615 | 3,564 | 1,524 | 12,517 | 0 |
