@@ -9,7 +9,7 @@ source scripts/setup.sh
 install_test_dependencies
 build_target build all -DRANGESORT_BUILD_TESTS=ON
 if (($# == 0)); then
-  ctest --test-dir build --parallel "$(nproc)" --output-on-failure --no-tests=error --timeout 1200
+  run_unit_tests build
   set -- tests
 fi
 run_pytest -c tests/pytest.ini "$@"

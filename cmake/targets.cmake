@@ -4,13 +4,12 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 pkg_check_modules(THIRD_PARTY REQUIRED
   absl_statusor absl_strings absl_time absl_flat_hash_map absl_flat_hash_set
-  protobuf openssl pugixml liblz4 libzstd libdeflate)
+  protobuf openssl pugixml liblz4 libdeflate)
 
 add_library(rangesort_settings INTERFACE)
 target_include_directories(rangesort_settings INTERFACE ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(rangesort_settings SYSTEM INTERFACE ${PROJECT_BINARY_DIR}/generated)
-target_compile_definitions(rangesort_settings INTERFACE
-  FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL XXH_INLINE_ALL)
+target_compile_definitions(rangesort_settings INTERFACE SPDLOG_FMT_EXTERNAL XXH_INLINE_ALL)
 target_compile_options(rangesort_settings INTERFACE
   -Wall -Wextra -Wno-missing-field-initializers -ffunction-sections -fdata-sections)
 target_link_options(rangesort_settings INTERFACE -Wl,--gc-sections)
@@ -19,9 +18,13 @@ target_link_libraries(rangesort_settings INTERFACE
   "-Wl,--start-group,-l${third_party_flags},--end-group" Threads::Threads)
 
 if(RANGESORT_SANITIZER)
+  # Instrumentation causes false reports of uninitialized variables in the standard library.
   target_compile_options(rangesort_settings INTERFACE
-    -fsanitize=${RANGESORT_SANITIZER} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
-  target_link_options(rangesort_settings INTERFACE -fsanitize=${RANGESORT_SANITIZER})
+    -fsanitize=${RANGESORT_SANITIZER} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1
+    -D_GLIBCXX_ASSERTIONS $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+  # GCC's shared libubsan ignores log_path when libasan is loaded too.
+  target_link_options(rangesort_settings INTERFACE -fsanitize=${RANGESORT_SANITIZER}
+    "$<$<CXX_COMPILER_ID:GNU>:-static-libasan;-static-libubsan>")
 else()
   target_link_options(rangesort_settings INTERFACE -static)
 endif()
@@ -29,6 +32,7 @@ endif()
 if(RANGESORT_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)
+  include(GoogleTest)
 endif()
 
 # Declares library rangesort_NAME from the .cc files of the current directory, linked to the
@@ -45,6 +49,7 @@ function(add_source_directory name)
   if(RANGESORT_BUILD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE rangesort_${name} GTest::gmock_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}/ NO_PRETTY_VALUES
+      DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
   endif()
 endfunction()

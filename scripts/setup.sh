@@ -8,15 +8,14 @@ export repository
 build_packages=(
   g++ cmake make ninja-build pkg-config 'libboost1.81-dev|libboost1.83-dev' libssl-dev
   libprotobuf-dev protobuf-compiler libpugixml-dev libxxhash-dev libdeflate-dev liblz4-dev
-  libzstd-dev libfmt-dev libspdlog-dev libabsl-dev libcli11-dev nlohmann-json3-dev
-  libtomlplusplus-dev
+  libfmt-dev libspdlog-dev libabsl-dev libcli11-dev nlohmann-json3-dev libtomlplusplus-dev
 )
 test_packages=(
-  libgtest-dev libgmock-dev librapidcheck-dev dpkg-dev file git iproute2 nftables openssl procps
-  strace systemd tcpdump 'chromium|chromium-browser' 'chromium-driver|chromium-chromedriver'
+  libgtest-dev libgmock-dev libzstd-dev dpkg-dev file git iproute2 openssl procps strace systemd
+  'chromium|chromium-browser' 'chromium-driver|chromium-chromedriver'
   python3-boto3 python3-jsonschema python3-numpy python3-pip python3-prometheus-client
   python3-pytest python3-pytest-xdist python3-selenium python3-setuptools python3-wheel
-  python3-xxhash python3-yaml
+  python3-xxhash
 )
 
 is_package_installed() {
@@ -70,6 +69,12 @@ build_target() (
   fi
   cmake --build "$build_directory" --target "$2" --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}"
 )
+
+# Usage: run_unit_tests BUILD_DIRECTORY [CTEST_OPTION]...
+run_unit_tests() {
+  ctest --test-dir "$repository/$1" --parallel "$(nproc)" --output-on-failure --no-tests=error \
+    --progress --timeout 1200 "${@:2}"
+}
 
 # Debian's Python has the packages above; the first python3 on PATH may not.
 run_pytest() {

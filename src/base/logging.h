@@ -1,7 +1,7 @@
 // Timestamped lines on standard error, written as "event key=value ...". Thread-safe.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <string_view>
 #include <utility>

@@ -1,6 +1,6 @@
 #include "coordinator/metrics.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <functional>

@@ -1,7 +1,7 @@
 #include "dataset/scan_event.h"
 
 #include <endian.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>

@@ -9,6 +9,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 # Only bounds a hang: no test depends on how long an operation takes.
 TIMEOUT_SECONDS = int(os.environ.get("RANGESORT_TEST_TIMEOUT_SECONDS", 180))
 CRASH_SIGNALS = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV)
@@ -138,6 +140,8 @@ class Process:
         wait_until(self.is_paused, f"pid={self.pid} stops")
 
     def get_peak_rss_bytes(self):
+        if "RANGESORT_TEST_SANITIZER" in os.environ:
+            pytest.skip("the sanitizer's own memory is part of the RSS")
         return int(self._read_status_field("VmHWM")) * 1024
 
     def _read_status_field(self, name):
