@@ -3,20 +3,21 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <boost/iterator/counting_iterator.hpp>
+#include <array>
+#include <cmath>
 #include <cstring>
 
 #include "base/memory_layout.h"
+#include "scheduler/boundary_placement.h"
 #include "scheduler/order_position.h"
 #include "sort/record_sorter.h"
 
 namespace rangesort {
 namespace {
 
-// Predicted range sizes, relative to the mean, that keep a value whole. Both leave room for the
-// sample's error below the balance limit of 1.1.
-constexpr double kMaxRangeRatio = 1.05;
-constexpr double kMaxRemainingRatio = 1.02;
+// Predicted range sizes, relative to the mean, that may be used to keep values whole. They leave
+// room for the sample's error below the balance limit of 1.1.
+constexpr std::array kRangeSizeRatios = {1.025, 1.05};
 
 // The sample in key order, equal keys in input order.
 class SortedSample {
@@ -59,14 +60,18 @@ class SortedSample {
                 input_.get_sample_count(split)};
   }
 
-  // Returns the ranks of the first sample with the value at `rank`, and after the last.
-  std::pair<size_t, size_t> find_value_ranks(size_t rank) const {
-    const auto get_value = [&](size_t other) { return get_key(other).substr(0, value_size_); };
-    using Rank = boost::counting_iterator<size_t>;
-    const auto [first, last] = std::equal_range(
-        Rank(0), Rank(get_size()), rank,
-        [&](size_t left, size_t right) { return get_value(left) < get_value(right); });
-    return {*first, *last};
+  bool is_value_start(size_t rank) const {
+    return rank == 0 || !get_key(rank - 1).starts_with(get_key(rank).substr(0, value_size_));
+  }
+
+  std::vector<ValueRanks> list_repeated_values() const {
+    std::vector<ValueRanks> values;
+    for (size_t start = 0, end = 1; end <= get_size(); ++end) {
+      if (end < get_size() && !is_value_start(end)) continue;
+      if (end - start > 1) values.push_back({start, end});
+      start = end;
+    }
+    return values;
   }
 
  private:
@@ -84,20 +89,18 @@ class SortedSample {
   std::vector<uint32_t> ranks_in_split_;
 };
 
-// Returns the rank that ends the range starting at `start`, with `range_count` ranges left.
-size_t choose_boundary_rank(const SortedSample& sample, size_t start, size_t range_count,
-                            double mean_size) {
+// Returns the ranks in the sample at which ranges start, and then its size.
+std::vector<uint64_t> choose_boundary_ranks(const SortedSample& sample, size_t range_count) {
   const size_t size = sample.get_size();
-  const size_t ideal = start + (size - start) / range_count;
-  const auto [value_start, value_end] = sample.find_value_ranks(ideal);
-  if (value_start == ideal) return ideal;
-  const bool fits_left =
-      value_end + range_count <= size && value_end - start <= kMaxRangeRatio * mean_size;
-  const bool fits_right = value_start > start &&
-                          value_end - value_start <= kMaxRangeRatio * mean_size &&
-                          size - value_start <= kMaxRemainingRatio * mean_size * (range_count - 1);
-  if (fits_left && (!fits_right || value_end - ideal < ideal - value_start)) return value_end;
-  return fits_right ? value_start : ideal;
+  std::vector<uint64_t> ranks;
+  for (size_t index = 0; index <= range_count; ++index) ranks.push_back(size * index / range_count);
+  if (size < range_count) return ranks;
+  std::vector<uint64_t> size_limits;
+  size_limits.reserve(kRangeSizeRatios.size());
+  for (const double ratio : kRangeSizeRatios) {
+    size_limits.push_back(static_cast<uint64_t>(std::ceil(ratio * size / range_count)));
+  }
+  return move_boundaries_out_of_values(ranks, sample.list_repeated_values(), size_limits);
 }
 
 uint64_t hash_message(const google::protobuf::MessageLite& message, uint64_t seed) {
@@ -142,7 +145,7 @@ proto::Partitioning KeySample::choose_partitioning() const {
   std::vector<OrderPosition> cuts;
   std::vector<OrderPosition> boundaries;
   const auto add_cut = [&](size_t rank) {
-    const bool starts_value = sample.find_value_ranks(rank).first == rank;
+    const bool starts_value = sample.is_value_start(rank);
     cuts.push_back(starts_value ? get_value_start(sample.get_key(rank), value_size)
                                 : sample.get_position(rank));
     return starts_value;
@@ -151,16 +154,15 @@ proto::Partitioning KeySample::choose_partitioning() const {
   const size_t range_count = job_.plan().range_count();
   const double mean_size = static_cast<double>(sample.get_size()) / range_count;
   const double partition_size = mean_size / job_.plan().partitions_per_range();
-  size_t start = 0;
-  for (size_t remaining_count = range_count; remaining_count > 0; --remaining_count) {
-    const size_t end = remaining_count == 1
-                           ? sample.get_size()
-                           : choose_boundary_rank(sample, start, remaining_count, mean_size);
+  const std::vector<uint64_t> ranks = choose_boundary_ranks(sample, range_count);
+  for (size_t range_index = 0; range_index < range_count; ++range_index) {
+    const size_t start = ranks[range_index];
+    const size_t end = ranks[range_index + 1];
     const auto partition_count = static_cast<size_t>((end - start) / partition_size + 0.9);
     for (size_t index = 1; index < partition_count; ++index) {
       add_cut(start + (end - start) * index / partition_count);
     }
-    if (remaining_count == 1) break;
+    if (range_index + 1 == range_count) break;
     const bool starts_value = add_cut(end);
     boundaries.push_back(cuts.back());
     if (!starts_value) {
@@ -170,7 +172,6 @@ proto::Partitioning KeySample::choose_partitioning() const {
         cuts.push_back(*std::move(value_end));
       }
     }
-    start = end;
   }
 
   std::ranges::sort(cuts);

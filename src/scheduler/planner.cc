@@ -6,6 +6,8 @@
 
 #include "base/memory_layout.h"
 #include "base/s3_limits.h"
+#include "base/s3_url.h"
+#include "scheduler/rebalancer.h"
 
 namespace rangesort {
 namespace {
@@ -23,8 +25,6 @@ constexpr uint64_t kMinSamplesPerPart = 40;
 constexpr uint64_t kPreferredSampleBytes = 64 * kMiB;
 constexpr uint64_t kMaxSampleBytes = 256 * kMiB;
 constexpr uint64_t kMaxSampleBytesPerTask = 2 * kMiB;
-
-bool is_s3_url(const std::string& url) { return url.starts_with("s3://"); }
 
 struct ClusterCapacity {
   uint64_t slot_bytes = UINT64_MAX;
@@ -129,13 +129,14 @@ Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window
                         requested_count, max_file_bytes, cluster.min_memory_bytes, min_count);
     }
   }
-  const uint64_t default_count =
-      std::min(window_count, std::max(kMaxDefaultRangeCount, 4 * cluster.slot_count));
+  const uint64_t record_count = job.input_bytes() / request.record_size();
+  const uint64_t default_count = std::min(
+      {window_count, std::max(kMaxDefaultRangeCount, 4 * cluster.slot_count),
+       record_count / kMinBalancedRecordCount / cluster.thread_count * cluster.thread_count});
   const uint64_t range_count = std::min(
-      job.input_bytes() / request.record_size(),
-      requested_count != 0
-          ? requested_count
-          : choose_task_count(std::max(default_count, min_count), job.input_bytes(), cluster));
+      record_count, requested_count != 0 ? requested_count
+                                         : choose_task_count(std::max(default_count, min_count),
+                                                             job.input_bytes(), cluster));
   if (range_count > kMaxRangeCount) {
     return make_error(StatusCode::kInvalidArgument, "ranges={} exceeds the limit of {}",
                       range_count, kMaxRangeCount);

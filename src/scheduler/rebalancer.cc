@@ -1,7 +1,9 @@
 #include "scheduler/rebalancer.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <utility>
 
 #include "base/memory_layout.h"
 #include "base/status.h"
@@ -11,6 +13,8 @@ namespace {
 
 constexpr uint64_t kMinSamplesPerGap = 64;
 constexpr uint64_t kMaxSamplesPerTarget = 512;
+// Each placement can reveal more large values, and costs about two rounds.
+constexpr int kMaxPlacementCount = 12;
 
 uint64_t get_distance(uint64_t left, uint64_t right) {
   return left > right ? left - right : right - left;
@@ -24,15 +28,16 @@ uint64_t interpolate_rank(uint64_t lower, uint64_t upper, uint64_t index, uint64
 
 uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count) {
   const uint64_t mean = record_count / range_count;
-  // Below 10,000 records per range, keeping values whole matters more than 10% of balance.
-  const uint64_t limit =
-      mean >= 10'000 ? record_count * 11 / 10 / range_count - 1 : std::min(2 * mean, mean + 1000);
+  // In smaller ranges, keeping values whole matters more than 10% of balance.
+  const uint64_t limit = mean >= kMinBalancedRecordCount ? record_count * 11 / 10 / range_count - 1
+                                                         : std::min(2 * mean, mean + 1000);
   return std::max(limit, divide_rounding_up(record_count, range_count));
 }
 
 Rebalancer::Rebalancer(const Parameters& parameters, const proto::Partitioning& partitioning)
     : parameters_(parameters),
       balance_limit_(get_balance_limit(parameters.record_count, parameters.range_count)),
+      slack_(balance_limit_ - divide_rounding_up(parameters.record_count, parameters.range_count)),
       end_position_{std::string(parameters.key_size + 1, '\xff')},
       predicted_boundary_indexes_(partitioning.boundary_cut_indexes().begin(),
                                   partitioning.boundary_cut_indexes().end()),
@@ -115,9 +120,7 @@ void Rebalancer::choose_boundary_targets() {
   for (const auto& [lower, upper] : neighbourhoods) {
     const uint64_t size = ranks[upper] - ranks[lower];
     const uint64_t count = upper - lower;
-    // Any cuts within this distance of the targets give nonempty ranges within the limit.
-    const uint64_t tolerance =
-        std::min(balance_limit_ - divide_rounding_up(size, count), size / count - 1) / 2;
+    const uint64_t tolerance = get_tolerance(size / count, divide_rounding_up(size, count));
     for (size_t index = 1; index < count; ++index) {
       boundary_targets_[lower + index] = {
           interpolate_rank(ranks[lower], ranks[upper], index, count), tolerance};
@@ -130,17 +133,82 @@ void Rebalancer::plan_next_round() {
   cuts.reserve(ranks_.size());
   for (const auto& entry : ranks_) cuts.push_back(&entry);
   std::vector<RankedCut> boundaries;
-  find_gaps(cuts, boundaries);
-  if (!gaps_.empty()) return start_sample_round();
+  do {
+    boundaries.clear();
+    find_gaps(cuts, boundaries);
+    if (!gaps_.empty()) return start_sample_round();
 
-  boundaries.front() = cuts.front();
-  boundaries.back() = cuts.back();
+    boundaries.front() = cuts.front();
+    boundaries.back() = cuts.back();
+    for (const RankedCut boundary : boundaries) {
+      if (is_inside_value(boundary->first)) propose_value_edges(boundary->first);
+    }
+    if (!proposed_cuts_.empty()) return;
+    move_boundaries_to_value_edges(boundaries);
+    if (best_boundaries_.empty() ||
+        list_divided_value_sizes(boundaries) > list_divided_value_sizes(best_boundaries_)) {
+      best_boundaries_ = boundaries;
+    }
+  } while (move_targets_out_of_values(boundaries));
+  build_ranges(best_boundaries_);
+}
+
+// Returns the sizes in increasing order, followed by UINT64_MAX, so that a greater list is better.
+std::vector<uint64_t> Rebalancer::list_divided_value_sizes(
+    const std::vector<RankedCut>& boundaries) const {
+  std::vector<uint64_t> sizes{UINT64_MAX};
   for (const RankedCut boundary : boundaries) {
-    if (is_inside_value(boundary->first)) propose_value_edges(boundary->first);
+    const auto& [position, rank] = *boundary;
+    if (!is_inside_value(position)) continue;
+    const uint64_t start = ranks_.at(get_value_start(position.key, parameters_.value_size));
+    const uint64_t end = ranks_.at(get_position_after_value(position));
+    if (start < rank && rank < end) sizes.push_back(end - start);
   }
-  if (!proposed_cuts_.empty()) return;
-  move_boundaries_to_value_edges(boundaries);
-  build_ranges(boundaries);
+  std::ranges::sort(sizes);
+  return sizes;
+}
+
+// Returns the values whose start and end have both been counted.
+std::vector<ValueRanks> Rebalancer::list_counted_values() const {
+  std::vector<ValueRanks> values;
+  RankedCut start = nullptr;
+  for (const auto& cut : ranks_) {
+    if (cut.first.key.empty() || is_inside_value(cut.first)) continue;
+    if (start != nullptr && cut.first == get_position_after_value(start->first)) {
+      values.push_back({start->second, cut.second});
+    }
+    start = &cut;
+  }
+  return values;
+}
+
+// Returns false, and keeps the targets, if no further placement can improve on `boundaries`.
+bool Rebalancer::move_targets_out_of_values(const std::vector<RankedCut>& boundaries) {
+  if (list_divided_value_sizes(boundaries).front() > balance_limit_) return false;
+  const std::vector<ValueRanks> values = list_counted_values();
+  if (std::exchange(placed_value_count_, values.size()) == values.size() ||
+      ++placement_count_ > kMaxPlacementCount) {
+    return false;
+  }
+  std::vector<uint64_t> old_ranks;
+  old_ranks.reserve(boundaries.size());
+  for (const RankedCut boundary : boundaries) old_ranks.push_back(boundary->second);
+  // A limit below the balance limit leaves the targets a tolerance, which saves rounds.
+  const std::array size_limits = {balance_limit_ - slack_ * 2 / 5, balance_limit_ - slack_ / 8,
+                                  balance_limit_ - slack_ / 32, balance_limit_};
+  const std::vector<uint64_t> ranks = move_boundaries_out_of_values(old_ranks, values, size_limits);
+  for (size_t index = 1; index + 1 < ranks.size(); ++index) {
+    const auto [min_size, max_size] =
+        std::minmax({ranks[index] - ranks[index - 1], ranks[index + 1] - ranks[index]});
+    boundary_targets_[index] = {
+        ranks[index], ranks[index] == old_ranks[index] ? 0 : get_tolerance(min_size, max_size)};
+  }
+  return true;
+}
+
+// Any cuts within this distance of the targets give nonempty ranges within the limit.
+uint64_t Rebalancer::get_tolerance(uint64_t min_range_size, uint64_t max_range_size) const {
+  return std::min(balance_limit_ - max_range_size, min_range_size - 1) / 2;
 }
 
 void Rebalancer::find_gaps(const std::vector<RankedCut>& cuts, std::vector<RankedCut>& boundaries) {
@@ -218,6 +286,13 @@ void Rebalancer::propose_cuts(Gap& gap) {
   const auto get_value = [&](const OrderPosition& position) {
     return std::string_view(position.key).substr(0, parameters_.value_size);
   };
+  // With the exact size of every large value, one placement can avoid them all.
+  for (auto start = samples.begin(); start != samples.end();) {
+    const auto end =
+        std::ranges::upper_bound(start, samples.end(), get_value(*start), {}, get_value);
+    if ((end - start - 1) * stride > slack_ / 2.0) propose_value_edges(*start);
+    start = end;
+  }
   const auto propose_sample = [&](double index, uint64_t tolerance) {
     const OrderPosition& sample =
         samples[static_cast<size_t>(std::clamp(index, 0.0, samples.size() - 1.0))];

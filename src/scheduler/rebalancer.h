@@ -7,9 +7,13 @@
 
 #include "rpc/job.pb.h"
 #include "rpc/worker.pb.h"
+#include "scheduler/boundary_placement.h"
 #include "scheduler/order_position.h"
 
 namespace rangesort {
+
+// The balance limit is 1.1 times the mean for a mean of at least this many records per range.
+inline constexpr uint64_t kMinBalancedRecordCount = 10'000;
 
 // Returns the largest number of records that one of `range_count` ranges may hold.
 uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count);
@@ -20,8 +24,9 @@ uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count);
 // It keeps the exact rank of every cut counted so far. A predicted boundary stays where it is
 // unless a range next to it is empty or too large; then the boundaries of the smallest
 // neighbourhood with enough room get evenly spaced target ranks. Each round samples the intervals
-// in which a target has no cut near enough, proposes cuts there, and counts them. Finally a
-// boundary inside a value moves to that value's edge if the limit allows.
+// in which a target has no cut near enough, proposes cuts there, and counts them. A boundary
+// inside a value moves to that value's edge if the limit allows; if other boundaries must make room
+// for that, they get new targets. Measurements: journal/rebalancing.md.
 class Rebalancer {
  public:
   struct Parameters {
@@ -67,6 +72,10 @@ class Rebalancer {
 
   void choose_boundary_targets();
   void plan_next_round();
+  std::vector<uint64_t> list_divided_value_sizes(const std::vector<RankedCut>& boundaries) const;
+  std::vector<ValueRanks> list_counted_values() const;
+  bool move_targets_out_of_values(const std::vector<RankedCut>& boundaries);
+  uint64_t get_tolerance(uint64_t min_range_size, uint64_t max_range_size) const;
   void find_gaps(const std::vector<RankedCut>& cuts, std::vector<RankedCut>& boundaries);
   RankedCut find_nearest_cut(const std::vector<RankedCut>& cuts, const Target& target) const;
   void start_sample_round();
@@ -81,11 +90,15 @@ class Rebalancer {
 
   Parameters parameters_;
   uint64_t balance_limit_;
+  uint64_t slack_;              // The balance limit minus the mean range size.
   OrderPosition end_position_;  // After every record; OrderPosition{} is before every record.
   std::vector<uint32_t> predicted_boundary_indexes_;
   RankTable ranks_;
   std::vector<Target> boundary_targets_;
+  std::vector<RankedCut> best_boundaries_;
   uint64_t round_count_ = 0;
+  int placement_count_ = 0;
+  size_t placed_value_count_ = 0;  // The number of counted values at the last placement.
 
   proto::Task query_;
   std::vector<OrderPosition> proposed_cuts_;

@@ -4,13 +4,10 @@
 #include <string>
 #include <string_view>
 
+#include "base/s3_url.h"
 #include "base/status.h"
 
 namespace rangesort {
-
-inline constexpr std::string_view kS3Scheme = "s3://";
-
-inline bool is_s3_url(std::string_view url) { return url.starts_with(kS3Scheme); }
 
 // Returns DIRECTORY_URL/RELATIVE_PATH.
 std::string join_url(std::string_view directory_url, std::string_view relative_path);
