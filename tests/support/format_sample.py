@@ -5,7 +5,6 @@ To add the sample of a new format version, run this in tests/:
 """
 
 import os
-import shutil
 import sys
 import tempfile
 from pathlib import Path
