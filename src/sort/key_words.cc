@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 #include <span>
 
 namespace rangesort {
@@ -28,21 +29,30 @@ KeyWord::KeyWord(const RecordLayout& layout, uint32_t key_offset, uint32_t size_
     piece.rotation = 8 * (index_from_top - begin) % 64;
     pieces_.push_back(piece);
   }
+  std::set<uint32_t> record_offsets;
+  for (const auto& byte : bytes) record_offsets.insert(byte.record_offset);
+  for (const uint32_t offset : record_offsets) {
+    if (record_masks_.empty() || offset >= record_masks_.back().record_offset + load_size_) {
+      record_masks_.push_back({std::min(offset, layout.get_record_size() - load_size_), 0});
+    }
+    RecordMask& last = record_masks_.back();
+    last.mask |= uint64_t{0xff} << (8 * (offset - last.record_offset));
+  }
   first_piece_ = pieces_.front();
   is_single_load_ = pieces_.size() == 1 && first_piece_.is_big_endian && load_size_ == 8;
 }
 
 uint64_t KeyWord::load_pieces(const std::byte* record) const {
+  uint64_t padded_record = 0;
+  if (load_size_ < sizeof padded_record) [[unlikely]] {
+    for (uint32_t index = 0; index < load_size_; ++index) {
+      padded_record |= std::to_integer<uint64_t>(record[index]) << (8 * index);
+    }
+    record = reinterpret_cast<const std::byte*>(&padded_record);
+  }
   uint64_t word = 0;
   for (const Piece& piece : pieces_) {
-    uint64_t value = 0;
-    if (load_size_ == sizeof value) {
-      std::memcpy(&value, record + piece.record_offset, sizeof value);
-    } else {
-      for (uint32_t index = 0; index < load_size_; ++index) {
-        value |= std::to_integer<uint64_t>(record[index]) << (8 * index);
-      }
-    }
+    uint64_t value = load_bytes(record + piece.record_offset);
     if (piece.is_big_endian) value = __builtin_bswap64(value);
     word |= std::rotl(value, piece.rotation) & piece.mask;
   }

@@ -20,12 +20,29 @@ class KeyWord {
     if (!is_single_load_) [[unlikely]] {
       return load_pieces(record);
     }
-    uint64_t value = 0;
-    std::memcpy(&value, record + first_piece_.record_offset, sizeof value);
+    const uint64_t value = load_bytes(record + first_piece_.record_offset);
     return ((__builtin_bswap64(value) << first_piece_.rotation) & first_piece_.mask) ^ xor_mask_;
   }
 
+  // Returns load_value(left) == load_value(right), without assembling a word of several pieces.
+  bool has_equal_value(const std::byte* left, const std::byte* right) const {
+    if (is_single_load_ || load_size_ < 8) [[likely]] {
+      return load_value(left) == load_value(right);
+    }
+    uint64_t difference = 0;
+    for (const auto& [offset, mask] : record_masks_) {
+      difference |= (load_bytes(left + offset) ^ load_bytes(right + offset)) & mask;
+    }
+    return difference == 0;
+  }
+
  private:
+  // The word's bytes among the 8 at `record_offset`.
+  struct RecordMask {
+    uint32_t record_offset;
+    uint64_t mask;
+  };
+
   // The bytes of the word that one load, byte swap and left rotation put in position.
   struct Piece {
     uint64_t mask = 0;
@@ -34,6 +51,12 @@ class KeyWord {
     bool is_big_endian = true;
   };
 
+  static uint64_t load_bytes(const std::byte* bytes) {
+    uint64_t value = 0;
+    std::memcpy(&value, bytes, sizeof value);
+    return value;
+  }
+
   uint64_t load_pieces(const std::byte* record) const;
 
   Piece first_piece_;
@@ -41,6 +64,7 @@ class KeyWord {
   bool is_single_load_ = false;
   uint32_t load_size_;  // Below 8 for records shorter than that.
   std::vector<Piece> pieces_;
+  std::vector<RecordMask> record_masks_;
 };
 
 // Divides the normalized key into words of `word_size_bytes` (at most 8); the last may be shorter.

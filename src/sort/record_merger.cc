@@ -76,8 +76,8 @@ class RecordMerger final : public RecordSource {
 
   uint64_t compute_code(const std::byte* record, const std::byte* base_record) const {
     for (size_t index = 0; index < columns_.size(); ++index) {
-      const uint64_t value = columns_[index].load_value(record);
-      if (value != columns_[index].load_value(base_record)) return make_code(index, value);
+      if (columns_[index].has_equal_value(record, base_record)) continue;
+      return make_code(index, columns_[index].load_value(record));
     }
     return kEqualCode;
   }

@@ -9,9 +9,8 @@ RangeChecker::RangeChecker(const RecordLayout& layout)
 
 bool RangeChecker::is_inverted(const std::byte* previous_record, const std::byte* record) const {
   for (const KeyWord& word : key_words_) {
-    const uint64_t previous_value = word.load_value(previous_record);
-    const uint64_t value = word.load_value(record);
-    if (value != previous_value) return value < previous_value;
+    if (word.has_equal_value(record, previous_record)) continue;
+    return word.load_value(record) < word.load_value(previous_record);
   }
   return false;
 }
