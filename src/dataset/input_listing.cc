@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <optional>
 #include <string_view>
 #include <tuple>
 
@@ -108,15 +109,24 @@ Status check_file(const proto::InputFile& file, uint32_t record_size) {
 // some network file systems do not have unique inode numbers.
 Status check_distinct_files(const std::vector<proto::InputFile>& files) {
   using Identity = std::tuple<uint64_t, std::string_view, dev_t, ino_t>;
-  absl::flat_hash_set<std::string_view> urls;
-  absl::flat_hash_map<Identity, std::string_view> url_by_identity;
-  for (const proto::InputFile& file : files) {
-    if (!urls.insert(file.url()).second) return make_refusal(file.url(), "is named twice");
+  std::vector<std::optional<Identity>> identities(files.size());
+  const auto read_identity = [&](size_t index, size_t) {
+    const proto::InputFile& file = files[index];
     struct stat attributes {};
-    if (is_s3_url(file.url()) || ::stat(file.url().c_str(), &attributes) != 0) continue;
-    const auto [entry, is_new] = url_by_identity.try_emplace(
-        Identity{file.size_bytes(), file.version(), attributes.st_dev, attributes.st_ino},
-        file.url());
+    if (!is_s3_url(file.url()) && ::stat(file.url().c_str(), &attributes) == 0) {
+      identities[index].emplace(file.size_bytes(), file.version(), attributes.st_dev,
+                                attributes.st_ino);
+    }
+    return absl::OkStatus();
+  };
+  RS_RETURN_IF_ERROR(run_in_parallel(files.size(), kStorageConcurrency, read_identity));
+  absl::flat_hash_set<std::string_view> urls(files.size());
+  absl::flat_hash_map<Identity, std::string_view> url_by_identity(files.size());
+  for (size_t index = 0; index < files.size(); ++index) {
+    const proto::InputFile& file = files[index];
+    if (!urls.insert(file.url()).second) return make_refusal(file.url(), "is named twice");
+    if (!identities[index]) continue;
+    const auto [entry, is_new] = url_by_identity.try_emplace(*identities[index], file.url());
     if (!is_new) {
       return make_refusal(file.url(), "is named twice: it is the same file as {}", entry->second);
     }

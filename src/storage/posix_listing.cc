@@ -1,8 +1,11 @@
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <set>
 #include <utility>
 
+#include "base/parallel.h"
 #include "storage/posix_files.h"
 #include "storage/posix_storage.h"
 #include "storage/storage_errors.h"
@@ -12,8 +15,26 @@ namespace rangesort {
 namespace {
 
 constexpr int kMaxDirectoryReadCount = 16;
+constexpr size_t kMinEntriesPerThread = 64;
 
 bool is_hidden(std::string_view name) { return name.starts_with('.') || name.starts_with('_'); }
+
+// Returns the result of lstat for each name. One call at a time would dominate a job on small
+// files.
+std::vector<Result<struct stat>> read_link_attributes(const std::string& directory_path,
+                                                      const std::vector<std::string>& names) {
+  std::vector<Result<struct stat>> results(names.size());
+  const auto read_attributes = [&](size_t index, size_t) {
+    const std::string path = join_url(directory_path, names[index]);
+    if (::lstat(path.c_str(), &results[index].emplace()) != 0) {
+      results[index] = make_errno_error(errno, "stat", path);
+    }
+    return absl::OkStatus();
+  };
+  const size_t thread_count = std::min(names.size() / kMinEntriesPerThread, kStorageConcurrency);
+  run_in_parallel(names.size(), thread_count, read_attributes).IgnoreError();
+  return results;
+}
 
 class DirectoryWalker {
  public:
@@ -39,13 +60,16 @@ class DirectoryWalker {
 
   // An entry that vanishes may have been renamed or superseded, so the directory is read again.
   Status visit_entries(const std::string& path, bool is_linked) {
-    std::set<std::string> visited_names;
+    absl::flat_hash_set<std::string> visited_names;
     for (int read_count = 0; read_count < kMaxDirectoryReadCount; ++read_count) {
-      RS_ASSIGN_OR_RETURN(const std::vector<std::string> names, read_directory(path));
+      RS_ASSIGN_OR_RETURN(std::vector<std::string> names, read_directory(path));
+      std::erase_if(names, [&](const auto& name) { return !visited_names.insert(name).second; });
+      const auto attributes = read_link_attributes(path, names);
       bool is_complete = true;
-      for (const std::string& name : names) {
-        if (!visited_names.insert(name).second) continue;
-        Status status = visit_entry(join_url(path, name), is_linked);
+      for (size_t index = 0; index < names.size(); ++index) {
+        const std::string& name = names[index];
+        Status status = attributes[index].status();
+        if (status.ok()) status = visit_entry(join_url(path, name), *attributes[index], is_linked);
         if (status.ok() || is_hidden(name)) continue;
         if (!absl::IsNotFound(status)) return status;
         visited_names.erase(name);
@@ -58,9 +82,7 @@ class DirectoryWalker {
                               kMaxDirectoryReadCount);
   }
 
-  Status visit_entry(const std::string& path, bool is_linked) {
-    struct stat attributes {};
-    if (::lstat(path.c_str(), &attributes) != 0) return make_errno_error(errno, "stat", path);
+  Status visit_entry(const std::string& path, struct stat attributes, bool is_linked) {
     if (S_ISLNK(attributes.st_mode)) {
       is_linked = true;
       if (::stat(path.c_str(), &attributes) != 0) {
