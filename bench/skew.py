@@ -67,7 +67,7 @@ class Scenario:
                         + ["reduce.window=sleep:200"] * self.kills_worker)
 
 
-LARGE_WORKERS = Scenario(8, 256)
+LARGE_WORKERS = Scenario(4, 256)
 SMALL_WORKERS = Scenario(8, 16)
 STABILITY_SCENARIOS = [
     Scenario(3, 256), Scenario(8, 256, has_useless_sample=True),
@@ -148,7 +148,7 @@ class SkewBenchmark:
         with (self._generate_input(REFERENCE, size, **options) as small,
               self._generate_input(REFERENCE, 10 * size, **options) as large):
             for source in [small, large] * self._arguments.repeats:
-                self._measure_job("scaling", f"{source[0].size / GB:g}GB", source, Scenario(4, 256))
+                self._measure_job("scaling", f"{source[0].size / GB:g}GB", source, LARGE_WORKERS)
         small_runs, large_runs = self.results["scaling"].values()
         self._check_limit("scaling: time_ratio", get_median(large_runs) / get_median(small_runs),
                           MAX_SCALING_RATIO)
@@ -239,14 +239,14 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--part", nargs="+", choices=PARTS, default=PARTS)
     add("--distribution", nargs="+", choices=DISTRIBUTIONS, metavar="NAME")
-    add("--size", type=parse_size, default=4 * GB,
+    add("--size", type=parse_size, default=2 * GB,
         help="of each distribution; stability uses a quarter, scaling half and five times")
     add("--repeats", type=int, default=3, help="of distributions, small-files and scaling")
     add("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build/rangesort")
     add("--directory", type=Path, default=Path("/dev/shm"),
         help="holds input, scratch and output: 35 GB; on a tmpfs, no disk wait hides a CPU cost")
     add("--disk-directory", type=Path, default=Path(tempfile.gettempdir()),
-        help="the same for scaling: 50 GB")
+        help="the same for scaling: 25 GB")
     add("--json", type=Path, metavar="FILE", help="also writes the figures of every run")
     return parser.parse_args()
 
