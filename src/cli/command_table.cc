@@ -175,7 +175,7 @@ void declare_worker(OptionSet& set, CommandOptions& options) {
   set.add_value({"--advertise", "HOST:PORT", "Address that other workers use (default: --listen)"},
                 options.worker.advertise_address, validate_address);
   // Passed by `cluster` and `sort`; the empty group hides it from --help.
-  set.add_flag("--supervised", "", options.supervised)->group("");
+  set.add_flag("--supervised", "", options.worker.is_supervised)->group("");
 }
 
 void declare_cluster(OptionSet& set, CommandOptions& options) {
@@ -281,8 +281,8 @@ Result<ExitStatus> run_coordinator_command(const CommandOptions& options) {
 
 Result<ExitStatus> run_worker_command(const CommandOptions& options) {
   RS_ASSIGN_OR_RETURN(const WorkerExit cause, run_worker(options.worker));
-  return options.supervised && cause == WorkerExit::kDrained ? ExitStatus::kDrained
-                                                             : ExitStatus::kSuccess;
+  return options.worker.is_supervised && cause == WorkerExit::kDrained ? ExitStatus::kDrained
+                                                                       : ExitStatus::kSuccess;
 }
 
 }  // namespace

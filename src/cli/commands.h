@@ -38,7 +38,6 @@ struct CommandOptions {
   bool detach = false;
   bool dry_run = false;
   bool restart = false;
-  bool supervised = false;
 };
 
 // sort_command.cc

@@ -25,6 +25,9 @@ struct WorkerOptions {
   std::string advertise_address;  // Empty: derived from listen_address.
   // Runs of a plan that no coordinator has named for this long are deleted.
   std::chrono::seconds run_retention = std::chrono::hours(72);
+  // Ignores SIGINT. Ctrl-C reaches the whole process group, and a worker that exited before its
+  // coordinator would count as lost.
+  bool is_supervised = false;
 };
 
 enum class WorkerExit { kSignalled, kDrained };

@@ -109,6 +109,16 @@ def test_interrupted_sort_resumes(cluster, storage, job, send_signal, signal_num
     assert sorted(os.listdir(storage.root)) == ["input", "output"]
 
 
+def test_supervised_workers_ignore_sigint(cluster, job):
+    process, gate = start_blocked_sort(cluster, job)
+    for pid, name in list_children(process).items():
+        if name == "worker":
+            os.kill(pid, signal.SIGINT)
+    gate.open()
+    assert process.wait_for_exit() == 0
+    assert json.loads(process.stdout_path.read_text())["workers"] == {"alive": 2, "lost": 0}
+
+
 def test_resuming_with_less_memory_is_refused(cluster, job):
     larger_job = job.replace(options=("--memory", "64MiB"))
     start_blocked_sort(cluster, larger_job, "--workers", 2)[0].terminate()
