@@ -47,6 +47,9 @@ StatusCode classify_reply(unsigned http_status, std::string_view error_code) {
       {"RequestTimeout", StatusCode::kUnavailable},
       {"ConditionalRequestConflict", StatusCode::kUnavailable},
       {"OperationAborted", StatusCode::kUnavailable},
+      {"TemporaryRedirect", StatusCode::kUnavailable},
+      {"ThrottlingException", StatusCode::kUnavailable},
+      {"KMS.ThrottlingException", StatusCode::kUnavailable},
       {"NoSuchBucket", StatusCode::kInvalidArgument},
       {"NoSuchUpload", StatusCode::kNotFound},
       {"InvalidPart", StatusCode::kDataLoss},
@@ -82,10 +85,13 @@ StatusCode classify_reply(unsigned http_status, std::string_view error_code) {
 }
 
 // Quotes no other element: some repeat the request's credentials.
-std::string describe_reply(const S3Response& response) {
+std::string describe_reply(const S3Response& response, const std::string& configured_region) {
   std::string text = fmt::format("http_status={}", response.http.status_code);
   const std::string region = response.http.get_header("x-amz-bucket-region");
-  if (!region.empty()) text += " bucket_region=" + region;
+  if (!region.empty() && region != configured_region) {
+    text += fmt::format(" (the bucket is not in region={}: set AWS_REGION={})", configured_region,
+                        region);
+  }
   if (!response.get_field("Code").empty()) {
     text += fmt::format(" code={}: {}", response.get_field("Code"), response.get_field("Message"));
   } else if (response.http.is_success()) {
@@ -196,7 +202,7 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   if (error_code == "RequestTimeTooSkewed" && get_unix_ms() - signing_unix_ms > timeout.count()) {
     code = StatusCode::kUnavailable;
   }
-  return make_request_error(code, describe_reply(response));
+  return make_request_error(code, describe_reply(response, settings_.region));
 }
 
 S3Credentials S3Client::get_credentials() {

@@ -176,7 +176,7 @@ Result<std::unique_ptr<PendingFile>> S3Storage::create_pending_file(const std::s
 Status S3Storage::create_if_absent(const std::string& url, std::string_view content) {
   RS_RETURN_IF_ERROR(inject_fault("create.write", url));
   S3Request request = make_put_request(url, content);
-  request.http.headers["if-none-match"] = "*";
+  request.http.headers.emplace("if-none-match", "*");
   Status status = client_->send_request(request).status();
   if (absl::IsFailedPrecondition(status)) {
     return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");

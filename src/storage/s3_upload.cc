@@ -125,10 +125,11 @@ class MultipartUpload final : public PendingFile {
     RS_RETURN_IF_ERROR(check_written_size(url_, writer_->get_size_bytes(), size_bytes_));
     RS_RETURN_IF_ERROR(writer_->flush_chunks());
     const std::string body = format_part_list();
-    const S3Request request{.http = {.method = "POST", .body = body},
-                            .url = url_,
-                            .query = {{"uploadId", upload_id_}},
-                            .result_element = "CompleteMultipartUploadResult"};
+    const S3Request request{
+        .http = {.method = "POST", .headers = {{"content-type", "application/xml"}}, .body = body},
+        .url = url_,
+        .query = {{"uploadId", upload_id_}},
+        .result_element = "CompleteMultipartUploadResult"};
     Status status = client_.send_request(request).status();
     // The upload is also absent if an attempt whose reply was lost completed it.
     if (absl::IsNotFound(status)) {
@@ -162,6 +163,7 @@ class MultipartUpload final : public PendingFile {
   std::string format_part_list() const {
     pugi::xml_document document;
     pugi::xml_node root = document.append_child("CompleteMultipartUpload");
+    root.append_attribute("xmlns") = "http://s3.amazonaws.com/doc/2006-03-01/";
     for (size_t index = 0; index < parts_.size(); ++index) {
       pugi::xml_node part = root.append_child("Part");
       part.append_child("ChecksumCRC32").text() = parts_[index].checksum.c_str();

@@ -67,6 +67,9 @@ TRANSIENT_FAULTS = {
     "lost_creation_reply": (CREATE_UPLOAD, [Request.drop_reply]),
     "corrupt_part": (UPLOAD_PART, [Request.corrupt_request]),
     "throttling": ("", [make_error_action(503, "SlowDown"), Request.forward_request] * 20),
+    "key_service_throttling": (READ_INPUT, [make_error_action(400, "ThrottlingException"),
+                                            make_error_action(400, "KMS.ThrottlingException")]),
+    "new_bucket_redirect": (LIST_INPUT, [make_error_action(307, "TemporaryRedirect")]),
     "truncated_listing": (LIST_INPUT, [Request.truncate_reply]),
     "truncated_input": (READ_INPUT, [Request.truncate_reply, Request.forward_request] * 4),
     "stalled_input": (READ_INPUT, [Request.stall_reply]),
@@ -81,6 +84,16 @@ def test_transient_fault_is_retried(cluster, proxy, job, fault):
     assert rule.match_count == len(actions)
     assert status["reduces"]["reruns"] == 0
     wait_until(lambda: "retrying S3 request" in cluster.read_logs(), "the request is retried")
+
+
+def test_completion_padded_with_whitespace_is_not_repeated(cluster, proxy, job):
+    """Amazon S3 sends whitespace while it assembles the parts."""
+    def pad_reply(request):
+        body = request.fetch_reply().body
+        request.send_reply(Reply(200, b" \n" + body.replace(b"?>", b"?>" + b" " * 1000, 1)))
+    rule = proxy.add_rule(COMPLETE_UPLOAD, itertools.repeat(pad_reply))
+    run_to_success(cluster, job)
+    assert rule.match_count == 1
 
 
 def test_chunked_replies_reuse_connections(cluster, proxy, job):
@@ -173,6 +186,13 @@ def test_wrong_setting_is_named(cluster):
     address = cluster.reserve_address()
     assert f"endpoint={address}: connect failed" in run_failing_command(
         cluster, AWS_ENDPOINT_URL=f"http://{address}")
+
+
+def test_wrong_region_is_named(cluster, proxy):
+    reply = Reply(301, b"<Error><Code>PermanentRedirect</Code></Error>",
+                  {"x-amz-bucket-region": "eu-west-1"})
+    proxy.add_rule("", itertools.repeat(lambda request: request.send_reply(reply)))
+    assert "set AWS_REGION=eu-west-1" in run_failing_command(cluster)
 
 
 def enable_tls(cluster, proxy, host, certificate_name):
