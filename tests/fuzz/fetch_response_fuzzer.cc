@@ -1,0 +1,105 @@
+// The input describes runs, damage to the response that carries them, and its division into reads.
+// A window that the decoder delivers must hold exactly the records of those runs.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "shuffle/fetch_decoder.h"
+#include "shuffle/fetch_protocol.h"
+
+using namespace rangesort;
+
+namespace {
+
+using Bytes = std::vector<std::byte>;
+
+constexpr uint64_t kPlanHash = 7;
+
+Bytes workspace(kCodecWorkspaceBytes);
+
+void append_slice(FuzzedDataProvider& input, uint32_t run_id, std::span<const std::byte> records,
+                  uint32_t record_size, Bytes& response) {
+  const SliceHeader header{run_id, SliceState::kPresent, 0, input.ConsumeIntegral<uint8_t>(),
+                           records.size() / record_size};
+  const auto header_bytes = std::as_bytes(std::span(&header, 1));
+  response.insert(response.end(), header_bytes.begin(), header_bytes.end());
+  BlockAddress address{kPlanHash, run_id, header.first_ordinal};
+  while (!records.empty()) {
+    const auto record_count = input.ConsumeIntegralInRange<size_t>(1, records.size() / record_size);
+    const BlockCodec codec =
+        input.PickValueInArray({BlockCodec::kNone, BlockCodec::kFast, BlockCodec::kStrong});
+    Bytes block(kBlockHeaderBytes + record_count * record_size);
+    block.resize(encode_block(records.first(record_count * record_size), record_size, address,
+                              codec, block, workspace)
+                     .block_bytes);
+    response.insert(response.end(), block.begin(), block.end());
+    records = records.subspan(record_count * record_size);
+    address.first_ordinal += record_count;
+  }
+}
+
+void damage_response(FuzzedDataProvider& input, Bytes& response) {
+  do {
+    const auto offset = input.ConsumeIntegralInRange<size_t>(0, response.size());
+    const Bytes inserted = input.ConsumeBytes<std::byte>(input.ConsumeIntegralInRange(0, 64));
+    const size_t erased_bytes =
+        input.ConsumeBool() ? inserted.size() : input.ConsumeIntegral<uint8_t>();
+    const auto start = response.begin() + offset;
+    response.insert(response.erase(start, start + std::min(erased_bytes, response.size() - offset)),
+                    inserted.begin(), inserted.end());
+  } while (input.ConsumeBool());
+}
+
+Status decode_response(FuzzedDataProvider& input, std::span<const std::byte> response,
+                       ResponseDecoder& decoder) {
+  for (size_t pending_bytes = 0; pending_bytes < response.size();) {
+    const size_t size_bytes = response.size() - input.ConsumeIntegralInRange<size_t>(
+                                                    0, response.size() - pending_bytes - 1);
+    // A copy of the exact size, so that AddressSanitizer reports a read past its end.
+    const Bytes received(response.data(), response.data() + size_bytes);
+    RS_ASSIGN_OR_RETURN(const auto remainder, decoder.decode_bytes(received, workspace));
+    RS_CHECK(remainder.size() < kMaxBlockBytes);
+    pending_bytes = remainder.size();
+    response = response.subspan(size_bytes - pending_bytes);
+  }
+  return {};
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  const auto record_size = input.ConsumeIntegralInRange<uint32_t>(1, 32);
+  std::vector<Bytes> runs(input.ConsumeIntegralInRange(1, 4));
+  size_t record_count = 0;
+  for (Bytes& records : runs) {
+    records = input.ConsumeBytes<std::byte>(input.ConsumeIntegralInRange(0, 32));
+    records.resize(record_size * input.ConsumeIntegralInRange<size_t>(0, 100));
+    record_count += records.size() / record_size;
+  }
+  const RunLocationTable locations(kPlanHash, runs.size());
+  Bytes memory(record_count * record_size);
+  WindowSlices window({.locations = &locations,
+                       .record_count = record_count,
+                       .record_size = record_size,
+                       .window = memory});
+
+  // The second request is a reducer's retry of the runs that the first did not deliver.
+  const bool has_damage = input.ConsumeBool();
+  for (const bool is_damaged : {has_damage, false}) {
+    std::vector<uint32_t> run_ids;
+    Bytes response;
+    for (uint32_t run_id = 0; run_id < runs.size(); ++run_id) {
+      if (window.has_slice(run_id)) continue;
+      run_ids.push_back(run_id);
+      append_slice(input, run_id, runs[run_id], record_size, response);
+    }
+    if (is_damaged) damage_response(input, response);
+    ResponseDecoder decoder(run_ids, window);
+    const Status status = decode_response(input, response, decoder);
+    RS_CHECK(status.ok() ||
+             (has_damage && (absl::IsDataLoss(status) || absl::IsOutOfRange(status))));
+  }
+  const bool is_delivered = window.is_complete() && window.get_slices().ok();
+  RS_CHECK(is_delivered || has_damage);
+  RS_CHECK(!is_delivered || std::ranges::equal(*window.get_slices(), runs, std::ranges::equal));
+  return 0;
+}
