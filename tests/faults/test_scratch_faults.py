@@ -126,6 +126,8 @@ def test_no_scratch_file_outlives_its_job(cluster, outcome):
         cluster.storage.write_file("output/foreign_file", b"")
         gated.gate.open()
         assert cluster.wait_for_job(gated.job_id, expected_status=1)["state"] == "failed"
+        assert [path for path in cluster.storage.list_files("output")
+                if not path.startswith("output/_data/")] == ["output/foreign_file"]
     else:
         assert cluster.run_client("cancel", gated.job_id)["state"] == "cancelled"
         gated.gate.open()
