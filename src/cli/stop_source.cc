@@ -1,7 +1,5 @@
 #include "cli/stop_source.h"
 
-#include <pthread.h>
-
 #include <csignal>
 
 namespace rangesort {
@@ -32,24 +30,11 @@ Status StopSource::set_stop_callback(std::function<void()> callback) {
 }
 
 SignalStopSource::SignalStopSource() {
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGINT);
-  sigaddset(&stop_signals, SIGTERM);
-  sigset_t blocked_signals = stop_signals;
-  sigaddset(&blocked_signals, SIGCHLD);
-  ::pthread_sigmask(SIG_BLOCK, &blocked_signals, nullptr);
-  signal_thread_ = std::thread([this, stop_signals] {
-    int signal_number = 0;
-    ::sigwait(&stop_signals, &signal_number);
+  block_signal(SIGCHLD);
+  signal_handler_.emplace([this](int signal_number) {
     request_stop(make_error(StatusCode::kCancelled, "interrupted by {}",
                             signal_number == SIGINT ? "SIGINT" : "SIGTERM"));
   });
-}
-
-SignalStopSource::~SignalStopSource() {
-  ::pthread_kill(signal_thread_.native_handle(), SIGINT);
-  signal_thread_.join();
 }
 
 }  // namespace rangesort

@@ -4,8 +4,9 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
-#include <thread>
+#include <optional>
 
+#include "base/signals.h"
 #include "base/status.h"
 
 namespace rangesort {
@@ -36,10 +37,9 @@ class StopSource {
 class SignalStopSource : public StopSource {
  public:
   SignalStopSource();
-  ~SignalStopSource();
 
  private:
-  std::thread signal_thread_;
+  std::optional<StopSignalHandler> signal_handler_;
 };
 
 }  // namespace rangesort

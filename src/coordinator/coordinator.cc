@@ -1,9 +1,6 @@
 #include "coordinator/coordinator.h"
 
-#include <pthread.h>
-
 #include <chrono>
-#include <csignal>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -14,6 +11,7 @@
 
 #include "base/fault_injection.h"
 #include "base/logging.h"
+#include "base/signals.h"
 #include "base/units.h"
 #include "coordinator/http_server.h"
 #include "coordinator/http_token.h"
@@ -275,23 +273,11 @@ class Server {
 }  // namespace
 
 Status run_coordinator(const CoordinatorOptions& options) {
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGTERM);
-  sigaddset(&stop_signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
-
   RS_ASSIGN_OR_RETURN(Storage * state_storage, get_storage(options.state_url));
   Server server(options, state_storage);
+  const StopSignalHandler signal_handler([&](int /*signal_number*/) { server.request_stop(); });
   RS_RETURN_IF_ERROR(server.start_listeners());
-  std::jthread signal_thread([&] {
-    int signal_number = 0;
-    sigwait(&stop_signals, &signal_number);
-    server.request_stop();
-  });
-  Status status = server.run_until_stopped();
-  pthread_kill(signal_thread.native_handle(), SIGINT);  // Ends sigwait after an error.
-  return status;
+  return server.run_until_stopped();
 }
 
 }  // namespace rangesort

@@ -71,7 +71,6 @@ class StateLog {
   const proto::PersistentState& get_state() const { return head_.state(); }
   uint64_t get_epoch() const { return head_.epoch(); }
   const std::string& get_epoch_id() const { return head_.epoch_id(); }
-  const std::string& get_log_id() const { return head_.log_id(); }  // The first epoch's id.
   uint64_t get_segment_number() const { return head_.number(); }
 
  private:

@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <csignal>
 
+#include "base/signals.h"
 #include "shuffle/fetch_limits.h"
 
 namespace rangesort {
@@ -18,14 +19,6 @@ constexpr auto kStallTimeout = 2s;
 // These two bound what one connection gets before the others are served.
 constexpr int kMaxChunksPerTurn = 8;
 constexpr uint64_t kMaxSendfileBytes = kMiB;
-
-// sendfile(2) has no MSG_NOSIGNAL.
-void block_sigpipe() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGPIPE);
-  RS_CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
-}
 
 }  // namespace
 
@@ -52,7 +45,7 @@ void FetchServingThread::add_stream(std::unique_ptr<Stream> stream) {
 }
 
 void FetchServingThread::run_event_loop() {
-  block_sigpipe();
+  block_signal(SIGPIPE);  // sendfile(2) has no MSG_NOSIGNAL.
   Clock::time_point maintenance_time;
   while (!is_stopping_) {
     for (const epoll_event& event : poller_.wait_for_events(kMaintenanceInterval)) {
