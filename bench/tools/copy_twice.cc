@@ -1,6 +1,5 @@
 // The I/O floor of an external sort: copies input to scratch, then scratch to durable output.
-// Usage: copy_twice INPUT_DIRECTORY SCRATCH_DIRECTORY OUTPUT_DIRECTORY buffered|direct|mixed
-// `mixed` keeps only scratch in the page cache.
+// Usage: copy_twice INPUT_DIRECTORY SCRATCH_DIRECTORY OUTPUT_DIRECTORY buffered|direct
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -41,8 +40,8 @@ void append_extent(const Extent& extent, int target, int open_flags, bool is_dur
 }
 
 // Small files share a target file, as they share a run in a sort.
-void copy_directory(const std::string& source, const std::string& target, int source_flags,
-                    int target_flags, bool is_durable) {
+void copy_directory(const std::string& source, const std::string& target, int open_flags,
+                    bool is_durable) {
   std::vector<std::vector<Extent>> groups;
   uint64_t group_bytes = kFileBytes;
   for (const Extent& extent : list_extents(source, kFileBytes)) {
@@ -55,11 +54,9 @@ void copy_directory(const std::string& source, const std::string& target, int so
   }
   run_in_parallel(groups.size(), std::max<size_t>(get_core_count(), 16), [&](size_t index) {
     const std::string path = target + "/part-" + std::to_string(index);
-    const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | target_flags, 0644);
+    const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | open_flags, 0644);
     check_call(file >= 0, path);
-    for (const Extent& extent : groups[index]) {
-      append_extent(extent, file, source_flags, is_durable);
-    }
+    for (const Extent& extent : groups[index]) append_extent(extent, file, open_flags, is_durable);
     if (is_durable) check_call(fdatasync(file) == 0, path);
     close(file);
   });
@@ -69,8 +66,7 @@ void copy_directory(const std::string& source, const std::string& target, int so
 
 int main(int argc, char** argv) {
   const std::vector<std::string> arguments(argv + 1, argv + argc);
-  const int storage_flags = arguments.at(3) == "buffered" ? 0 : O_DIRECT;
-  const int scratch_flags = arguments[3] == "direct" ? O_DIRECT : 0;
-  copy_directory(arguments[0], arguments[1], storage_flags, scratch_flags, /*is_durable=*/false);
-  copy_directory(arguments[1], arguments[2], scratch_flags, storage_flags, /*is_durable=*/true);
+  const int open_flags = arguments.at(3) == "direct" ? O_DIRECT : 0;
+  copy_directory(arguments[0], arguments[1], open_flags, /*is_durable=*/false);
+  copy_directory(arguments[1], arguments[2], open_flags, /*is_durable=*/true);
 }

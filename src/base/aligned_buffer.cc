@@ -7,7 +7,6 @@
 #include <system_error>
 
 #include "base/memory_layout.h"
-#include "base/experiment.h"
 
 namespace rangesort {
 namespace {
@@ -31,7 +30,7 @@ Result<AlignedBuffer> AlignedBuffer::allocate(size_t size_bytes) {
   std::byte* start = static_cast<std::byte*>(mapping) + head_bytes;
   if (head_bytes > 0) munmap(mapping, head_bytes);
   munmap(start + mapped_bytes, kHugePageBytes - head_bytes);
-  if (get_experiment_value("HUGE", 1)) madvise(start, mapped_bytes, MADV_HUGEPAGE);
+  madvise(start, mapped_bytes, MADV_HUGEPAGE);
   return AlignedBuffer({start, size_bytes});
 }
 

@@ -61,11 +61,6 @@ void BackgroundWriter::submit_bytes(uint64_t end_offset) {
   const std::lock_guard lock(mutex_);
   if (end_offset == submitted_bytes_) return;
   submitted_bytes_ = end_offset;
-  while (threads_.empty() && error_.ok() && started_bytes_ < end_offset) {
-    const size_t size_bytes = std::min<uint64_t>(options_.chunk_bytes, end_offset - started_bytes_);
-    error_ = sink_(started_bytes_, buffer_.subspan(started_bytes_ % ring_bytes_, size_bytes), {});
-    started_bytes_ += size_bytes;
-  }
   chunk_submitted_.notify_one();
 }
 

@@ -10,7 +10,6 @@
 #include "base/fault_injection.h"
 #include "base/file_io.h"
 #include "base/memory_layout.h"
-#include "base/experiment.h"
 
 namespace rangesort {
 namespace {
@@ -41,15 +40,13 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& p
     ::unlink(path.c_str());
     return error;
   }
-  const size_t inline_bytes = writer->is_direct_ ? 0 : get_experiment_value("INLINEKIB") * kKiB;
-  if (inline_bytes) buffer = buffer.first(inline_bytes + options.min_span_bytes);
   const size_t quarter_bytes =
       (buffer.size() - options.min_span_bytes) / 4 / kAlignmentBytes * kAlignmentBytes;
-  const size_t chunk_bytes = inline_bytes ? inline_bytes :
+  const size_t chunk_bytes =
       std::max(std::min(quarter_bytes, kMaxChunkBytes), align_up(options.min_span_bytes));
   writer->stream_ = std::make_unique<BackgroundWriter>(
       buffer,
-      BackgroundWriter::Options{chunk_bytes, options.min_span_bytes, inline_bytes ? 0U : writer->is_direct_ ? size_t(get_experiment_value("DEPTH", 2)) : 1U},
+      BackgroundWriter::Options{chunk_bytes, options.min_span_bytes, writer->is_direct_ ? 2U : 1U},
       [self = writer.get()](uint64_t offset, std::span<std::byte> chunk, const std::stop_token&) {
         return self->write_chunk(offset, chunk);
       });
@@ -60,11 +57,7 @@ Status FileWriter::write_chunk(uint64_t offset, std::span<std::byte> chunk) {
   RS_RETURN_IF_ERROR(inject_fault(fault_point_, path_));
   const size_t padded_bytes = is_direct_ ? align_up(chunk.size()) : chunk.size();
   std::memset(chunk.data() + chunk.size(), 0, padded_bytes - chunk.size());
-  RS_RETURN_IF_ERROR(write_fully(file_.get(), {chunk.data(), padded_bytes}, offset, path_));
-  if (!is_direct_ && (fault_point_ == "output.write" || get_experiment_value("SCRWRITEBACK"))) {
-    ::sync_file_range(file_.get(), offset, padded_bytes, SYNC_FILE_RANGE_WRITE);
-  }
-  return {};
+  return write_fully(file_.get(), {chunk.data(), padded_bytes}, offset, path_);
 }
 
 Status FileWriter::close_file(bool make_durable) {

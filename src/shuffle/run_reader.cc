@@ -10,7 +10,6 @@
 #include <numeric>
 
 #include "base/aligned_buffer.h"
-#include "base/experiment.h"
 
 namespace rangesort {
 namespace {
@@ -81,7 +80,6 @@ Result<std::unique_ptr<RunReader>> RunReader::open(const std::string& path,
                                                    uint32_t run_id, RunIndexCache& cache) {
   FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return make_errno_error(errno, "open", path);
-  if (get_experiment_value("SCRRANDOM")) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
   std::unique_ptr<RunReader> reader(new RunReader(path, std::move(file), std::move(plan), cache));
   RS_RETURN_IF_ERROR(reader->read_footer(run_id));
   return reader;

@@ -36,7 +36,7 @@ class RunWriter {
     allocate_index(staging);
     RS_ASSIGN_OR_RETURN(file_, FileWriter::create_file(options_.path, staging,
                                                        {.use_direct_io = options_.use_direct_io,
-                                                        .min_span_bytes = kMaxBlockBytes, .expected_size_bytes = get_max_run_file_bytes(plan_, options_.record_count),
+                                                        .min_span_bytes = kMaxBlockBytes,
                                                         .fault_point = "scratch.write"}));
     RS_RETURN_IF_ERROR(write_blocks(source, record_buffer));
     RS_RETURN_IF_ERROR(write_trailer());

@@ -5,8 +5,6 @@
 
 #include <cerrno>
 #include <cstdio>
-#include <cstring>
-#include <sys/uio.h>
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
@@ -15,7 +13,6 @@
 #include "storage/posix_files.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
-#include "base/experiment.h"
 
 namespace rangesort {
 namespace {
@@ -45,32 +42,6 @@ Result<FileInfo> get_open_file_info(const FileDescriptor& file, const std::strin
   struct stat attributes {};
   if (::fstat(file.get(), &attributes) != 0) return make_errno_error(errno, "stat", path);
   return make_file_info(path, attributes);
-}
-
-bool is_uncached(int descriptor, uint64_t offset) {
-  std::byte byte{};
-  const iovec vector = {&byte, 1};
-  return ::preadv2(descriptor, &vector, 1, offset, RWF_NOWAIT) < 0 && errno == EAGAIN;
-}
-
-Status read_once(int descriptor, std::span<std::byte> buffer, uint64_t offset, std::string_view path) {
-  if (get_experiment_value("INRANDOM")) ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
-  if (!get_experiment_value("INDIRECT")) return read_fully(descriptor, buffer, offset, path);
-  ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
-  if (buffer.size() < (1 << 20) || !is_uncached(descriptor, offset + buffer.size() / 2)) {
-    return read_fully(descriptor, buffer, offset, path);
-  }
-  const size_t head_bytes = -offset % 4096;
-  RS_RETURN_IF_ERROR(read_fully(descriptor, buffer.first(head_bytes), offset, path));
-  buffer = buffer.subspan(head_bytes);
-  offset += head_bytes;
-  const size_t shift = -reinterpret_cast<uintptr_t>(buffer.data()) % 4096;
-  const size_t size = (buffer.size() - shift) / 4096 * 4096;
-  ::fcntl(descriptor, F_SETFL, O_DIRECT);
-  RS_RETURN_IF_ERROR(read_fully(descriptor, buffer.subspan(shift, size), offset, path));
-  ::fcntl(descriptor, F_SETFL, 0);
-  std::memmove(buffer.data(), buffer.data() + shift, size);
-  return read_fully(descriptor, buffer.subspan(size), offset + size, path);
 }
 
 class PosixPendingFile final : public PendingFile {
@@ -142,7 +113,7 @@ Status PosixStorage::read_range(const FileInfo& file, uint64_t offset,
   RS_RETURN_IF_ERROR(inject_fault("input.read", file.url));
   return retry_stale_handle([&]() -> Status {
     RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_for_reading(file.url));
-    Status read_status = read_once(descriptor.get(), buffer, offset, file.url);
+    Status read_status = read_fully(descriptor.get(), buffer, offset, file.url);
     // A write updates the modification time before the data, so this one check covers changes
     // both before and during the read.
     RS_ASSIGN_OR_RETURN(const FileInfo current, get_open_file_info(descriptor, file.url));
@@ -171,7 +142,7 @@ Result<std::unique_ptr<PendingFile>> PosixStorage::create_pending_file(
   RS_ASSIGN_OR_RETURN(
       std::unique_ptr<FileWriter> writer,
       FileWriter::create_file(temporary_path, buffer,
-                              {.use_direct_io = get_experiment_value("OUTDIRECT", 1) != 0, .expected_size_bytes = size_bytes, .fault_point = "output.write"}));
+                              {.expected_size_bytes = size_bytes, .fault_point = "output.write"}));
   return std::make_unique<PosixPendingFile>(url, temporary_path, size_bytes, std::move(writer));
 }
 

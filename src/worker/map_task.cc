@@ -13,16 +13,12 @@
 #include "sort/checksum.h"
 #include "sort/record_merger.h"
 #include "sort/record_sorter.h"
-#include <semaphore>
-#include <absl/cleanup/cleanup.h>
-#include "base/experiment.h"
 
 namespace rangesort {
 namespace {
 
 // Bounds the time between progress reports and checks for cancellation.
-const uint64_t kMaxReadBytes = get_experiment_value("READKIB", 32768) * kKiB;
-std::counting_semaphore<> read_permits(get_experiment_value("READERS", 1000));
+constexpr uint64_t kMaxReadBytes = 32 * kMiB;
 
 // Accounts for the time and the progress of the source of a run that is being written.
 class MonitoredSource final : public RecordSource {
@@ -84,8 +80,6 @@ class SplitSorter {
  private:
   // Fills `records` from the split and returns their checksum.
   Result<uint64_t> read_input(uint64_t offset_bytes, std::span<std::byte> records) {
-    read_permits.acquire();
-    const absl::Cleanup release = [] { read_permits.release(); };
     uint64_t checksum = 0;
     while (!records.empty()) {
       const std::span<std::byte> part = take_prefix(
@@ -155,8 +149,8 @@ class SplitSorter {
     MonitoredSource monitored_source(source, context_, progress_per_record_);
     const RunWriteOptions options = {.path = file.get_path(),
                                      .run_id = run_id_,
-                                     .record_count = record_count, .codec = BlockCodec(get_experiment_value("CODEC", 2)),
-                                     .use_direct_io = get_experiment_value("SCRDIRECT") != 0, .staging = staging_};
+                                     .record_count = record_count,
+                                     .staging = staging_};
     RS_ASSIGN_OR_RETURN(const RunSummary summary, write_run(plan, options, monitored_source));
     context_.set_activity(Activity::kSort);
     if (summary.checksum != expected_checksum) {

@@ -8,17 +8,12 @@
 #include "sort/record_merger.h"
 #include "storage/storage.h"
 #include "worker/range_checker.h"
-#include <semaphore>
-#include <absl/cleanup/cleanup.h>
-#include "base/experiment.h"
 
 namespace rangesort {
 namespace {
 
 // Merged records are checked in batches of this size, while they are in the processor's cache.
 constexpr size_t kBatchBytes = 128 * kKiB;
-
-std::counting_semaphore<> write_permits(get_experiment_value("WRITERS", 1000));
 
 class RangeMerger {
  public:
@@ -62,8 +57,6 @@ class RangeMerger {
 
  private:
   Status write_records(RecordSource& source, uint64_t remaining_count) {
-    write_permits.acquire();
-    const absl::Cleanup release = [] { write_permits.release(); };
     while (remaining_count > 0) {
       context_.set_activity(Activity::kOutputWrite);
       RS_ASSIGN_OR_RETURN(const std::span<std::byte> space, file_.acquire_buffer());
