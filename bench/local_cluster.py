@@ -20,6 +20,8 @@ from workloads import MIB, Fault
 
 PHASES = ("plan", "sample", "map", "reduce", "commit")
 START_TIMEOUT_SECONDS = 120
+# The coordinator plans no job until this long after the last worker has joined.
+JOIN_DELAY_SECONDS = 0.3
 POLL_INTERVAL_SECONDS = 0.05
 SLOWDOWN_FACTOR = 20
 
@@ -55,6 +57,7 @@ class LocalCluster(contextlib.ExitStack):
                 "--threads", workload.threads))
         while len(self._run_client("workers")["workers"]) < workload.workers:
             self._sleep_before(deadline)
+        time.sleep(JOIN_DELAY_SECONDS)
 
     def measure_job(self, fault: Fault | None, fault_delay_seconds: float) -> dict[str, float]:
         """Runs the job. `fault` starts `fault_delay_seconds` after the start of its phase."""

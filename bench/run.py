@@ -22,6 +22,7 @@ from machine import build_tool, limit_cores, limit_memory, prepare_cache
 from workloads import GB, TEXT_DISTRIBUTION, WORKLOADS, Fault, Workload, parse_fault, parse_size
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
+FLOOR_MODES = ("buffered", "direct", "mixed")
 Figures = dict[str, float]
 
 
@@ -37,8 +38,8 @@ def parse_arguments() -> argparse.Namespace:
         help="adds a run in which workers are killed with their scratch (kill), paused (pause) "
              "or slowed 20-fold (slow), or in which the coordinator is killed and restarted "
              "(restart-coordinator), at FRACTION of phase map or reduce; may be repeated")
-    add("--floor", nargs="*", choices=("buffered", "direct"), default=["buffered", "direct"],
-        help="the two-copy floors to measure")
+    add("--floor", nargs="*", choices=FLOOR_MODES, default=FLOOR_MODES,
+        help="the two-copy floors to measure; mixed caches only scratch")
     add("--peer", choices=("spark", "duckdb"), action="append", default=[],
         help=f"needs --distribution {TEXT_DISTRIBUTION}")
     add("--peer-prefix", type=Path, default=BUILD_DIRECTORY / "bench/peers",

@@ -1,37 +1,46 @@
 // The I/O floor of an external sort: copies input to scratch, then scratch to durable output.
-// Usage: copy_twice INPUT_DIRECTORY SCRATCH_DIRECTORY OUTPUT_DIRECTORY buffered|direct
+// Usage: copy_twice INPUT_DIRECTORY SCRATCH_DIRECTORY OUTPUT_DIRECTORY buffered|direct|mixed
+// `mixed` keeps only scratch in the page cache.
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
-#include <array>
-#include <span>
+#include <memory>
 
 #include "common.h"
 
 namespace {
 
 constexpr uint64_t kAlignmentBytes = 4096;
-constexpr uint64_t kBufferBytes = 1 << 20;
-constexpr uint64_t kFileBytes = 64 * kBufferBytes;
+constexpr uint64_t kBufferBytes = 2 << 20;
+constexpr uint64_t kFileBytes = 32 * kBufferBytes;
 
 uint64_t align_up(uint64_t size_bytes) {
   return (size_bytes + kAlignmentBytes - 1) / kAlignmentBytes * kAlignmentBytes;
 }
 
+// One huge page, so that a direct transfer is one request.
+auto allocate_buffer() {
+  std::unique_ptr<void, decltype(&std::free)> buffer(std::aligned_alloc(kBufferBytes, kBufferBytes),
+                                                     std::free);
+  madvise(buffer.get(), kBufferBytes, MADV_HUGEPAGE);
+  return buffer;
+}
+
 // Appends `extent` to `target`, padded to the alignment that direct I/O needs.
 void append_extent(const Extent& extent, int target, int open_flags, bool is_durable) {
-  alignas(kAlignmentBytes) thread_local std::array<char, kBufferBytes> buffer;
+  thread_local const auto buffer = allocate_buffer();
   const int source = open(extent.path.c_str(), O_RDONLY | open_flags);
   check_call(source >= 0, extent.path);
   for (uint64_t copied_bytes = 0; copied_bytes < extent.size_bytes; copied_bytes += kBufferBytes) {
     const uint64_t size_bytes = std::min(kBufferBytes, extent.size_bytes - copied_bytes);
     const auto padded_bytes = static_cast<ssize_t>(align_up(size_bytes));
-    check_call(pread(source, buffer.data(), padded_bytes,
+    check_call(pread(source, buffer.get(), padded_bytes,
                      static_cast<off_t>(extent.offset_bytes + copied_bytes)) >=
                    static_cast<ssize_t>(size_bytes),
                extent.path);
-    check_call(write(target, buffer.data(), padded_bytes) == padded_bytes, "write");
+    check_call(write(target, buffer.get(), padded_bytes) == padded_bytes, "write");
     if (is_durable) {
       check_call(sync_file_range(target, 0, 0, SYNC_FILE_RANGE_WRITE) == 0, "sync_file_range");
     }
@@ -40,8 +49,8 @@ void append_extent(const Extent& extent, int target, int open_flags, bool is_dur
 }
 
 // Small files share a target file, as they share a run in a sort.
-void copy_directory(const std::string& source, const std::string& target, int open_flags,
-                    bool is_durable) {
+void copy_directory(const std::string& source, const std::string& target, int source_flags,
+                    int target_flags, bool is_durable) {
   std::vector<std::vector<Extent>> groups;
   uint64_t group_bytes = kFileBytes;
   for (const Extent& extent : list_extents(source, kFileBytes)) {
@@ -54,9 +63,16 @@ void copy_directory(const std::string& source, const std::string& target, int op
   }
   run_in_parallel(groups.size(), std::max<size_t>(get_core_count(), 16), [&](size_t index) {
     const std::string path = target + "/part-" + std::to_string(index);
-    const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | open_flags, 0644);
+    const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | target_flags, 0644);
     check_call(file >= 0, path);
-    for (const Extent& extent : groups[index]) append_extent(extent, file, open_flags, is_durable);
+    if (target_flags == O_DIRECT) {
+      uint64_t size_bytes = 0;
+      for (const Extent& extent : groups[index]) size_bytes += align_up(extent.size_bytes);
+      check_call(fallocate(file, 0, 0, static_cast<off_t>(size_bytes)) == 0, path);
+    }
+    for (const Extent& extent : groups[index]) {
+      append_extent(extent, file, source_flags, is_durable);
+    }
     if (is_durable) check_call(fdatasync(file) == 0, path);
     close(file);
   });
@@ -66,7 +82,8 @@ void copy_directory(const std::string& source, const std::string& target, int op
 
 int main(int argc, char** argv) {
   const std::vector<std::string> arguments(argv + 1, argv + argc);
-  const int open_flags = arguments.at(3) == "direct" ? O_DIRECT : 0;
-  copy_directory(arguments[0], arguments[1], open_flags, /*is_durable=*/false);
-  copy_directory(arguments[1], arguments[2], open_flags, /*is_durable=*/true);
+  const int storage_flags = arguments.at(3) == "buffered" ? 0 : O_DIRECT;
+  const int scratch_flags = arguments[3] == "direct" ? O_DIRECT : 0;
+  copy_directory(arguments[0], arguments[1], storage_flags, scratch_flags, /*is_durable=*/false);
+  copy_directory(arguments[1], arguments[2], scratch_flags, storage_flags, /*is_durable=*/true);
 }

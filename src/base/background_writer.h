@@ -28,7 +28,7 @@ class BackgroundWriter {
   struct Options {
     size_t chunk_bytes;
     size_t min_span_bytes;  // At most chunk_bytes.
-    size_t thread_count;
+    size_t thread_count;    // With 0, the producer calls the sink.
   };
 
   // Requires: `buffer` holds at least chunk_bytes + min_span_bytes.
@@ -53,6 +53,9 @@ class BackgroundWriter {
   void submit_bytes(uint64_t end_offset);
   // Waits until the ring has room for the stream up to `end_offset`.
   Status wait_for_space(uint64_t end_offset);
+  bool has_chunk() const { return error_.ok() && started_bytes_ < submitted_bytes_; }
+  // Releases `lock` while the sink runs.
+  void write_next_chunk(std::unique_lock<std::mutex>& lock, const std::stop_token& stop_token);
   void write_chunks(const std::stop_token& stop_token);
 
   std::span<std::byte> buffer_;

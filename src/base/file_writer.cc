@@ -10,15 +10,17 @@
 #include "base/fault_injection.h"
 #include "base/file_io.h"
 #include "base/memory_layout.h"
+#include "base/page_cache.h"
 
 namespace rangesort {
 namespace {
 
-constexpr size_t kAlignmentBytes = 4096;
-constexpr size_t kMaxChunkBytes = 2 * kMiB;
+constexpr size_t kMaxDirectChunkBytes = 2 * kMiB;
+// A buffered write is a copy, so the producer makes it while the chunk is in its processor's cache.
+constexpr size_t kMaxBufferedChunkBytes = 256 * kKiB;
 
 size_t align_up(size_t size_bytes) {
-  return divide_rounding_up(size_bytes, kAlignmentBytes) * kAlignmentBytes;
+  return divide_rounding_up(size_bytes, kDirectIoAlignmentBytes) * kDirectIoAlignmentBytes;
 }
 
 }  // namespace
@@ -40,13 +42,15 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& p
     ::unlink(path.c_str());
     return error;
   }
-  const size_t quarter_bytes =
-      (buffer.size() - options.min_span_bytes) / 4 / kAlignmentBytes * kAlignmentBytes;
-  const size_t chunk_bytes =
-      std::max(std::min(quarter_bytes, kMaxChunkBytes), align_up(options.min_span_bytes));
+  const size_t min_chunk_bytes = align_up(options.min_span_bytes);
+  const size_t quarter_bytes = (buffer.size() - options.min_span_bytes) / 4 /
+                               kDirectIoAlignmentBytes * kDirectIoAlignmentBytes;
+  const size_t chunk_bytes = std::max(
+      std::min(quarter_bytes, writer->is_direct_ ? kMaxDirectChunkBytes : kMaxBufferedChunkBytes),
+      min_chunk_bytes);
   writer->stream_ = std::make_unique<BackgroundWriter>(
-      buffer,
-      BackgroundWriter::Options{chunk_bytes, options.min_span_bytes, writer->is_direct_ ? 2U : 1U},
+      writer->is_direct_ ? buffer : buffer.first(chunk_bytes + options.min_span_bytes),
+      BackgroundWriter::Options{chunk_bytes, options.min_span_bytes, writer->is_direct_ ? 2U : 0U},
       [self = writer.get()](uint64_t offset, std::span<std::byte> chunk, const std::stop_token&) {
         return self->write_chunk(offset, chunk);
       });

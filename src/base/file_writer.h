@@ -16,14 +16,14 @@ struct FileWriterOptions {
   bool use_direct_io = true;
   // The least space that acquire_buffer returns. At most a quarter of the buffer.
   size_t min_span_bytes = size_t{64} * 1024;
-  // If known, the final size; preallocation lets direct writes run concurrently.
+  // If known, a bound of the final size; preallocation lets direct writes run concurrently.
   uint64_t expected_size_bytes = 0;
   // Passed to inject_fault before each write.
   std::string fault_point;
 };
 
-// Writes a new local file sequentially from background threads, in aligned chunks, whatever the
-// sizes of the appends. Not thread-safe. Never deletes the file.
+// Writes a new local file sequentially in aligned chunks, whatever the sizes of the appends.
+// Direct writes proceed in the background. Not thread-safe. Never deletes the file.
 class FileWriter {
  public:
   // Creates `path`, which must not exist. `buffer` is page-aligned, at least 64 KiB, and outlives

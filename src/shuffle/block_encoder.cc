@@ -8,15 +8,8 @@ namespace {
 
 constexpr uint64_t kMaxProbeIntervalBytes = 4 * kMiB;
 
-// Costs in nanoseconds. Measurements: journal/block-compression.md.
-// To encode and decode one byte of records, indexed by BlockCodec.
+// Nanoseconds to encode and decode one byte of records, indexed by BlockCodec.
 constexpr std::array kCodecCosts = {0.0, 0.4, 1.4};
-// To write, read and transfer one byte of a block.
-constexpr double kStoredByteCost = 4.0;
-
-double estimate_cost(BlockCodec codec, size_t record_bytes, size_t block_bytes) {
-  return kCodecCosts[static_cast<size_t>(codec)] * record_bytes + kStoredByteCost * block_bytes;
-}
 
 }  // namespace
 
@@ -30,11 +23,15 @@ BlockHeader BlockEncoder::encode_records(std::span<const std::byte> records,
   if (record_bytes_ < next_probe_offset_) return encode_with(codec_);
   next_probe_offset_ = record_bytes_ + std::min(record_bytes_, kMaxProbeIntervalBytes);
 
+  const auto estimate_cost = [&](BlockCodec codec, size_t block_bytes) {
+    return kCodecCosts[static_cast<size_t>(codec)] * records.size() +
+           stored_byte_cost_ * block_bytes;
+  };
   codec_ = BlockCodec::kNone;
-  double lowest_cost = estimate_cost(codec_, records.size(), records.size());
+  double lowest_cost = estimate_cost(codec_, records.size());
   for (const BlockCodec codec : {BlockCodec::kFast, BlockCodec::kStrong}) {
-    if (codec > max_codec_ || estimate_cost(codec, records.size(), 0) >= lowest_cost) break;
-    const double cost = estimate_cost(codec, records.size(), encode_with(codec).block_bytes);
+    if (codec > max_codec_ || estimate_cost(codec, 0) >= lowest_cost) break;
+    const double cost = estimate_cost(codec, encode_with(codec).block_bytes);
     if (cost < lowest_cost) {
       lowest_cost = cost;
       codec_ = codec;

@@ -5,6 +5,7 @@
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
+#include "base/page_cache.h"
 #include "shuffle/run_messages.h"
 
 namespace rangesort {
@@ -15,6 +16,7 @@ constexpr uint64_t kUnknownBlockBytes = kMaxBlockBytes + 1;
 // Shorter ranges are copied, so that several slices share one write.
 constexpr uint64_t kMinFileRangeBytes = 64 * kKiB;
 constexpr size_t kMaxSlicesPerChunk = 64;
+constexpr uint64_t kPrefetchBytes = kMiB;
 
 }  // namespace
 
@@ -63,6 +65,10 @@ struct FetchResponse::ChunkBuilder {
   Status append_whole_blocks(const OpenSlice& source) {
     const uint64_t file_offset = source.extent.file_offset + skipped_bytes;
     const uint64_t size_bytes = source.extent.size_bytes - skipped_bytes;
+    if (size_bytes >= kMinFileRangeBytes) {
+      prefetch_file_range(source.reader->get_file_descriptor(), file_offset,
+                          std::min(size_bytes, kPrefetchBytes));
+    }
     if (allow_file_range && size_bytes >= kMinFileRangeBytes) {
       chunk = {chunk.buffered_bytes, source.reader, file_offset, size_bytes};
       is_full = true;

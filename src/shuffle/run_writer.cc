@@ -6,7 +6,6 @@
 
 #include "base/aligned_buffer.h"
 #include "base/file_writer.h"
-#include "shuffle/block_encoder.h"
 #include "shuffle/run_format.h"
 #include "sort/checksum.h"
 
@@ -28,16 +27,18 @@ class RunWriter {
       : plan_(plan),
         options_(options),
         encoder_(plan.layout.get_record_size(), options.codec,
-                 options.staging.first(kCodecWorkspaceBytes)) {}
+                 options.staging.first(kCodecWorkspaceBytes), options.stored_byte_cost) {}
 
   Result<RunSummary> write_file(RecordSource& source) {
     std::span<std::byte> staging = options_.staging.subspan(kCodecWorkspaceBytes);
     const std::span<std::byte> record_buffer = take_prefix(staging, kMaxBlockRecordBytes);
     allocate_index(staging);
-    RS_ASSIGN_OR_RETURN(file_, FileWriter::create_file(options_.path, staging,
-                                                       {.use_direct_io = options_.use_direct_io,
-                                                        .min_span_bytes = kMaxBlockBytes,
-                                                        .fault_point = "scratch.write"}));
+    const FileWriterOptions file_options = {
+        .use_direct_io = options_.use_direct_io,
+        .min_span_bytes = kMaxBlockBytes,
+        .expected_size_bytes = get_max_run_file_bytes(plan_, options_.record_count),
+        .fault_point = "scratch.write"};
+    RS_ASSIGN_OR_RETURN(file_, FileWriter::create_file(options_.path, staging, file_options));
     RS_RETURN_IF_ERROR(write_blocks(source, record_buffer));
     RS_RETURN_IF_ERROR(write_trailer());
     const uint64_t stored_bytes = file_->get_stream().get_size_bytes();

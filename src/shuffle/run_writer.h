@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/status.h"
-#include "shuffle/block_codec.h"
+#include "shuffle/block_encoder.h"
 #include "shuffle/run_plan.h"
 #include "sort/record_source.h"
 
@@ -18,6 +18,7 @@ struct RunWriteOptions {
   uint64_t record_count = 0;  // The number of records that the source yields.
   // The most expensive codec that the writer may choose; see BlockEncoder.
   BlockCodec codec = BlockCodec::kStrong;
+  double stored_byte_cost = kDefaultStoredByteCost;
   bool use_direct_io = false;
   std::span<std::byte> staging;  // At least 1 MiB, aligned to 4 KiB.
 };

@@ -9,6 +9,7 @@
 #include "base/fault_injection.h"
 #include "base/file_io.h"
 #include "base/file_writer.h"
+#include "base/page_cache.h"
 #include "base/random_id.h"
 #include "storage/posix_files.h"
 #include "storage/storage_errors.h"
@@ -113,7 +114,7 @@ Status PosixStorage::read_range(const FileInfo& file, uint64_t offset,
   RS_RETURN_IF_ERROR(inject_fault("input.read", file.url));
   return retry_stale_handle([&]() -> Status {
     RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_for_reading(file.url));
-    Status read_status = read_fully(descriptor.get(), buffer, offset, file.url);
+    Status read_status = read_without_caching(descriptor.get(), buffer, offset, file.url);
     // A write updates the modification time before the data, so this one check covers changes
     // both before and during the read.
     RS_ASSIGN_OR_RETURN(const FileInfo current, get_open_file_info(descriptor, file.url));

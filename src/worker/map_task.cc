@@ -13,6 +13,7 @@
 #include "sort/checksum.h"
 #include "sort/record_merger.h"
 #include "sort/record_sorter.h"
+#include "worker/cache_share.h"
 
 namespace rangesort {
 namespace {
@@ -147,9 +148,15 @@ class SplitSorter {
                                 uint64_t record_count, uint64_t expected_checksum) {
     context_.set_activity(Activity::kScratchWrite);
     MonitoredSource monitored_source(source, context_, progress_per_record_);
+    // Runs beyond the share would evict earlier ones. Half of it is left for reading those runs.
+    const bool is_cached = scratch_.get_used_bytes() <= estimate_cache_share_bytes() / 2;
     const RunWriteOptions options = {.path = file.get_path(),
                                      .run_id = run_id_,
                                      .record_count = record_count,
+                                     .stored_byte_cost = is_cached && job_.is_shuffle_local
+                                                             ? kInMemoryStoredByteCost
+                                                             : kDefaultStoredByteCost,
+                                     .use_direct_io = !is_cached,
                                      .staging = staging_};
     RS_ASSIGN_OR_RETURN(const RunSummary summary, write_run(plan, options, monitored_source));
     context_.set_activity(Activity::kSort);

@@ -2,8 +2,8 @@
 
 #include <sys/utsname.h>
 
+#include <cstdlib>
 #include <fstream>
-#include <string_view>
 
 #include "base/memory_layout.h"
 
@@ -21,14 +21,15 @@ std::string get_boot_id() {
   return boot_id;
 }
 
-// getrusage(2) would include the peak of the parent process before exec.
-uint64_t get_peak_rss_bytes() {
-  constexpr std::string_view kField = "VmHWM:";
-  std::ifstream status("/proc/self/status");
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(kField)) return std::stoull(line.substr(kField.size())) * kKiB;
+uint64_t read_kernel_counter(const std::string& path, std::string_view field) {
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(field)) return std::strtoull(line.c_str() + field.size(), nullptr, 10);
   }
   return 0;
 }
+
+// getrusage(2) would include the peak of the parent process before exec.
+uint64_t get_peak_rss_bytes() { return read_kernel_counter("/proc/self/status", "VmHWM:") * kKiB; }
 
 }  // namespace rangesort

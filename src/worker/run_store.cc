@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "base/page_cache.h"
 
 namespace rangesort {
 namespace {
@@ -164,6 +165,8 @@ Result<std::shared_ptr<const RunReader>> RunStore::open_run(
   Result<std::shared_ptr<const RunReader>> reader =
       RunReader::open(path, plan, run_id, index_cache_);
   if (reader.ok()) {
+    // Read-ahead would load slices that are evicted before their reducers ask for them.
+    disable_read_ahead((*reader)->get_file_descriptor());
     const std::lock_guard lock(mutex_);
     const ScratchFile* file = find_file(plan->plan_hash, run_id);
     if (is_active(plan->plan_hash) && file != nullptr && file->get_path() == path &&

@@ -31,6 +31,7 @@ struct WorkerResources {
 struct ActiveJob {
   std::shared_ptr<const RunPlan> plan;
   std::unique_ptr<RunLocationTable> locations;
+  bool is_shuffle_local = false;  // Whether only this host can fetch this worker's runs.
 };
 
 enum class Activity {

@@ -191,7 +191,8 @@ Status WorkerService::activate_job(const proto::JobContext& context) {
     RunPlan plan = {std::move(layout), plan_hash, read_cut_messages(context.partitioning().cuts())};
     job_ = std::make_shared<const ActiveJob>(
         ActiveJob{std::make_shared<const RunPlan>(std::move(plan)),
-                  std::make_unique<RunLocationTable>(plan_hash, context.run_count())});
+                  std::make_unique<RunLocationTable>(plan_hash, context.run_count()),
+                  is_loopback_address(fetch_server_->get_address())});
   }
   runs_->activate_plan(job_->plan);
   maintenance_thread_->post_work([this, plan_hash] {
