@@ -166,3 +166,15 @@ def test_runs_of_an_earlier_job_are_not_adopted(cluster, tmp_path):
     assert gated.list_events("runs_adopted") == []
     check_output(first_job)
     gated.wait_for_empty_scratch()
+
+
+def test_drain_of_the_only_worker_blocks_the_job_until_another_joins(cluster):
+    gated = GatedJob(cluster)
+    [worker] = gated.add_workers(1)
+    gated.run_to_gate()
+    cluster.run_client("drain", cluster.get_worker_status(worker)["worker_id"])
+    gated.gate.open()
+    gated.wait_for_status(lambda status: "no worker" in str(status["blocked_reason"]))
+    cluster.start_worker(faults=gated.faults)
+    gated.run_to_success()
+    assert worker.wait_for_exit() == 0
