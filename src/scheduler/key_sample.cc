@@ -9,7 +9,8 @@
 
 #include "base/memory_layout.h"
 #include "scheduler/boundary_placement.h"
-#include "scheduler/order_position.h"
+#include "scheduler/value_bounds.h"
+#include "sort/cut_message.h"
 #include "sort/record_sorter.h"
 
 namespace rangesort {
@@ -53,7 +54,7 @@ class SortedSample {
   }
 
   // Returns the estimated position of the sampled record in its sorted run.
-  OrderPosition get_position(size_t rank) const {
+  Cut get_position(size_t rank) const {
     const uint32_t split = get_split(rank);
     return {std::string(get_key(rank)), split,
             ranks_in_split_[rank] * input_.get_split_record_count(split) /
@@ -142,8 +143,8 @@ proto::Partitioning KeySample::choose_partitioning() const {
   if (keys_.empty()) return partitioning;
   const SortedSample sample(keys_, layout_, split_starts_, input_);
   const size_t value_size = layout_.get_first_field_size();
-  std::vector<OrderPosition> cuts;
-  std::vector<OrderPosition> boundaries;
+  std::vector<Cut> cuts;
+  std::vector<Cut> boundaries;
   const auto add_cut = [&](size_t rank) {
     const bool starts_value = sample.is_value_start(rank);
     cuts.push_back(starts_value ? get_value_start(sample.get_key(rank), value_size)
@@ -176,8 +177,8 @@ proto::Partitioning KeySample::choose_partitioning() const {
 
   std::ranges::sort(cuts);
   cuts.erase(std::unique(cuts.begin(), cuts.end()), cuts.end());
-  for (const OrderPosition& cut : cuts) *partitioning.add_cuts() = convert_to_cut(cut);
-  for (const OrderPosition& boundary : boundaries) {
+  for (const Cut& cut : cuts) *partitioning.add_cuts() = make_cut_message(cut);
+  for (const Cut& boundary : boundaries) {
     partitioning.add_boundary_cut_indexes(std::ranges::lower_bound(cuts, boundary) - cuts.begin());
   }
   return partitioning;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "scheduler/test_partitioning.h"
+#include "sort/cut_message.h"
 
 namespace rangesort::test_partitioning {
 namespace {
@@ -15,8 +16,8 @@ constexpr uint32_t kRangeCount = 8;
 std::vector<uint64_t> predict_boundaries(const ModelJob& job) {
   const proto::Partitioning partitioning = job.choose_partitioning(SampleKind::kReal);
   for (int index = 1; index < partitioning.cuts_size(); ++index) {
-    EXPECT_LT(convert_to_position(partitioning.cuts(index - 1)),
-              convert_to_position(partitioning.cuts(index)));
+    EXPECT_LT(read_cut_message(partitioning.cuts(index - 1)),
+              read_cut_message(partitioning.cuts(index)));
   }
   const uint64_t record_count = job.get_sorted_input().get_size();
   const uint64_t limit = get_balance_limit(record_count, kRangeCount);

@@ -8,7 +8,7 @@
 #include "rpc/job.pb.h"
 #include "rpc/worker.pb.h"
 #include "scheduler/boundary_placement.h"
-#include "scheduler/order_position.h"
+#include "scheduler/value_bounds.h"
 
 namespace rangesort {
 
@@ -54,7 +54,7 @@ class Rebalancer {
   void finish_round();
 
  private:
-  using RankTable = std::map<OrderPosition, uint64_t>;
+  using RankTable = std::map<Cut, uint64_t>;
   using RankedCut = const RankTable::value_type*;
 
   struct Target {
@@ -67,7 +67,7 @@ class Rebalancer {
     RankedCut lower;
     RankedCut upper;
     std::vector<Target> targets;
-    std::vector<OrderPosition> samples;
+    std::vector<Cut> samples;
   };
 
   void choose_boundary_targets();
@@ -80,18 +80,18 @@ class Rebalancer {
   RankedCut find_nearest_cut(const std::vector<RankedCut>& cuts, const Target& target) const;
   void start_sample_round();
   void propose_cuts(Gap& gap);
-  void propose_value_edges(const OrderPosition& position);
+  void propose_value_edges(const Cut& position);
   void start_count_round();
   void move_boundaries_to_value_edges(std::vector<RankedCut>& boundaries) const;
   void build_ranges(const std::vector<RankedCut>& boundaries);
-  bool is_inside_value(const OrderPosition& position) const;
-  OrderPosition get_position_after_value(const OrderPosition& position) const;
+  bool is_inside_value(const Cut& position) const;
+  Cut get_position_after_value(const Cut& position) const;
   proto::Interval create_interval(RankedCut lower, RankedCut upper) const;
 
   Parameters parameters_;
   uint64_t balance_limit_;
-  uint64_t slack_;              // The balance limit minus the mean range size.
-  OrderPosition end_position_;  // After every record; OrderPosition{} is before every record.
+  uint64_t slack_;    // The balance limit minus the mean range size.
+  Cut end_position_;  // After every record; Cut{} is before every record.
   std::vector<uint32_t> predicted_boundary_indexes_;
   RankTable ranks_;
   std::vector<Target> boundary_targets_;
@@ -101,7 +101,7 @@ class Rebalancer {
   size_t placed_value_count_ = 0;  // The number of counted values at the last placement.
 
   proto::Task query_;
-  std::vector<OrderPosition> proposed_cuts_;
+  std::vector<Cut> proposed_cuts_;
   std::vector<uint64_t> proposed_ranks_;
   std::vector<Gap> gaps_;
   std::vector<proto::Range> ranges_;

@@ -13,6 +13,7 @@
 #include "scheduler/key_sample.h"
 #include "scheduler/planner.h"
 #include "scheduler/rebalancer.h"
+#include "sort/cut_message.h"
 
 namespace rangesort::test_partitioning {
 
@@ -191,7 +192,7 @@ class ModelJob {
       const uint64_t end =
           interval.has_upper() ? locate_cut(interval.upper(), id) : runs_[id].get_size();
       for (; ordinal < end; ordinal += item.stride()) {
-        *samples.Add() = convert_to_cut({encode_key(runs_[id].get_key(ordinal)), id, ordinal});
+        *samples.Add() = make_cut_message({encode_key(runs_[id].get_key(ordinal)), id, ordinal});
       }
       offset = ordinal - end;
     }

@@ -6,7 +6,7 @@
 #include "base/fault_injection.h"
 #include "base/file_io.h"
 #include "base/page_cache.h"
-#include "shuffle/run_messages.h"
+#include "sort/cut_message.h"
 
 namespace rangesort {
 namespace {

@@ -1,1 +1,1 @@
-add_source_directory(sort base)
+add_source_directory(sort rpc)

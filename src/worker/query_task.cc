@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/fault_injection.h"
-#include "shuffle/run_messages.h"
 #include "shuffle/run_reader.h"
+#include "sort/cut_message.h"
 
 namespace rangesort {
 namespace {
