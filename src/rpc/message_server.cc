@@ -73,9 +73,9 @@ class EpollMessageServer final : public MessageServer {
 
   void post_command(Command command) {
     const std::lock_guard lock(mutex_);
-    if (commands_.empty()) poller_.wake();
     commands_.push_back(std::move(command));
-    has_commands_ = true;
+    // The event loop reads the flag without the lock, so it must be set before the wake-up.
+    if (!has_commands_.exchange(true)) poller_.wake();
   }
 
   void run_event_loop() {
