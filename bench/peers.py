@@ -30,7 +30,8 @@ def install_peers(prefix: Path) -> None:
 def measure_floor(run: Run, mode: str) -> dict[str, float]:
     run.output_directory.mkdir()
     return time_commands([build_tool("copy_twice"), run.dataset.directory, run.scratch_directory,
-                          run.output_directory, mode])
+                          run.output_directory, mode],
+                         printed_figures=("map_seconds", "reduce_seconds"))
 
 
 def quote_sql(path: Path) -> str:

@@ -1,11 +1,12 @@
 // The I/O floor of an external sort: copies input to scratch, then scratch to durable output.
 // Usage: copy_twice INPUT_DIRECTORY SCRATCH_DIRECTORY OUTPUT_DIRECTORY buffered|direct|mixed
-// `mixed` keeps only scratch in the page cache.
+// `mixed` keeps only scratch in the page cache. Prints the seconds of each copy.
 
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <memory>
 
 #include "common.h"
@@ -51,6 +52,7 @@ void append_extent(const Extent& extent, int target, int open_flags, bool is_dur
 // Small files share a target file, as they share a run in a sort.
 void copy_directory(const std::string& source, const std::string& target, int source_flags,
                     int target_flags, bool is_durable) {
+  const auto start_time = std::chrono::steady_clock::now();
   std::vector<std::vector<Extent>> groups;
   uint64_t group_bytes = kFileBytes;
   for (const Extent& extent : list_extents(source, kFileBytes)) {
@@ -76,6 +78,8 @@ void copy_directory(const std::string& source, const std::string& target, int so
     if (is_durable) check_call(fdatasync(file) == 0, path);
     close(file);
   });
+  const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time;
+  std::printf("%f\n", duration.count());
 }
 
 }  // namespace

@@ -1,0 +1,58 @@
+#include "base/page_cache.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <vector>
+
+#include "base/aligned_buffer.h"
+#include "base/file_io.h"
+#include "base/memory_layout.h"
+
+namespace rangesort {
+namespace {
+
+class ReadWithoutCachingTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::mt19937 random(1);
+    std::ranges::generate(content_, [&] { return static_cast<std::byte>(random() | 1); });
+    ASSERT_TRUE(write_fully(file_.get(), content_, 0, "file").ok());
+    ASSERT_EQ(::fsync(file_.get()), 0);
+  }
+
+  Status read_evicted_range(std::span<std::byte> buffer, uint64_t offset) const {
+    EXPECT_EQ(::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+    return read_without_caching(file_.get(), buffer, offset, "file");
+  }
+
+  std::vector<std::byte> content_ = std::vector<std::byte>(kMiB + 10'001);
+  const FileDescriptor file_ = open_file(testing::TempDir(), O_RDWR | O_TMPFILE).value();
+};
+
+TEST_F(ReadWithoutCachingTest, FillsExactlyTheBufferAtAnyAlignment) {
+  for (const size_t offset : {0, 1, 4095, 4096, 5000}) {
+    for (const size_t buffer_offset : {0, 1, 904, 4095}) {
+      for (const size_t size_bytes : {kMiB - 1, kMiB, kMiB + 1, content_.size() - offset}) {
+        const AlignedBuffer memory = AlignedBuffer::allocate(kMiB + 32 * kKiB).value();
+        ASSERT_TRUE(
+            read_evicted_range(memory.get_span().subspan(buffer_offset, size_bytes), offset).ok());
+        std::vector<std::byte> expected(memory.size());
+        std::copy_n(&content_[offset], size_bytes, &expected[buffer_offset]);
+        EXPECT_TRUE(std::ranges::equal(memory.get_span(), expected))
+            << "offset=" << offset << " buffer_offset=" << buffer_offset
+            << " size_bytes=" << size_bytes;
+      }
+    }
+  }
+}
+
+TEST_F(ReadWithoutCachingTest, ReportsEndOfFile) {
+  std::vector<std::byte> buffer(2 * kMiB);
+  EXPECT_EQ(read_evicted_range(buffer, 100).code(), StatusCode::kDataLoss);
+}
+
+}  // namespace
+}  // namespace rangesort
