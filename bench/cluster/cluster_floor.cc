@@ -20,7 +20,8 @@ namespace {
 using Clock = std::chrono::system_clock;
 using boost::asio::ip::tcp;
 
-constexpr size_t kObjectBytes = 32 * kMiB;
+constexpr size_t kObjectBytes = 64 * kMiB;
+constexpr size_t kReadBytes = 32 * kMiB;
 constexpr size_t kMessageBytes = 256 * kKiB;
 constexpr uint16_t kExchangePort = 7500;
 
@@ -59,13 +60,16 @@ void measure_transfers(const Options& options,
 }
 
 void measure_put(const Options& options, Storage& storage) {
-  std::vector<std::byte> buffer(kObjectBytes + kMiB);
+  std::vector<std::byte> buffer(8 * kMiB);
   std::minstd_rand random(options.host_index + 1);
   for (std::byte& value : buffer) value = static_cast<std::byte>(random() >> 8);
   measure_transfers(options, [&](size_t sequence, size_t) {
     const std::string url = fmt::format("{}/{}-{}", options.url, options.host_index, sequence);
     const auto file = storage.create_pending_file(url, kObjectBytes, buffer).value();
-    check_status(file->append_buffer(kObjectBytes));
+    check_status(
+        file->append_segment({kObjectBytes, [](uint64_t offset_bytes, std::span<std::byte> space) {
+                                return std::min(space.size(), kObjectBytes - offset_bytes);
+                              }}));
     check_status(file->finish());
     return kObjectBytes;
   });
@@ -81,10 +85,10 @@ void measure_get(const Options& options, Storage& storage) {
             .value());
   }
   std::vector<std::vector<std::byte>> buffers(options.stream_count,
-                                              std::vector<std::byte>(kObjectBytes / 2));
+                                              std::vector<std::byte>(kReadBytes));
   measure_transfers(options, [&](size_t sequence, size_t stream) {
     check_status(
-        storage.read_range(files[stream], sequence % 2 * kObjectBytes / 2, buffers[stream]));
+        storage.read_range(files[stream], sequence * kReadBytes % kObjectBytes, buffers[stream]));
     return buffers[stream].size();
   });
 }

@@ -10,7 +10,9 @@ namespace rangesort {
 
 inline constexpr uint64_t kMinPartBytes = 5 * kMiB;
 inline constexpr uint64_t kMaxPartCount = 10'000;
-inline constexpr uint64_t kMinUploadSpanBytes = 64 * kKiB;  // Of PendingFile::acquire_buffer.
+inline constexpr uint64_t kMinUploadSpanBytes = 64 * kKiB;  // Of FileSegment::produce_bytes.
+// A part is the buffered bytes and one segment, and has at most 5 GiB.
+inline constexpr uint64_t kMaxSegmentBytes = 4 * kGiB;
 
 // Returns the number of bytes of an upload buffer that hold parts.
 constexpr uint64_t get_upload_capacity(uint64_t buffer_bytes) {

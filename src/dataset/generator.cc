@@ -119,17 +119,21 @@ Status execute_generate_task(const proto::GenerateTask& task, std::span<std::byt
                                      task.file_index()};
   RS_ASSIGN_OR_RETURN(const std::unique_ptr<PendingFile> file,
                       storage->create_pending_file(task.url(), size_bytes, buffer));
-  for (uint64_t written_count = 0; written_count < task.record_count();) {
-    if (on_progress) {
-      RS_RETURN_IF_ERROR(on_progress(static_cast<double>(written_count) / task.record_count()));
-    }
-    RS_ASSIGN_OR_RETURN(const std::span<std::byte> space, file->acquire_buffer());
-    const uint64_t record_count =
-        std::min(space.size() / record_size, task.record_count() - written_count);
-    distribution->fill_records(dataset, task.first_record_index() + written_count,
-                               space.first(record_count * record_size));
-    RS_RETURN_IF_ERROR(file->append_buffer(record_count * record_size));
-    written_count += record_count;
+  const uint64_t max_segment_bytes = kMaxFileBytes / record_size * record_size + record_size;
+  for (uint64_t start_bytes = 0; start_bytes < size_bytes; start_bytes += max_segment_bytes) {
+    const uint64_t segment_bytes = std::min(max_segment_bytes, size_bytes - start_bytes);
+    const auto produce_records = [&](uint64_t offset_bytes,
+                                     std::span<std::byte> space) -> Result<size_t> {
+      const uint64_t record_index = (start_bytes + offset_bytes) / record_size;
+      if (on_progress) {
+        RS_RETURN_IF_ERROR(on_progress(static_cast<double>(record_index) / task.record_count()));
+      }
+      space = space.first(
+          std::min(space.size() / record_size * record_size, segment_bytes - offset_bytes));
+      distribution->fill_records(dataset, task.first_record_index() + record_index, space);
+      return space.size();
+    };
+    RS_RETURN_IF_ERROR(file->append_segment({segment_bytes, produce_records}));
   }
   Status status = file->finish();
   // Another attempt of this task may have finished first.

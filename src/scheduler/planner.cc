@@ -27,7 +27,7 @@ constexpr uint64_t kMaxSampleBytes = 256 * kMiB;
 constexpr uint64_t kMaxSampleBytesPerTask = 2 * kMiB;
 
 struct ClusterCapacity {
-  uint64_t slot_bytes = UINT64_MAX;
+  uint64_t slot_bytes = kMaxSegmentBytes;  // A window is written as one segment.
   uint64_t output_buffer_bytes = UINT64_MAX;
   uint64_t min_memory_bytes = UINT64_MAX;
   uint64_t slot_count = 0;

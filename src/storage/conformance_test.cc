@@ -27,14 +27,16 @@ std::string make_content(size_t size_bytes) {
   return content;
 }
 
-// Appends pieces that are aligned to no block or part.
+// Appends segments of growing sizes, in pieces that are aligned to no block or part.
 Status append_content(PendingFile& file, std::string_view content) {
-  while (!content.empty()) {
-    RS_ASSIGN_OR_RETURN(const std::span<std::byte> space, file.acquire_buffer());
-    EXPECT_GE(space.size(), 64 * kKiB);
-    const size_t size_bytes = content.copy(reinterpret_cast<char*>(space.data()), 65'521);
-    RS_RETURN_IF_ERROR(file.append_buffer(size_bytes));
-    content.remove_prefix(size_bytes);
+  for (size_t segment_bytes = 70'001; !content.empty(); segment_bytes *= 3) {
+    const std::string_view segment = content.substr(0, segment_bytes);
+    const auto copy_piece = [&](uint64_t offset_bytes, std::span<std::byte> space) {
+      EXPECT_GE(space.size(), 64 * kKiB);
+      return segment.copy(reinterpret_cast<char*>(space.data()), 65'521, offset_bytes);
+    };
+    RS_RETURN_IF_ERROR(file.append_segment({segment.size(), copy_piece}));
+    content.remove_prefix(segment.size());
   }
   return {};
 }

@@ -128,10 +128,11 @@ Status write_request(HttpStream& stream, std::string_view target,
     header += fmt::format("{}: {}\r\n", name, value);
   }
   if (request.method == "PUT" || request.method == "POST") {
-    header += fmt::format("content-length: {}\r\n", request.body.size());
+    header +=
+        fmt::format("content-length: {}\r\n", request.body.size() + request.streamed_body_bytes);
   }
   RS_RETURN_IF_ERROR(stream.write_fully(header + "\r\n"));
-  return stream.write_fully(request.body);
+  return request.stream_body ? request.stream_body(stream) : stream.write_fully(request.body);
 }
 
 }  // namespace
@@ -156,7 +157,7 @@ Result<HttpClientResponse> HttpClient::send_request(const Address& address, std:
     response = reader.read_response();
     if (!write_status.ok() && (!response.ok() || response->is_success())) return write_status;
   }
-  if (response.ok() && (response->is_success() || request.body.empty()) &&
+  if (response.ok() && (response->is_success() || (request.body.empty() && !request.stream_body)) &&
       reader.is_stream_reusable()) {
     release_stream(address, std::move(stream));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <list>
 #include <map>
 #include <mutex>
@@ -23,6 +24,9 @@ struct HttpClientRequest {
   std::string_view method;
   HttpHeaders headers;
   std::string_view body;
+  // If set, writes streamed_body_bytes in place of `body`, once for each attempt.
+  std::function<Status(HttpStream&)> stream_body;
+  uint64_t streamed_body_bytes = 0;
   // Receives, instead of HttpClientResponse::body, a successful reply's body of exactly this size.
   std::span<char> response_buffer;
   uint64_t max_body_bytes = kDefaultMaxBodyBytes;  // Of HttpClientResponse::body.

@@ -12,7 +12,7 @@ FileInfo make_file_info(const std::string& url, const MemoryStorage::File& file)
 
 }  // namespace
 
-class MemoryStorage::MemoryPendingFile final : public PendingFile {
+class MemoryStorage::MemoryPendingFile final : public BufferedPendingFile {
  public:
   MemoryPendingFile(MemoryStorage& storage, std::string url, uint64_t size_bytes,
                     std::span<std::byte> buffer)

@@ -45,7 +45,7 @@ Result<FileInfo> get_open_file_info(const FileDescriptor& file, const std::strin
   return make_file_info(path, attributes);
 }
 
-class PosixPendingFile final : public PendingFile {
+class PosixPendingFile final : public BufferedPendingFile {
  public:
   PosixPendingFile(std::string path, std::string temporary_path, uint64_t size_bytes,
                    std::unique_ptr<FileWriter> writer)

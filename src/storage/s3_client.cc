@@ -1,9 +1,6 @@
 #include "storage/s3_client.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
-#include <endian.h>
-#include <libdeflate.h>
 
 #include <algorithm>
 #include <condition_variable>
@@ -33,11 +30,6 @@ constexpr milliseconds kInitialRetryPeriod = 3s;
 constexpr milliseconds kMinBackoff = 20ms;
 constexpr milliseconds kMaxBackoff = 2s;
 constexpr size_t kMaxServerMessageBytes = 400;
-
-std::string compute_checksum(std::string_view content) {
-  const uint32_t checksum = htobe32(libdeflate_crc32(0, content.data(), content.size()));
-  return absl::Base64Escape({reinterpret_cast<const char*>(&checksum), sizeof(checksum)});
-}
 
 StatusCode classify_reply(unsigned http_status, std::string_view error_code) {
   static constexpr std::pair<std::string_view, StatusCode> kCodes[] = {
@@ -118,13 +110,6 @@ std::string get_s3_bucket(const std::string& url) {
 std::string get_s3_key(const std::string& url) {
   const size_t slash = url.find('/', kS3Scheme.size());
   return slash == std::string::npos ? "" : url.substr(slash + 1);
-}
-
-S3Request make_put_request(const std::string& url, std::string_view content) {
-  return {.http = {.method = "PUT",
-                   .headers = {{kChecksumHeader, compute_checksum(content)}},
-                   .body = content},
-          .url = url};
 }
 
 Result<std::unique_ptr<S3Client>> S3Client::create(const S3Settings& settings) {

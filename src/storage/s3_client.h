@@ -36,11 +36,6 @@ struct S3Response {
 std::string get_s3_bucket(const std::string& url);
 std::string get_s3_key(const std::string& url);
 
-inline constexpr const char* kChecksumHeader = "x-amz-checksum-crc32";
-
-// Returns a PUT of `content` with a checksum that the store verifies.
-S3Request make_put_request(const std::string& url, std::string_view content);
-
 // Signs, sends and retries requests. Thread-safe.
 class S3Client {
  public:

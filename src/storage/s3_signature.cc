@@ -14,7 +14,6 @@ namespace rangesort {
 namespace {
 
 constexpr std::string_view kAlgorithm = "AWS4-HMAC-SHA256";
-constexpr std::string_view kPayloadHash = "UNSIGNED-PAYLOAD";
 
 std::string encode_uri(std::string_view text, bool keeps_slash) {
   const std::string_view unreserved = keeps_slash ? "-._~/" : "-._~";
@@ -59,7 +58,8 @@ void sign_request(HttpClientRequest& request, std::string_view target,
   const std::string timestamp =
       absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromUnixMillis(unix_ms), absl::UTCTimeZone());
   request.headers["x-amz-date"] = timestamp;
-  request.headers["x-amz-content-sha256"] = kPayloadHash;
+  const std::string& payload_hash =
+      request.headers.emplace("x-amz-content-sha256", "UNSIGNED-PAYLOAD").first->second;
   if (!credentials.session_token.empty()) {
     request.headers["x-amz-security-token"] = credentials.session_token;
   }
@@ -73,7 +73,7 @@ void sign_request(HttpClientRequest& request, std::string_view target,
       absl::StrSplit(std::string(target), '?');
   const std::string canonical_request =
       fmt::format("{}\n{}\n{}\n{}\n{}\n{}", request.method, path_and_query.first,
-                  path_and_query.second, header_lines, header_names, kPayloadHash);
+                  path_and_query.second, header_lines, header_names, payload_hash);
   const std::string scope = fmt::format("{}/{}/s3/aws4_request", timestamp.substr(0, 8), region);
   const std::vector<std::string> scope_components = absl::StrSplit(scope, '/');
   std::string key = "AWS4" + credentials.secret_access_key;

@@ -8,6 +8,7 @@
 #include "base/fault_injection.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "storage/s3_put.h"
 #include "storage/s3_upload.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
@@ -17,7 +18,7 @@ namespace {
 
 // One connection to Amazon S3 carries about 90 MB/s, and a retry repeats at most one request.
 constexpr size_t kReadConcurrency = 4;
-constexpr uint64_t kMaxRequestBytes = 16 * kMiB;
+constexpr uint64_t kMaxRequestBytes = 32 * kMiB;
 
 // Stores differ in whether they quote an ETag.
 std::string parse_version(std::string etag) {

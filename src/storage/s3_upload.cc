@@ -1,88 +1,39 @@
 #include "storage/s3_upload.h"
 
 #include <algorithm>
-#include <optional>
 #include <sstream>
 
-#include "base/background_writer.h"
 #include "base/fault_injection.h"
 #include "base/random_id.h"
 #include "base/s3_limits.h"
+#include "storage/s3_put.h"
 #include "storage/storage_errors.h"
 
 namespace rangesort {
 namespace {
 
-constexpr uint64_t kPreferredPartBytes = 8 * kMiB;
-constexpr uint64_t kMaxBufferedPartCount = 4;
 // Identifies the upload that created an object.
 constexpr const char* kUploadTokenHeader = "x-amz-meta-rangesort-upload";
-
-// Divides the buffer into at least two parts if it can, so that one is filled while one is sent.
-uint64_t choose_part_size(uint64_t capacity_bytes, uint64_t size_bytes) {
-  const uint64_t min_bytes = std::max(kMinPartBytes, divide_rounding_up(size_bytes, kMaxPartCount));
-  const uint64_t preferred_count =
-      std::clamp<uint64_t>(capacity_bytes / kPreferredPartBytes, 2, kMaxBufferedPartCount);
-  return capacity_bytes / std::min(preferred_count, capacity_bytes / min_bytes);
-}
-
-std::string_view view_as_text(std::span<const std::byte> bytes) {
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-}
 
 S3Request make_abort_request(const std::string& url, const std::string& upload_id) {
   return {.http = {.method = "DELETE"}, .url = url, .query = {{"uploadId", upload_id}}};
 }
 
-class SinglePartUpload final : public PendingFile {
+// Sends a file in as few requests as possible, because a store's cost per request is that of
+// several megabytes (journal/s3-request-size.md). Segments collect in the buffer until one does not
+// fit or is the last; the buffered bytes and that segment are then one part, or the whole object.
+class Upload final : public BufferedPendingFile {
  public:
-  SinglePartUpload(S3Client& client, std::string url, uint64_t size_bytes,
-                   std::span<std::byte> buffer)
-      : client_(client), url_(std::move(url)), size_bytes_(size_bytes), buffer_(buffer) {}
-
-  Result<std::span<std::byte>> acquire_buffer() override {
-    if (written_bytes_ > size_bytes_) return check_written_size(url_, written_bytes_, size_bytes_);
-    return buffer_.subspan(written_bytes_);
-  }
-
-  Status append_buffer(size_t size_bytes) override {
-    written_bytes_ += size_bytes;
-    return {};
-  }
-
-  Status finish() override {
-    RS_RETURN_IF_ERROR(check_written_size(url_, written_bytes_, size_bytes_));
-    RS_RETURN_IF_ERROR(inject_fault("output.write", url_));
-    return client_.send_request(make_put_request(url_, view_as_text(buffer_.first(size_bytes_))))
-        .status();
-  }
-
- private:
-  S3Client& client_;
-  std::string url_;
-  uint64_t size_bytes_;
-  std::span<std::byte> buffer_;
-  uint64_t written_bytes_ = 0;
-};
-
-class MultipartUpload final : public PendingFile {
- public:
-  MultipartUpload(S3Client& client, std::string url, uint64_t size_bytes,
-                  std::span<std::byte> buffer)
+  Upload(S3Client& client, std::string url, uint64_t size_bytes, std::span<std::byte> buffer,
+         bool creates_marker)
       : client_(client),
         url_(std::move(url)),
         size_bytes_(size_bytes),
-        part_bytes_(choose_part_size(get_upload_capacity(buffer.size()), size_bytes)),
-        parts_(divide_rounding_up(size_bytes, part_bytes_)) {
-    const size_t thread_count = get_upload_capacity(buffer.size()) / part_bytes_;
-    writer_.emplace(buffer,
-                    BackgroundWriter::Options{part_bytes_, kMinUploadSpanBytes, thread_count},
-                    std::bind_front(&MultipartUpload::upload_part, this));
-  }
+        buffer_(buffer),
+        creates_marker_(creates_marker) {}
 
   // The marker stays if the abort fails, so that delete_staging repeats it.
-  ~MultipartUpload() override {
-    writer_.reset();
+  ~Upload() override {
     if (!upload_id_.empty()) {
       S3Request request = make_abort_request(url_, upload_id_);
       request.is_best_effort = true;
@@ -94,9 +45,52 @@ class MultipartUpload final : public PendingFile {
         .IgnoreError();
   }
 
-  Status create_upload(bool creates_marker) {
-    const std::string marker_url = creates_marker ? url_ + std::string(kUploadMarkerSuffix) : "";
-    if (creates_marker) {
+  Status append_segment(const FileSegment& segment) override {
+    written_bytes_ += segment.size_bytes;
+    if (written_bytes_ > size_bytes_) return check_written_size(url_, written_bytes_, size_bytes_);
+    const bool fits_buffer =
+        buffered_bytes_ + segment.size_bytes <= get_upload_capacity(buffer_.size());
+    return fits_buffer ? BufferedPendingFile::append_segment(segment) : send_part(segment);
+  }
+
+  Status finish() override {
+    RS_RETURN_IF_ERROR(check_written_size(url_, written_bytes_, size_bytes_));
+    if (buffered_bytes_ > 0 || size_bytes_ == 0) RS_RETURN_IF_ERROR(send_part({}));
+    return upload_id_.empty() ? Status() : complete_upload();
+  }
+
+ private:
+  struct Part {
+    std::string etag;
+    std::string checksum;
+  };
+
+  Result<std::span<std::byte>> acquire_buffer() override {
+    return buffer_.subspan(buffered_bytes_);
+  }
+
+  Status append_buffer(size_t size_bytes) override {
+    buffered_bytes_ += size_bytes;
+    return {};
+  }
+
+  Status send_part(const FileSegment& segment) {
+    if (upload_id_.empty() && written_bytes_ < size_bytes_) RS_RETURN_IF_ERROR(create_upload());
+    RS_RETURN_IF_ERROR(inject_fault("output.write", url_));
+    StreamedBody body(buffer_.first(buffered_bytes_), segment, buffer_.subspan(buffered_bytes_));
+    S3Request request = body.make_put_request(url_);
+    if (!upload_id_.empty()) {
+      request.query = {{"partNumber", std::to_string(parts_.size() + 1)}, {"uploadId", upload_id_}};
+    }
+    RS_ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
+    parts_.push_back({response.http.get_header("etag"), body.get_checksum()});
+    buffered_bytes_ = 0;
+    return {};
+  }
+
+  Status create_upload() {
+    const std::string marker_url = creates_marker_ ? url_ + std::string(kUploadMarkerSuffix) : "";
+    if (creates_marker_) {
       RS_RETURN_IF_ERROR(client_.send_request(make_put_request(marker_url, "")).status());
     }
     const S3Request request{
@@ -113,17 +107,7 @@ class MultipartUpload final : public PendingFile {
     return make_storage_error(StatusCode::kUnavailable, url_, "the reply has no UploadId");
   }
 
-  Result<std::span<std::byte>> acquire_buffer() override { return writer_->acquire_buffer(); }
-
-  Status append_buffer(size_t size_bytes) override {
-    const uint64_t written_bytes = writer_->get_size_bytes() + size_bytes;
-    if (written_bytes > size_bytes_) return check_written_size(url_, written_bytes, size_bytes_);
-    return writer_->append_buffer(size_bytes);
-  }
-
-  Status finish() override {
-    RS_RETURN_IF_ERROR(check_written_size(url_, writer_->get_size_bytes(), size_bytes_));
-    RS_RETURN_IF_ERROR(writer_->flush_chunks());
+  Status complete_upload() {
     const std::string body = format_part_list();
     const S3Request request{
         .http = {.method = "POST", .headers = {{"content-type", "application/xml"}}, .body = body},
@@ -140,24 +124,6 @@ class MultipartUpload final : public PendingFile {
     }
     if (status.ok()) upload_id_.clear();
     return status;
-  }
-
- private:
-  struct Part {
-    std::string etag;
-    std::string checksum;
-  };
-
-  Status upload_part(uint64_t offset, std::span<std::byte> content,
-                     const std::stop_token& stop_token) {
-    RS_RETURN_IF_ERROR(inject_fault("output.write", url_));
-    const size_t index = offset / part_bytes_;
-    S3Request request = make_put_request(url_, view_as_text(content));
-    request.query = {{"partNumber", std::to_string(index + 1)}, {"uploadId", upload_id_}};
-    request.http.stop_token = stop_token;
-    RS_ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
-    parts_[index] = {response.http.get_header("etag"), request.http.headers[kChecksumHeader]};
-    return {};
   }
 
   std::string format_part_list() const {
@@ -178,12 +144,14 @@ class MultipartUpload final : public PendingFile {
   S3Client& client_;
   std::string url_;
   uint64_t size_bytes_;
-  uint64_t part_bytes_;
+  std::span<std::byte> buffer_;
+  bool creates_marker_;
+  uint64_t written_bytes_ = 0;
+  size_t buffered_bytes_ = 0;
   std::vector<Part> parts_;
   std::string token_ = generate_random_id();
   std::string upload_id_;   // Empty unless there is an upload to abort.
   std::string marker_url_;  // Empty unless there is a marker to delete.
-  std::optional<BackgroundWriter> writer_;
 };
 
 }  // namespace
@@ -196,12 +164,7 @@ Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::s
                               "size_bytes={} exceeds max_size_bytes={} for buffer_bytes={}",
                               size_bytes, get_max_upload_size(buffer.size()), buffer.size());
   }
-  if (size_bytes <= get_upload_capacity(buffer.size())) {
-    return std::make_unique<SinglePartUpload>(client, url, size_bytes, buffer);
-  }
-  auto upload = std::make_unique<MultipartUpload>(client, url, size_bytes, buffer);
-  RS_RETURN_IF_ERROR(upload->create_upload(creates_marker));
-  return upload;
+  return std::make_unique<Upload>(client, url, size_bytes, buffer, creates_marker);
 }
 
 Status abort_uploads(S3Client& client, const std::string& url) {

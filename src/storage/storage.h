@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "storage/pending_file.h"
 
 namespace rangesort {
 
@@ -22,23 +23,6 @@ struct FileInfo {
   std::string version;  // Modification time on POSIX, ETag on S3.
   // Set by list_files if a symbolic link below the listed directory leads to the file.
   std::string resolved_url;
-};
-
-// A file that appears under its URL only when finish() succeeds. Destroying it earlier removes
-// what was written. The caller fills the file's own buffer, so no data is copied, and writes
-// proceed in the background. Not thread-safe.
-class PendingFile {
- public:
-  virtual ~PendingFile() = default;
-
-  // Returns contiguous space for the next bytes, at least 64 KiB. Blocks while the buffer is full.
-  virtual Result<std::span<std::byte>> acquire_buffer() = 0;
-
-  // Appends the first `size_bytes` bytes of the span last returned by acquire_buffer().
-  virtual Status append_buffer(size_t size_bytes) = 0;
-
-  // Makes content and name durable.
-  virtual Status finish() = 0;
 };
 
 struct PublishRequest {

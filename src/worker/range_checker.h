@@ -24,6 +24,9 @@ class RangeChecker {
   // Has every field but `url`.
   const proto::RangeFile& get_summary() const { return summary_; }
 
+  // Forgets the records added since get_summary() returned `summary`.
+  void restore_summary(const proto::RangeFile& summary) { summary_ = summary; }
+
  private:
   bool is_inverted(const std::byte* previous_record, const std::byte* record) const;
 

@@ -48,29 +48,37 @@ class RangeMerger {
     if (absl::IsAborted(slices.status())) return false;
     RS_RETURN_IF_ERROR(slices.status());
     RS_RETURN_IF_ERROR(context_.add_progress(window.record_count() * progress_per_record_));
-    RS_RETURN_IF_ERROR(write_records(*make_record_merger(job_.plan->layout, *slices, staging),
-                                     window.record_count()));
+    RS_RETURN_IF_ERROR(merge_slices(*slices, staging, window.record_count() * record_size_));
     return true;
   }
 
   const proto::RangeFile& get_summary() const { return checker_.get_summary(); }
 
  private:
-  Status write_records(RecordSource& source, uint64_t remaining_count) {
-    while (remaining_count > 0) {
-      context_.set_activity(Activity::kOutputWrite);
-      RS_ASSIGN_OR_RETURN(const std::span<std::byte> space, file_.acquire_buffer());
+  Status merge_slices(const std::vector<std::span<const std::byte>>& slices,
+                      std::span<std::byte> workspace, uint64_t size_bytes) {
+    const proto::RangeFile initial_summary = checker_.get_summary();
+    const double initial_progress = context_.get_progress();
+    std::unique_ptr<RecordSource> merger;
+    const auto produce_records = [&](uint64_t offset_bytes,
+                                     std::span<std::byte> space) -> Result<size_t> {
       context_.set_activity(Activity::kMerge);
+      if (offset_bytes == 0) {
+        merger = make_record_merger(job_.plan->layout, slices, workspace);
+        checker_.restore_summary(initial_summary);
+        RS_RETURN_IF_ERROR(context_.add_progress(initial_progress - context_.get_progress()));
+      }
       RS_ASSIGN_OR_RETURN(const size_t record_count,
-                          source.read_records(space.first(std::min(space.size(), kBatchBytes))));
-      RS_CHECK(record_count > 0 && record_count <= remaining_count);
-      remaining_count -= record_count;
-      RS_RETURN_IF_ERROR(checker_.add_records(space.first(record_count * record_size_)));
+                          merger->read_records(space.first(std::min(space.size(), kBatchBytes))));
+      const std::span<const std::byte> records = space.first(record_count * record_size_);
+      RS_CHECK(!records.empty() && offset_bytes + records.size() <= size_bytes);
+      RS_RETURN_IF_ERROR(checker_.add_records(records));
       context_.set_activity(Activity::kOutputWrite);
-      RS_RETURN_IF_ERROR(file_.append_buffer(record_count * record_size_));
       RS_RETURN_IF_ERROR(context_.add_progress(record_count * progress_per_record_));
-    }
-    return absl::OkStatus();
+      return records.size();
+    };
+    context_.set_activity(Activity::kOutputWrite);
+    return file_.append_segment({size_bytes, produce_records, context_.get_stop_token()});
   }
 
   const ActiveJob& job_;

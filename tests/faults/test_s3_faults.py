@@ -31,8 +31,8 @@ def proxy(cluster, minio_server):
 
 @pytest.fixture
 def job(storage):
-    """A job whose one range needs a multipart upload."""
-    return create_job(storage, make_records(130_000), "--ranges", 1)
+    """A job whose one range has two windows, and so needs a multipart upload."""
+    return create_job(storage, make_records(400_000), "--ranges", 1)
 
 
 def run_to_success(cluster, job):
@@ -94,6 +94,13 @@ def test_completion_padded_with_whitespace_is_not_repeated(cluster, proxy, job):
     rule = proxy.add_rule(COMPLETE_UPLOAD, itertools.repeat(pad_reply))
     run_to_success(cluster, job)
     assert rule.match_count == 1
+@pytest.mark.parametrize("action", [Request.corrupt_request, Request.drop_reply,
+                                    make_error_action(503, "SlowDown")])
+def test_window_is_merged_again_for_a_retried_put(cluster, proxy, storage, action):
+    rule = proxy.add_rule(r"^PUT .*/part-[^?\s]*\.dat\s", [action] * 2)
+    status = run_to_success(cluster, create_job(storage, make_records(130_000), "--ranges", 1))
+    assert rule.match_count == 2
+    assert status["reduces"]["attempts"] == 1
 
 
 def test_chunked_replies_reuse_connections(cluster, proxy, job):
