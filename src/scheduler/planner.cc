@@ -221,9 +221,10 @@ void InputIndex::append_split_extents(uint32_t split_index, Extents& extents) co
 void InputIndex::append_sample_extents(uint32_t split_index, Extents& extents) const {
   const uint64_t record_count = get_split_record_count(split_index);
   const uint64_t sample_count = get_sample_count(split_index);
-  // S3 charges per request. Elsewhere, more extents follow ordered input more closely.
+  // More extents follow ordered input more closely, but on S3 each costs as much as megabytes.
+  const int s3_extent_count = std::clamp(1024 / job_.plan().split_ends_size(), 1, 4);
   const uint64_t extent_count =
-      std::min<uint64_t>(sample_count, is_s3_url(job_.inputs(0).url()) ? 4 : 32);
+      std::min<uint64_t>(sample_count, is_s3_url(job_.inputs(0).url()) ? s3_extent_count : 32);
   std::minstd_rand random(split_index + 1);
   const uint64_t skipped_count = record_count - sample_count;
   uint64_t stratum_start = get_split_start(split_index);

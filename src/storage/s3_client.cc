@@ -183,6 +183,8 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
       (refresh_credentials(credentials) || error_code == "ExpiredToken")) {
     code = StatusCode::kUnavailable;
   }
+  // MinIO's reply to chunk framing that was corrupted in transit.
+  if (error_code == "BadRequest" && request.http.stream_body) code = StatusCode::kUnavailable;
   // The signature also expires if this process is paused before sending it.
   if (error_code == "RequestTimeTooSkewed" && get_unix_ms() - signing_unix_ms > timeout.count()) {
     code = StatusCode::kUnavailable;

@@ -65,7 +65,7 @@ TRANSIENT_FAULTS = {
                                            send_incomplete_result, send_empty_success]),
     "lost_completion_reply": (COMPLETE_UPLOAD, [Request.drop_reply]),
     "lost_creation_reply": (CREATE_UPLOAD, [Request.drop_reply]),
-    "corrupt_part": (UPLOAD_PART, [Request.corrupt_request]),
+    "corrupt_part": (UPLOAD_PART, [Request.corrupt_request, Request.corrupt_payload]),
     "throttling": ("", [make_error_action(503, "SlowDown"), Request.forward_request] * 20),
     "key_service_throttling": (READ_INPUT, [make_error_action(400, "ThrottlingException"),
                                             make_error_action(400, "KMS.ThrottlingException")]),
@@ -94,8 +94,10 @@ def test_completion_padded_with_whitespace_is_not_repeated(cluster, proxy, job):
     rule = proxy.add_rule(COMPLETE_UPLOAD, itertools.repeat(pad_reply))
     run_to_success(cluster, job)
     assert rule.match_count == 1
-@pytest.mark.parametrize("action", [Request.corrupt_request, Request.drop_reply,
-                                    make_error_action(503, "SlowDown")])
+
+
+@pytest.mark.parametrize("action", [Request.corrupt_request, Request.corrupt_payload,
+                                    Request.drop_reply, make_error_action(503, "SlowDown")])
 def test_window_is_merged_again_for_a_retried_put(cluster, proxy, storage, action):
     rule = proxy.add_rule(r"^PUT .*/part-[^?\s]*\.dat\s", [action] * 2)
     status = run_to_success(cluster, create_job(storage, make_records(130_000), "--ranges", 1))

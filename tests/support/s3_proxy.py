@@ -91,9 +91,13 @@ class Request(http.server.BaseHTTPRequestHandler):
         self.send_reply(
             Reply(reply.status, body, {**reply.headers, "transfer-encoding": "chunked"}))
 
-    def corrupt_request(self):
-        self.body = self.body[:-1] + bytes([self.body[-1] ^ 1])
+    def corrupt_request(self, offset=-1):
+        self.body = bytearray(self.body)
+        self.body[offset] ^= 1
         self.forward_request()
+
+    def corrupt_payload(self):
+        self.corrupt_request(offset=100)
 
 
 class S3Proxy(http.server.ThreadingHTTPServer):
