@@ -185,10 +185,10 @@ TEST_P(StorageTest, RefusesReadOfChangedFile) {
 TEST_P(StorageTest, LeavesNothingOfUnfinishedOrShortFile) {
   const std::string url = join_url(storage_->get_staging_url(get_url("output"), "job"), "file");
   for (const size_t size_bytes : {size_t{100}, 12 * kMiB}) {
-    for (const bool is_short : {false, true}) {
-      std::unique_ptr<PendingFile> file = start_file(url, size_bytes + (is_short ? 1 : 0));
+    for (const bool calls_finish : {false, true}) {
+      std::unique_ptr<PendingFile> file = start_file(url, size_bytes + 1);
       ASSERT_EQ(append_content(*file, make_content(size_bytes)), Status());
-      if (is_short) {
+      if (calls_finish) {
         EXPECT_EQ(file->finish().code(), StatusCode::kDataLoss);
       }
       EXPECT_EQ(storage_->get_file_info(url).status().code(), StatusCode::kNotFound);
