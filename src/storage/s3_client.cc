@@ -130,6 +130,8 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
   const auto start_time = std::chrono::steady_clock::now();
   RetryReporter retry_reporter;
   milliseconds timeout = request.is_best_effort ? kBestEffortTimeout : kFirstAttemptTimeout;
+  // Repeating a large upload would add to the overload that delayed it.
+  if (request.http.stream_body) timeout = kRetryTimeout;
   milliseconds backoff = kMinBackoff;
   for (int attempt_count = 1; !request.http.stop_token.stop_requested(); ++attempt_count) {
     Result<S3Response> response = send_attempt(request, timeout);
