@@ -52,6 +52,7 @@ Ranges of three alternating runs, ns per record, at load average 200.
 memory (about 1 ns) and that of a VM's network (8 ns). The bottleneck is not measured: the column
 codec is cheap enough to use everywhere, and a fixed price makes a run's bytes a function of its
 records. The price of that simplicity: free text sorted entirely in memory pays for LZ4 without need.
+A cluster on loopback now uses 1 ns for cached runs: see `local-io.md`.
 
 The case least favorable to compression has no network and no disk limit: 2 GB of scan events in
 memory on four local workers. CPU seconds of the whole job, user plus kernel, in three alternating
