@@ -182,6 +182,14 @@ TEST_P(StorageTest, RefusesReadOfChangedFile) {
   }
 }
 
+TEST_P(StorageTest, LeavesNothingOfCompleteFileWithoutFinish) {
+  const std::string url = get_url("directory/file");
+  // S3 shows a file that exceeds the buffer as soon as its last segment is sent.
+  const size_t size_bytes = is_s3_url(url) ? 100 : 12 * kMiB;
+  ASSERT_EQ(append_content(*start_file(url, size_bytes), make_content(size_bytes)), Status());
+  EXPECT_TRUE(storage_->list_files(get_parent_url(url)).value().empty());
+}
+
 TEST_P(StorageTest, LeavesNothingOfUnfinishedOrShortFile) {
   const std::string url = join_url(storage_->get_staging_url(get_url("output"), "job"), "file");
   for (const size_t size_bytes : {size_t{100}, 12 * kMiB}) {

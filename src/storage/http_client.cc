@@ -152,6 +152,7 @@ Result<HttpClientResponse> HttpClient::send_request(const Address& address, std:
   {
     const std::stop_callback interrupt_stream(request.stop_token, [&] { stream.interrupt(); });
     const Status write_status = write_request(stream, target, request);
+    if (!write_status.ok() && !absl::IsUnavailable(write_status)) return write_status;
     // A server may refuse a request and close the connection without reading the body.
     if (!write_status.ok() && !stream.is_readable()) return write_status;
     response = reader.read_response();

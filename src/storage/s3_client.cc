@@ -127,7 +127,7 @@ S3Client::S3Client(S3Settings settings, S3Credentials credentials, CertificateSt
       credentials_(std::move(credentials)) {}
 
 Result<S3Response> S3Client::send_request(const S3Request& request) {
-  const auto start_time = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point first_failure_time;
   RetryReporter retry_reporter;
   milliseconds timeout = request.is_best_effort ? kBestEffortTimeout : kFirstAttemptTimeout;
   // Repeating a large upload would add to the overload that delayed it.
@@ -139,8 +139,9 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
     if (!absl::IsUnavailable(response.status()) || request.is_best_effort) return response;
     if (request.http.stop_token.stop_requested()) break;
     if (attempt_count == 1) {
+      first_failure_time = std::chrono::steady_clock::now();
       log_warning("retrying S3 request {}", get_message(response.status()));
-    } else if (std::chrono::steady_clock::now() - start_time >=
+    } else if (std::chrono::steady_clock::now() - first_failure_time >=
                (has_received_reply_ ? kRetryPeriod : kInitialRetryPeriod)) {
       return response;
     }

@@ -1,6 +1,8 @@
 """Jobs whose input, output and state are on MinIO, behind a proxy that injects bad replies."""
 
+import io
 import itertools
+import re
 import ssl
 import subprocess
 
@@ -103,6 +105,25 @@ def test_window_is_merged_again_for_a_retried_put(cluster, proxy, storage, actio
     status = run_to_success(cluster, create_job(storage, make_records(130_000), "--ranges", 1))
     assert rule.match_count == 2
     assert status["reduces"]["attempts"] == 1
+
+
+def test_upload_chunks_have_the_minimum_size_of_amazon_s3(cluster, proxy, job):
+    """MinIO also accepts chunks below 8 KiB before the last."""
+    bodies = []
+
+    def record_body(request):
+        bodies.append(io.BytesIO(request.body))
+        request.forward_request()
+    proxy.add_rule(UPLOAD_PART, itertools.repeat(record_body))
+    run_to_success(cluster, job)
+    assert len(bodies) >= 2
+    for body in bodies:
+        chunk_sizes = []
+        while size_bytes := int(body.readline(), 16):
+            chunk_sizes.append(size_bytes)
+            assert body.read(size_bytes + 2).endswith(b"\r\n")
+        assert min(chunk_sizes[:-1]) >= 8192
+        assert re.fullmatch(rb"x-amz-checksum-crc32:\S{6}==\r\n\r\n", body.read())
 
 
 def test_chunked_replies_reuse_connections(cluster, proxy, job):
