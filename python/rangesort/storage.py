@@ -39,8 +39,9 @@ class S3Directory:
         # Like the rangesort program, never query a cloud metadata address.
         for provider_name in ("container-role", "iam-role"):
             session.get_component("credential_provider").remove(provider_name)
+        endpoint_url = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
         self._client = session.create_client(
-            "s3", endpoint_url=os.environ.get("AWS_ENDPOINT_URL") or None,
+            "s3", endpoint_url=endpoint_url or None,
             region_name=os.environ.get("AWS_REGION") or None)
 
     def get_size(self, path: str) -> int:

@@ -104,6 +104,9 @@ ExitStatus report_job(const Status& status, const proto::JobStatus& job, bool js
   }
   for (const std::string& line : format_summary(job, get_unix_ms())) print_diagnostic_line(line);
   if (json) print_json(convert_to_json(job));
+  if (job.state() == proto::FAILED && job.error().code() == "commit_unknown") {
+    return ExitStatus::kUnknown;
+  }
   return job.state() == proto::SUCCEEDED ? ExitStatus::kSuccess : ExitStatus::kFailure;
 }
 

@@ -148,8 +148,12 @@ class UrlExpander {
                            FileSpan listing) {
     expansion_.sorted_outputs.push_back({output_url, manifest.record_size});
     expansion_.files.resize(expansion_.files.size() + manifest.ranges.size());
-    RS_RETURN_IF_ERROR(pin_range_files(output_url, manifest.ranges,
-                                       std::span(expansion_.files).last(manifest.ranges.size())));
+    const auto files = std::span(expansion_.files).last(manifest.ranges.size());
+    RS_RETURN_IF_ERROR(pin_range_files(output_url, manifest.ranges, files));
+    for (size_t index = 0; index < files.size(); ++index) {
+      files[index].set_sorted_output_url(output_url);
+      files[index].set_checksum(manifest.ranges[index].checksum);
+    }
     std::ranges::move(find_unlisted_urls(output_url, manifest, listing),
                       std::back_inserter(expansion_.unlisted_urls));
     return absl::OkStatus();

@@ -90,7 +90,7 @@ void Context::handle_output_result(const std::string& job_id, const OutputResult
     state.last_error = result.status;
     state.retry_ms = now_ms_ + kOutputRetryDelayMs;
   } else {
-    state.result = result;
+    state.result.emplace(result).was_repeated = !state.last_error.ok();
   }
 }
 

@@ -68,6 +68,7 @@ struct OutputResult {
   std::vector<uint32_t> missing_range_indexes;
   std::vector<std::string> late_files;
   std::string input_warning;  // As in JobRecord.
+  bool was_repeated = false;  // Set by the scheduler: an earlier attempt had an unknown outcome.
 };
 
 // A line for the process log.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "scheduler/input_checksums.h"
 #include "scheduler/job_error.h"
 #include "scheduler/persistent_state.h"
 
@@ -98,9 +99,7 @@ bool JobExecution::handle_output_result(const OutputResult& result) {
     const std::string& url = job_.request().output_url();
     error_ = create_job_error(
         "output_exists", fmt::format("output={} holds data that this job did not write", url), url);
-    proto::JobRecord update;
-    update.set_commit_decided(false);
-    context_.update_job(job_, std::move(update));
+    withdraw_commit();
   } else if (!result.status.ok()) {
     error_ = convert_to_job_error("output_unwritable", result.status);
   }
@@ -127,6 +126,7 @@ void JobExecution::plan_job() {
       create_plan(job_, layout_, capacities, context_.get_options().force_map_merge);
   if (!plan.ok()) {
     error_ = convert_to_job_error("plan_impossible", plan.status());
+    error_->set_path(job_.request().output_url());
     return;
   }
   if (const uint64_t free_bytes = sum_scratch_free_bytes(workers_, *plan);
@@ -197,6 +197,7 @@ void JobExecution::run_rebalance() {
   const proto::Plan& plan = job_.plan();
   if (!map_stage_ || job_.runs_size() < plan.split_ends_size()) return;
   if (!queries_) {
+    if ((error_ = find_corrupt_input(job_))) return;
     const uint64_t holder_count =
         std::min<uint64_t>(workers_.get_connected_count(), job_.runs_size());
     const uint64_t sample_bytes =
@@ -266,11 +267,17 @@ void JobExecution::commit_output() {
   if (!context_.is_durable(barrier_sequence_)) return;
   const auto result = context_.poll_output_operation(
       job_, is_output_checked_ ? OutputOperation::Kind::kPublish : OutputOperation::Kind::kCheck);
-  if (!result || !handle_output_result(*result)) return;
+  if (!result) return;
+  if (is_output_checked_ && is_only_publisher_ && !result->was_repeated &&
+      result->manifest == OutputResult::Manifest::kAbsent) {
+    withdraw_commit();
+  }
+  if (!handle_output_result(*result)) return;
   if (!result->missing_range_indexes.empty()) return revoke_ranges(result->missing_range_indexes);
   if (is_output_checked_) return;
   if ((error_ = find_commit_error(job_))) return;
 
+  is_only_publisher_ = !job_.commit_decided();
   proto::LogRecord record;
   record.set_replaces_late_files(true);
   record.mutable_job()->set_job_id(job_.job_id());
@@ -280,6 +287,13 @@ void JobExecution::commit_output() {
                                                   result->late_files.end());
   barrier_sequence_ = context_.append_record(std::move(record));
   is_output_checked_ = true;
+}
+
+// Lets the job be cancelled, be replaced or expire. Requires: no publication can still succeed.
+void JobExecution::withdraw_commit() {
+  proto::JobRecord update;
+  update.set_commit_decided(false);
+  context_.update_job(job_, std::move(update));
 }
 
 void JobExecution::revoke_ranges(const std::vector<uint32_t>& range_indexes) {

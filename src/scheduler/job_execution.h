@@ -61,6 +61,7 @@ class JobExecution {
   void run_rebalance();
   void start_reduces();
   void commit_output();
+  void withdraw_commit();
   bool handle_output_result(const OutputResult& result);
   void revoke_ranges(const std::vector<uint32_t>& range_indexes);
   void update_fetch_health();
@@ -88,6 +89,7 @@ class JobExecution {
   uint64_t barrier_sequence_;  // The next phase waits for this record.
   bool is_output_prepared_ = false;
   bool is_output_checked_ = false;
+  bool is_only_publisher_ = false;  // No earlier commit record was in force at ours.
   bool is_published_ = false;
   std::optional<proto::JobError> error_;
   int64_t start_ms_;

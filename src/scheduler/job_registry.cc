@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "scheduler/job_error.h"
 #include "scheduler/key_sample.h"
 #include "scheduler/persistent_state.h"
 
@@ -57,7 +58,12 @@ void JobRegistry::start_job(const proto::JobRecord& job) {
 }
 
 void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
-                          const std::optional<proto::JobError>& error) {
+                          std::optional<proto::JobError> error) {
+  if (error && job.commit_decided()) {
+    error = create_job_error("commit_unknown",
+                             "the output may or may not be published: " + error->message(),
+                             error->path());
+  }
   if (error) {
     context_.record_event(job, "job_failed",
                           fmt::format("{}: {}", error->code(), error->message()));

@@ -26,7 +26,7 @@ class JobRegistry {
   void start_job(const proto::JobRecord& job);
   // Requires: the job has no execution.
   void end_job(const proto::JobRecord& job, proto::JobState state,
-               const std::optional<proto::JobError>& error = std::nullopt);
+               std::optional<proto::JobError> error = std::nullopt);
 
   // Logs the acceptance or rejection of a successful reduce; returns true if it is newly accepted.
   bool judge_reduce_result(const proto::TaskResult& result);

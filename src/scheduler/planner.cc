@@ -7,6 +7,7 @@
 #include "base/memory_layout.h"
 #include "base/s3_limits.h"
 #include "base/s3_url.h"
+#include "scheduler/input_checksums.h"
 #include "scheduler/rebalancer.h"
 
 namespace rangesort {
@@ -171,20 +172,22 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const RecordLayout&
 
   const ClusterCapacity cluster = sum_capacity(workers);
   const uint64_t split_count = choose_split_count(record_count, layout, cluster, force_map_merge);
-  const uint64_t window_capacity =
-      get_window_capacity(cluster.slot_bytes, record_size, layout.get_key_size(), split_count);
+  std::set<uint64_t> split_ends = find_required_split_ends(job);
+  for (uint64_t index = 1; index <= split_count; ++index) {
+    split_ends.insert(static_cast<uint64_t>(__uint128_t{record_count} * index / split_count));
+  }
+  const uint64_t window_capacity = get_window_capacity(cluster.slot_bytes, record_size,
+                                                       layout.get_key_size(), split_ends.size());
   if (window_capacity * record_size < cluster.slot_bytes / 2) {
     return make_error(StatusCode::kInvalidArgument,
                       "input_bytes={} needs run_count={}, more than worker memory={} can merge: "
                       "raise --memory or lower --threads",
-                      job.input_bytes(), split_count, cluster.min_memory_bytes);
+                      job.input_bytes(), split_ends.size(), cluster.min_memory_bytes);
   }
   const uint64_t window_count = choose_window_count(record_count, window_capacity, layout);
   RS_ASSIGN_OR_RETURN(const uint64_t range_count, choose_range_count(job, window_count, cluster));
 
-  for (uint64_t index = 1; index <= split_count; ++index) {
-    plan.add_split_ends(static_cast<uint64_t>(__uint128_t{record_count} * index / split_count));
-  }
+  plan.mutable_split_ends()->Add(split_ends.begin(), split_ends.end());
   plan.set_slot_bytes(cluster.slot_bytes);
   plan.set_min_worker_memory_bytes(cluster.min_memory_bytes);
   plan.set_range_count(range_count);

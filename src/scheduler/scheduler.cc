@@ -54,8 +54,10 @@ class Scheduler::Implementation {
   Status cancel_job(const proto::JobRecord& job) {
     if (job.state() == proto::SUCCEEDED || job.commit_decided()) {
       return make_error(StatusCode::kFailedPrecondition,
-                        "job_id={} cannot be cancelled: its output is committed{}", job.job_id(),
-                        job.state() == proto::FAILED ? "; submit it again to publish it" : "");
+                        "job_id={} cannot be cancelled: its output {}", job.job_id(),
+                        job.state() == proto::FAILED
+                            ? "may be committed; submit it again to publish it"
+                            : "is committed");
     }
     if (job.state() != proto::CANCELLED) dispatcher.end_job(job, proto::CANCELLED);
     return {};

@@ -136,6 +136,11 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
   for (int attempt_count = 1; !request.http.stop_token.stop_requested(); ++attempt_count) {
     Result<S3Response> response = send_attempt(request, timeout);
     if (response.ok()) response->was_retried = attempt_count > 1;
+    // The refusal of a retry does not show that the store will not apply an earlier attempt.
+    if (attempt_count > 1 && request.http.headers.contains("if-none-match") && !response.ok() &&
+        !absl::IsUnavailable(response.status()) && !absl::IsFailedPrecondition(response.status())) {
+      return attach_path({StatusCode::kUnavailable, response.status().message()}, request.url);
+    }
     if (!absl::IsUnavailable(response.status()) || request.is_best_effort) return response;
     if (request.http.stop_token.stop_requested()) break;
     if (attempt_count == 1) {

@@ -4,9 +4,10 @@ import os
 
 import pytest
 
-from support.checker import check_output
+from support.checker import check_no_output, check_output
 from support.gated_job import RECORD_COUNT, GatedJob
-from support.records import make_records, write_records
+from support.outputs import damage_range
+from support.records import Job, create_job, make_records, write_records
 
 LAST_FILE = "input/scans-000003.dat"
 
@@ -96,3 +97,33 @@ def test_map_rerun_detects_a_change_that_keeps_size_and_modification_time(cluste
     error = gated.run_to_failure()
     assert error["code"] == "input_changed" and not error["retryable"]
     assert error["path"] == str(path)
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("damaged_index, range_index", [(0, 0), (0, -1), (1, -1)])
+def test_corrupt_output_used_as_input_fails_the_job(cluster, damaged_index, range_index):
+    storage = cluster.storage
+    records = make_records(100_000)
+    write_records(storage, "early", records[:1])
+    write_records(storage, "late", records[99_000:])
+    old_jobs = [create_job(storage, part, "--ranges", 3, directory=f"input-{index}",
+                           output=f"old-{index}")
+                for index, part in enumerate((records[1:98_990], records[98_990:99_000]))]
+    cluster.start(2)
+    for old_job in old_jobs:
+        cluster.run_job(old_job)
+    damaged_job = old_jobs[damaged_index]
+    path = f"{damaged_job.output}/{check_output(damaged_job)['ranges'][range_index]['path']}"
+    content = storage.read_file(path)
+    damage_range(damaged_job, range_index, "corrupt")
+
+    job = Job(storage, records, ("early", "old-*", "late"))
+    failed = cluster.run_job(job, expected_status=1)
+    assert failed["error"]["code"] == "input_corrupt"
+    assert failed["error"]["path"] == storage.get_url(damaged_job.output)
+    assert failed["reduces"]["attempts"] == 0
+    check_no_output(job)
+
+    storage.write_file(path, content)
+    cluster.run_job(job)
+    check_output(job)

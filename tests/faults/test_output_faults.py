@@ -5,6 +5,7 @@ import pytest
 from support.checker import check_no_output, check_output, is_published
 from support.gated_job import GatedJob
 from support.namespace import Namespace
+from support.process import wait_until
 from support.storage import PosixStorage, parametrize_points
 
 
@@ -67,6 +68,40 @@ def test_publishing_error_fails_the_job_and_keeps_every_range(cluster, point):
     error = gated.run_to_failure()
     assert "No space left on device" in error["message"] and "output" in error["path"]
     coordinator.restart()
+    gated.check_repeated_work(gated.resume_to_success())
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("expires", [False, True], ids=["cancelled", "expired"])
+def test_job_whose_publication_was_rejected_can_be_discarded(cluster, expires):
+    coordinator = cluster.start_coordinator("--retain-failed", "1s" if expires else "48h",
+                                            faults="publish.manifest=enospc")
+    gated = GatedJob(cluster)
+    gated.add_workers(2)
+    gated.run_to_failure()
+    assert coordinator.count_faults("publish.manifest") == 1
+    if not expires:
+        cluster.run_client("cancel", gated.job_id)
+    wait_until(lambda: cluster.get_status(gated.job_id)["cleaned_up"], "the job is cleaned up")
+    gated.wait_for_empty_scratch()
+    assert [path for path in cluster.storage.list_files() if "output" in path] == []
+
+
+@pytest.mark.all_storages
+def test_commit_that_a_paused_leader_may_still_publish_is_unknown(cluster):
+    cluster.reserve_standby_address()
+    leader = cluster.start_coordinator(faults="publish.manifest=stop@1,publish.done=sleep:0")
+    gated = GatedJob(cluster)
+    gated.add_workers(2)
+    gated.gate.open()
+    gated.submit()
+    leader.wait_for_pause()
+    cluster.start_coordinator(faults="publish.manifest=enospc")
+    error = cluster.wait_for_job(gated.job_id, expected_status=3)["error"]
+    assert error["code"] == "commit_unknown" and "No space left on device" in error["message"]
+    cluster.run_client("cancel", gated.job_id, expected_status=1)
+    leader.resume()
+    leader.wait_for_fault("publish.done")
     gated.check_repeated_work(gated.resume_to_success())
 
 

@@ -10,7 +10,7 @@ import pytest
 
 from support.checker import check_no_output, check_output
 from support.process import wait_until
-from support.records import create_job, make_records
+from support.records import create_job, make_random_records, make_records
 from support.s3_proxy import Reply, Request, S3Proxy, make_error_action
 
 pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
@@ -124,6 +124,67 @@ def test_upload_chunks_have_the_minimum_size_of_amazon_s3(cluster, proxy, job):
             assert body.read(size_bytes + 2).endswith(b"\r\n")
         assert min(chunk_sizes[:-1]) >= 8192
         assert re.fullmatch(rb"x-amz-checksum-crc32:\S{6}==\r\n\r\n", body.read())
+
+
+@pytest.mark.parametrize("record_size, memory, options", [
+    (100, "96MiB", ("--ranges", 1)), (65_535, "96MiB", ("--ranges", 1)), (65_536, "16MiB", ())])
+def test_upload_is_interrupted_within_each_body(cluster, proxy, storage, record_size, memory,
+                                                options):
+    interrupted_targets = set()
+
+    def is_first_upload_attempt(request):
+        if "x-amz-trailer" not in request.headers or request.path in interrupted_targets:
+            return False
+        interrupted_targets.add(request.path)
+        return True
+
+    proxy.should_interrupt_body = is_first_upload_attempt
+    job = create_job(storage, make_random_records(60_000_000 // record_size, record_size),
+                     *options, key="0:1")
+    cluster.start(1, memory=memory)
+    reduces = cluster.run_job(job)["reduces"]
+    check_output(job)
+    assert reduces["attempts"] == reduces["total"]
+    assert len(interrupted_targets) >= max(2, reduces["total"])
+
+
+def test_applied_commit_with_an_unreadable_manifest_is_unknown(cluster, proxy, job):
+    def commit_and_revoke_access(request):
+        proxy.add_rule(r"^\w+ \S*/_manifest\.json",
+                       itertools.repeat(make_error_action(403, "AccessDenied")))
+        request.drop_reply()
+
+    proxy.add_rule(PUT_MANIFEST, [commit_and_revoke_access])
+    cluster.start(1)
+    status = cluster.run_job(job, expected_status=3)
+    assert status["error"]["code"] == "commit_unknown"
+    cluster.run_client("cancel", status["job_id"], expected_status=1)
+    proxy.rules.clear()
+    assert cluster.run_job(job)["job_id"] == check_output(job)["job_id"] == status["job_id"]
+
+
+def test_delayed_commit_whose_retry_is_refused_keeps_its_files(cluster, proxy, job):
+    delayed_requests = []
+
+    def delay_request(request):
+        delayed_requests.append(request)
+        request.close_connection = True
+
+    proxy.add_rule(PUT_MANIFEST, itertools.chain(
+        [delay_request], itertools.repeat(make_error_action(403, "AccessDenied"))))
+    cluster.start(1)
+    job_id = cluster.run_job(job, expected_status=3)["job_id"]
+    cluster.run_client("cancel", job_id, expected_status=1)
+    assert delayed_requests[0].fetch_reply().status == 200
+    assert cluster.run_job(job)["job_id"] == check_output(job)["job_id"] == job_id
+
+
+def test_range_count_below_the_upload_limit_fails_with_the_output_path(cluster, job):
+    cluster.start(1, memory="16MiB")
+    error = cluster.run_job(job, expected_status=1)["error"]
+    assert (error["code"], error["path"]) == ("plan_impossible", job.storage.get_url(job.output))
+    cluster.run_job(job.replace(options=()))
+    check_output(job)
 
 
 def test_chunked_replies_reuse_connections(cluster, proxy, job):

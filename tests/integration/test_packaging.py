@@ -120,6 +120,19 @@ def test_nightly_script_retries_and_reports_each_outcome(cluster, storage):
     assert url in nightly.read_log()
 
 
+def test_nightly_script_reports_an_input_warning(cluster, storage):
+    job = create_job(storage, make_records(1000))
+    coordinator = cluster.start_coordinator(faults="coordinator.late_files=eio")
+    cluster.start(1)
+    result = subprocess.run(
+        [REPOSITORY / "deploy/nightly.sh", *get_nightly_arguments(coordinator.address, job)],
+        env={**cluster.environment, "PATH": f"{BINARY.parent}:{SYSTEM_PATH}"},
+        capture_output=True, text=True)
+    assert result.returncode == 4 and "see input_warning" in result.stderr
+    assert "late files are unknown" in json.loads(result.stdout)["input_warning"]
+    check_output(job)
+
+
 def test_demo_loses_a_worker_verifies_and_cleans_up(tmp_path):
     result = subprocess.run([REPOSITORY / "scripts/demo.sh", BINARY, "40MB"], text=True,
                             capture_output=True, env={**os.environ, "TMPDIR": str(tmp_path)})

@@ -42,6 +42,10 @@ class Request(http.server.BaseHTTPRequestHandler):
 
     def apply_rules(self):
         size_bytes = int(self.headers.get("content-length", 0))
+        if self.server.should_interrupt_body(self):
+            self.rfile.read(size_bytes // 4)
+            self.close_connection = True
+            return
         self.body = self.rfile.read(size_bytes)
         if len(self.body) == size_bytes:
             self.server.select_action(f"{self.command} {self.path}\n{self.headers}")(self)
@@ -108,6 +112,7 @@ class S3Proxy(http.server.ThreadingHTTPServer):
         self.target = split_address(target_address)
         self.lock = threading.Lock()
         self.rules = []
+        self.should_interrupt_body = lambda request: False
         self.tls_context = None
         self.connection_count = 0
         self.request_count = 0
