@@ -289,6 +289,24 @@ Status StateLog::check_takeover_request() {
                             "fenced by a takeover request for epoch={}", head_.epoch());
 }
 
+// A directory that reappears may hold this log, as after a remount, or a new one of a standby.
+Status StateLog::check_own_epoch_segment() {
+  RS_ASSIGN_OR_RETURN(const Listing listing, list_log());
+  if (listing.segment_numbers.empty()) {
+    return make_storage_error(StatusCode::kNotFound, directory_url_,
+                              "the state log is absent: restore the directory, or restart the "
+                              "coordinator to start an empty log");
+  }
+  const uint64_t number = *head_.epoch_segment_numbers().rbegin();
+  if (listing.segment_numbers.contains(number)) {
+    const std::string url = get_file_url(directory_url_, number, kSegmentSuffix);
+    RS_ASSIGN_OR_RETURN(const std::string content, storage_->read_file(url, kMaxFileBytes));
+    RS_ASSIGN_OR_RETURN(const proto::LogSegment segment, decode_log_segment(content, url));
+    if (segment.epoch_id() == head_.epoch_id()) return {};
+  }
+  return make_storage_error(StatusCode::kAborted, directory_url_, "fenced by another state log");
+}
+
 Status StateLog::write_queued_records() {
   while (pending_segment_ || !queued_records_.empty()) {
     if (!pending_segment_) {
@@ -298,12 +316,13 @@ Status StateLog::write_queued_records() {
       pending_segment_.emplace(std::move(segment));
     }
     const PendingSegment& pending = *pending_segment_;
-    Status status;
-    if (pending.segment.number() % options_.takeover_check_interval == 0) {
+    Status status = was_directory_absent_ ? check_own_epoch_segment() : Status();
+    if (status.ok() && pending.segment.number() % options_.takeover_check_interval == 0) {
       status = check_takeover_request();
     }
     if (status.ok()) status = write_segment(pending);
     if (is_fenced(status)) is_leader_ = false;
+    if (status.ok() || absl::IsNotFound(status)) was_directory_absent_ = !status.ok();
     RS_RETURN_IF_ERROR(status);
     apply_segment(pending.segment, pending.content);
     pending_segment_.reset();

@@ -89,6 +89,7 @@ class StateLog {
   proto::LogSegment make_epoch_segment(const std::string& epoch_id, uint64_t minimum_epoch) const;
   Status write_segment(const PendingSegment& pending);
   Status check_takeover_request();
+  Status check_own_epoch_segment();
   Status write_queued_records();
   Status check_leadership() const;
 
@@ -98,6 +99,7 @@ class StateLog {
   proto::LogSegment head_;  // A snapshot at the last segment.
   uint64_t snapshot_number_ = 0;
   bool is_leader_ = false;
+  bool was_directory_absent_ = false;              // Since the last successful append.
   std::optional<PendingSegment> pending_segment_;  // Its outcome is unknown.
   std::vector<proto::LogRecord> queued_records_;   // They follow pending_segment_.
 };

@@ -235,6 +235,34 @@ def test_waiting_submit_survives_the_loss_of_all_state(cluster):
     assert not any(job_id in path for path in list_leftovers(gated.job))
 
 
+def test_leader_continues_when_its_state_directory_returns(cluster):
+    gated = GatedJob(cluster)
+    gated.add_workers(2)
+    gated.run_to_gate()
+    state_path = cluster.storage.root / "state"
+    moved_path = state_path.rename(cluster.storage.root / "unmounted")
+    cluster.coordinators[0].wait_for_log("the state log is absent")
+    moved_path.rename(state_path)
+    gated.check_repeated_work(gated.run_to_success())
+    assert "became standby" not in cluster.read_logs()
+
+
+def test_leader_does_not_append_to_a_log_that_replaced_its_deleted_one(cluster):
+    cluster.reserve_standby_address()
+    gated = GatedJob(cluster)
+    worker, _ = gated.add_workers(2)
+    standby = cluster.start_coordinator("--standby")
+    client = start_submit(cluster, gated.job)
+    worker.wait_for_fault("reduce.start", "block")
+    (cluster.storage.root / "state").rename(cluster.storage.root / "deleted")
+    cluster.coordinators[0].wait_for_log("became standby: .*another state log")
+    gated.gate.open()
+    job_id = wait_for_final_status(client)["job_id"]
+    assert check_output(gated.job, is_cleaned_up=False)["job_id"] == job_id
+    standby.kill()
+    assert cluster.run_client("status", job_id, "--connect-timeout", "3m")["state"] == "succeeded"
+
+
 @pytest.mark.all_storages
 def test_cancellation_survives_a_crash(cluster):
     gated = GatedJob(cluster)
