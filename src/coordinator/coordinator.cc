@@ -184,8 +184,7 @@ class Server {
           .epoch_id = progress.election->epoch_id,
           .retain_failed_ms = options_.retain_failed_ms,
           .discard_sample = !inject_fault("coordinator.sample").ok(),
-          .force_map_merge = !inject_fault("coordinator.map_merge").ok(),
-          .push_shuffle = std::getenv("RANGESORT_PUSH_SHUFFLE") != nullptr};
+          .force_map_merge = !inject_fault("coordinator.map_merge").ok()};
       leader_ =
           std::make_shared<Leader>(Leader::Services{*message_server_, log_, events_, threads_},
                                    options, std::move(progress.election->state), now_ms);

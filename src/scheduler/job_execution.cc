@@ -84,10 +84,6 @@ void JobExecution::advance_phases() {
     map_stage_->get_tasks().assign_tasks();
     if (reduce_tasks_) {
       map_stage_->get_runs().send_locations();
-      orphaned_ranges_.clear();
-      for (const auto& [worker_index, ranges] : map_stage_->get_owners()) {
-        if (!workers_.get_worker(worker_index).is_responsive()) orphaned_ranges_.push_back(ranges);
-      }
       reduce_tasks_->assign_tasks();
     }
   }
@@ -206,17 +202,12 @@ void JobExecution::run_rebalance() {
         std::min<uint64_t>(workers_.get_connected_count(), job_.runs_size());
     const uint64_t sample_bytes =
         std::min(holder_count * kSampleBytesPerHolder, kMaxRebalanceSampleBytes);
-    std::vector<uint32_t> first_owned_ranges;
-    for (const auto& [worker_index, ranges] : map_stage_->get_owners()) {
-      first_owned_ranges.push_back(ranges.first);
-    }
     queries_.emplace(
         context_, workers_, map_stage_->get_runs(), map_stage_->get_health(), job_.job_id(),
         Rebalancer::Parameters{
             input_.get_record_count(), plan.range_count(), plan.window_capacity(),
             static_cast<uint32_t>(plan.split_ends_size()), layout_.get_key_size(),
-            layout_.get_first_field_size(), sample_bytes / (layout_.get_key_size() + 64),
-            std::move(first_owned_ranges)},
+            layout_.get_first_field_size(), sample_bytes / (layout_.get_key_size() + 64)},
         job_.partitioning());
   }
   queries_->send_queries();
@@ -259,18 +250,8 @@ void JobExecution::start_reduces() {
       statistics_.add_reexecuted_bytes(details_.range_size_bytes(static_cast<int>(index)));
     }
   };
-  TaskSet::Policy policy{create_task, rate_worker, handle_start};
-  if (context_.get_options().push_shuffle) {
-    // Orphaned ranges take longest. Only an idle worker takes a range from a responsive owner.
-    policy.get_task_intervals = [this](const Worker& worker) {
-      std::vector<TaskInterval> intervals = orphaned_ranges_;
-      const RangeOwners& owners = map_stage_->get_owners();
-      if (owners.contains(worker.index)) intervals.push_back(owners.at(worker.index));
-      if (worker.used_slot_count == 0) intervals.emplace_back();
-      return intervals;
-    };
-  }
-  reduce_tasks_.emplace(context_, workers_, job_.ranges_size(), std::move(policy));
+  reduce_tasks_.emplace(context_, workers_, job_.ranges_size(),
+                        TaskSet::Policy{create_task, rate_worker, handle_start});
   details_.clear_range_size_bytes();
   for (int index = 0; index < job_.ranges_size(); ++index) {
     reduce_tasks_->set_needed(index, !job_.accepted_files().contains(index));

@@ -84,7 +84,6 @@ class JobExecution {
   std::optional<RebalanceQueries> queries_;
   std::optional<TaskSet> reduce_tasks_;
   std::set<uint32_t> started_ranges_;
-  std::vector<TaskInterval> orphaned_ranges_;  // Those of unresponsive owners.
   std::multiset<uint32_t> revoked_ranges_;
 
   uint64_t barrier_sequence_;  // The next phase waits for this record.

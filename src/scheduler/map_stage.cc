@@ -10,26 +10,8 @@ namespace {
 constexpr int64_t kInventoryTimeoutMs = 10'000;
 constexpr uint32_t kMaxLossesPerRun = 16;
 
-RangeOwners choose_range_owners(const proto::JobRecord& job, const WorkerTable& workers) {
-  const uint64_t range_count = job.partitioning().boundary_cut_indexes_size() + 1;
-  RangeOwners owners;
-  for (const Worker& worker : workers.get_workers()) {
-    if (owners.size() < range_count && worker.is_connected() && !worker.draining &&
-        has_memory_for_plan(worker, job.plan())) {
-      owners.try_emplace(worker.index);
-    }
-  }
-  uint64_t owner_index = 0;
-  for (auto& [worker_index, ranges] : owners) {
-    ranges.first = range_count * owner_index / owners.size();
-    ranges.end = range_count * ++owner_index / owners.size();
-  }
-  return owners;
-}
-
-std::shared_ptr<const proto::CoordinatorMessage> create_context_message(const proto::JobRecord& job,
-                                                                        const RangeOwners& owners,
-                                                                        WorkerTable& workers) {
+std::shared_ptr<const proto::CoordinatorMessage> create_context_message(
+    const proto::JobRecord& job) {
   auto message = std::make_shared<proto::CoordinatorMessage>();
   proto::JobContext& context = *message->mutable_job_context();
   context.set_job_id(job.job_id());
@@ -39,15 +21,6 @@ std::shared_ptr<const proto::CoordinatorMessage> create_context_message(const pr
   context.set_slot_bytes(job.plan().slot_bytes());
   *context.mutable_partitioning() = job.partitioning();
   context.mutable_partitioning()->clear_boundary_cut_indexes();
-  const auto& boundaries = job.partitioning().boundary_cut_indexes();
-  for (const auto& [worker_index, ranges] : owners) {
-    proto::JobContext::Owner& owner = *context.add_owners();
-    owner.set_worker_id(workers.get_worker(worker_index).get_id());
-    owner.set_address(workers.get_worker(worker_index).hello.address());
-    const int last_range = static_cast<int>(ranges.end) - 1;
-    owner.set_end_partition(1 + (last_range < boundaries.size() ? boundaries[last_range]
-                                                                : job.partitioning().cuts_size()));
-  }
   return message;
 }
 
@@ -61,9 +34,7 @@ MapStage::MapStage(Context& context, WorkerTable& workers, const proto::JobRecor
       input_(input),
       statistics_(statistics),
       run_count_(job.plan().split_ends_size()),
-      owners_(context.get_options().push_shuffle ? choose_range_owners(job, workers)
-                                                 : RangeOwners()),
-      context_message_(create_context_message(job, owners_, workers)),
+      context_message_(create_context_message(job)),
       health_(context, workers),
       runs_(context, workers, health_, run_count_, job.partitioning().plan_hash()),
       tasks_(context, workers, run_count_, create_policy()) {

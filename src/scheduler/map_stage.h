@@ -14,9 +14,6 @@
 
 namespace rangesort {
 
-// The ranges whose predicted partitions maps push to each worker.
-using RangeOwners = std::map<WorkerIndex, TaskInterval>;
-
 // Keeps a healthy copy of every run available. A map runs when its run has none: for the first
 // time, after a loss, or because its only holder is suspect, unreachable or slow.
 // Requires: the job's partitioning is durable. All arguments outlive this object.
@@ -25,7 +22,6 @@ class MapStage {
   MapStage(Context& context, WorkerTable& workers, const proto::JobRecord& job,
            const InputIndex& input, JobStatistics& statistics);
 
-  const RangeOwners& get_owners() const { return owners_; }
   TaskSet& get_tasks() { return tasks_; }
   RunTable& get_runs() { return runs_; }
   FetchHealth& get_health() { return health_; }
@@ -60,7 +56,6 @@ class MapStage {
   const InputIndex& input_;
   JobStatistics& statistics_;
   uint32_t run_count_;
-  RangeOwners owners_;
   std::shared_ptr<const proto::CoordinatorMessage> context_message_;
   FetchHealth health_;
   RunTable runs_;

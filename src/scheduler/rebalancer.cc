@@ -47,10 +47,6 @@ Rebalancer::Rebalancer(const Parameters& parameters, const proto::Partitioning& 
   for (const proto::Cut& cut : partitioning.cuts()) {
     proposed_cuts_.push_back(read_cut_message(cut));
   }
-  for (const uint32_t index : parameters.first_owned_ranges) {
-    if (index > 0)
-      owner_boundaries_.push_back(proposed_cuts_[predicted_boundary_indexes_[index - 1]]);
-  }
   query_.mutable_count_query();
   if (proposed_cuts_.empty()) finish_round();
 }
@@ -374,7 +370,6 @@ void Rebalancer::build_ranges(const std::vector<RankedCut>& boundaries) {
       do {
         ++cut;
       } while (&*cut != boundaries[index] &&
-               !std::ranges::binary_search(owner_boundaries_, cut->first) &&
                std::next(cut)->second - lower->second <= parameters_.window_capacity);
       proto::Window& window = *range.add_windows();
       *window.mutable_interval() = create_interval(lower, &*cut);

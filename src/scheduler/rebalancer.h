@@ -37,8 +37,6 @@ class Rebalancer {
     uint32_t key_size;
     uint32_t value_size;  // Size of the first key field.
     uint64_t max_samples_per_round;
-    // No window crosses the predicted start of one of these ranges.
-    std::vector<uint32_t> first_owned_ranges;
   };
 
   Rebalancer(const Parameters& parameters, const proto::Partitioning& partitioning);
@@ -96,7 +94,6 @@ class Rebalancer {
   Cut end_position_;  // After every record; Cut{} is before every record.
   std::vector<uint32_t> predicted_boundary_indexes_;
   RankTable ranks_;
-  std::vector<Cut> owner_boundaries_;
   std::vector<Target> boundary_targets_;
   std::vector<RankedCut> best_boundaries_;
   uint64_t round_count_ = 0;

@@ -13,9 +13,6 @@ struct SchedulerOptions {
   bool discard_sample = false;
   // Plans the map-side merge for any input, so that tests need no gigabytes to reach it.
   bool force_map_merge = false;
-  // RANGESORT_PUSH_SHUFFLE: maps push their blocks to the reducers' workers. An experiment; see
-  // journal/push-shuffle.md.
-  bool push_shuffle = false;
 };
 
 }  // namespace rangesort

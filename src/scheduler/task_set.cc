@@ -128,25 +128,17 @@ void TaskSet::assign_tasks() {
   while (!candidates.empty()) {
     size_t kept_count = 0;
     for (Worker* worker : candidates) {
-      const bool assigned = assign_pending_task(*worker) || assign_one_task(*worker, stragglers_);
+      const bool assigned =
+          assign_one_task(*worker, pending_) || assign_one_task(*worker, stragglers_);
       if (assigned && has_free_slot(*worker)) candidates[kept_count++] = worker;
     }
     candidates.resize(kept_count);
   }
 }
 
-bool TaskSet::assign_pending_task(Worker& worker) {
-  if (!policy_.get_task_intervals) return assign_one_task(worker, pending_);
-  return std::ranges::any_of(policy_.get_task_intervals(worker), [&](TaskInterval interval) {
-    return assign_one_task(worker, pending_, interval);
-  });
-}
-
-bool TaskSet::assign_one_task(Worker& worker, std::set<uint32_t>& queue, TaskInterval interval) {
+bool TaskSet::assign_one_task(Worker& worker, std::set<uint32_t>& queue) {
   size_t considered_count = 0;
-  for (auto entry = queue.lower_bound(interval.first);
-       entry != queue.end() && *entry < interval.end; ++entry) {
-    const uint32_t task_index = *entry;
+  for (const uint32_t task_index : queue) {
     if (++considered_count > kMaxTasksConsidered) break;
     const Rating rating = rate_worker(worker, task_index);
     if (rating == Rating::kUnable) continue;

@@ -14,11 +14,6 @@ namespace rangesort {
 // How well a worker suits a task. A worker gets a task only if no other worker rates better.
 enum class Rating { kPreferred, kAvoided, kFailedBefore, kUnable };
 
-struct TaskInterval {
-  uint32_t first = 0;
-  uint32_t end = UINT32_MAX;
-};
-
 // Runs the tasks of one kind: assignment, retries and backup attempts. The owner says which tasks
 // are needed, and a needed task without an attempt on a responsive worker gets one.
 class TaskSet {
@@ -30,9 +25,6 @@ class TaskSet {
     std::function<void(const RunningAttempt&, bool is_backup)> handle_start = [](auto&, bool) {};
     // Whether tasks may take slots from reducers.
     bool preempts_reducers = false;
-    // If set, returns the intervals of task indexes from which the worker takes pending tasks, best
-    // first. Backups are not restricted.
-    std::function<std::vector<TaskInterval>(const Worker&)> get_task_intervals;
   };
 
   TaskSet(Context& context, WorkerTable& workers, uint32_t task_count, Policy policy);
@@ -89,8 +81,7 @@ class TaskSet {
 
   Rating rate_worker(const Worker& worker, uint32_t task_index) const;
   bool has_free_slot(const Worker& worker) const;
-  bool assign_one_task(Worker& worker, std::set<uint32_t>& queue, TaskInterval interval = {});
-  bool assign_pending_task(Worker& worker);
+  bool assign_one_task(Worker& worker, std::set<uint32_t>& queue);
   bool is_straggler(const RunningAttempt& attempt, int64_t since_ms) const;
   bool is_hopeless(uint32_t task_index) const;
   bool forget_attempt(const RunningAttempt& attempt);

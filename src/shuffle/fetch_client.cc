@@ -8,7 +8,6 @@
 #include "shuffle/fetch_limits.h"
 #include "shuffle/fetch_schedule.h"
 #include "shuffle/fetch_transfer.h"
-#include "shuffle/push_store.h"
 
 namespace rangesort {
 namespace {
@@ -57,11 +56,6 @@ class WindowFetch {
   }
 
   Result<std::vector<std::span<const std::byte>>> fetch_slices() {
-    if (request_.push_store != nullptr) {
-      request_.push_store->read_slices(*request_.interval, request_.staging, window_);
-      log_info("push_window size_bytes={} missing_bytes={}",
-               request_.record_count * request_.record_size, window_.get_free_space().size());
-    }
     while (!window_.is_complete()) {
       update_assignments();
       RS_RETURN_IF_ERROR(run_callbacks());
@@ -239,8 +233,6 @@ class PooledFetchClient final : public FetchClient {
         std::hash<std::string>()(fmt::format("{}/{}", state_.options.worker_id, window_count_++));
     return WindowFetch(state_, request, seed).fetch_slices();
   }
-
-  FetchConnectionPool& get_connection_pool() override { return state_.pool; }
 
  private:
   ClientState state_;

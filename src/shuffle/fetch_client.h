@@ -10,7 +10,6 @@
 
 #include "base/status.h"
 #include "rpc/cluster_secret.h"
-#include "shuffle/fetch_connection_pool.h"
 #include "shuffle/run_location_table.h"
 #include "shuffle/run_source.h"
 
@@ -40,7 +39,6 @@ struct WindowRequest {
   // some run has no holder that responds.
   std::function<bool()> is_cancelled;
   std::function<bool()> should_yield;
-  PushStore* push_store = nullptr;  // If set, only the slices that it lacks are fetched.
 };
 
 // Fetches windows for all reducers of one worker, which share its connections. Thread-safe.
@@ -51,8 +49,6 @@ class FetchClient {
                                              const ClusterSecret& secret, RunSource& local_runs);
 
   virtual ~FetchClient() = default;
-
-  virtual FetchConnectionPool& get_connection_pool() = 0;
 
   // Returns, indexed by run id, each run's records in the interval: decoded, checksum-verified
   // and stored in `request.window`. Works on the calling thread. Retries every fetch failure for

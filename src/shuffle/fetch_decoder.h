@@ -18,8 +18,6 @@ class WindowSlices {
 
   uint64_t get_plan_hash() const { return plan_hash_; }
   uint32_t get_record_size() const { return record_size_; }
-  // The next allocated slice starts here.
-  std::span<std::byte> get_free_space() const { return free_space_; }
   bool is_complete() const { return incomplete_count_ == 0; }
   bool has_slice(uint32_t run_id) const { return states_[run_id] == State::kComplete; }
 

@@ -82,22 +82,7 @@ void FetchServingThread::serve_connection(uint64_t token) {
   const auto entry = connections_.find(token);
   if (entry == connections_.end()) return;
   Connection& connection = entry->second;
-  if (!connection.response && !connection.push && !read_request(connection).ok()) {
-    return close_connection(token);
-  }
-  if (connection.push) {
-    const Result<bool> is_stored = connection.push->receive_body(
-        *connection.stream, buffer_.get_span().first(2 * kSendBufferBytes));
-    if (!is_stored.ok()) return close_connection(token);
-    connection.progress_time = Clock::now();
-    if (!*is_stored) return;
-    connection.push.reset();
-    const auto keep_alive = static_cast<std::byte>(connection.is_persistent);
-    if (connection.stream->write_some({&keep_alive, 1}, false).value_or(0) == 0 ||
-        !connection.is_persistent) {
-      return close_connection(token);
-    }
-  }
+  if (!connection.response && !read_request(connection).ok()) return close_connection(token);
   for (int count = 0; connection.response && count < kMaxChunksPerTurn; ++count) {
     const Result<bool> is_writable = write_chunk(connection);
     if (!is_writable.ok()) return close_connection(token);
@@ -140,20 +125,13 @@ Status FetchServingThread::read_request(Connection& connection) {
   if (!payload) return {};
   proto::FetchRequest request;
   if (!request.ParseFromString(*payload) || request.worker_id() != worker_id_ ||
-      request.run_ids().empty() == request.pushed_segments().empty() ||
-      std::cmp_greater(request.run_ids_size(), kMaxRunsPerRequest)) {
+      request.run_ids().empty() || std::cmp_greater(request.run_ids_size(), kMaxRunsPerRequest)) {
     return make_error(StatusCode::kInvalidArgument,
                       "invalid fetch request: worker_id={} run_count={}", request.worker_id(),
                       request.run_ids_size());
   }
   if (!connection.is_persistent && request.keep_alive()) {
     connection.is_persistent = quota_.try_make_persistent();
-  }
-  if (!request.pushed_segments().empty()) {
-    std::shared_ptr<PushStore> store = runs_.get_push_store(request.plan_hash());
-    RS_ASSIGN_OR_RETURN(connection.push,
-                        PushReceiver::create(std::move(request), std::move(store)));
-    return {};
   }
   request.set_keep_alive(connection.is_persistent);
   connection.response = std::make_unique<FetchResponse>(std::move(request), runs_);

@@ -15,7 +15,6 @@
 #include "rpc/poller.h"
 #include "rpc/stream.h"
 #include "shuffle/fetch_response.h"
-#include "shuffle/push_store.h"
 
 namespace rangesort {
 
@@ -50,7 +49,6 @@ class FetchServingThread {
     Clock::time_point progress_time;
     FrameReader request_reader{kMaxFetchRequestBytes};
     std::unique_ptr<FetchResponse> response;
-    std::unique_ptr<PushReceiver> push;
     uint32_t awaited_events = EPOLLIN;
     bool is_persistent = false;
     bool use_sendfile = false;

@@ -7,7 +7,6 @@
 
 namespace rangesort {
 
-class PushStore;
 class RunReader;
 
 // The runs that one worker holds. Implementations are thread-safe.
@@ -26,9 +25,6 @@ class RunSource {
   // called many times for one loss.
   virtual void report_lost_run(uint64_t plan_hash, uint32_t run_id, const RunReader* reader,
                                const Status& reason) = 0;
-
-  // Returns null unless the worker accepts pushed segments of this plan.
-  virtual std::shared_ptr<PushStore> get_push_store(uint64_t /*plan_hash*/) { return nullptr; }
 };
 
 }  // namespace rangesort

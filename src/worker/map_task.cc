@@ -196,10 +196,6 @@ Status execute_map_task(const proto::MapTask& task, const ActiveJob& job,
   slot.reset();
   context.set_activity(Activity::kScratchWrite);
   RS_RETURN_IF_ERROR(resources.runs.add_run(job.plan->plan_hash, run.summary, std::move(run.file)));
-  if (job.push && !job.push->has_reduce_started) {
-    job.push->store->add_local_run(run.summary.run_id);
-    job.push->sender->add_run(run.summary.run_id);
-  }
   *result.mutable_run() = make_run_message(run.summary);
   return inject_fault("map.done");
 }

@@ -44,8 +44,7 @@ class RangeMerger {
          .window = take_prefix(memory, window.record_count() * record_size_),
          .staging = staging,
          .is_cancelled = [&] { return stop_token.stop_requested(); },
-         .should_yield = [&] { return resources_.slots.is_high_priority_blocked(); },
-         .push_store = job_.push ? job_.push->store.get() : nullptr});
+         .should_yield = [&] { return resources_.slots.is_high_priority_blocked(); }});
     if (absl::IsAborted(slices.status())) return false;
     RS_RETURN_IF_ERROR(slices.status());
     RS_RETURN_IF_ERROR(context_.add_progress(window.record_count() * progress_per_record_));
@@ -98,7 +97,6 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
                            proto::TaskResult& result) {
   const std::string& url = task.output_url();
   RS_RETURN_IF_ERROR(inject_fault("reduce.start", url));
-  if (job.push) job.push->has_reduce_started = true;
   uint64_t record_count = 0;
   for (const proto::Window& window : task.range().windows()) record_count += window.record_count();
   RS_ASSIGN_OR_RETURN(const BufferPool::Lease output_buffer,

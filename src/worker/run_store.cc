@@ -200,15 +200,4 @@ void RunStore::discard_copy(uint64_t plan_hash, uint32_t run_id, const std::stri
   if (lost_file) log_warning("run_lost run_id={}: {}", run_id, get_message(reason));
 }
 
-void RunStore::set_push_store(const std::shared_ptr<PushStore>& store) {
-  const std::lock_guard lock(mutex_);
-  push_store_ = store;
-}
-
-std::shared_ptr<PushStore> RunStore::get_push_store(uint64_t plan_hash) {
-  const std::lock_guard lock(mutex_);
-  const std::shared_ptr<PushStore> store = push_store_.lock();
-  return store && store->get_plan_hash() == plan_hash ? store : nullptr;
-}
-
 }  // namespace rangesort

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/status.h"
-#include "shuffle/push_store.h"
 #include "shuffle/run_index_cache.h"
 #include "shuffle/run_plan.h"
 #include "shuffle/run_reader.h"
@@ -55,9 +54,6 @@ class RunStore final : public RunSource {
   void report_lost_run(uint64_t plan_hash, uint32_t run_id, const RunReader* reader,
                        const Status& reason) override;
 
-  void set_push_store(const std::shared_ptr<PushStore>& store);
-  std::shared_ptr<PushStore> get_push_store(uint64_t plan_hash) override;
-
  private:
   using FilesByRun = std::map<uint32_t, ScratchFile>;
   using ReadersByRun = std::map<uint32_t, std::shared_ptr<const RunReader>>;
@@ -83,7 +79,6 @@ class RunStore final : public RunSource {
   mutable std::mutex mutex_;
   std::map<uint64_t, StoredPlan> plans_;
   std::shared_ptr<const RunPlan> active_plan_;
-  std::weak_ptr<PushStore> push_store_;
   ReadersByRun open_readers_;  // Of the active plan.
 };
 

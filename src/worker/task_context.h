@@ -10,7 +10,6 @@
 #include "base/status.h"
 #include "rpc/worker.pb.h"
 #include "shuffle/fetch_client.h"
-#include "shuffle/push_sender.h"
 #include "shuffle/run_location_table.h"
 #include "shuffle/run_plan.h"
 #include "worker/buffer_pool.h"
@@ -28,20 +27,11 @@ struct WorkerResources {
   FetchClient& fetch_client;
 };
 
-struct PushShuffle {
-  ScratchFile file;  // Of `store`.
-  std::shared_ptr<PushStore> store;
-  std::optional<PushSender> sender;
-  // A run that is recomputed during the reduce phase is not pushed again.
-  std::atomic<bool> has_reduce_started = false;
-};
-
 // Shared by the map, query and reduce tasks of one JobContext.
 struct ActiveJob {
   std::shared_ptr<const RunPlan> plan;
   std::unique_ptr<RunLocationTable> locations;
-  bool is_shuffle_local = false;      // Whether only this host can fetch this worker's runs.
-  std::unique_ptr<PushShuffle> push;  // Null unless the JobContext lists owners.
+  bool is_shuffle_local = false;  // Whether only this host can fetch this worker's runs.
 };
 
 enum class Activity {

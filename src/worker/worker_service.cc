@@ -1,11 +1,9 @@
 #include "worker/worker_service.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <utility>
 
-#include "base/file_io.h"
 #include "base/logging.h"
 #include "base/random_id.h"
 #include "rpc/socket.h"
@@ -185,32 +183,6 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
   return absl::OkStatus();
 }
 
-Result<std::unique_ptr<PushShuffle>> WorkerService::start_push_shuffle(
-    const proto::JobContext& context, const std::shared_ptr<const RunPlan>& plan) {
-  if (context.owners().empty()) return nullptr;
-  std::vector<PartitionOwner> other_owners;
-  PartitionRange own_partitions;
-  PartitionRange partitions;
-  for (const proto::JobContext::Owner& owner : context.owners()) {
-    partitions = {partitions.end, owner.end_partition()};
-    RS_ASSIGN_OR_RETURN(const Address address, parse_address(owner.address()));
-    if (owner.worker_id() == scratch_->get_worker_id()) {
-      own_partitions = partitions;
-    } else if (partitions.first < partitions.end) {
-      other_owners.push_back({{owner.worker_id(), address}, partitions});
-    }
-  }
-  RS_ASSIGN_OR_RETURN(ScratchFile file, scratch_->reserve_file(0));
-  RS_ASSIGN_OR_RETURN(FileDescriptor descriptor, open_file(file.get_path(), O_RDWR | O_CREAT));
-  auto push = std::make_unique<PushShuffle>(std::move(file));
-  push->store = std::make_shared<PushStore>(plan, context.run_count(), own_partitions,
-                                            std::move(descriptor), push->file.get_path());
-  runs_->set_push_store(push->store);
-  push->sender.emplace(plan->plan_hash, std::move(other_owners), *runs_,
-                       fetch_client_->get_connection_pool());
-  return push;
-}
-
 Status WorkerService::activate_job(const proto::JobContext& context) {
   const uint64_t plan_hash = context.partitioning().plan_hash();
   if (!job_ || job_->plan->plan_hash != plan_hash) {
@@ -218,11 +190,10 @@ Status WorkerService::activate_job(const proto::JobContext& context) {
     RS_ASSIGN_OR_RETURN(RecordLayout layout,
                         RecordLayout::parse(context.key(), context.record_size()));
     RunPlan plan = {std::move(layout), plan_hash, read_cut_messages(context.partitioning().cuts())};
-    const auto shared_plan = std::make_shared<const RunPlan>(std::move(plan));
-    RS_ASSIGN_OR_RETURN(auto push, start_push_shuffle(context, shared_plan));
     job_ = std::make_shared<const ActiveJob>(
-        ActiveJob{shared_plan, std::make_unique<RunLocationTable>(plan_hash, context.run_count()),
-                  is_loopback_address(fetch_server_->get_address()), std::move(push)});
+        ActiveJob{std::make_shared<const RunPlan>(std::move(plan)),
+                  std::make_unique<RunLocationTable>(plan_hash, context.run_count()),
+                  is_loopback_address(fetch_server_->get_address())});
   }
   runs_->activate_plan(job_->plan);
   maintenance_thread_->post_work([this, plan_hash] {
@@ -238,8 +209,7 @@ Status WorkerService::activate_job(const proto::JobContext& context) {
 
 void WorkerService::deactivate_job() {
   if (job_) executor_->abort_job_tasks(*job_);
-  // Deleting the file of pushed segments must not delay heartbeats.
-  maintenance_thread_->post_work([job = std::exchange(job_, nullptr)]() mutable { job.reset(); });
+  job_.reset();
 }
 
 void WorkerService::release_plan(uint64_t plan_hash) {

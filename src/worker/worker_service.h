@@ -37,8 +37,6 @@ class WorkerService final : private SessionHandler {
   Status handle_message(proto::CoordinatorMessage message) override;
 
   Status activate_job(const proto::JobContext& context);
-  Result<std::unique_ptr<PushShuffle>> start_push_shuffle(
-      const proto::JobContext& context, const std::shared_ptr<const RunPlan>& plan);
   void deactivate_job();
   void release_plan(uint64_t plan_hash);
 
@@ -49,6 +47,9 @@ class WorkerService final : private SessionHandler {
   std::vector<Address> coordinator_addresses_;
   std::optional<Address> listen_address_;
   std::optional<Address> advertise_address_;
+
+  // Used only by the thread in serve_coordinator.
+  std::shared_ptr<const ActiveJob> job_;
 
   // Used only by the maintenance thread.
   uint64_t maintenance_count_ = 0;
@@ -61,7 +62,6 @@ class WorkerService final : private SessionHandler {
   std::unique_ptr<BufferPool> output_buffers_;
   std::unique_ptr<FetchServer> fetch_server_;
   std::unique_ptr<FetchClient> fetch_client_;
-  std::shared_ptr<const ActiveJob> job_;  // Used only by the thread in serve_coordinator.
   std::unique_ptr<TaskExecutor> executor_;
   std::unique_ptr<MaintenanceThread> maintenance_thread_;
 };
