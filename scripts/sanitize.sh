@@ -28,7 +28,8 @@ for sanitizer in ${SANITIZERS:-address,undefined thread}; do
   [[ $sanitizer == thread ]] && excluded_tests='^(sort|scheduler|simulation)/' || excluded_tests='^$'
   run_unit_tests "$directory" --exclude-regex "$excluded_tests" || exit_status=1
   run_pytest -c tests/pytest.ini "$@" || exit_status=1
-  if grep -r --no-filename '' "$report_directory"; then
+  # The simulator's fibers cause a fixed warning.
+  if grep -r --no-filename --invert-match 'makecontext/swapcontext' "$report_directory"; then
     echo "sanitizer=$sanitizer: FAILED; the reports are in $report_directory"
     exit_status=1
   fi

@@ -11,11 +11,18 @@ from support.cluster import Cluster  # noqa: E402
 from support.storage import MinioServer, PosixStorage, S3Storage  # noqa: E402
 
 LOG_TAIL_LINE_COUNT = 40
+TEST_ORDER_STRIDE = 64
 
 
 def pytest_generate_tests(metafunc):
     if metafunc.definition.get_closest_marker("all_storages"):
         metafunc.parametrize("storage", ["posix", "s3"], indirect=True)
+
+
+def pytest_collection_modifyitems(items):
+    """Separates adjacent slow tests, since xdist gives each process a consecutive batch."""
+    items[:] = [item for start in range(TEST_ORDER_STRIDE)
+                for item in items[start::TEST_ORDER_STRIDE]]
 
 
 @pytest.hookimpl(hookwrapper=True)

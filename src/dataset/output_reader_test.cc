@@ -51,7 +51,7 @@ TEST_F(OutputReaderTest, SelectionsMatchLinearScan) {
       if (record >= from && record < to) expected_interval += record;
       if (record.starts_with(prefix)) expected_matches += record;
     }
-    const std::string from_key = std::string(from).insert(kTestIdSize, ",");
+    const std::string from_key = std::string(from).insert(kTestIdSize, 1, ',');
     ASSERT_TRUE(read_records({.from_key = from_key, .to_key = to}).value() == expected_interval)
         << "from=" << from << " to=" << to;
     ASSERT_TRUE(read_records({.prefix_key = prefix}).value() == expected_matches) << prefix;
