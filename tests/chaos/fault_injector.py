@@ -9,6 +9,7 @@ import time
 
 from chaos.storage_client import create_storage_client
 from support.cluster import CRASH_PATTERN, Worker
+from support.process import USES_SANITIZER
 from support.proxy import TO_CLIENT, TO_SERVER
 
 WORKER_POINTS = ("sample.start", "map.done", "scratch.write", "query.start", "fetch.serve",
@@ -340,7 +341,7 @@ class FaultInjector:
         self._start_outage(process, durations_seconds)
 
     def _record_memory(self, process):
-        if process in self._cluster.workers and process.is_running():
+        if process in self._cluster.workers and process.is_running() and not USES_SANITIZER:
             with contextlib.suppress(TypeError):  # An exiting process has no memory statistics.
                 self._history.record_event("memory", peak_bytes=process.get_peak_rss_bytes(),
                                            budget_bytes=self._budget_bytes)

@@ -13,6 +13,7 @@ import pytest
 
 # Only bounds a hang: no test depends on how long an operation takes.
 TIMEOUT_SECONDS = int(os.environ.get("RANGESORT_TEST_TIMEOUT_SECONDS", 180))
+USES_SANITIZER = "RANGESORT_TEST_SANITIZER" in os.environ
 CRASH_SIGNALS = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV)
 
 
@@ -140,7 +141,7 @@ class Process:
         wait_until(self.is_paused, f"pid={self.pid} stops")
 
     def get_peak_rss_bytes(self):
-        if "RANGESORT_TEST_SANITIZER" in os.environ:
+        if USES_SANITIZER:
             pytest.skip("the sanitizer's own memory is part of the RSS")
         return int(self._read_status_field("VmHWM")) * 1024
 
