@@ -323,6 +323,7 @@ void JobExecution::handle_tick() {
   if (queries_) queries_->handle_tick();
   if (!map_stage_) return;
   update_fetch_health();
+  map_stage_->update_surplus_workers();
   map_stage_->get_tasks().find_stragglers(0);
   // A reducer that waits for a run is not slow, and a backup would wait too.
   if (map_stage_->get_tasks().get_needed_count() > 0) last_fetch_stall_ms_ = context_.get_time();

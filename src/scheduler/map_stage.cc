@@ -9,6 +9,7 @@ namespace {
 
 constexpr int64_t kInventoryTimeoutMs = 10'000;
 constexpr uint32_t kMaxLossesPerRun = 16;
+constexpr size_t kMinLargeClusterSize = 64;
 
 std::shared_ptr<const proto::CoordinatorMessage> create_context_message(
     const proto::JobRecord& job) {
@@ -42,6 +43,7 @@ MapStage::MapStage(Context& context, WorkerTable& workers, const proto::JobRecor
     if (worker.is_connected()) handle_worker_joined(workers.get_worker(worker.index));
   }
   update_needed_maps();
+  update_surplus_workers();
 }
 
 TaskSet::Policy MapStage::create_policy() {
@@ -76,9 +78,26 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t run_id) const {
   if (!has_memory_for_plan(worker, job_.plan()) || runs_.has_copy(run_id, worker.index)) {
     return Rating::kUnable;
   }
-  const bool is_avoided = health_.is_degraded(worker.index) || health_.is_isolated(worker.index) ||
+  const bool is_avoided = surplus_workers_.contains(worker.index) ||
+                          health_.is_degraded(worker.index) || health_.is_isolated(worker.index) ||
                           worker.heartbeat.scratch_free_bytes() < get_split_bytes(run_id);
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
+}
+
+void MapStage::update_surplus_workers() {
+  surplus_workers_.clear();
+  if (workers_.get_connected_count() < kMinLargeClusterSize || run_count_ == 0) return;
+  std::map<std::string_view, uint32_t> thread_counts;  // By host.
+  for (const Worker& worker : workers_.get_workers()) {
+    uint32_t& thread_count = thread_counts[worker.hello.host()];
+    if (thread_count > 0 && thread_count >= worker.hello.host_cpu_count()) {
+      surplus_workers_.insert(worker.index);
+    } else if (worker.is_responsive() && !worker.draining &&
+               has_memory_for_plan(worker, job_.plan()) &&
+               worker.heartbeat.scratch_free_bytes() >= get_split_bytes(0)) {
+      thread_count += worker.hello.thread_count();
+    }
+  }
 }
 
 void MapStage::handle_worker_joined(Worker& worker) {

@@ -39,6 +39,8 @@ class MapStage {
   void set_runs_required(bool required);
   // Decides which maps are needed.
   void update_needed_maps();
+  // Decides which workers get maps; see surplus_workers_.
+  void update_surplus_workers();
   // True while a worker that may hold runs has not listed them.
   bool is_awaiting_runs() const;
 
@@ -64,6 +66,9 @@ class MapStage {
   // Runs that a degraded holder still serves. Only the active ones are being copied.
   std::set<uint32_t> queued_copies_;
   std::set<uint32_t> active_copies_;
+  // Each window costs one request per holder. In a large cluster, maps therefore go only to as many
+  // workers of a host as its CPUs can run at once, and avoid these (journal/holder-count.md).
+  std::set<WorkerIndex> surplus_workers_;
   std::map<WorkerIndex, int64_t> inventory_deadlines_ms_;
   std::optional<proto::JobError> error_;
 };

@@ -146,6 +146,7 @@ bool TaskSet::assign_one_task(Worker& worker, std::set<uint32_t>& queue) {
         std::ranges::any_of(workers_.get_workers(), [&](const Worker& other) {
           return rate_worker(other, task_index) < rating;
         })) {
+      if (rating == Rating::kAvoided) return false;  // For the other tasks too.
       continue;
     }
     const bool is_backup = attempt_ids_.contains(task_index);

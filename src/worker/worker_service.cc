@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <unistd.h>
+
 #include <utility>
 
 #include "base/logging.h"
@@ -135,6 +137,7 @@ Result<proto::Hello> WorkerService::create_hello(const Address& local_address) {
   hello.set_worker_id(scratch_->get_worker_id());
   hello.set_incarnation(incarnation_);
   hello.set_address(format_address(address));
+  hello.set_host_cpu_count(sysconf(_SC_NPROCESSORS_ONLN));
   hello.set_host(get_host_name());
   hello.set_process_id(::getpid());
   hello.set_memory_bytes(options_.memory_bytes);
