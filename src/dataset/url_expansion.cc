@@ -77,6 +77,14 @@ class UrlExpander {
     const size_t slash = glob.rfind('/', glob.find_first_of(kGlobCharacters));
     const std::string directory_url = glob.substr(0, std::max<size_t>(slash, 1));
     const Components patterns = absl::StrSplit(glob.substr(slash + 1), '/');
+    // Treating it as `*` would leave out the files at other depths without a notice.
+    if (std::ranges::count(patterns, "**") > 0) {
+      return attach_path(make_error(StatusCode::kInvalidArgument,
+                                    "input={}: ** is not supported; name the directory, which is "
+                                    "read recursively",
+                                    glob),
+                         glob);
+    }
     if (!is_s3_url(glob)) return add_path_matches(directory_url, patterns);
     RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> listing, storage_.list_files(directory_url));
     return add_listed_matches(directory_url, listing, patterns);

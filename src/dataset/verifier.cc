@@ -164,7 +164,9 @@ Status check_unlisted_files(const std::string& output_url, const Manifest& manif
   RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
   RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> listing, storage->list_files(output_url));
   for (const std::string& url : find_unlisted_urls(output_url, manifest, listing)) {
-    (get_base_name(url).starts_with("part-") ? report.problems : report.notices)
+    const bool is_range_name =
+        get_parent_url(url) == output_url && get_base_name(url).starts_with("part-");
+    (is_range_name ? report.problems : report.notices)
         .push_back(fmt::format("file={} is not in the manifest", url));
   }
   return absl::OkStatus();

@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 
+import rangesort
 from support.checker import check_no_output, check_output
 from support.process import wait_until
 from support.records import create_job, make_random_records, make_records
@@ -277,6 +278,16 @@ def test_wrong_setting_is_named(cluster):
     address = cluster.reserve_address()
     assert f"endpoint={address}: connect failed" in run_failing_command(
         cluster, AWS_ENDPOINT_URL=f"http://{address}")
+
+
+def test_program_and_python_reader_prefer_the_s3_endpoint_variable(cluster, storage, monkeypatch):
+    environment = {**storage.environment, "no_proxy": "127.0.0.1",
+                   "AWS_ENDPOINT_URL_S3": storage.environment["AWS_ENDPOINT_URL"],
+                   "AWS_ENDPOINT_URL": f"http://{cluster.reserve_address()}"}
+    cluster.environment.update(environment)
+    run_to_success(cluster, create_job(storage, make_records(100)))
+    monkeypatch.setattr("os.environ", cluster.environment)
+    assert rangesort.SortedOutput(storage.get_url("output")).manifest.record_count == 100
 
 
 def test_wrong_region_is_named(cluster, proxy):

@@ -104,3 +104,11 @@ def test_output_with_foreign_files_is_refused(cluster):
     cluster.storage.write_file("output/invoices.csv", b"foreign data")
     check_refusal(cluster, create_job(cluster.storage, make_records(100)), "not empty")
     assert cluster.storage.list_files("output") == ["output/invoices.csv"]
+
+
+def test_recursive_glob_is_refused(cluster):
+    cluster.start(1)
+    job = create_job(cluster.storage, make_records(100))
+    cluster.storage.write_file("input/depot/scans.dat", bytes(100))
+    error = cluster.run_job(job.replace(inputs=("input/**/*.dat",)), expected_status=2)["error"]
+    assert "** is not supported" in error["message"]

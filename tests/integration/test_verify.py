@@ -34,6 +34,12 @@ def test_reports_checksums_of_correct_output(cluster, run_verify):
     assert report["valsort_checksum"] == f"{sum(map(zlib.crc32, job.records)):x}"
 
 
+def test_output_in_a_subdirectory_does_not_fail_the_enclosing_one(cluster, run_verify):
+    job = publish_records(cluster, make_skewed_records(100))
+    publish_records(cluster, job.records, output="output/corrected")
+    assert run_verify(job)["ok"]
+
+
 def test_names_each_damaged_file(cluster, run_verify):
     job = publish_records(cluster, make_skewed_records(hot_fraction=0))
     expected_problems = [(damage_range(job, index, damage), cause)
