@@ -101,7 +101,8 @@ Result<proto::ClientReply> CoordinatorClient::send_to_current_address(
     // Data that was damaged in transit says nothing about the job.
     if (absl::IsDataLoss(reply.status())) return absl::UnavailableError(reply.status().message());
   } else if (reply->error_code() != 0) {
-    return Status(static_cast<StatusCode>(reply->error_code()), reply->error_message());
+    return attach_path({static_cast<StatusCode>(reply->error_code()), reply->error_message()},
+                       reply->error_path());
   }
   return reply;
 }

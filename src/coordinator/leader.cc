@@ -73,6 +73,7 @@ proto::ClientReply make_error_reply(const Status& status) {
   proto::ClientReply reply;
   reply.set_error_code(static_cast<int32_t>(status.code()));
   reply.set_error_message(get_message(status));
+  reply.set_error_path(get_attached_path(status));
   return reply;
 }
 

@@ -19,6 +19,7 @@ void Context::send_error(RequestId request_id, const Status& status) {
   proto::ClientReply reply;
   reply.set_error_code(static_cast<int32_t>(status.code()));
   reply.set_error_message(get_message(status));
+  reply.set_error_path(get_attached_path(status));
   add_effect(SendReply{request_id, std::move(reply)});
 }
 

@@ -108,6 +108,11 @@ Result<const proto::JobRecord*> JobRegistry::attach_to_job(const proto::JobRecor
     update.set_deadline_unix_ms(request.deadline_unix_ms());
     set_job_state(job, std::move(update));
     context_.record_event(job, "job_resumed", "submitted again");
+  } else if (job.deadline_unix_ms() == 0 && request.deadline_unix_ms() != 0) {
+    // An existing deadline stays: repeating `--deadline 4h` would postpone it each time.
+    proto::JobRecord update;
+    update.set_deadline_unix_ms(request.deadline_unix_ms());
+    context_.update_job(job, std::move(update));
   }
   return &job;
 }

@@ -46,6 +46,9 @@ void apply_job_update(const proto::LogRecord& record, proto::PersistentState& st
 void apply_log_record(const proto::LogRecord& record, proto::PersistentState& state) {
   if (record.has_job()) apply_job_update(record, state);
   if (!record.joined_worker_id().empty()) state.add_worker_ids(record.joined_worker_id());
+  for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
+    (*state.mutable_drained_incarnations())[worker_id] = incarnation;
+  }
   if (!record.departed_worker_id().empty()) {
     auto& ids = *state.mutable_worker_ids();
     ids.erase(std::remove(ids.begin(), ids.end(), record.departed_worker_id()), ids.end());

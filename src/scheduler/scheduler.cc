@@ -69,6 +69,9 @@ class Scheduler::Implementation {
       return make_error(StatusCode::kNotFound, "worker_id={} is not connected", worker_id);
     }
     worker->draining = true;
+    proto::LogRecord record;
+    (*record.mutable_drained_incarnations())[worker_id] = worker->hello.incarnation();
+    context.append_record(std::move(record));
     return {};
   }
 
@@ -162,7 +165,9 @@ void Scheduler::handle_request(RequestId request_id, const proto::ClientRequest&
             *effect.reply.add_workers() = std::move(status);
           }
         }
-        return true;
+        if (request.has_list_workers()) return true;
+        self.context.run_when_durable([&self, effect] { self.context.add_effect(effect); });
+        return false;
       case Request::kCancelJobId: {
         RS_ASSIGN_OR_RETURN(const auto* job, self.find_durable_job(request.cancel_job_id()));
         RS_RETURN_IF_ERROR(self.cancel_job(*job));

@@ -42,7 +42,9 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   if (is_new) workers_.push_back({entry->second, host_worker_counts_[hello.host()]++});
   Worker& worker = workers_[entry->second];
   RS_CHECK(!worker.is_connected());
-  if (worker.hello.incarnation() != hello.incarnation()) worker.draining = false;
+  const auto& drained = context_.get_state().drained_incarnations();
+  worker.draining =
+      drained.contains(hello.worker_id()) && drained.at(hello.worker_id()) == hello.incarnation();
   worker.hello = hello;
   worker.hello.clear_running_attempts();
   worker.hello.clear_unacknowledged_results();

@@ -263,6 +263,19 @@ def test_leader_does_not_append_to_a_log_that_replaced_its_deleted_one(cluster):
     assert cluster.run_client("status", job_id, "--connect-timeout", "3m")["state"] == "succeeded"
 
 
+def test_drain_survives_a_crash_and_ends_with_the_worker_process(cluster):
+    gated = GatedJob(cluster)
+    worker, _ = gated.add_workers(2)
+    gated.run_to_gate()
+    cluster.run_client("drain", cluster.get_worker_status(worker)["worker_id"])
+    cluster.coordinators[0].restart()
+    gated.check_repeated_work(gated.run_to_success())
+    assert worker.wait_for_exit() == 0
+    worker.start()
+    cluster.wait_for_workers()
+    assert cluster.get_worker_status(worker)["state"] == "alive"
+
+
 @pytest.mark.all_storages
 def test_cancellation_survives_a_crash(cluster):
     gated = GatedJob(cluster)

@@ -112,3 +112,14 @@ def test_recursive_glob_is_refused(cluster):
     cluster.storage.write_file("input/depot/scans.dat", bytes(100))
     error = cluster.run_job(job.replace(inputs=("input/**/*.dat",)), expected_status=2)["error"]
     assert "** is not supported" in error["message"]
+    assert error["path"] == cluster.storage.get_url("input/**/*.dat")
+
+
+def test_repeated_submission_sets_a_deadline_but_does_not_postpone_it(cluster):
+    cluster.start_coordinator()
+    job = create_job(cluster.storage, make_records(100))
+    cluster.submit_job(job)
+    first_deadline, second_deadline = (
+        cluster.run_client("submit", "--detach", *job.get_options(), "--deadline", duration)[
+            "deadline"] for duration in ("1h", "2h"))
+    assert first_deadline is not None and second_deadline == first_deadline
