@@ -27,6 +27,7 @@ Batch::Batch(Context& context, WorkerTable& workers, std::string batch_id,
       batch_id_(std::move(batch_id)),
       request_(std::move(request)),
       targets_(find_targets(workers, request_)),
+      surplus_workers_(workers.find_surplus_workers([](const Worker&) { return true; })),
       tasks_(context, workers, count_tasks(request_, targets_), create_policy()) {
   for (uint32_t index = 0; index < count_tasks(request_, targets_); ++index) {
     reply_.add_results();
@@ -46,8 +47,9 @@ TaskSet::Policy Batch::create_policy() {
             task.mutable_attempt()->set_index(index);
             return task;
           },
-          [this](const Worker&, uint32_t) {
-            return targets_.empty() ? Rating::kPreferred : Rating::kUnable;
+          [this](const Worker& worker, uint32_t) {
+            if (!targets_.empty()) return Rating::kUnable;
+            return surplus_workers_.contains(worker.index) ? Rating::kAvoided : Rating::kPreferred;
           }};
 }
 

@@ -29,6 +29,7 @@ class Batch {
   std::string batch_id_;
   proto::BatchRequest request_;
   std::vector<WorkerIndex> targets_;  // With on_every_worker: the worker of each task.
+  std::set<WorkerIndex> surplus_workers_;
   TaskSet tasks_;
   proto::BatchReply reply_;
   bool has_failed_ = false;

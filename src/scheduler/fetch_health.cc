@@ -7,6 +7,9 @@ namespace rangesort {
 namespace {
 
 constexpr int64_t kConfirmationMs = 800;
+constexpr int64_t kConfirmationMsPerWorker = 25;
+constexpr size_t kWorkersPerSlowHolder = 250;
+constexpr int64_t kReporterLifetimeMs = 2000;
 constexpr int64_t kUnconfirmedLifetimeMs = 4000;
 constexpr int64_t kConfirmedLifetimeMs = 60'000;
 // Reports that arrive this soon after a holder returns describe its absence.
@@ -21,28 +24,40 @@ const Worker* FetchHealth::find_reportable_holder(const std::string& worker_id) 
   return is_reportable ? holder : nullptr;
 }
 
-void FetchHealth::count_report(Reports& reports) const {
+int64_t FetchHealth::record_report(Reports& reports) const {
   reports.last_ms = context_.get_time();
   if (reports.first_ms == 0) reports.first_ms = reports.last_ms;
-  if (reports.last_ms - reports.first_ms >= kConfirmationMs) reports.confirmed = true;
+  return reports.last_ms - reports.first_ms;
 }
 
+// Among thousands of reducers, some always wait seconds for a holder that is merely busy, and
+// copying its runs adds to the load. A large cluster therefore needs more evidence: reports from
+// many workers, or from one for a long time.
 void FetchHealth::add_report(const Worker& reporter, const proto::FetchProblem& problem) {
+  const size_t worker_count = workers_.get_connected_count();
+  const size_t excess_count =
+      worker_count - std::min(worker_count, WorkerTable::kMinLargeClusterSize);
+  const auto report_delay = [&](const Worker& holder) {
+    Reports& reports = slow_[holder.index];
+    reports.reporter_times_ms[reporter.index] = context_.get_time();
+    if (record_report(reports) < kConfirmationMs || reports.confirmed ||
+        2 * reports.reporter_times_ms.size() <= excess_count)
+      return;
+    const size_t confirmed_count =
+        std::ranges::count_if(slow_, [](const auto& entry) { return entry.second.confirmed; });
+    reports.confirmed = confirmed_count <= worker_count / kWorkersPerSlowHolder;
+  };
   for (const std::string& worker_id : problem.unreachable_worker_ids()) {
-    if (const Worker* holder = find_reportable_holder(worker_id)) {
-      count_report(unreachable_[{reporter.index, holder->index}]);
-    }
-  }
-  // If many holders seem slow, the cluster is busy, and copying their runs would add to the load.
-  const size_t max_slow_count = std::max<size_t>(1, workers_.get_connected_count() / 20);
-  for (const std::string& worker_id : problem.slow_worker_ids()) {
     const Worker* holder = find_reportable_holder(worker_id);
     if (holder == nullptr) continue;
-    const auto confirmed_count = static_cast<size_t>(
-        std::ranges::count_if(slow_, [](const auto& entry) { return entry.second.confirmed; }));
-    if (confirmed_count < max_slow_count || is_degraded(holder->index)) {
-      count_report(slow_[holder->index]);
-    }
+    Reports& reports = unreachable_[{reporter.index, holder->index}];
+    reports.confirmed |=
+        record_report(reports) >=
+        kConfirmationMs + kConfirmationMsPerWorker * static_cast<int64_t>(excess_count);
+    if (excess_count > 0) report_delay(*holder);
+  }
+  for (const std::string& worker_id : problem.slow_worker_ids()) {
+    if (const Worker* holder = find_reportable_holder(worker_id)) report_delay(*holder);
   }
 }
 
@@ -66,6 +81,11 @@ std::set<WorkerIndex> FetchHealth::update_states() {
   };
   std::erase_if(unreachable_, is_expired);
   std::erase_if(slow_, is_expired);
+  for (auto& [holder, reports] : slow_) {
+    std::erase_if(reports.reporter_times_ms, [&](const auto& entry) {
+      return context_.get_time() - entry.second > kReporterLifetimeMs;
+    });
+  }
 
   std::map<WorkerIndex, size_t> unreachable_counts;
   for (const auto& [pair, reports] : unreachable_) {

@@ -34,10 +34,12 @@ class FetchHealth {
     int64_t first_ms = 0;
     int64_t last_ms = 0;
     bool confirmed = false;
+    std::map<WorkerIndex, int64_t> reporter_times_ms;  // Only in slow_.
   };
 
   const Worker* find_reportable_holder(const std::string& worker_id);
-  void count_report(Reports& reports) const;
+  // Returns the time since the first report.
+  int64_t record_report(Reports& reports) const;
 
   Context& context_;
   WorkerTable& workers_;

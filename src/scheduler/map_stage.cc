@@ -9,7 +9,6 @@ namespace {
 
 constexpr int64_t kInventoryTimeoutMs = 10'000;
 constexpr uint32_t kMaxLossesPerRun = 16;
-constexpr size_t kMinLargeClusterSize = 64;
 
 std::shared_ptr<const proto::CoordinatorMessage> create_context_message(
     const proto::JobRecord& job) {
@@ -85,19 +84,10 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t run_id) const {
 }
 
 void MapStage::update_surplus_workers() {
-  surplus_workers_.clear();
-  if (workers_.get_connected_count() < kMinLargeClusterSize || run_count_ == 0) return;
-  std::map<std::string_view, uint32_t> thread_counts;  // By host.
-  for (const Worker& worker : workers_.get_workers()) {
-    uint32_t& thread_count = thread_counts[worker.hello.host()];
-    if (thread_count > 0 && thread_count >= worker.hello.host_cpu_count()) {
-      surplus_workers_.insert(worker.index);
-    } else if (worker.is_responsive() && !worker.draining &&
-               has_memory_for_plan(worker, job_.plan()) &&
-               worker.heartbeat.scratch_free_bytes() >= get_split_bytes(0)) {
-      thread_count += worker.hello.thread_count();
-    }
-  }
+  surplus_workers_ = workers_.find_surplus_workers([this](const Worker& worker) {
+    return run_count_ > 0 && has_memory_for_plan(worker, job_.plan()) &&
+           worker.heartbeat.scratch_free_bytes() >= get_split_bytes(0);
+  });
 }
 
 void MapStage::handle_worker_joined(Worker& worker) {

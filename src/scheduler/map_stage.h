@@ -66,8 +66,7 @@ class MapStage {
   // Runs that a degraded holder still serves. Only the active ones are being copied.
   std::set<uint32_t> queued_copies_;
   std::set<uint32_t> active_copies_;
-  // Each window costs one request per holder. In a large cluster, maps therefore go only to as many
-  // workers of a host as its CPUs can run at once, and avoid these (journal/holder-count.md).
+  // Maps avoid these, because each window costs one request per holder.
   std::set<WorkerIndex> surplus_workers_;
   std::map<WorkerIndex, int64_t> inventory_deadlines_ms_;
   std::optional<proto::JobError> error_;

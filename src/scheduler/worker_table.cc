@@ -37,6 +37,22 @@ Worker* WorkerTable::find_by_id(const std::string& worker_id) {
   return match == indexes_.end() ? nullptr : &workers_[match->second];
 }
 
+std::set<WorkerIndex> WorkerTable::find_surplus_workers(
+    const std::function<bool(const Worker&)>& is_usable) const {
+  std::set<WorkerIndex> surplus_workers;
+  if (sessions_.size() < kMinLargeClusterSize) return surplus_workers;
+  std::map<std::string_view, uint32_t> thread_counts;  // By host.
+  for (const Worker& worker : workers_) {
+    uint32_t& thread_count = thread_counts[worker.hello.host()];
+    if (thread_count > 0 && thread_count >= worker.hello.host_cpu_count()) {
+      surplus_workers.insert(worker.index);
+    } else if (worker.is_responsive() && !worker.draining && is_usable(worker)) {
+      thread_count += worker.hello.thread_count();
+    }
+  }
+  return surplus_workers;
+}
+
 Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& hello) {
   const auto [entry, is_new] = indexes_.emplace(hello.worker_id(), workers_.size());
   if (is_new) workers_.push_back({entry->second, host_worker_counts_[hello.host()]++});

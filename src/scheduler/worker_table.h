@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -62,6 +63,12 @@ class WorkerTable {
   int64_t get_last_join_ms() const { return last_join_ms_; }
   // Connected workers with a slot that no attempt occupies.
   const std::set<WorkerIndex>& get_workers_with_free_slot() const { return free_workers_; }
+
+  // Returns, in a large cluster, the workers of each host beyond the usable ones that occupy all of
+  // its CPUs. See journal/holder-count.md.
+  std::set<WorkerIndex> find_surplus_workers(
+      const std::function<bool(const Worker&)>& is_usable) const;
+  static constexpr size_t kMinLargeClusterSize = 64;
 
   // Sends Welcome. Requires: the worker has no session.
   Worker& connect_worker(SessionId session_id, const proto::Hello& hello);

@@ -19,7 +19,7 @@ namespace rangesort {
 namespace {
 
 // Bounds the time between progress reports and checks for cancellation.
-constexpr uint64_t kMaxReadBytes = 32 * kMiB;
+constexpr uint64_t kMaxReadBytes = 96 * kMiB;
 
 // Accounts for the time and the progress of the source of a run that is being written.
 class MonitoredSource final : public RecordSource {

@@ -1,5 +1,7 @@
 #include "worker/task_executor.h"
 
+#include <unistd.h>
+
 #include <utility>
 
 #include "base/logging.h"
@@ -74,6 +76,9 @@ Status TaskExecutor::execute_task(RunningTask& running, proto::TaskResult& resul
   if (task.has_sample_query()) {
     return execute_sample_query(task.sample_query(), *job.plan, resources_.runs, context, result);
   }
+  // Reducers on all hosts wait for this host's serving threads, so those get the CPU first. On
+  // Linux, nice(2) applies to the calling thread.
+  std::ignore = ::nice(5);
   return execute_reduce_task(task.reduce(), job, resources_, context, result);
 }
 
