@@ -162,7 +162,8 @@ def test_generate_and_verify_on_workers_show_progress(cluster, storage, job):
     [worker] = cluster.start(1)
     cluster.run_job(job)
     gate = cluster.create_gate()
-    worker.restart(f"{gate.make_rule('output.create', 3)},{gate.make_rule('input.read', 2)}")
+    # `verify` reads five files in any order. If only the last read blocks, some task finishes.
+    worker.restart(f"{gate.make_rule('output.create', 3)},{gate.make_rule('input.read', 5)}")
     for arguments in (["generate", "--output", storage.get_url("generated"), "--size", "100MB"],
                       ["verify", storage.get_url(job.output)]):
         gate.close()
