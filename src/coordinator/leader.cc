@@ -19,9 +19,8 @@ namespace {
 // Late files are only reported, so unreachable input storage must not hold up a commit.
 constexpr std::chrono::seconds kLateFileTimeout{10};
 
-// Sets late_files and input_warning of `result`.
-void report_input_changes(const proto::JobRecord& job, BackgroundThreads& threads,
-                          OutputResult& result) {
+std::future<Result<InputChanges>> start_input_listing(const proto::JobRecord& job,
+                                                      BackgroundThreads& threads) {
   auto task = std::make_shared<std::packaged_task<Result<InputChanges>()>>(
       [request = job.request(),
        inputs = std::vector<proto::InputFile>(job.inputs().begin(),
@@ -31,6 +30,12 @@ void report_input_changes(const proto::JobRecord& job, BackgroundThreads& thread
       });
   auto future = task->get_future();
   threads.start_thread([task] { (*task)(); });
+  return future;
+}
+
+// Sets late_files and input_warning of `result`.
+void report_input_changes(const proto::JobRecord& job, std::future<Result<InputChanges>>& future,
+                          OutputResult& result) {
   Result<InputChanges> changes = absl::DeadlineExceededError("the listing timed out");
   if (future.wait_for(kLateFileTimeout) == std::future_status::ready) changes = future.get();
   if (!changes.ok()) {
@@ -50,9 +55,13 @@ OutputResult run_output_operation(const OutputOperation& operation, const std::s
                                   BackgroundThreads& threads) {
   const Result<Storage*> storage = get_storage(operation.job.request().output_url());
   if (!storage.ok()) return {.status = storage.status()};
+  std::future<Result<InputChanges>> input_changes;
+  if (operation.kind == OutputOperation::Kind::kCheck) {
+    input_changes = start_input_listing(operation.job, threads);
+  }
   OutputResult result = execute_output_operation(**storage, operation, epoch_id, get_unix_ms());
-  if (operation.kind == OutputOperation::Kind::kCheck && result.status.ok()) {
-    report_input_changes(operation.job, threads, result);
+  if (input_changes.valid() && result.status.ok()) {
+    report_input_changes(operation.job, input_changes, result);
   }
   return result;
 }

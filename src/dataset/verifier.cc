@@ -1,11 +1,13 @@
 #include "dataset/verifier.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <span>
 
 #include "base/memory_layout.h"
 #include "base/parallel.h"
+#include "base/s3_url.h"
 #include "dataset/extents.h"
 #include "dataset/input_listing.h"
 #include "dataset/manifest.h"
@@ -96,13 +98,37 @@ class ScanPlan {
   size_t file_count_ = 0;
 };
 
-// Calls `pin_one_file` for each index. Its errors are problems, unless they are transient.
+// Lists, by URL, the S3 directories that hold many of `files`. One listing replaces many requests.
+std::map<std::string, FileInfo> list_large_directories(const std::vector<proto::InputFile>& files) {
+  std::map<std::string, size_t> file_counts;
+  std::map<std::string, FileInfo> listed_files;
+  for (const proto::InputFile& file : files) {
+    const std::string directory_url(get_parent_url(file.url()));
+    if (!is_s3_url(directory_url) || ++file_counts[directory_url] != 2 * kStorageConcurrency)
+      continue;
+    const Result<Storage*> storage = get_storage(directory_url);
+    if (!storage.ok()) continue;
+    for (const FileInfo& listed :
+         (*storage)->list_files(directory_url).value_or(std::vector<FileInfo>())) {
+      listed_files[listed.url] = listed;
+    }
+  }
+  return listed_files;
+}
+
+// Calls `pin_one_file` for each file that no listing shows with the expected size. Its errors are
+// problems, unless they are transient.
 Result<std::vector<OptionalFile>> pin_files(
-    size_t file_count, const std::function<Result<proto::InputFile>(size_t)>& pin_one_file,
-    VerifyReport& report) {
+    const std::vector<proto::InputFile>& expected_files,
+    const std::function<Result<proto::InputFile>(size_t)>& pin_one_file, VerifyReport& report) {
+  const size_t file_count = expected_files.size();
+  const std::map<std::string, FileInfo> listed_files = list_large_directories(expected_files);
   std::vector<Result<proto::InputFile>> results(file_count);
   RS_RETURN_IF_ERROR(run_in_parallel(file_count, kStorageConcurrency, [&](size_t index, size_t) {
-    results[index] = pin_one_file(index);
+    const auto listed = listed_files.find(expected_files[index].url());
+    const bool is_listed = listed != listed_files.end() &&
+                           listed->second.size_bytes == expected_files[index].size_bytes();
+    results[index] = is_listed ? make_input_file(listed->second) : pin_one_file(index);
     const Status& status = results[index].status();
     return absl::IsUnavailable(status) ? status : absl::OkStatus();
   }));
@@ -153,7 +179,7 @@ Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options, const
     return std::vector<OptionalFile>();
   }
   return pin_files(
-      listed_files->size(),
+      *listed_files,
       [&](size_t index) { return pin_listed_input((*listed_files)[index], manifest.record_size); },
       report);
 }
@@ -238,10 +264,15 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   report.job_id = manifest->job_id;
   report.range_count = manifest->ranges.size();
 
+  std::vector<proto::InputFile> expected_files;
+  for (const ManifestRange& range : manifest->ranges) {
+    expected_files.push_back(
+        make_input_file({join_url(options.output_url, range.path), range.size_bytes}));
+  }
   const auto pin_range = [&](size_t index) {
     return pin_range_file(options.output_url, manifest->ranges[index]);
   };
-  RS_ASSIGN_OR_RETURN(const auto range_files, pin_files(report.range_count, pin_range, report));
+  RS_ASSIGN_OR_RETURN(const auto range_files, pin_files(expected_files, pin_range, report));
   RS_ASSIGN_OR_RETURN(const auto input_files, pin_inputs(options, *manifest, report));
   RS_RETURN_IF_ERROR(check_unlisted_files(options.output_url, *manifest, report));
 
