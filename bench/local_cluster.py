@@ -14,8 +14,8 @@ from pathlib import Path
 from typing import Any
 
 from dataset import Run
-from machine import (get_child_cpu_seconds, get_peak_rss_bytes, measure_disk_usage, run_command,
-                     start_process)
+from machine import (create_cgroup, get_child_cpu_seconds, get_peak_rss_bytes, measure_disk_usage,
+                     run_command, set_disk_bandwidth, start_process)
 from workloads import MIB, Fault
 
 PHASES = ("plan", "sample", "map", "reduce", "commit")
@@ -34,6 +34,7 @@ class LocalCluster(contextlib.ExitStack):
         self._log_directory = log_directory
         self._address = "127.0.0.1:0"
         self._workers: list[subprocess.Popen[str]] = []
+        self._worker_cgroups: list[Path] = []
         self._job_ended = threading.Event()
         secret_path = run.directory / "secret"
         secret_path.touch(mode=0o600)
@@ -48,6 +49,9 @@ class LocalCluster(contextlib.ExitStack):
         while not address_path.exists():
             self._sleep_before(deadline)
         self._address = address_path.read_text().split()[0]
+        if workload.worker_bandwidth:
+            self._worker_cgroups = [self.enter_context(create_cgroup("blkio"))
+                                    for _ in range(workload.workers)]
         for index in range(workload.workers):
             scratch_directory = self._run.scratch_directory / str(index)
             scratch_directory.mkdir()
@@ -57,6 +61,10 @@ class LocalCluster(contextlib.ExitStack):
                 "--threads", workload.threads))
         while len(self._run_client("workers")["workers"]) < workload.workers:
             self._sleep_before(deadline)
+        for cgroup, worker in zip(self._worker_cgroups, self._workers):
+            (cgroup / "cgroup.procs").write_text(str(worker.pid))
+        self._set_bandwidth(workload.workers, workload.worker_bandwidth or 0)
+        self.callback(self._set_bandwidth, workload.workers, 0)
         time.sleep(JOIN_DELAY_SECONDS)
 
     def measure_job(self, fault: Fault | None, fault_delay_seconds: float) -> dict[str, float]:
@@ -106,6 +114,10 @@ class LocalCluster(contextlib.ExitStack):
             [self._binary, command, "--coordinator", self._address, "--json", *arguments],
             env=self._environment))
 
+    def _set_bandwidth(self, worker_count: int, bytes_per_second: int) -> None:
+        for cgroup in self._worker_cgroups[:worker_count]:
+            set_disk_bandwidth(cgroup, self._run.directory, bytes_per_second)
+
     def _sleep_before(self, deadline: float) -> None:
         if time.monotonic() > deadline:
             raise RuntimeError(f"the cluster did not start; see {self._log_directory}")
@@ -133,7 +145,11 @@ class LocalCluster(contextlib.ExitStack):
             return
         targets = self._workers[:fault.worker_count]
         send_signals(targets, signal.SIGKILL if fault.action == "kill" else signal.SIGSTOP)
+        if fault.action == "slow":
+            self._set_bandwidth(fault.worker_count,
+                                (self._run.workload.worker_bandwidth or 0) // SLOWDOWN_FACTOR)
         if fault.action == "kill":
+            self._set_bandwidth(fault.worker_count, 0)  # A process exits only after its queued I/O.
             for index, worker in enumerate(targets):
                 worker.wait()
                 shutil.rmtree(self._run.scratch_directory / str(index))

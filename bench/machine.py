@@ -6,6 +6,7 @@ import re
 import resource
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -87,25 +88,42 @@ def limit_cores(core_count: int | None) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def create_cgroup(controller: str) -> Iterator[Path]:
+    """Creates a child of this process's cgroup, which must hold no process on exit."""
+    match = re.search(rf"^\d+:{controller}:/(.*)$", Path("/proc/self/cgroup").read_text(),
+                      re.MULTILINE)
+    if not match:
+        raise RuntimeError(f"controller={controller} of cgroup v1 is absent; with v2, replace "
+                           "--cgroup-memory with systemd-run --scope -p MemoryMax=SIZE")
+    cgroup = Path(tempfile.mkdtemp(prefix="rangesort-bench-",
+                                   dir=Path("/sys/fs/cgroup", controller, match[1])))
+    try:
+        yield cgroup
+    finally:
+        cgroup.rmdir()
+
+
+@contextlib.contextmanager
 def limit_memory(limit_bytes: int | None) -> Iterator[None]:
     """Limits the sum of process memory and page cache, for this process and its new children."""
     if limit_bytes is None:
         yield
         return
-    match = re.search(r"^\d+:memory:/(.*)$", Path("/proc/self/cgroup").read_text(), re.MULTILINE)
-    if not match:
-        raise RuntimeError("--cgroup-memory needs cgroup v1; with v2, omit it and run under "
-                           f"systemd-run --scope -p MemoryMax={limit_bytes}")
-    parent = Path("/sys/fs/cgroup/memory", match[1])
-    cgroup = parent / f"rangesort-bench-{os.getpid()}"
-    cgroup.mkdir()
-    try:
+    with create_cgroup("memory") as cgroup:
         (cgroup / "memory.limit_in_bytes").write_text(str(limit_bytes))
         (cgroup / "cgroup.procs").write_text(str(os.getpid()))
-        yield
-    finally:
-        (parent / "cgroup.procs").write_text(str(os.getpid()))
-        cgroup.rmdir()
+        try:
+            yield
+        finally:
+            (cgroup.parent / "cgroup.procs").write_text(str(os.getpid()))
+
+
+def set_disk_bandwidth(cgroup: Path, directory: Path, bytes_per_second: int) -> None:
+    """Limits reads and direct writes, each, on the disk of `directory`. 0 removes the limit."""
+    device = directory.stat().st_dev
+    for direction in ("read", "write"):
+        (cgroup / f"blkio.throttle.{direction}_bps_device").write_text(
+            f"{os.major(device)}:{os.minor(device)} {bytes_per_second}")
 
 
 def get_child_cpu_seconds() -> float:

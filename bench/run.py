@@ -57,6 +57,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--cache", choices=("cold", "warm"), help="state of the input before each run")
     add("--cores", type=int, help="restricts each run to this many cores")
     add("--cgroup-memory", type=parse_size, help="caps process memory plus page cache; needs root")
+    add("--worker-bandwidth", type=parse_size,
+        help="caps each worker's disk bytes per second, so that it cannot use the capacity of an "
+             "idle or dead worker; needs root, cgroup v1 and an unpartitioned disk")
     add("--directory", type=Path, help="holds input, scratch and output; may be a tmpfs")
     arguments = parser.parse_args()
     arguments.binary = [path.resolve() for path in

@@ -20,6 +20,7 @@ class Workload:
     cache: str = "cold"
     cores: int | None = None
     cgroup_memory: int | None = None
+    worker_bandwidth: int | None = None
     directory: Path = Path(tempfile.gettempdir())
     ranges: int | None = None
     seed: int = 1
