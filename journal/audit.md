@@ -64,8 +64,8 @@ Not fixed, because another program has to damage durable storage:
 
 - A staged range that is overwritten with as many bytes before the commit is published. The commit
   checks sizes; rereading the files would add a pass. The manifest has the right checksum.
-- If the state directory is deleted under a live leader, the job blocks on POSIX storage. On S3 it
-  finishes, but a restarted coordinator does not serve from the remainder of that log.
+- If the files of the state log are deleted under a live leader, its jobs finish, but until its next
+  snapshot a restarted coordinator stops with `corrupt state log`, and a standby may.
 
 ## Planted bugs
 
@@ -85,3 +85,36 @@ Half of the runs use MinIO. Each has 12 s of faults.
 |---|---|---|---|---|---|
 | 1 to 300, before the fix of the repeated `submit` | 5,840 | 3,851 | 1,832 | 15,180 | 0 |
 | 301 to 600, after all fixes above | 5,615 | 3,564 | 1,524 | 12,517 | 0 |
+
+## Second audit
+
+A second audit started from a new list of what the README and the manual promise, and tried first
+the promises without a test. Random faults found none of its defects: each needs a permanent error
+at one step, damaged durable storage, or a particular command.
+
+| Finding | Resolution | Test |
+|---|---|---|
+| An output with a flipped bit, used as input, was sorted and published with a new, valid checksum | `input_corrupt`, before any reduce | `test_corrupt_output_used_as_input_fails_the_job` |
+| `**` in a glob acted as `*`: 1 of 3 files was sorted, with no notice | Refused | `test_recursive_glob_is_refused` |
+| A job was reported as failed although its manifest was published, or could still be | `commit_unknown`, exit status 3 | `test_applied_commit_with_an_unreadable_manifest_is_unknown`, `test_delayed_commit_whose_retry_is_refused_keeps_its_files` |
+| A job whose publication was rejected could not be cancelled and never expired, so it kept its scratch | The commit record is withdrawn | `test_job_whose_publication_was_rejected_can_be_discarded` |
+| A standby recreated a deleted state directory, and the old leader appended to it: two leaders, then a corrupt log that stopped both | The leader looks for its epoch segment first | `test_leader_does_not_append_to_a_log_that_replaced_its_deleted_one` |
+| A coordinator restart forgot a confirmed `drain` | Logged before the reply | `test_drain_survives_a_crash_and_ends_with_the_worker_process` |
+| `--deadline` was ignored when a submission attached to a running job | It applies if the job has none | `test_repeated_submission_sets_a_deadline_but_does_not_postpone_it` |
+| `verify` failed a correct output that had another in a subdirectory | A notice | `test_output_in_a_subdirectory_does_not_fail_the_enclosing_one` |
+| The Python reader ignored `AWS_ENDPOINT_URL_S3` | Read first | `test_program_and_python_reader_prefer_the_s3_endpoint_variable` |
+| Refusals of input, and `plan_impossible`, had no `error.path` | Set | `test_recursive_glob_is_refused`, `test_range_count_below_the_upload_limit_fails_with_the_output_path` |
+
+For the first finding, a checksum per input file in each map result would name the damaged file,
+but runs that a restarted coordinator adopts carry only their total. Ending a split at every file
+would double the run count. Splits now end only where an earlier output starts or ends: at most two
+more runs for each, and no more reading or hashing.
+
+For the third, blocking the job until the manifest is readable was rejected: jobs run one at a time,
+so a permanent error would block all later ones. For the fourth, cancelling any failed job is unsafe
+on S3, where a paused leader or a delayed PUT could publish a manifest of deleted files. The record
+is withdrawn only by the leader that wrote it, after its only attempt was rejected.
+
+A wrong guess: that a streamed upload, merged again after a connection breaks within its body, would
+lose or repeat records. It does not (`test_upload_is_interrupted_within_each_body`), nor did 24
+random chains of jobs with 15% of PUTs interrupted and 14% of requests throttled or unanswered.
