@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Kills, pauses or slows workers that deploy/start_host.sh started on this host.
 
-The fault starts when the running job reaches PROGRESS, and lasts until the job has ended.
+The fault affects the workers with the most runs.
+It starts when the running job reaches PROGRESS, and lasts until the job has ended.
 """
 
 import argparse
@@ -27,10 +28,19 @@ def send_signal(process_ids: list[int], signal_number: int) -> None:
         os.kill(process_id, signal_number)
 
 
-def kill_worker(process_id: int) -> None:
+def get_scratch_directory(process_id: int) -> Path:
     arguments = Path(f"/proc/{process_id}/cmdline").read_text().replace("=", "\0").split("\0")
+    return Path(arguments[arguments.index("--scratch") + 1])
+
+
+def count_runs(process_id: int) -> int:
+    return len(list(get_scratch_directory(process_id).rglob("*.run")))
+
+
+def kill_worker(process_id: int) -> None:
+    scratch_directory = get_scratch_directory(process_id)
     os.kill(process_id, signal.SIGKILL)
-    shutil.rmtree(arguments[arguments.index("--scratch") + 1])
+    shutil.rmtree(scratch_directory, ignore_errors=True)
 
 
 def slow_workers(process_ids: list[int], job_ended: threading.Event) -> None:
@@ -51,10 +61,10 @@ def main() -> None:
     options = parser.parse_args()
     supervisor_id = int((options.directory / "workers.pid").read_text())
     children = subprocess.check_output(["pgrep", "--parent", str(supervisor_id)]).split()
-    worker_ids = [int(text) for text in children[:options.count]]
 
     while (progress := get_job_progress(options.coordinator)) < options.progress:
         time.sleep(0.3)
+    worker_ids = sorted(map(int, children), key=count_runs, reverse=True)[:options.count]
     print(f"action={options.action} process_ids={worker_ids} progress={progress}", flush=True)
     job_ended = threading.Event()
     # A stopped supervisor does not replace the killed workers.
