@@ -58,7 +58,8 @@ class LocalCluster(contextlib.ExitStack):
             self._workers.append(self._start_process(
                 f"worker-{index}", "worker", "--coordinator", self._address,
                 "--scratch", scratch_directory, "--memory", workload.memory,
-                "--threads", workload.threads))
+                "--threads", workload.threads,
+                host_name=f"host-{index % workload.hosts}" if workload.hosts else None))
         while len(self._run_client("workers")["workers"]) < workload.workers:
             self._sleep_before(deadline)
         for cgroup, worker in zip(self._worker_cgroups, self._workers):
@@ -105,9 +106,13 @@ class LocalCluster(contextlib.ExitStack):
             name, "coordinator", "--state", self._run.directory / "state",
             "--listen", self._address, *options)
 
-    def _start_process(self, name: str, *arguments: object) -> "subprocess.Popen[str]":
+    def _start_process(self, name: str, *arguments: object,
+                       host_name: str | None = None) -> "subprocess.Popen[str]":
+        command = [self._binary, *arguments]
+        if host_name:
+            command[:0] = ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', host_name]
         return self.enter_context(start_process(
-            [self._binary, *arguments], self._log_directory / f"{name}.log", env=self._environment))
+            command, self._log_directory / f"{name}.log", env=self._environment))
 
     def _run_client(self, command: str, *arguments: object) -> Any:
         return json.loads(run_command(

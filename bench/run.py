@@ -60,6 +60,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--worker-bandwidth", type=parse_size,
         help="caps each worker's disk bytes per second, so that it cannot use the capacity of an "
              "idle or dead worker; needs root, cgroup v1 and an unpartitioned disk")
+    add("--hosts", type=int, help="spreads the workers over this many host names; needs root")
     add("--directory", type=Path, help="holds input, scratch and output; may be a tmpfs")
     arguments = parser.parse_args()
     arguments.binary = [path.resolve() for path in

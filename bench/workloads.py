@@ -21,6 +21,7 @@ class Workload:
     cores: int | None = None
     cgroup_memory: int | None = None
     worker_bandwidth: int | None = None
+    hosts: int | None = None
     directory: Path = Path(tempfile.gettempdir())
     ranges: int | None = None
     seed: int = 1
@@ -35,6 +36,8 @@ WORKLOADS = {
                           directory=Path("/dev/shm")),
     "one-worker": Workload("scan-events", 10 * GB, 1, memory=4096 * MIB, threads=16),
     "many-workers": Workload("scan-events", 10 * GB, 1000, memory=32 * MIB),
+    "fault-costs": Workload("scan-events", 10 * GB, 100, memory=32 * MIB, hosts=100,
+                            worker_bandwidth=3_200_000),
     "map-merge": Workload("scan-events", 8 * GB, 1, memory=16 * MIB),
 }
 
