@@ -3,8 +3,8 @@
 ## Problem
 
 The baseline read input and scratch through the page cache and wrote output with `O_DIRECT`. Its
-profile on 4 cores with data in tmpfs was 60% kernel. With the page cache capped, it read its
-scratch four to five times over.
+profile on 4 cores with data in tmpfs was 60% kernel. With the page cache capped, that way of
+reading scratch loaded it four to five times over.
 
 ## Method
 
@@ -88,3 +88,16 @@ the flag that the loop reads without a lock, so a message could wait for the nex
 rangesort first beat the two-copy floor twofold (6.3 against 11.4 s), which said more about the floor
 than about rangesort. `copy_twice` now uses huge pages and preallocates its files, and its `mixed`
 mode caches exactly what rangesort caches.
+
+## io_uring
+
+Not built. With fio, direct 2 MiB requests and 16 in flight, beside other load, threads read 0.87,
+1.02 and 1.15 GB/s and io_uring 0.98, 1.01 and 1.04; writes were 0.98, 1.12 and 1.14 against 1.06,
+1.18 and 1.10. io_uring saved about 0.03 CPU s/GB, 1% of a job.
+
+## Open
+
+- The write phase of 10 GB sometimes takes 8 to 19 s instead of 2.5, also in the direct floor. The
+  final disk-bound runs (17.9, 7.3, 16.6 s) each came right after `generate`, and are slower than
+  those above (5.5, 6.3, 8.0 s). The host's storage is the suspect, but a regression is not excluded.
+- With the cache capped, the coordinator reruns maps although every holder is equally slow.
