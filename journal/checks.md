@@ -21,6 +21,10 @@ Every file compiled {fmt}'s formatting engine again, because Debian has no stati
 
 GCC compares types across files only during link-time optimization. Optimizing every test program at link time would be slow, so the libraries are fat objects, programs link with `-fno-lto`, and one partial link (`-r -flto -Werror=odr`) does the comparison. It reported a planted pair of structures, and by accident a stale object file after a header changed mid-build.
 
+## Sanitizer findings
+
+The whole suite showed no defect under AddressSanitizer, UndefinedBehaviorSanitizer or ThreadSanitizer. The one suppression is for the reference count of `absl::Status`. AddressSanitizer cannot see an overflow between parts of one mapped buffer; the fuzzers pass exactly sized heap buffers for that.
+
 ## Amazon S3
 
 The client was compared with the API reference and has not run against Amazon. The differences from MinIO that needed code or a test: throttling by the key service can arrive as HTTP 400, a new bucket can answer 307, a wrong region answers 301, a completion's reply is padded with whitespace, and every chunk of a streamed body but the last needs 8 KiB.

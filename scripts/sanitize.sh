@@ -24,6 +24,7 @@ for sanitizer in ${SANITIZERS:-address,undefined thread}; do
     ASAN_OPTIONS="log_path='$report_directory/address':detect_stack_use_after_return=1" \
     UBSAN_OPTIONS="log_path='$report_directory/undefined':print_stacktrace=1" \
     TSAN_OPTIONS="log_path='$report_directory/thread':atexit_sleep_ms=0"
+  TSAN_OPTIONS+=":suppressions='$repository/scripts/tsan_suppressions.txt'"
   # ThreadSanitizer omits the tests that start no thread.
   [[ $sanitizer == thread ]] && excluded_tests='^(sort|scheduler|simulation)/' || excluded_tests='^$'
   run_unit_tests "$directory" --exclude-regex "$excluded_tests" || exit_status=1
