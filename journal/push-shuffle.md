@@ -101,3 +101,7 @@ leaves the placement of reducers free. Push needs all of the pull code as its fa
 where requests are near 10 KB, which takes many workers with little memory: a request is one compressed
 window divided by the worker count. Reconsider it if a profile of a real job shows that the cost per
 request dominates.
+
+On 128 VMs that cost did dominate, at about 2 ms per request, so the projection above was far too
+low. We cut the request count instead (`holder-count.md`). Push was not run on those VMs, and might
+still win there.

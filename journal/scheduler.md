@@ -1,0 +1,39 @@
+# The scheduler and its simulator
+
+## Decisions
+
+- **Run locations are not logged.** Logging them would put a write on each map completion, and the
+  log would still be wrong after a disk loss. Workers report their runs when they reconnect. The
+  price is a wait for known workers after a restart, which ends as soon as all have arrived.
+- **The plan hash derives from content** (inputs, splits, cuts), not from the job id. A job that is
+  submitted again after all state was lost can therefore adopt the runs on the workers.
+- **A log record is a partial job record** that is merged into the full one. Replay, snapshots and
+  the live state share one function, so they cannot disagree.
+- **Clients see only durable states.** Rejected files are deleted only at the job's end, so no
+  deletion depends on a verdict that a successor might not know.
+
+## The simulator
+
+Storage calls block, and the interesting races are between them. Threads would not be
+deterministic, and callbacks would have meant a second implementation of the log and the commit. The
+simulator runs the real code on fibers (`ucontext`) that sleep in simulated time. Records have keys
+but no payloads, and a nominal size of 64 KiB, so that 2,000 of them give the real planner dozens of
+splits. A seed takes about 12 ms.
+
+The first 40,000 seeds had 466 failures, none with a wrong output:
+
+| Count | Cause | Fix |
+|---|---|---|
+| 454 | No completion. In those examined, every remaining worker was draining; I8 does not cover that. | The simulator never drains worker 0. |
+| 6 | Cancelling a failed job cleared its error before the cancellation was durable, so a client saw `failed` without a cause. | The error stays until the next failure. |
+| 4 | A coordinator crashed before a worker's arrival was durable. Its successor did not wait for that worker, and reran its maps. | A new epoch with a running job waits at least 0.4 s. |
+| 2 | After a state rollback, a failed job refused to resume because its own manifest made the output "not empty". | The manifest is checked first. |
+
+One later seed stalled with all three attempts of a task on workers at a twentieth of their speed.
+The limit of three attempts was thus a liveness bug; now the least advanced one gives way.
+
+## Coordinator memory at 400 TB
+
+The projection first peaked at 3.8 GB. Each of 1,000 holders got its own copy of a count query at
+once, and the sample could take 512 MiB plus its sort. Bounding the cuts in flight and halving the
+sample, measured together, gave 1.2 GB.
