@@ -23,7 +23,7 @@ GCC compares types across files only during link-time optimization. Optimizing e
 
 ## Sanitizer findings
 
-The whole suite showed no defect under AddressSanitizer, UndefinedBehaviorSanitizer or ThreadSanitizer. The one suppression is for the reference count of `absl::Status`. AddressSanitizer cannot see an overflow between parts of one mapped buffer; the fuzzers pass exactly sized heap buffers for that.
+The whole suite showed no defect under AddressSanitizer, UndefinedBehaviorSanitizer or ThreadSanitizer. The only suppressions are for the reference count of `absl::Status`. AddressSanitizer cannot see an overflow between parts of one mapped buffer; the fuzzers pass exactly sized heap buffers for that.
 
 ## Amazon S3
 
