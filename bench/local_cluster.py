@@ -142,7 +142,7 @@ class LocalCluster(contextlib.ExitStack):
             if any(job["phase"] == fault.phase for job in self._run_client("status")["jobs"]):
                 break
         if self._job_ended.wait(delay_seconds):
-            raise RuntimeError(f"the job ended before {fault} started")
+            raise RuntimeError(f"missed fault: the job ended before {fault} started")
         if fault.action == "restart-coordinator":
             self._coordinator.kill()
             self._coordinator.wait()

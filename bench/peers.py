@@ -4,6 +4,7 @@ The sorts get the cores of the run and the total memory of rangesort's workers. 
 `text` distribution and do not sort stably.
 """
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -95,10 +96,12 @@ def make_spark_settings(run: Run, executor_count: int) -> dict[str, object]:
 
 def kill_executor(session_id: int, has_killed: threading.Event) -> None:
     for pid in read_session_stats(session_id):
-        if b"CoarseGrainedExecutorBackend" in Path(f"/proc/{pid}/cmdline").read_bytes():
-            os.kill(pid, signal.SIGKILL)
-            has_killed.set()
-            return
+        # Executors start short-lived processes, which may have exited.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if b"CoarseGrainedExecutorBackend" in Path(f"/proc/{pid}/cmdline").read_bytes():
+                os.kill(pid, signal.SIGKILL)
+                has_killed.set()
+                return
 
 
 def measure_spark(run: Run, prefix: Path, log_path: Path, uses_executors: bool,
@@ -127,8 +130,11 @@ def measure_spark(run: Run, prefix: Path, log_path: Path, uses_executors: bool,
             timer.start()
         has_succeeded = "done\n" in spark.stdout
         timer.cancel()
-        if not has_succeeded or has_killed.is_set() != (kill_delay_seconds is not None):
-            raise RuntimeError(f"Spark failed, or ended before the kill; see {log_path}")
+        if not has_succeeded:
+            raise RuntimeError(f"Spark failed; see {log_path}")
+        if kill_delay_seconds is not None and not has_killed.is_set():
+            raise RuntimeError("missed fault: Spark ended before "
+                               f"kill_delay_seconds={kill_delay_seconds:.2f}")
         run_command(["sync", *list_files(run.output_directory)])
         return {"wall_seconds": time.monotonic() - start_seconds,
                 "cpu_seconds": get_session_cpu_seconds(spark.pid) - start_cpu_seconds}

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Runs a named workload, verifies each output, and prints its figures beside the two-copy floor.
 
+A run that fails or ends before its fault is reported and left out, and the exit status is then 1.
+
 Example: bench/run.py disk-bound --fault kill:reduce:0.3 --peer spark --peer-prefix ~/peers
 """
 
@@ -76,6 +78,7 @@ def parse_arguments() -> argparse.Namespace:
 class Benchmark:
     def __init__(self, arguments: argparse.Namespace, dataset: Dataset) -> None:
         self.results: dict[str, list[Figures]] = {}
+        self.failures: list[str] = []
         self._arguments = arguments
         self._workload: Workload = arguments.workload
         self._dataset = dataset
@@ -85,6 +88,8 @@ class Benchmark:
         for index, binary in enumerate(self._arguments.binary):
             name = "rangesort" + (f"[{index}]" if len(self._arguments.binary) > 1 else "")
             reference = self._measure_rangesort(name, binary, None, 0)
+            if reference is None:
+                continue
             for fault in self._arguments.fault:
                 self._measure_rangesort(f"{name} {format_fault(fault)}", binary, fault,
                                         fault.fraction * reference[f"{fault.phase}_seconds"])
@@ -97,23 +102,27 @@ class Benchmark:
             self._measure_spark(reference)
 
     def _measure_rangesort(self, name: str, binary: Path, fault: Fault | None,
-                           fault_delay_seconds: float) -> Figures:
+                           fault_delay_seconds: float) -> Figures | None:
         log_directory = self._arguments.log_directory / name.replace(" ", "-")
         log_directory.mkdir(exist_ok=True)
         return self._measure(name, lambda run: measure_rangesort(
             binary, run, log_directory, fault, fault_delay_seconds), True)
 
-    def _measure_spark(self, rangesort_figures: Figures) -> None:
+    def _measure_spark(self, rangesort_figures: Figures | None) -> None:
         """Kills one executor at the fraction of the wall time at which rangesort loses a worker."""
         faults = [fault for fault in self._arguments.fault
                   if fault.action == "kill" and fault.worker_count == 1]
 
-        def measure(name: str, kill_delay_seconds: float | None) -> Figures:
+        def measure(name: str, kill_delay_seconds: float | None) -> Figures | None:
+            log_path = self._arguments.log_directory / f"{name.replace(' ', '-')}.log"
             return self._measure(name, lambda run: peers.measure_spark(
-                run, self._arguments.peer_prefix, self._arguments.log_directory / "spark.log",
-                bool(faults), kill_delay_seconds), False)
+                run, self._arguments.peer_prefix, log_path, bool(faults), kill_delay_seconds),
+                False)
 
-        time_ratio = measure("spark", None)["wall_seconds"] / rangesort_figures["wall_seconds"]
+        spark_figures = measure("spark", None)
+        if spark_figures is None or rangesort_figures is None:
+            return
+        time_ratio = spark_figures["wall_seconds"] / rangesort_figures["wall_seconds"]
         for fault in faults:
             delay_seconds = fault.fraction * rangesort_figures[f"{fault.phase}_seconds"] + sum(
                 rangesort_figures[f"{phase}_seconds"]
@@ -121,7 +130,21 @@ class Benchmark:
             measure(f"spark {format_fault(fault)}", delay_seconds * time_ratio)
 
     def _measure(self, name: str, measure_run: Callable[[Run], Figures],
-                 is_stable: bool | None) -> Figures:
+                 is_stable: bool | None) -> Figures | None:
+        """Prints and records the figures of one run. Returns None if the run has no result."""
+        try:
+            figures = self._execute_run(measure_run, is_stable)
+        except RuntimeError as error:
+            self.failures.append(f"{name}: no result: {error}")
+            print(self.failures[-1], file=sys.stderr)
+            return None
+        print(f"{name}:", *(f"{figure}={round(value, 2)}" for figure, value in figures.items()),
+              file=sys.stderr)
+        self.results.setdefault(name, []).append(figures)
+        return figures
+
+    def _execute_run(self, measure_run: Callable[[Run], Figures],
+                     is_stable: bool | None) -> Figures:
         """Runs in fresh directories. `is_stable` is None for a copy, which is not verified."""
         with tempfile.TemporaryDirectory(dir=self._dataset.directory.parent) as directory:
             run = Run(self._workload, self._dataset, Path(directory))
@@ -132,12 +155,9 @@ class Benchmark:
             if is_stable is not None:
                 verify_output(run, is_stable)
         size_gb = self._workload.size / GB
-        figures = {"wall_seconds": figures["wall_seconds"],
-                   "gb_per_second": size_gb / figures["wall_seconds"],
-                   "cpu_seconds_per_gb": figures.pop("cpu_seconds") / size_gb, **figures}
-        print(f"{name}: wall_seconds={figures['wall_seconds']:.2f}", file=sys.stderr)
-        self.results.setdefault(name, []).append(figures)
-        return figures
+        return {"wall_seconds": figures["wall_seconds"],
+                "gb_per_second": size_gb / figures["wall_seconds"],
+                "cpu_seconds_per_gb": figures.pop("cpu_seconds") / size_gb, **figures}
 
 
 def format_fault(fault: Fault) -> str:
@@ -185,6 +205,8 @@ def main() -> None:
         arguments.json.write_text(json.dumps(
             {"workload": dataclasses.asdict(workload), "binaries": arguments.binary,
              "results": benchmark.results}, default=str, indent=1))
+    if benchmark.failures:
+        sys.exit("\n".join(benchmark.failures))
 
 
 if __name__ == "__main__":
