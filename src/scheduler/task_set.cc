@@ -164,6 +164,9 @@ bool TaskSet::is_straggler(const RunningAttempt& attempt, int64_t since_ms) cons
   if (median_duration_ms_ < 0) return idle_ms > kStallTimeoutMs;
   const int64_t age_ms = now_ms - std::max(attempt.start_ms, since_ms);
   if (age_ms < std::max(kMinStragglerAgeMs, median_duration_ms_ * 3 / 2)) return false;
+  // Progress made before a worker slowed down says nothing about the remaining time.
+  const bool has_backup = attempt_ids_.at(attempt.identity.index()).size() > 1;
+  if (!has_backup && age_ms > kMinStragglerAgeMs + 2 * median_duration_ms_) return true;
   // A backup helps if it would finish first: remaining time = age * (1 - progress) / progress.
   return age_ms * (1 - attempt.progress) > median_duration_ms_ * attempt.progress ||
          idle_ms > kMinStragglerAgeMs + 3 * median_duration_ms_;
