@@ -33,6 +33,11 @@ Result<ExitStatus> request_job(const ClientOptions& options, const proto::Client
     for (const std::string& line : format_summary(job, get_unix_ms())) print_output_line(line);
     for (const std::string& line : format_warnings(job)) print_output_line(line);
   }
+  // A coordinator on restored state finds the job's published output only while cancelling it.
+  if (request.has_cancel_job_id() && reply.jobs(0).state() == proto::SUCCEEDED) {
+    print_diagnostic_line("rangesort: the job cannot be cancelled: its output is committed");
+    return ExitStatus::kFailure;
+  }
   return ExitStatus::kSuccess;
 }
 

@@ -219,6 +219,24 @@ def test_state_restored_from_before_the_commit_keeps_the_output(cluster):
 
 
 @pytest.mark.all_storages
+def test_cancellation_fails_if_restored_state_missed_the_commit(cluster):
+    coordinator = cluster.start_coordinator(faults="publish.start=enospc")
+    gated = GatedJob(cluster)
+    gated.add_workers(2)
+    gated.run_to_failure()
+    coordinator.kill()
+    backup = read_state(cluster.storage)
+    coordinator.start()
+    gated.resume_to_success()
+    coordinator.kill()
+    restore_state(cluster.storage, backup)
+    coordinator.start()
+    assert cluster.get_status(gated.job_id)["state"] == "failed"
+    assert cluster.run_client("cancel", gated.job_id, expected_status=1)["state"] == "succeeded"
+    check_output(gated.job)
+
+
+@pytest.mark.all_storages
 def test_waiting_submit_survives_the_loss_of_all_state(cluster):
     gated = GatedJob(cluster)
     worker, _ = gated.add_workers(2)
