@@ -118,3 +118,40 @@ is withdrawn only by the leader that wrote it, after its only attempt was reject
 A wrong guess: that a streamed upload, merged again after a connection breaks within its body, would
 lose or repeat records. It does not (`test_upload_is_interrupted_within_each_body`), nor did 24
 random chains of jobs with 15% of PUTs interrupted and 14% of requests throttled or unanswered.
+
+### Chaos runs
+
+| Commit | Seeds | Faults | Mid-job | Jobs | Commands | Violations and hangs |
+|---|---|---|---|---|---|---|
+| a8d6d8e | 2001 to 2300 | 6,414 | 4,976 | 2,272 | 27,047 | 1 |
+| 3e7cf32 | The same | 6,145 | 4,655 | 1,941 | 21,710 | 0 |
+
+The violation, in seed 2119: the state was restored from before a job's commit, and `cancel` exited
+with status 0 although it found the output published and reported `succeeded`. The output was intact.
+It now exits with status 1. A seed does not fix the timing, so the evidence for this fix is
+`test_cancellation_fails_if_restored_state_missed_the_commit`, which fails on a8d6d8e.
+
+### Evidence on 3e7cf32
+
+One machine, with a directory and MinIO. The chaos runs, the planted bugs, the 3 large tests and 413
+other tests (all fault and format tests, and those of submission, reading and the nightly script)
+ran at the same time.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| Output is exactly the input, in stable key order | `check_output_is_sorted_input`; the fault tests compare every byte | Holds |
+| Success follows one durable, atomic commit; no partial output | `check_success_is_published`, `check_no_partial_output`, `test_durability_order.py` | Holds; no real power loss here |
+| Crashes, pauses and cuts only delay; finished work is kept; stale writes are rejected | `check_faults_only_delay`, `check_no_hang`, `check_accepted_range_is_kept`: 1,583 lost workers, 127 stale commits | Holds |
+| A restarted coordinator resumes | `check_job_never_restarts`, `check_accepted_job_is_known`, `test_coordinator_loss.py` | Holds while the state survives |
+| An unrecoverable fault names its cause and publishes nothing | `check_failure_names_its_cause`, `check_unsuccessful_job_publishes_nothing`; input, output and scratch fault tests | Holds |
+| Nothing is overwritten; submissions are idempotent | `check_output_is_immutable`, `check_one_job_per_output`, `test_sort_submission.py` | Holds |
+| Exit statuses and outcomes are true and final | `check_exit_status`, `check_outcome_is_final` | Holds |
+| Ranges are within 1.1 times the mean | `check_ranges_are_balanced` | Holds |
+| Peak RSS is within the budget plus 32 MiB | `check_memory_budget`, `test_resource_limits.py` | Holds |
+| Only listed files remain after a job | `check_no_leftover`, `test_no_scratch_file_outlives_its_job` | Holds unless the state is lost |
+| S3 errors are retried or named | `test_s3_faults.py` | Holds on MinIO |
+| Readers detect damage; shards hold each parcel once | `test_read.py`, `test_billing.py`, `test_verify.py` | Holds |
+| The nightly script reports late files and input warnings | Its two tests in `test_packaging.py` | Holds |
+| Stored formats stay readable | `tests/formats` | Holds |
+| A file above 4 GiB, 1,000 runs, 10,000 ranges | `-m large` | 3 of 3 pass |
+| The checks can fail | `tests/planted_bugs/run.sh` | 5 of 5 detected |
