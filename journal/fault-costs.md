@@ -63,7 +63,11 @@ The rest is open:
   range. It waits for the cleanup, which probably blocks on that file. Not traced.
 - **Healthy holders are degraded during a recovery.** One late kill was followed by three
   `holder_degraded` events and 48 map reruns instead of 10, and cost 13 s instead of 8. On one core,
-  faults in the last seconds caused 77 to 172 reruns instead of 12.
+  faults in the last seconds caused 77 to 172 reruns instead of 12. The run of 174.2 s, at a load
+  average above 200, had 2,170 reruns instead of about 100 and more than twice the scratch, with no
+  healthy worker lost. Its events were not kept. A possible feedback: in a cluster of 100, one
+  reducer's reports over 1.7 s degrade a holder for 60 s, and copying its runs slows other holders.
+  That case was not run without the fix above.
 - **Backups that wait for the original.** In the run of 117.6 s, all five attempts of one map ended
   within 20 ms. The likely cause is the shared page cache, which separate hosts do not have.
 
