@@ -37,3 +37,14 @@ The limit of three attempts was thus a liveness bug; now the least advanced one 
 The projection first peaked at 3.8 GB. Each of 1,000 holders got its own copy of a count query at
 once, and the sample could take 512 MiB plus its sort. Bounding the cuts in flight and halving the
 sample, measured together, gave 1.2 GB.
+
+## A second 100,000 seeds
+
+Seeds 1 to 100,000 passed; seeds 100,001 to 200,000 then had three failures, none with a wrong
+output. We changed the scheduler for each, not the checks.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 116682 | One run was deleted 16 times during a job that kept advancing, and the job failed. | Losses count only since the last accepted range. |
+| 151901 | Most workers were slow. The one holder that may be degraded stayed so, and the others' runs were never copied. | The limit applies per minute. |
+| 153417 | A replaced leader that was not yet fenced reran the map of a worker that had joined its successor. | It assigns nothing until its record of that loss is durable. |

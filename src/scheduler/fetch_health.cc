@@ -43,9 +43,13 @@ void FetchHealth::add_report(const Worker& reporter, const proto::FetchProblem& 
     if (record_report(reports) < kConfirmationMs || reports.confirmed ||
         2 * reports.reporter_times_ms.size() <= excess_count)
       return;
-    const size_t confirmed_count =
-        std::ranges::count_if(slow_, [](const auto& entry) { return entry.second.confirmed; });
+    const size_t confirmed_count = std::ranges::count_if(slow_, [&](const auto& entry) {
+      return entry.second.confirmed &&
+             context_.get_time() - entry.second.first_ms < kConfirmedLifetimeMs;
+    });
     reports.confirmed = confirmed_count <= worker_count / kWorkersPerSlowHolder;
+    // The limit is a rate, so that holders which stay slow do not block all others.
+    if (reports.confirmed) reports.first_ms = context_.get_time();
   };
   for (const std::string& worker_id : problem.unreachable_worker_ids()) {
     const Worker* holder = find_reportable_holder(worker_id);

@@ -165,7 +165,10 @@ void MapStage::handle_run_lost(const Worker& worker, uint32_t run_id, const std:
   const std::string message =
       fmt::format("run_id={} worker_id={}: {}", run_id, worker.get_id(), reason);
   context_.record_event(job_, "run_lost", message);
-  if (tasks_.record_failure(worker.index, run_id) < kMaxLossesPerRun) return;
+  tasks_.record_failure(worker.index, run_id);
+  const int accepted_count = job_.accepted_files_size();
+  if (std::exchange(last_accepted_count_, accepted_count) != accepted_count) loss_counts_.clear();
+  if (++loss_counts_[run_id] < kMaxLossesPerRun) return;
   error_ = create_job_error(
       "scratch_failed", fmt::format("scratch lost a run {} times: {}", kMaxLossesPerRun, message),
       worker.hello.scratch_path());

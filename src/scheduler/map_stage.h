@@ -69,6 +69,8 @@ class MapStage {
   // Maps avoid these, because each window costs one request per holder.
   std::set<WorkerIndex> surplus_workers_;
   std::map<WorkerIndex, int64_t> inventory_deadlines_ms_;
+  std::map<uint32_t, uint32_t> loss_counts_;  // By run, since a range was last accepted.
+  int last_accepted_count_ = 0;
   std::optional<proto::JobError> error_;
 };
 

@@ -246,9 +246,9 @@ void TaskSet::handle_success(const RunningAttempt& attempt) {
 
 void TaskSet::handle_loss(const RunningAttempt& attempt) { forget_attempt(attempt); }
 
-uint32_t TaskSet::record_failure(WorkerIndex worker_index, uint32_t task_index) {
+void TaskSet::record_failure(WorkerIndex worker_index, uint32_t task_index) {
   failures_[task_index].workers.insert(worker_index);
-  return ++failures_[task_index].count;
+  ++failures_[task_index].count;
 }
 
 bool TaskSet::handle_failure(const RunningAttempt& attempt, const proto::TaskFailure& failure) {

@@ -57,8 +57,8 @@ class TaskSet {
   void handle_success(const RunningAttempt& attempt);
   void handle_loss(const RunningAttempt& attempt);
   bool handle_failure(const RunningAttempt& attempt, const proto::TaskFailure& failure);
-  // Counts a failure found after an attempt succeeded, and returns the task's failure count.
-  uint32_t record_failure(WorkerIndex worker_index, uint32_t task_index);
+  // Counts a failure found after an attempt succeeded.
+  void record_failure(WorkerIndex worker_index, uint32_t task_index);
 
   // Returns the message of the storage outage that tasks are failing on, if there is one.
   const std::string& get_outage_message() const { return outage_message_; }

@@ -155,7 +155,7 @@ std::set<std::string> WorkerTable::take_overdue_worker_ids() {
   for (const std::string& worker_id : awaited_ids_) {
     proto::LogRecord record;
     record.set_departed_worker_id(worker_id);
-    context_.append_record(std::move(record));
+    overdue_sequence_ = context_.append_record(std::move(record));
   }
   return std::exchange(awaited_ids_, {});
 }

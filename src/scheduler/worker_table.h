@@ -87,7 +87,8 @@ class WorkerTable {
 
   // True at the start of an epoch, while workers of the previous one may still report their work.
   bool is_awaiting_workers() const {
-    return !awaited_ids_.empty() || context_.get_time() < min_await_ms_;
+    return !awaited_ids_.empty() || !context_.is_durable(overdue_sequence_) ||
+           context_.get_time() < min_await_ms_;
   }
   // Stops waiting once none has arrived for a while; returns the ids of those that did not.
   std::set<std::string> take_overdue_worker_ids();
@@ -121,6 +122,8 @@ class WorkerTable {
   int64_t last_join_ms_;
   int64_t await_deadline_ms_;
   int64_t min_await_ms_ = 0;
+  // Overdue workers may have joined a successor. If so, this record of their loss is fenced.
+  uint64_t overdue_sequence_ = 0;
   int64_t last_ping_ms_ = 0;
 };
 

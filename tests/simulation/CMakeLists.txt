@@ -9,3 +9,8 @@ endforeach()
 
 add_executable(projection projection.cc cost_model_worker.cc event_loop.cc)
 target_link_libraries(projection PRIVATE rangesort_scheduler)
+
+# These seeds reach states that are too rare for the others: journal/scheduler.md.
+foreach(seed 116682 151901 153417)
+  add_test(NAME simulation/seed_${seed} COMMAND simulator --seed ${seed})
+endforeach()
