@@ -155,3 +155,20 @@ ran at the same time.
 | Stored formats stay readable | `tests/formats` | Holds |
 | A file above 4 GiB, 1,000 runs, 10,000 ranges | `-m large` | 3 of 3 pass |
 | The checks can fail | `tests/planted_bugs/run.sh` | 5 of 5 detected |
+
+### On VMs, at 078f5e7
+
+Four VMs lost power together, twice. Unsynced writes were dropped.
+
+- **Directory storage, one cluster per VM.** The first loss came with 6 of 24 ranges accepted. All
+  four jobs resumed, kept those 6 ranges and verified. On three VMs the unsynced runs were gone and
+  all maps ran again, and the second loss came within a minute of success: the outputs verified before any
+  process restarted. On the fourth, the start script was still waiting for MinIO, so that job met
+  both losses unfinished.
+- **One cluster on distributed MinIO**, with `chaos.load` on a fifth VM during both losses, a
+  partition, a one-way cut and a pause: 630 commands, 63 jobs, 289 reads, no violation.
+
+On the 128 VMs, 126 MB of captured traffic on rangesort's ports had no match for a street name that
+occurred 22,089 times in the store's unencrypted traffic. Compression alone could hide the name, so
+the stronger evidence is the unit test with a recording proxy. A client and a worker with a wrong
+secret, and a client with none, were refused.
