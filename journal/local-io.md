@@ -95,9 +95,30 @@ Not built. With fio, direct 2 MiB requests and 16 in flight, beside other load, 
 1.02 and 1.15 GB/s and io_uring 0.98, 1.01 and 1.04; writes were 0.98, 1.12 and 1.14 against 1.06,
 1.18 and 1.10. io_uring saved about 0.03 CPU s/GB, 1% of a job.
 
+## Slow write phases come from the storage
+
+Three disk-bound runs took 17.9, 7.3 and 16.6 s beside a floor of 5 s, all of the excess in the
+reduce. We suspected a regression. But each had been the first run after `generate`, and the floor
+had always run later. The delay follows that position, whatever the program (10 GB, idle machine):
+
+| First run after generating the input | Its write phase, s | Write phases of the next runs, s |
+|---|---|---|
+| Baseline | 10.5 | 2.5 (baseline), 2.5, 2.9 (rangesort) |
+| Mixed floor | 15.8 | 8.1, 2.9, 2.5 (the first three variants below) |
+
+We did not identify the mechanism in the storage. Alternating variants of 5 GB, on a
+heavily loaded machine, differ by less than their runs do, so nothing was changed:
+
+| Variant | Reduce s |
+|---|---|
+| Unchanged, twice per round | 3.53, 3.00, 2.60, 2.70, 2.91, 3.15, 3.12, 4.05 |
+| No `nice` for reducers, 32 MiB map reads, scratch never direct | 2.14, 2.77, 2.44, 3.57 |
+| No `fallocate` | 2.35, 2.54, 2.99, 2.72 |
+| Buffered output | 1.92, 3.42, 3.05, 2.84 |
+| Mixed floor | 2.90, 2.97, 2.66, 6.33, 2.45, 3.68 |
+
 ## Open
 
-- The write phase of 10 GB sometimes takes 8 to 19 s instead of 2.5, also in the direct floor. The
-  final disk-bound runs (17.9, 7.3, 16.6 s) each came right after `generate`, and are slower than
-  those above (5.5, 6.3, 8.0 s). The host's storage is the suspect, but a regression is not excluded.
+- In the 8.1 s write phase above, the coordinator started 21 extra reduce attempts for 128 ranges,
+  although all workers shared the slow disk. Their cost is not measured.
 - With the cache capped, the coordinator reruns maps although every holder is equally slow.
