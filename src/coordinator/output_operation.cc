@@ -96,6 +96,10 @@ OutputResult publish_output(Storage& storage, const proto::JobRecord& job,
 
 OutputResult delete_unlisted_files(Storage& storage, const proto::JobRecord& job,
                                    const std::optional<Manifest>& manifest) {
+  // Published objects stay in their staging directory, and a user may be moving the output.
+  if (!manifest && job.state() == proto::SUCCEEDED &&
+      is_below_url(job.staging_url(), job.request().output_url()))
+    return {};
   OutputResult result;
   std::vector<std::string> retained_urls;
   if (manifest) {

@@ -125,6 +125,16 @@ TEST_F(OutputOperationTest, CleanupDeletesOnlyUnlistedFiles) {
   EXPECT_EQ(list_urls(), expected_urls);
 }
 
+TEST_F(OutputOperationTest, CleanupKeepsPublishedFilesAfterManifestIsMoved) {
+  ASSERT_EQ(run_operation(Kind::kPublish, job_).manifest, ManifestState::kPublished);
+  ASSERT_TRUE(storage_.delete_file(kManifestUrl).ok());
+  const std::set<std::string> expected_urls = list_urls();
+  proto::JobRecord job = job_;
+  job.set_state(proto::SUCCEEDED);
+  EXPECT_EQ(run_operation(Kind::kCleanUp, job).status, Status());
+  EXPECT_EQ(list_urls(), expected_urls);
+}
+
 TEST_F(OutputOperationTest, CleanupDeletesNothingIfManifestIsUnreadable) {
   ASSERT_EQ(run_operation(Kind::kPublish, job_).manifest, ManifestState::kPublished);
   storage_.put_file(kManifestUrl, R"({"job_id": "a1", "ranges": [)");

@@ -77,6 +77,7 @@ std::optional<OutputResult> Context::poll_output_operation(const proto::JobRecor
     operation.job = job;
   } else {
     operation.job.set_job_id(job.job_id());
+    operation.job.set_state(job.state());
     operation.job.set_staging_url(job.staging_url());
     *operation.job.mutable_request() = job.request();
   }

@@ -57,7 +57,7 @@ struct OutputOperation {
     kCleanUp,  // Delete the staged files that the manifest does not list.
   };
   Kind kind;
-  // kCheck and kPublish get the whole record; the others, job_id, request and staging_url.
+  // kCheck and kPublish get the whole record; the others, job_id, state, request and staging_url.
   proto::JobRecord job;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/s3_url.h"
 #include "scheduler/job_error.h"
 #include "scheduler/key_sample.h"
 #include "scheduler/persistent_state.h"
@@ -11,6 +12,7 @@ namespace {
 
 // How long cleanup waits for aborted reduces, which may still create a file.
 constexpr int64_t kAbortTimeoutMs = 500;
+constexpr int64_t kSweepDelayMs = 5000;
 constexpr int64_t kCleanupRetryDelayMs = 30'000;
 
 }  // namespace
@@ -22,6 +24,7 @@ JobRegistry::JobRegistry(Context& context, WorkerTable& workers)
     if (!job.released()) continue;
     if (job.has_partitioning()) released_plan_hashes_.insert(job.partitioning().plan_hash());
     if (!job.cleaned_up()) cleanups_[job.job_id()] = {};
+    if (context.get_time() - job.end_unix_ms() < 12 * kSweepDelayMs) schedule_sweep(job);
   }
 }
 
@@ -165,10 +168,26 @@ bool JobRegistry::continue_cleanup(const proto::JobRecord& job, Cleanup& cleanup
   proto::JobRecord update;
   update.set_cleaned_up(true);
   context_.update_job(job, std::move(update));
+  schedule_sweep(job);
   return true;
 }
 
+void JobRegistry::schedule_sweep(const proto::JobRecord& job) {
+  if (!is_s3_url(job.staging_url())) return;
+  sweep_times_ms_[job.job_id()] = context_.get_time() + kSweepDelayMs;
+}
+
+void JobRegistry::continue_sweeps() {
+  std::erase_if(sweep_times_ms_, [&](const auto& entry) {
+    if (context_.get_time() < entry.second || cleanups_.contains(entry.first)) return false;
+    const proto::JobRecord* job = find_job(context_.get_state(), entry.first);
+    return job == nullptr ||
+           context_.poll_output_operation(*job, OutputOperation::Kind::kCleanUp).has_value();
+  });
+}
+
 void JobRegistry::maintain_jobs() {
+  continue_sweeps();
   const int64_t now_ms = context_.get_time();
   if (now_ms >= next_expiry_check_ms_) {
     next_expiry_check_ms_ = now_ms + 500;

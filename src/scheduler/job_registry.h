@@ -61,12 +61,16 @@ class JobRegistry {
   void release_job(const proto::JobRecord& job);
   // Returns true once the job is cleaned up.
   bool continue_cleanup(const proto::JobRecord& job, Cleanup& cleanup);
+  // A sweep repeats a cleanup on S3, which may complete a PUT after its sender has died.
+  void schedule_sweep(const proto::JobRecord& job);
+  void continue_sweeps();
 
   Context& context_;
   WorkerTable& workers_;
   std::map<std::string, proto::JobState> durable_states_;
   std::set<uint64_t> released_plan_hashes_;  // Durably released.
   std::map<std::string, Cleanup> cleanups_;
+  std::map<std::string, int64_t> sweep_times_ms_;
   int64_t next_expiry_check_ms_ = 0;
 };
 

@@ -235,6 +235,27 @@ def test_upload_of_killed_worker_is_aborted(cluster, job):
     check_output(job)
 
 
+def test_put_that_completes_after_cleanup_is_deleted(cluster, proxy, job):
+    """The object appears once the store has answered the cleanup's listing."""
+    late_paths = []
+
+    def add_object_after_listing(request):
+        reply = request.fetch_reply()
+        if commit_rule.match_count > 0 and not late_paths:
+            late_paths.append(f"{job.output}/_data/{job_id}/late.dat")
+            job.storage.write_file(late_paths[0], b"stale")
+        request.send_reply(reply)
+    cluster.start_coordinator()
+    job_id = cluster.submit_job(job)
+    commit_rule = proxy.add_rule(PUT_MANIFEST, [Request.forward_request])
+    proxy.add_rule(r"^GET .*prefix=output%2F_data", itertools.repeat(add_object_after_listing))
+    cluster.start(1)
+    cluster.wait_for_job(job_id)
+    assert late_paths
+    wait_until(lambda: "late.dat" not in str(job.storage.list_files(job.output)), "the sweep runs")
+    check_output(job)
+
+
 def test_store_that_ignores_conditions_is_refused(cluster, proxy, job):
     proxy.add_rule(r"\nif-none-match: ", itertools.repeat(send_empty_success))
     result = cluster.run_command("coordinator", "--state", cluster.state_url, "--listen",
