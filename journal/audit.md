@@ -172,3 +172,17 @@ On the 128 VMs, 126 MB of captured traffic on rangesort's ports had no match for
 occurred 22,089 times in the store's unencrypted traffic. Compression alone could hide the name, so
 the stronger evidence is the unit test with a recording proxy. A client and a worker with a wrong
 secret, and a client with none, were refused.
+
+### After the last scheduler fixes
+
+Seeds 1 to 300 on 6e76cfd had one violation, in seed 89: a cancelled job left one staged object on
+S3. A worker was killed 66 ms after the cancellation, and the store probably completed its PUT after
+the cleanup's listing. The cleanup on S3 is now repeated after 5 s
+(`test_put_that_completes_after_cleanup_is_deleted`).
+
+Writing that fix showed a worse case, which no run had met: a repeated cleanup of a succeeded job
+whose manifest a user had just moved would have deleted the published objects. It now deletes
+nothing (`CleanupKeepsPublishedFilesAfterManifestIsMoved`).
+
+The same seeds on d5e70db had no violation or hang (6,274 faults, 2,248 jobs). The author of these
+fixes ran them, with the unchanged runner and checker.
