@@ -62,7 +62,7 @@ void BackgroundWriter::submit_bytes(uint64_t end_offset) {
   if (end_offset == submitted_bytes_) return;
   submitted_bytes_ = end_offset;
   chunk_submitted_.notify_one();
-  while (threads_.empty() && has_chunk()) write_next_chunk(lock, {});
+  while (threads_.empty() && has_chunk()) write_next_chunk(lock);
 }
 
 Status BackgroundWriter::wait_for_space(uint64_t end_offset) {
@@ -75,15 +75,14 @@ Status BackgroundWriter::wait_for_space(uint64_t end_offset) {
   return error_;
 }
 
-void BackgroundWriter::write_next_chunk(std::unique_lock<std::mutex>& lock,
-                                        const std::stop_token& stop_token) {
+void BackgroundWriter::write_next_chunk(std::unique_lock<std::mutex>& lock) {
   const uint64_t offset = started_bytes_;
   const size_t size_bytes = std::min<uint64_t>(options_.chunk_bytes, submitted_bytes_ - offset);
   started_bytes_ += size_bytes;
   offsets_in_flight_.insert(offset);
   if (has_chunk()) chunk_submitted_.notify_one();
   lock.unlock();
-  Status status = sink_(offset, buffer_.subspan(offset % ring_bytes_, size_bytes), stop_token);
+  Status status = sink_(offset, buffer_.subspan(offset % ring_bytes_, size_bytes));
   lock.lock();
   error_.Update(std::move(status));
   offsets_in_flight_.erase(offset);
@@ -94,7 +93,7 @@ void BackgroundWriter::write_chunks(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (chunk_submitted_.wait(lock, stop_token, [&] { return has_chunk(); }) &&
          !stop_token.stop_requested()) {
-    write_next_chunk(lock, stop_token);
+    write_next_chunk(lock);
   }
 }
 

@@ -21,9 +21,8 @@ namespace rangesort {
 class BackgroundWriter {
  public:
   // Writes `chunk` at `offset` of the stream. Only the last chunk may be short; its sink may use
-  // the rest of the chunk as padding. `stop_token` is signalled on destruction.
-  using Sink = std::function<Status(uint64_t offset, std::span<std::byte> chunk,
-                                    const std::stop_token& stop_token)>;
+  // the rest of the chunk as padding.
+  using Sink = std::function<Status(uint64_t offset, std::span<std::byte> chunk)>;
 
   struct Options {
     size_t chunk_bytes;
@@ -55,7 +54,7 @@ class BackgroundWriter {
   Status wait_for_space(uint64_t end_offset);
   bool has_chunk() const { return error_.ok() && started_bytes_ < submitted_bytes_; }
   // Releases `lock` while the sink runs.
-  void write_next_chunk(std::unique_lock<std::mutex>& lock, const std::stop_token& stop_token);
+  void write_next_chunk(std::unique_lock<std::mutex>& lock);
   void write_chunks(const std::stop_token& stop_token);
 
   std::span<std::byte> buffer_;

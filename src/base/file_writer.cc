@@ -51,7 +51,7 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& p
   writer->stream_ = std::make_unique<BackgroundWriter>(
       writer->is_direct_ ? buffer : buffer.first(chunk_bytes + options.min_span_bytes),
       BackgroundWriter::Options{chunk_bytes, options.min_span_bytes, writer->is_direct_ ? 2U : 0U},
-      [self = writer.get()](uint64_t offset, std::span<std::byte> chunk, const std::stop_token&) {
+      [self = writer.get()](uint64_t offset, std::span<std::byte> chunk) {
         return self->write_chunk(offset, chunk);
       });
   return writer;

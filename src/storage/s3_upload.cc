@@ -21,7 +21,7 @@ S3Request make_abort_request(const std::string& url, const std::string& upload_i
 
 // Sends a file in as few requests as possible, because a store's cost per request is that of
 // several megabytes (journal/s3-request-size.md). Segments collect in the buffer until one does not
-// fit or is the last; the buffered bytes and that segment are then one part, or the whole object.
+// fit; the buffered bytes and that segment are then one part, or the whole object.
 class Upload final : public BufferedPendingFile {
  public:
   Upload(S3Client& client, std::string url, uint64_t size_bytes, std::span<std::byte> buffer,
