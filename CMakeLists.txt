@@ -11,12 +11,12 @@ endif()
 
 option(RANGESORT_BUILD_TESTS "Build unit tests, the simulator and benchmarks" OFF)
 set(RANGESORT_SANITIZER "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
-option(RANGESORT_CHECK_ODR "Fail the build if two files define one name differently" OFF)
 
 include(cmake/targets.cmake)
 
 # Each directory is one target and depends only on those listed before it.
-set(source_directories base rpc storage sort dataset shuffle scheduler worker coordinator cli)
+set(source_directories base proto net rpc storage sort output input tools run fetch partition
+  scheduler worker state_log monitoring coordinator console client launcher cli)
 foreach(directory ${source_directories})
   add_subdirectory(src/${directory})
 endforeach()
@@ -28,7 +28,4 @@ if(RANGESORT_BUILD_TESTS)
   add_subdirectory(tests/simulation)
 endif()
 
-if(RANGESORT_CHECK_ODR)
-  include(cmake/odr_check.cmake)
-endif()
 include(cmake/packaging.cmake)

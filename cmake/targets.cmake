@@ -35,11 +35,11 @@ if(RANGESORT_BUILD_TESTS)
   include(GoogleTest)
 endif()
 
-# Declares library rangesort_NAME from the .cc files of the current directory, linked to the
+# Declares library rangesort_NAME from the .cc files below the current directory, linked to the
 # libraries of the directories in ARGN, and test program NAME_test from its *_test.cc files.
 function(add_source_directory name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
   list(APPEND sources CMakeLists.txt)
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
   list(TRANSFORM ARGN PREPEND rangesort_ OUTPUT_VARIABLE dependencies)

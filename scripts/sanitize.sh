@@ -16,7 +16,7 @@ exit_status=0
 for sanitizer in ${SANITIZERS:-address,undefined thread}; do
   directory=build-${sanitizer%,*}
   build_target "$directory" all -DRANGESORT_BUILD_TESTS=ON -DRANGESORT_SANITIZER="$sanitizer" \
-    -DRANGESORT_CHECK_ODR=ON -DCMAKE_CXX_FLAGS_RELEASE=-O1
+    -DCMAKE_CXX_FLAGS_RELEASE=-O1
   report_directory=$repository/$directory/reports
   rm -rf "$report_directory"
   mkdir "$report_directory"

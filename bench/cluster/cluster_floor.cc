@@ -10,7 +10,7 @@
 #include <random>
 #include <thread>
 
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 #include "base/parallel.h"
 #include "storage/storage.h"
 

@@ -1,5 +1,5 @@
 foreach(name codec_benchmark fetch_benchmark sort_benchmark)
   add_executable(${name} ${name}.cc)
-  target_link_libraries(${name} PRIVATE rangesort_dataset rangesort_shuffle)
+  target_link_libraries(${name} PRIVATE rangesort_fetch rangesort_tools)
 endforeach()
 target_link_libraries(codec_benchmark PRIVATE zstd)

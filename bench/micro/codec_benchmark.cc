@@ -9,8 +9,8 @@
 #include <memory>
 
 #include "measurement.h"
-#include "shuffle/block_codec.h"
-#include "shuffle/column_codec.h"
+#include "run/block_codec.h"
+#include "run/column_codec.h"
 
 namespace rangesort {
 namespace {

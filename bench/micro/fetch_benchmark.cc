@@ -2,9 +2,9 @@
 // strategy. Runs are in the page cache.
 #include <ctime>
 
-#include "shuffle/fetch_client.h"
-#include "shuffle/fetch_server.h"
-#include "shuffle/test_runs.h"
+#include "fetch/fetch_client.h"
+#include "fetch/fetch_server.h"
+#include "fetch/test_runs.h"
 
 namespace rangesort::test_records {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "base/aligned_buffer.h"
 #include "base/memory_layout.h"
-#include "dataset/distributions.h"
+#include "tools/distributions.h"
 #include "sort/record_sorter.h"
 
 namespace rangesort {

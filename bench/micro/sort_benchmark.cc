@@ -6,7 +6,7 @@
 #include <random>
 
 #include "measurement.h"
-#include "shuffle/block_codec.h"
+#include "run/block_codec.h"
 #include "sort/batch_merger.h"
 #include "sort/checksum.h"
 #include "sort/record_merger.h"

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <system_error>
 
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 
 namespace rangesort {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 #include "base/page_cache.h"
 
 namespace rangesort {

@@ -8,21 +8,16 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/sizes.h"
+
 namespace rangesort {
 
-inline constexpr uint64_t kKiB = 1024;
-inline constexpr uint64_t kMiB = 1024 * kKiB;
-inline constexpr uint64_t kGiB = 1024 * kMiB;
 inline constexpr uint64_t kMinWorkerMemoryBytes = 16 * kMiB;
 
 // Sort entries and their temporary copy.
 inline constexpr uint64_t kSortBytesPerRecord = 16;
 // Slice descriptor and merge state of one run in a reducer, not counting one copy of its key.
 inline constexpr uint64_t kMergeBytesPerRun = 96;
-
-constexpr uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
-  return (dividend + divisor - 1) / divisor;
-}
 
 struct MemoryLayout {
   uint32_t slot_count = 0;

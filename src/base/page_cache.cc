@@ -8,7 +8,7 @@
 #include <cstring>
 
 #include "base/file_io.h"
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 
 namespace rangesort {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "base/aligned_buffer.h"
 #include "base/file_io.h"
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 
 namespace rangesort {
 namespace {

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 
 namespace rangesort {
 

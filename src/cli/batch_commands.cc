@@ -5,8 +5,8 @@
 
 #include "base/units.h"
 #include "cli/commands.h"
-#include "cli/progress_display.h"
-#include "dataset/verifier.h"
+#include "console/progress_display.h"
+#include "tools/verifier.h"
 
 namespace rangesort {
 namespace {

@@ -3,10 +3,10 @@
 
 #include "base/units.h"
 #include "cli/commands.h"
-#include "cli/dry_run.h"
-#include "cli/job_monitor.h"
-#include "cli/job_report.h"
-#include "coordinator/status_json.h"
+#include "client/dry_run.h"
+#include "client/job_monitor.h"
+#include "client/job_report.h"
+#include "monitoring/status_json.h"
 
 namespace rangesort {
 namespace {

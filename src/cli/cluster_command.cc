@@ -2,8 +2,8 @@
 #include <thread>
 
 #include "cli/commands.h"
-#include "cli/local_cluster.h"
-#include "coordinator/http_token.h"
+#include "launcher/local_cluster.h"
+#include "monitoring/http_token.h"
 
 namespace rangesort {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/version.h"
 #include "cli/command_table.h"
-#include "cli/local_cluster.h"
+#include "launcher/local_cluster.h"
 
 namespace rangesort {
 namespace {

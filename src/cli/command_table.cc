@@ -3,7 +3,7 @@
 #include <absl/strings/match.h>
 #include <CLI/Option.hpp>
 
-#include "rpc/address.h"
+#include "net/address.h"
 
 namespace rangesort {
 namespace {

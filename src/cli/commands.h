@@ -5,12 +5,12 @@
 #include <string>
 
 #include "base/status.h"
-#include "cli/console.h"
-#include "cli/coordinator_client.h"
-#include "cli/job_options.h"
+#include "console/console.h"
+#include "client/coordinator_client.h"
+#include "client/job_options.h"
 #include "coordinator/coordinator.h"
-#include "dataset/generator.h"
-#include "dataset/output_reader.h"
+#include "tools/generator.h"
+#include "output/output_reader.h"
 #include "worker/worker.h"
 
 namespace rangesort {

@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "cli/config_file.h"
-#include "cli/text_file.h"
+#include "base/text_file.h"
 #include "storage/url.h"
 
 namespace rangesort {

@@ -5,8 +5,8 @@
 
 #include "base/units.h"
 #include "cli/commands.h"
-#include "coordinator/status_json.h"
-#include "dataset/csv_format.h"
+#include "monitoring/status_json.h"
+#include "output/csv_format.h"
 #include "sort/key_text.h"
 
 namespace rangesort {

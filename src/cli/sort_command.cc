@@ -1,10 +1,10 @@
 #include "base/units.h"
 #include "cli/commands.h"
-#include "cli/dry_run.h"
-#include "cli/job_monitor.h"
-#include "cli/job_report.h"
-#include "cli/local_cluster.h"
-#include "cli/sort_directories.h"
+#include "client/dry_run.h"
+#include "client/job_monitor.h"
+#include "client/job_report.h"
+#include "launcher/local_cluster.h"
+#include "launcher/sort_directories.h"
 
 namespace rangesort {
 namespace {

@@ -13,10 +13,10 @@
 #include "base/logging.h"
 #include "base/signals.h"
 #include "base/units.h"
-#include "coordinator/http_server.h"
-#include "coordinator/http_token.h"
+#include "monitoring/http_server.h"
+#include "monitoring/http_token.h"
 #include "coordinator/leader.h"
-#include "coordinator/status_api.h"
+#include "monitoring/status_api.h"
 
 namespace rangesort {
 namespace {

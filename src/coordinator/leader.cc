@@ -11,7 +11,7 @@
 #include "base/units.h"
 #include "coordinator/output_operation.h"
 #include "coordinator/submission.h"
-#include "dataset/input_listing.h"
+#include "input/input_listing.h"
 
 namespace rangesort {
 namespace {

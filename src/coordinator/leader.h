@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/background_threads.h"
+#include "base/background_threads.h"
 #include "coordinator/event_queue.h"
-#include "coordinator/log_driver.h"
+#include "state_log/log_driver.h"
 #include "rpc/message_server.h"
 #include "scheduler/scheduler.h"
 

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "dataset/manifest.h"
-#include "dataset/publication.h"
+#include "output/manifest.h"
+#include "output/publication.h"
 #include "storage/url.h"
 
 namespace rangesort {

@@ -4,14 +4,10 @@
 #include <google/protobuf/message_lite.h>
 
 #include <cstddef>
-#include <cstdint>
 #include <memory>
 #include <string>
 
 namespace rangesort {
-
-// What the connecting side declares in the handshake.
-enum class PeerRole : uint8_t { kWorker = 1, kClient = 2, kFetch = 3 };
 
 inline constexpr size_t kFrameHeaderBytes = 4;
 inline constexpr size_t kMaxFramePayloadBytes = size_t{1} << 30;

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/status.h"
-#include "rpc/stream.h"
+#include "net/stream.h"
 
 namespace rangesort {
 

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "rpc/frame_reader.h"
-#include "rpc/tls_stream.h"
+#include "net/tls_stream.h"
 
 namespace rangesort {
 namespace {

@@ -4,8 +4,9 @@
 #include <memory>
 
 #include "base/status.h"
-#include "rpc/address.h"
-#include "rpc/cluster_secret.h"
+#include "net/address.h"
+#include "net/cluster_secret.h"
+#include "net/peer_role.h"
 #include "rpc/frame.h"
 
 namespace rangesort {

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/logging.h"
-#include "rpc/acceptor.h"
+#include "net/acceptor.h"
 #include "rpc/frame_reader.h"
 
 namespace rangesort {

@@ -6,8 +6,9 @@
 #include <string>
 
 #include "base/status.h"
-#include "rpc/address.h"
-#include "rpc/cluster_secret.h"
+#include "net/address.h"
+#include "net/cluster_secret.h"
+#include "net/peer_role.h"
 #include "rpc/frame.h"
 
 namespace rangesort {

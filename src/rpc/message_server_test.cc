@@ -8,9 +8,9 @@
 #include <mutex>
 #include <thread>
 
-#include "rpc/job.pb.h"
+#include "proto/job.pb.h"
 #include "rpc/message_connection.h"
-#include "rpc/tls_stream.h"
+#include "net/tls_stream.h"
 
 namespace rangesort {
 namespace {

@@ -1,1 +1,1 @@
-add_source_directory(scheduler sort rpc)
+add_source_directory(scheduler partition)

@@ -1,6 +1,6 @@
 #include "scheduler/context.h"
 
-#include "scheduler/persistent_state.h"
+#include "proto/persistent_state.h"
 
 namespace rangesort {
 namespace {

@@ -5,9 +5,9 @@
 #include <optional>
 #include <string>
 
-#include "scheduler/batch.h"
-#include "scheduler/job_execution.h"
-#include "scheduler/job_registry.h"
+#include "scheduler/tasks/batch.h"
+#include "scheduler/jobs/job_execution.h"
+#include "scheduler/jobs/job_registry.h"
 
 namespace rangesort {
 

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "base/status.h"
-#include "rpc/client.pb.h"
-#include "rpc/state.pb.h"
-#include "rpc/worker.pb.h"
+#include "proto/client.pb.h"
+#include "proto/state.pb.h"
+#include "proto/worker.pb.h"
 
 namespace rangesort {
 

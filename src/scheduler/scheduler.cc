@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "scheduler/dispatcher.h"
-#include "scheduler/persistent_state.h"
-#include "scheduler/status_builder.h"
+#include "proto/persistent_state.h"
+#include "scheduler/jobs/status_builder.h"
 
 namespace rangesort {
 

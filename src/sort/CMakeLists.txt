@@ -1,1 +1,1 @@
-add_source_directory(sort rpc)
+add_source_directory(sort proto)

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "rpc/job.pb.h"
+#include "proto/job.pb.h"
 #include "sort/cut.h"
 
 namespace rangesort {

@@ -1,1 +1,1 @@
-add_source_directory(storage rpc)
+add_source_directory(storage net proto)

@@ -8,7 +8,7 @@
 #include <random>
 
 #include "base/aligned_buffer.h"
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
 #include "storage/memory_storage.h"

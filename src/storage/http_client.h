@@ -10,7 +10,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 #include "storage/http_stream.h"
 
 namespace rangesort {

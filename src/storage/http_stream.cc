@@ -6,7 +6,7 @@
 
 #include <cerrno>
 
-#include "rpc/socket.h"
+#include "net/socket.h"
 
 namespace rangesort {
 namespace {

@@ -8,8 +8,8 @@
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
-#include "rpc/address.h"
-#include "rpc/tls_context.h"
+#include "net/address.h"
+#include "net/tls_context.h"
 
 namespace rangesort {
 

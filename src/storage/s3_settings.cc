@@ -8,7 +8,7 @@
 #include <initializer_list>
 #include <map>
 
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 #include "storage/posix_storage.h"
 
 namespace rangesort {

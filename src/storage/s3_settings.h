@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/status.h"
-#include "rpc/address.h"
+#include "net/address.h"
 
 namespace rangesort {
 

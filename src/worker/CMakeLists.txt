@@ -1,1 +1,1 @@
-add_source_directory(worker shuffle dataset)
+add_source_directory(worker fetch tools)

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 #include "worker/process_info.h"
 
 namespace rangesort {

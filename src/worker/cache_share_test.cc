@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 #include "base/random_id.h"
 
 namespace rangesort {

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "rpc/client.pb.h"
+#include "proto/client.pb.h"
 #include "rpc/message_connection.h"
 
 namespace rangesort {

@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "base/status.h"
-#include "rpc/address.h"
-#include "rpc/cluster_secret.h"
-#include "rpc/worker.pb.h"
+#include "net/address.h"
+#include "net/cluster_secret.h"
+#include "proto/worker.pb.h"
 #include "worker/outbox.h"
 
 namespace rangesort {

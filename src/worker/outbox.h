@@ -9,7 +9,7 @@
 #include <stop_token>
 #include <string>
 
-#include "rpc/worker.pb.h"
+#include "proto/worker.pb.h"
 
 namespace rangesort {
 

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <fstream>
 
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 
 namespace rangesort {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/fault_injection.h"
-#include "shuffle/run_reader.h"
+#include "run/run_reader.h"
 #include "sort/cut_message.h"
 
 namespace rangesort {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/status.h"
-#include "rpc/worker.pb.h"
+#include "proto/worker.pb.h"
 #include "worker/task_context.h"
 
 namespace rangesort {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "rpc/job.pb.h"
+#include "proto/job.pb.h"
 #include "sort/key_words.h"
 #include "sort/record_layout.h"
 

@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "base/status.h"
-#include "shuffle/run_index_cache.h"
-#include "shuffle/run_plan.h"
-#include "shuffle/run_reader.h"
-#include "shuffle/run_source.h"
+#include "run/run_index_cache.h"
+#include "run/run_plan.h"
+#include "run/run_reader.h"
+#include "fetch/run_source.h"
 #include "worker/scratch_space.h"
 
 namespace rangesort {

@@ -6,7 +6,7 @@
 
 #include "base/aligned_buffer.h"
 #include "base/random_id.h"
-#include "shuffle/run_writer.h"
+#include "run/run_writer.h"
 #include "sort/record_merger.h"
 #include "worker/run_store.h"
 #include "worker/scratch_space.h"

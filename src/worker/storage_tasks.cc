@@ -4,9 +4,9 @@
 #include <array>
 
 #include "base/fault_injection.h"
-#include "dataset/extents.h"
-#include "dataset/generator.h"
-#include "dataset/scan_task.h"
+#include "storage/extents.h"
+#include "tools/generator.h"
+#include "tools/scan_task.h"
 
 namespace rangesort {
 namespace {

@@ -8,10 +8,10 @@
 #include <stop_token>
 
 #include "base/status.h"
-#include "rpc/worker.pb.h"
-#include "shuffle/fetch_client.h"
-#include "shuffle/run_location_table.h"
-#include "shuffle/run_plan.h"
+#include "proto/worker.pb.h"
+#include "fetch/fetch_client.h"
+#include "fetch/run_location_table.h"
+#include "run/run_plan.h"
 #include "worker/buffer_pool.h"
 #include "worker/run_store.h"
 #include "worker/scratch_space.h"

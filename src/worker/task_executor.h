@@ -8,7 +8,7 @@
 #include <string>
 #include <thread>
 
-#include "rpc/worker.pb.h"
+#include "proto/worker.pb.h"
 #include "worker/task_context.h"
 
 namespace rangesort {

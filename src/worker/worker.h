@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 #include "base/status.h"
 
 namespace rangesort {

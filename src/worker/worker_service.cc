@@ -8,8 +8,8 @@
 
 #include "base/logging.h"
 #include "base/random_id.h"
-#include "rpc/socket.h"
-#include "shuffle/run_messages.h"
+#include "net/socket.h"
+#include "run/run_messages.h"
 #include "sort/cut_message.h"
 #include "storage/retry_status.h"
 #include "worker/process_info.h"

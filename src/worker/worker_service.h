@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "shuffle/fetch_server.h"
+#include "fetch/fetch_server.h"
 #include "worker/coordinator_link.h"
 #include "worker/maintenance_thread.h"
 #include "worker/task_executor.h"

@@ -8,7 +8,5 @@ foreach(source ${sources})
   else()
     add_library(${name} OBJECT EXCLUDE_FROM_ALL ${source})
   endif()
-  target_link_libraries(${name} PRIVATE rangesort_shuffle rangesort_dataset)
+  target_link_libraries(${name} PRIVATE rangesort_fetch rangesort_input rangesort_state_log)
 endforeach()
-# Clang 14 cannot instrument the coroutines in the rest of the coordinator.
-target_sources(log_segment_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/coordinator/state_log_format.cc)

@@ -1,8 +1,8 @@
 // The input serves as records to encode, and as a block to decode, with its checksum corrected.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "shuffle/block_codec.h"
-#include "shuffle/block_hash.h"
+#include "run/block_codec.h"
+#include "run/block_hash.h"
 
 using namespace rangesort;
 

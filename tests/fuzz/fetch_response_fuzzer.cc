@@ -2,8 +2,8 @@
 // A window that the decoder delivers must hold exactly the records of those runs.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "shuffle/fetch_decoder.h"
-#include "shuffle/fetch_protocol.h"
+#include "fetch/fetch_decoder.h"
+#include "fetch/fetch_protocol.h"
 
 using namespace rangesort;
 

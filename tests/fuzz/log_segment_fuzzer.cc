@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "coordinator/state_log_format.h"
+#include "state_log/state_log_format.h"
 
 using namespace rangesort;
 

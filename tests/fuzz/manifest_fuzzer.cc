@@ -1,5 +1,5 @@
 // Input: a manifest or a list of input files.
-#include "dataset/manifest.h"
+#include "output/manifest.h"
 
 using namespace rangesort;
 

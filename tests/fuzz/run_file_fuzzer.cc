@@ -9,8 +9,8 @@
 
 #include "base/aligned_buffer.h"
 #include "base/random_id.h"
-#include "shuffle/run_reader.h"
-#include "shuffle/run_writer.h"
+#include "run/run_reader.h"
+#include "run/run_writer.h"
 #include "sort/record_merger.h"
 
 using namespace rangesort;

@@ -5,9 +5,9 @@
 #include <set>
 #include <string>
 
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 #include "event_loop.h"
-#include "rpc/worker.pb.h"
+#include "proto/worker.pb.h"
 
 namespace rangesort::simulation {
 

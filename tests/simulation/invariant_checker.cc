@@ -2,9 +2,9 @@
 
 #include <cstring>
 
-#include "coordinator/state_log_format.h"
-#include "dataset/manifest.h"
-#include "scheduler/persistent_state.h"
+#include "state_log/state_log_format.h"
+#include "output/manifest.h"
+#include "proto/persistent_state.h"
 #include "storage/url.h"
 
 namespace rangesort::simulation {

@@ -5,9 +5,9 @@
 #include <set>
 #include <string>
 
-#include "coordinator/state_log.h"
+#include "state_log/state_log.h"
 #include "model_input.h"
-#include "rpc/client.pb.h"
+#include "proto/client.pb.h"
 #include "storage/memory_storage.h"
 
 namespace rangesort::simulation {

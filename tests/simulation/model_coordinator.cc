@@ -1,9 +1,9 @@
 #include "model_coordinator.h"
 
 #include "coordinator/output_operation.h"
-#include "dataset/publication.h"
+#include "output/publication.h"
 #include "model_worker.h"
-#include "scheduler/persistent_state.h"
+#include "proto/persistent_state.h"
 
 namespace rangesort::simulation {
 namespace {

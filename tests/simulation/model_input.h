@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "event_loop.h"
-#include "rpc/worker.pb.h"
+#include "proto/worker.pb.h"
 
 namespace rangesort::simulation {
 

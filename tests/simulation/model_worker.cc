@@ -1,6 +1,6 @@
 #include "model_worker.h"
 
-#include "base/memory_layout.h"
+#include "base/sizes.h"
 #include "model_coordinator.h"
 
 namespace rangesort::simulation {

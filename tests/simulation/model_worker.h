@@ -10,7 +10,7 @@
 
 namespace rangesort::simulation {
 
-// Follows the contract in rpc/worker.proto. Tasks compute real results from the model input.
+// Follows the contract in proto/worker.proto. Tasks compute real results from the model input.
 // model_worker.cc has the process and its session, and model_worker_tasks.cc the tasks.
 class ModelWorker {
  public:

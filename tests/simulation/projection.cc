@@ -10,7 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cost_model_worker.h"
-#include "scheduler/persistent_state.h"
+#include "proto/persistent_state.h"
 #include "scheduler/scheduler.h"
 
 namespace rangesort::simulation {

@@ -1,0 +1,165 @@
+#include "client/coordinator_client.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
+
+#include "console/progress_display.h"
+
+namespace rangesort {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A coordinator that completes no handshake within this time counts as paused or cut off.
+constexpr milliseconds kResponseTimeout{3000};
+constexpr milliseconds kFullStateDiskTimeout{5000};
+constexpr milliseconds kMinRetryDelay{2};
+constexpr milliseconds kMaxRetryDelay{250};
+
+}  // namespace
+
+Result<CoordinatorClient> CoordinatorClient::create(const ClientOptions& options,
+                                                    StopSource& stop) {
+  const char* address_list = options.coordinator_addresses.empty()
+                                 ? std::getenv("RANGESORT_COORDINATOR")
+                                 : options.coordinator_addresses.c_str();
+  if (address_list == nullptr) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "--coordinator is required, or RANGESORT_COORDINATOR");
+  }
+  RS_ASSIGN_OR_RETURN(std::vector<Address> addresses, parse_address_list(address_list));
+  RS_ASSIGN_OR_RETURN(ClusterSecret secret, ClusterSecret::load(options.secret_file));
+  for (const Address& address : addresses) RS_RETURN_IF_ERROR(secret.check_address(address));
+  return CoordinatorClient(options, std::move(addresses), std::move(secret), stop);
+}
+
+CoordinatorClient::CoordinatorClient(const ClientOptions& options, std::vector<Address> addresses,
+                                     ClusterSecret secret, StopSource& stop)
+    : addresses_(std::move(addresses)),
+      secret_(std::move(secret)),
+      stop_(&stop),
+      connect_timeout_(options.connect_timeout),
+      fails_on_full_state_disk_(options.fails_on_full_state_disk) {
+  if (options.timeout) deadline_ = Clock::now() + *options.timeout;
+}
+
+Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest request) {
+  request.set_has_other_coordinators(addresses_.size() > 1);
+  std::optional<Clock::time_point> outage_start;
+  for (milliseconds delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
+    std::string causes;
+    std::optional<proto::ClientReply> stale_reply;
+    for (size_t attempt = 0; attempt < addresses_.size(); ++attempt) {
+      Result<proto::ClientReply> reply = send_to_current_address(request);
+      if (reply.ok()) {
+        if (!reply->may_be_stale()) return reply;
+        stale_reply = *std::move(reply);
+      } else {
+        RS_RETURN_IF_ERROR(stop_->get_stop_reason());
+        if (!absl::IsUnavailable(reply.status())) return reply;
+        causes += (causes.empty() ? "" : "; ") + get_message(reply.status());
+      }
+      connection_.reset();
+      address_index_ = (address_index_ + 1) % addresses_.size();
+    }
+    if (stale_reply) return *std::move(stale_reply);
+    Status outage = make_error(StatusCode::kUnavailable, "no coordinator is available: {}", causes);
+    if (!outage_start && on_outage_) on_outage_(outage);
+    if (!outage_start) outage_start = Clock::now();
+    if (connect_timeout_ && Clock::now() - *outage_start >= *connect_timeout_) return outage;
+    if (!check_deadline().ok()) return outage;
+    RS_RETURN_IF_ERROR(stop_->wait_for_stop(delay));
+  }
+}
+
+Result<uint32_t> CoordinatorClient::count_alive_workers() {
+  proto::ClientRequest request;
+  request.set_list_workers(true);
+  RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_request(request));
+  return std::ranges::count(reply.workers(), "alive", &proto::WorkerStatus::state);
+}
+
+Status CoordinatorClient::wait_for_workers(uint32_t worker_count) {
+  for (milliseconds delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
+    RS_ASSIGN_OR_RETURN(const uint32_t alive_count, count_alive_workers());
+    if (alive_count >= worker_count) return {};
+    RS_RETURN_IF_ERROR(stop_->wait_for_stop(delay));
+  }
+}
+
+Result<proto::ClientReply> CoordinatorClient::send_to_current_address(
+    const proto::ClientRequest& request) {
+  if (!connection_) {
+    RS_ASSIGN_OR_RETURN(connection_, open_connection());
+  }
+  const Status stop_reason = stop_->set_stop_callback([this] { connection_->close(); });
+  Result<proto::ClientReply> reply = stop_reason.ok() ? exchange_messages(request) : stop_reason;
+  stop_->set_stop_callback({}).IgnoreError();
+  if (!reply.ok()) {
+    connection_.reset();  // A late reply must not be taken for that of the next request.
+    // Data that was damaged in transit says nothing about the job.
+    if (absl::IsDataLoss(reply.status())) return absl::UnavailableError(reply.status().message());
+  } else if (reply->error_code() != 0) {
+    return attach_path({static_cast<StatusCode>(reply->error_code()), reply->error_message()},
+                       reply->error_path());
+  }
+  return reply;
+}
+
+Result<proto::ClientReply> CoordinatorClient::exchange_messages(
+    const proto::ClientRequest& request) {
+  // Even after the deadline, one request is sent: `wait --timeout 0s` reports a finished job.
+  if (has_reply_) RS_RETURN_IF_ERROR(check_deadline());
+  RS_RETURN_IF_ERROR(connection_->send_message(request));
+  const Clock::time_point start_time = Clock::now();
+  proto::ClientReply reply;
+  while (true) {
+    const Status status = connection_->receive_message(reply, kResponseTimeout);
+    if (!absl::IsDeadlineExceeded(status)) {
+      RS_RETURN_IF_ERROR(status);
+      RS_RETURN_IF_ERROR(handle_log_error(reply));
+      if (!reply.is_interim()) break;
+      if (on_progress_) on_progress_(reply.batch_progress());
+      if (Clock::now() - start_time >= kResponseTimeout) RS_RETURN_IF_ERROR(check_deadline());
+      continue;
+    }
+    RS_RETURN_IF_ERROR(check_deadline());
+    // A listing or a batch may take any time, so a handshake shows whether the coordinator runs.
+    // A Wait request has its own, shorter timeout.
+    if (request.has_wait() || !open_connection().ok()) {
+      return make_error(StatusCode::kUnavailable, "coordinator={} does not respond",
+                        format_address(addresses_[address_index_]));
+    }
+  }
+  has_reply_ = true;
+  return reply;
+}
+
+Status CoordinatorClient::handle_log_error(const proto::ClientReply& reply) {
+  Status error(static_cast<StatusCode>(reply.log_error_code()), reply.log_error_message());
+  if (!error.ok() && !std::exchange(has_warned_of_log_error_, true)) {
+    print_above_progress(
+        fmt::format("warning: coordinator {} cannot write its state log, so jobs wait and replies "
+                    "may be stale: {}",
+                    format_address(addresses_[address_index_]), get_message(error)));
+  }
+  if (!fails_on_full_state_disk_ || !absl::IsResourceExhausted(error)) {
+    full_state_disk_time_.reset();
+    return {};
+  }
+  if (!full_state_disk_time_) full_state_disk_time_ = Clock::now();
+  return Clock::now() - *full_state_disk_time_ < kFullStateDiskTimeout ? Status() : error;
+}
+
+Result<std::unique_ptr<MessageConnection>> CoordinatorClient::open_connection() const {
+  return MessageConnection::connect(addresses_[address_index_], secret_, PeerRole::kClient,
+                                    kResponseTimeout);
+}
+
+Status CoordinatorClient::check_deadline() const {
+  if (!deadline_ || Clock::now() < *deadline_) return {};
+  return make_error(StatusCode::kDeadlineExceeded, "--timeout expired");
+}
+
+}  // namespace rangesort

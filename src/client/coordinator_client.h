@@ -1,0 +1,89 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "client/stop_source.h"
+#include "net/address.h"
+#include "proto/client.pb.h"
+#include "net/cluster_secret.h"
+#include "rpc/message_connection.h"
+
+namespace rangesort {
+
+struct ClientOptions {
+  std::string coordinator_addresses;  // HOST:PORT[,HOST:PORT]...; empty: $RANGESORT_COORDINATOR.
+  std::string secret_file;
+  // How long a request is retried while no coordinator leads.
+  std::chrono::milliseconds connect_timeout = std::chrono::seconds(10);
+  std::optional<std::chrono::milliseconds> timeout;  // For all requests together.
+  bool json = false;
+  // Requests return kResourceExhausted once the disk of the state log has stayed full for 5 s.
+  bool fails_on_full_state_disk = false;
+};
+
+// Sends requests to whichever of several coordinators leads. Every request is idempotent, so one
+// whose outcome is unknown is sent again. Not thread-safe.
+class CoordinatorClient {
+ public:
+  // Does not connect. `stop` outlives the result.
+  static Result<CoordinatorClient> create(const ClientOptions& options, StopSource& stop);
+
+  // Returns the reply, or the error that it carries. Other errors: kUnavailable after
+  // connect_timeout without a leader, kDeadlineExceeded after timeout, the reason of a stop
+  // request, and the permanent errors of MessageConnection::connect. A reply that may be stale is
+  // returned, with a warning, only if no other coordinator leads.
+  Result<proto::ClientReply> send_request(proto::ClientRequest request);
+
+  // Sends a request for the worker list.
+  Result<uint32_t> count_alive_workers();
+
+  // Blocks until `worker_count` workers are alive.
+  Status wait_for_workers(uint32_t worker_count);
+
+  // Lifts connect_timeout for later requests.
+  void retry_without_limit() { connect_timeout_.reset(); }
+
+  // `callback` gets the cause when a request has found no leader at any address.
+  void set_outage_callback(std::function<void(const Status&)> callback) {
+    on_outage_ = std::move(callback);
+  }
+
+  // `callback` gets the fraction of a batch that is done, several times a second.
+  void set_progress_callback(std::function<void(double)> callback) {
+    on_progress_ = std::move(callback);
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  CoordinatorClient(const ClientOptions& options, std::vector<Address> addresses,
+                    ClusterSecret secret, StopSource& stop);
+
+  Result<proto::ClientReply> send_to_current_address(const proto::ClientRequest& request);
+  Result<proto::ClientReply> exchange_messages(const proto::ClientRequest& request);
+  Result<std::unique_ptr<MessageConnection>> open_connection() const;
+  Status check_deadline() const;
+  Status handle_log_error(const proto::ClientReply& reply);
+
+  std::vector<Address> addresses_;
+  ClusterSecret secret_;
+  StopSource* stop_;
+  std::optional<std::chrono::milliseconds> connect_timeout_;
+  bool fails_on_full_state_disk_;
+  std::optional<Clock::time_point> deadline_;
+  std::function<void(const Status&)> on_outage_;
+  std::function<void(double)> on_progress_;
+  std::optional<Clock::time_point> full_state_disk_time_;  // When it was first reported.
+  size_t address_index_ = 0;
+  bool has_reply_ = false;
+  bool has_warned_of_log_error_ = false;
+  std::unique_ptr<MessageConnection> connection_;
+};
+
+}  // namespace rangesort

@@ -1,0 +1,36 @@
+// JOB_OPTIONS, as `sort` and `submit` take them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "proto/job.pb.h"
+
+namespace rangesort {
+
+struct JobOptions {
+  std::vector<std::string> input_urls;
+  std::string input_list_file;
+  std::string output_url;
+  std::string key;
+  uint32_t record_size = 100;
+  bool stable = false;
+  uint32_t range_count = 0;
+  uint64_t range_size_bytes = 0;
+  int64_t deadline_unix_ms = 0;
+  std::optional<uint64_t> expected_record_count;
+  bool allow_empty = false;
+};
+
+// Validates `options`, reads the input list, and makes URLs absolute and the key canonical.
+// Errors are kInvalidArgument.
+Result<proto::JobRequest> make_job_request(const JobOptions& options);
+
+// Returns `text` as an absolute URL. Errors name `option_name`.
+Result<std::string> resolve_url_option(std::string_view option_name, std::string_view text);
+
+}  // namespace rangesort

@@ -1,0 +1,140 @@
+#include "client/job_report.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "monitoring/status_json.h"
+
+namespace rangesort {
+namespace {
+
+constexpr int kMaxListedLateFiles = 10;
+
+std::string format_headline(const proto::JobStatus& job) {
+  std::string line =
+      fmt::format("job {} {}: {}, {}", job.job_id(), get_job_state_name(job.state()),
+                  format_size(job.input_bytes()), format_duration(job.elapsed_seconds()));
+  // A job that is known only from its manifest has no tasks, and may have been stopped for long.
+  if (job.state() == proto::SUCCEEDED && job.elapsed_seconds() > 0 && job.maps().total() > 0) {
+    line += fmt::format(", {:.2f} GB/s",
+                        static_cast<double>(job.input_bytes()) / job.elapsed_seconds() / 1e9);
+  }
+  return line;
+}
+
+std::string format_phase_times(const proto::JobStatus& job) {
+  std::vector<std::string> parts;
+  for (int phase = proto::PLAN; phase < proto::DONE; ++phase) {
+    const std::string name = get_phase_name(static_cast<proto::Phase>(phase));
+    if (job.phase_seconds().contains(name)) {
+      parts.push_back(name + " " + format_duration(job.phase_seconds().at(name)));
+    }
+  }
+  return absl::StrJoin(parts, ", ");
+}
+
+std::string format_bottleneck(const proto::JobStatus& job) {
+  double total_seconds = 0;
+  for (const auto& [activity, seconds] : job.activity_seconds()) total_seconds += seconds;
+  if (total_seconds <= 0 || !job.activity_seconds().contains(job.bottleneck())) return "";
+  return fmt::format("{} ({:.0f}% of task time)", job.bottleneck(),
+                     100 * job.activity_seconds().at(job.bottleneck()) / total_seconds);
+}
+
+std::string format_task_counts(const proto::JobStatus& job) {
+  if (job.maps().total() == 0) return "";
+  return fmt::format("maps {}/{} (attempts {}), reduces {}/{} (attempts {})",
+                     job.maps().completed(), job.maps().total(), job.maps().attempts(),
+                     job.reduces().completed(), job.reduces().total(), job.reduces().attempts());
+}
+
+std::string format_failure_cost(const proto::JobStatus& job) {
+  const uint64_t rerun_count = job.maps().reruns() + job.reduces().reruns();
+  if (job.workers().lost() + rerun_count + job.rejected_stale_commits() == 0) {
+    return job.has_error() || job.stopped_seconds() > 0 ? "" : "none";
+  }
+  return fmt::format(
+      "workers lost {}, map reruns {}, reduce reruns {}, re-executed {}, stale commits rejected {}",
+      job.workers().lost(), job.maps().reruns(), job.reduces().reruns(),
+      format_size(job.reexecuted_bytes()), job.rejected_stale_commits());
+}
+
+std::string format_error(const proto::JobError& error) {
+  std::string text = fmt::format("{}: {}", error.code(), error.message());
+  if (text.find(error.path()) == std::string::npos) text += " path=" + error.path();
+  if (!error.worker().empty()) text += " worker=" + error.worker();
+  return text;
+}
+
+}  // namespace
+
+bool has_ended(const proto::JobStatus& job) {
+  return job.state() != proto::QUEUED && job.state() != proto::RUNNING;
+}
+
+Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms) {
+  Progress progress{.phase = job.state() == proto::QUEUED ? "queued" : get_phase_name(job.phase()),
+                    .fraction = job.progress(),
+                    .total_bytes = job.input_bytes(),
+                    .elapsed_seconds = job.elapsed_seconds()};
+  if (job.has_estimated_finish_unix_ms()) {
+    progress.remaining_seconds =
+        static_cast<double>(job.estimated_finish_unix_ms() - now_unix_ms) / 1000;
+  }
+  if (job.phase() == proto::MAP || job.phase() == proto::REDUCE) {
+    const proto::TaskCounters& tasks = job.phase() == proto::MAP ? job.maps() : job.reduces();
+    progress.detail = fmt::format("tasks {}/{}  ", tasks.completed(), tasks.total());
+  }
+  progress.detail += fmt::format("workers {}", job.workers().alive());
+  if (job.workers().lost() > 0) progress.detail += fmt::format(" ({} lost)", job.workers().lost());
+  return progress;
+}
+
+std::vector<std::string> format_warnings(const proto::JobStatus& job) {
+  std::vector<std::string> lines;
+  if (job.deadline_at_risk()) {
+    lines.push_back(fmt::format("warning: deadline {} {}", format_timestamp(job.deadline_unix_ms()),
+                                has_ended(job) ? "was missed" : "is at risk"));
+  }
+  for (int index = 0; index < std::min(job.late_files_size(), kMaxListedLateFiles); ++index) {
+    lines.push_back("warning: late file, not in the output: " + job.late_files(index));
+  }
+  if (job.late_files_size() > kMaxListedLateFiles) {
+    lines.push_back(fmt::format("warning: {} more late files; --json lists them all",
+                                job.late_files_size() - kMaxListedLateFiles));
+  }
+  if (!job.input_warning().empty()) lines.push_back("warning: input: " + job.input_warning());
+  return lines;
+}
+
+std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now_unix_ms) {
+  std::vector<std::string> lines = {format_headline(job)};
+  const auto add_line = [&](std::string_view label, const std::string& text) {
+    if (!text.empty()) lines.push_back(fmt::format("  {:<11} {}", label, text));
+  };
+  add_line("output", job.output());
+  if (!has_ended(job)) add_line("progress", format_progress(get_progress(job, now_unix_ms), 0));
+  add_line("blocked", job.blocked_reason());
+  add_line("tasks", format_task_counts(job));
+  add_line("phases", format_phase_times(job));
+  add_line("bottleneck", format_bottleneck(job));
+  add_line("failures", format_failure_cost(job));
+  if (job.stopped_seconds() > 0) {
+    add_line("resumed", fmt::format("after {}, which the elapsed time excludes",
+                                    format_duration(job.stopped_seconds())));
+  }
+  if (job.has_error()) add_line("error", format_error(job.error()));
+  if (job.state() == proto::SUCCEEDED && job.late_files_size() > 0) {
+    add_line("next step", "sort this output and the late files into a new --output");
+  } else if (job.state() == proto::FAILED && job.phase() == proto::DONE) {
+    add_line("next step", "none: the job was replaced or has expired, and its work is deleted");
+  } else if (job.error().retryable()) {
+    add_line("next step", "fix the cause and run the same command: finished work is kept");
+  }
+  return lines;
+}
+
+}  // namespace rangesort

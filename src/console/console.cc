@@ -1,0 +1,140 @@
+#include "console/console.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <boost/locale/utf.hpp>
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <cstdio>
+#include <cstring>
+
+#include "monitoring/status_json.h"
+
+namespace rangesort {
+namespace {
+
+using Utf8 = boost::locale::utf::utf_traits<char>;
+
+bool is_printable(uint32_t code_point) {
+  const bool is_control = code_point < 0x20 || (code_point >= 0x7f && code_point < 0xa0);
+  const bool is_override = (code_point >= 0x202a && code_point <= 0x202e) ||
+                           (code_point >= 0x2066 && code_point <= 0x2069);
+  return boost::locale::utf::is_valid_codepoint(code_point) && !is_control && !is_override;
+}
+
+// Requires: `text` is valid UTF-8.
+size_t count_code_points(std::string_view text) {
+  return std::ranges::count_if(text, Utf8::is_lead);
+}
+
+void write_line(std::FILE* stream, std::string line) {
+  line += '\n';
+  std::fwrite(line.data(), 1, line.size(), stream);
+}
+
+}  // namespace
+
+ExitStatus get_exit_status(const Status& status) {
+  switch (status.code()) {
+    case StatusCode::kOk:
+      return ExitStatus::kSuccess;
+    case StatusCode::kInvalidArgument:
+    case StatusCode::kNotFound:
+    case StatusCode::kAlreadyExists:
+    case StatusCode::kUnauthenticated:
+    case StatusCode::kUnimplemented:
+      return ExitStatus::kInvalidUsage;
+    case StatusCode::kUnavailable:
+    case StatusCode::kDeadlineExceeded:
+    case StatusCode::kCancelled:
+      return ExitStatus::kUnknown;
+    default:
+      return ExitStatus::kFailure;
+  }
+}
+
+Status convert_to_usage_error(const Status& error) {
+  return attach_path(absl::InvalidArgumentError(error.message()), get_attached_path(error));
+}
+
+std::string escape_control_characters(std::string_view text) {
+  std::string escaped;
+  for (const char* position = text.begin(); position != text.end();) {
+    const char* next = position;
+    if (is_printable(Utf8::decode(next, text.end()))) {
+      escaped.append(position, next);
+      position = next;
+    } else {
+      escaped += fmt::format("\\x{:02x}", static_cast<unsigned char>(*position++));
+    }
+  }
+  return escaped;
+}
+
+void print_output_line(std::string_view line) {
+  write_line(stdout, escape_control_characters(line));
+}
+
+void print_diagnostic_line(std::string_view line) {
+  write_line(stderr, escape_control_characters(line));
+}
+
+void print_json(const nlohmann::ordered_json& value) {
+  write_line(stdout, value.dump(-1, ' ', /*ensure_ascii=*/true,
+                                nlohmann::ordered_json::error_handler_t::replace));
+}
+
+void print_table(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<size_t> widths;
+  for (const std::vector<std::string>& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] =
+          std::max(widths[column], count_code_points(escape_control_characters(row[column])));
+    }
+  }
+  for (const std::vector<std::string>& row : rows) {
+    std::string line;
+    for (size_t column = 0; column < row.size(); ++column) {
+      const std::string cell = escape_control_characters(row[column]);
+      line += cell + std::string(widths[column] + 2 - count_code_points(cell), ' ');
+    }
+    absl::StripTrailingAsciiWhitespace(&line);
+    write_line(stdout, line);
+  }
+}
+
+Status flush_output() {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return {};
+  if (errno == EPIPE) {
+    std::signal(SIGPIPE, SIG_DFL);
+    std::raise(SIGPIPE);
+  }
+  return make_error(StatusCode::kInternal, "write to standard output failed: {}",
+                    std::strerror(errno));
+}
+
+Status write_output(std::string_view data) {
+  std::fwrite(data.data(), 1, data.size(), stdout);
+  return flush_output();
+}
+
+nlohmann::ordered_json convert_error_to_json(const Status& status) {
+  proto::JobError error;
+  error.set_code(absl::AsciiStrToLower(absl::StatusCodeToString(status.code())));
+  error.set_message(get_message(status));
+  error.set_path(get_attached_path(status));
+  error.set_retryable(get_exit_status(status) == ExitStatus::kUnknown);
+  return convert_to_json(error);
+}
+
+ExitStatus report_error(const Status& status, bool json) {
+  print_diagnostic_line("rangesort: " + get_message(status));
+  if (json) print_json({{"error", convert_error_to_json(status)}});
+  return get_exit_status(status);
+}
+
+}  // namespace rangesort

@@ -1,1 +1,0 @@
-add_source_directory(dataset sort storage rpc)

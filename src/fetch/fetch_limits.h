@@ -1,0 +1,67 @@
+// How the fetch server and the fetch client of one worker divide its serving memory and
+// half of its open-file limit. See journal/connections.md.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/sizes.h"
+#include "run/run_reader.h"
+
+namespace rangesort {
+
+inline constexpr uint64_t kSendBufferBytes = 128 * kKiB;
+inline constexpr uint64_t kServingThreadBytes = kSendBufferBytes + kRunWorkspaceBytes;
+
+class FetchLimits {
+ public:
+  FetchLimits(uint64_t serving_bytes, uint64_t open_file_limit)
+      : memory_bytes_(serving_bytes), descriptor_count_(open_file_limit / 2) {}
+
+  // There are more serving threads than `thread_count` because they block on disk reads.
+  uint64_t get_serving_thread_count(uint64_t thread_count) const {
+    return std::clamp<uint64_t>(
+        std::min(memory_bytes_ / 32 / kServingThreadBytes, descriptor_count_ / 16), 1,
+        2 * thread_count);
+  }
+
+  // Returns the limit on accepted connections that close after one response.
+  uint64_t get_transient_connection_count() const {
+    return std::clamp<uint64_t>(
+        std::min(memory_bytes_ / 32 / kSendingConnectionBytes, descriptor_count_ / 8),
+        kMinTransientCount, 1024);
+  }
+
+  // Returns the limit, in each direction, on connections that stay open between requests.
+  uint64_t get_persistent_connection_count() const {
+    const uint64_t active_bytes = std::max(memory_bytes_ / 8, kMinActiveBytes);
+    const uint64_t idle_bytes = memory_bytes_ - std::min(memory_bytes_, active_bytes);
+    return std::min(std::max(idle_bytes / 2 / kIdleConnectionBytes, kMinPersistentCount),
+                    descriptor_count_ / 4);
+  }
+
+  // Returns the limit on concurrent requests of each of `slot_count` reducers.
+  uint64_t get_transfer_count(uint64_t slot_count) const {
+    const uint64_t count_by_memory = std::max<uint64_t>(
+        memory_bytes_ / 16 / kReceivingConnectionBytes / slot_count, kMinTransferCount);
+    return std::clamp<uint64_t>(std::min(count_by_memory, descriptor_count_ / 4 / slot_count), 1,
+                                64);
+  }
+
+ private:
+  // Heap memory of one TLS session.
+  static constexpr uint64_t kIdleConnectionBytes = 14 * kKiB;
+  static constexpr uint64_t kSendingConnectionBytes = 32 * kKiB;
+  static constexpr uint64_t kReceivingConnectionBytes = 80 * kKiB;
+
+  static constexpr uint64_t kMinPersistentCount = 32;
+  static constexpr uint64_t kMinTransientCount = 8;
+  static constexpr uint64_t kMinTransferCount = 6;
+  static constexpr uint64_t kMinActiveBytes =
+      kServingThreadBytes + kMinTransientCount * kSendingConnectionBytes;
+
+  uint64_t memory_bytes_;
+  uint64_t descriptor_count_;
+};
+
+}  // namespace rangesort

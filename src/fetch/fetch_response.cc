@@ -1,0 +1,191 @@
+#include "fetch/fetch_response.h"
+
+#include <cstring>
+#include <numeric>
+
+#include "base/fault_injection.h"
+#include "base/file_io.h"
+#include "base/page_cache.h"
+#include "sort/cut_message.h"
+
+namespace rangesort {
+namespace {
+
+// The size of an edge block until it has been encoded; larger than any real size.
+constexpr uint64_t kUnknownBlockBytes = kMaxBlockBytes + 1;
+// Shorter ranges are copied, so that several slices share one write.
+constexpr uint64_t kMinFileRangeBytes = 64 * kKiB;
+constexpr size_t kMaxSlicesPerChunk = 64;
+constexpr uint64_t kPrefetchBytes = kMiB;
+
+}  // namespace
+
+struct FetchResponse::ChunkBuilder {
+  std::span<std::byte> free_space;
+  std::span<std::byte> workspace;
+  bool allow_file_range;
+  uint64_t skipped_bytes;  // Consumed bytes, counted from the start of the next part.
+  ResponseChunk chunk;
+  bool is_full = false;
+
+  Status append_slice(PendingSlice& slice, const OpenSlice& source) {
+    for (const Part part : {kHeader, kHeadBlock, kWholeBlocks, kTailBlock}) {
+      uint64_t& part_bytes = slice.part_bytes[part];
+      if (is_full) break;
+      if (skipped_bytes >= part_bytes) {
+        skipped_bytes -= part_bytes;
+        continue;
+      }
+      if (part == kHeader) {
+        append_bytes(std::as_bytes(std::span(&slice.header, 1)));
+      } else if (part == kWholeBlocks) {
+        RS_RETURN_IF_ERROR(append_whole_blocks(source));
+      } else if (const auto& edge = part == kHeadBlock ? source.extent.head : source.extent.tail) {
+        RS_RETURN_IF_ERROR(append_edge_block(*source.reader, *edge, part_bytes));
+      }
+      skipped_bytes = 0;
+    }
+    return {};
+  }
+
+  // Returns the space for as many of `size_bytes` as fit.
+  std::span<std::byte> reserve_space(uint64_t size_bytes) {
+    is_full = size_bytes >= free_space.size();
+    const std::span<std::byte> space = is_full ? free_space : free_space.first(size_bytes);
+    free_space = free_space.subspan(space.size());
+    chunk.buffered_bytes += space.size();
+    return space;
+  }
+
+  void append_bytes(std::span<const std::byte> bytes) {
+    const std::span<std::byte> space = reserve_space(bytes.size() - skipped_bytes);
+    std::memmove(space.data(), bytes.data() + skipped_bytes, space.size());
+  }
+
+  Status append_whole_blocks(const OpenSlice& source) {
+    const uint64_t file_offset = source.extent.file_offset + skipped_bytes;
+    const uint64_t size_bytes = source.extent.size_bytes - skipped_bytes;
+    if (size_bytes >= kMinFileRangeBytes) {
+      prefetch_file_range(source.reader->get_file_descriptor(), file_offset,
+                          std::min(size_bytes, kPrefetchBytes));
+    }
+    if (allow_file_range && size_bytes >= kMinFileRangeBytes) {
+      chunk = {chunk.buffered_bytes, source.reader, file_offset, size_bytes};
+      is_full = true;
+      return {};
+    }
+    return read_fully(source.reader->get_file_descriptor(), reserve_space(size_bytes), file_offset,
+                      source.reader->get_path());
+  }
+
+  Status append_edge_block(const RunReader& reader, const EdgeBlock& edge, uint64_t& part_bytes) {
+    is_full = free_space.size() < kMaxBlockBytes;
+    if (is_full) return {};
+    RS_ASSIGN_OR_RETURN(const size_t size, reader.read_edge_block(edge, free_space, workspace));
+    if (part_bytes != kUnknownBlockBytes && part_bytes != size) {
+      return make_error(StatusCode::kAborted, "path={} was replaced", reader.get_path());
+    }
+    part_bytes = size;
+    append_bytes(free_space.first(size));
+    return {};
+  }
+};
+
+FetchResponse::FetchResponse(proto::FetchRequest request, RunSource& runs)
+    : request_(std::move(request)), runs_(runs) {
+  if (request_.interval().has_lower()) lower_cut_ = read_cut_message(request_.interval().lower());
+  if (request_.interval().has_upper()) upper_cut_ = read_cut_message(request_.interval().upper());
+}
+
+Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, bool verify_blocks,
+                                                           std::span<std::byte> workspace) {
+  std::shared_ptr<const RunReader> reader;
+  const auto locate_slice = [&]() -> Result<OpenSlice> {
+    RS_ASSIGN_OR_RETURN(reader, runs_.get_run_reader(request_.plan_hash(), run_id));
+    RS_RETURN_IF_ERROR(inject_fault("fetch.serve", reader->get_path()));
+    RS_ASSIGN_OR_RETURN(const RunPosition lower, lower_cut_
+                                                     ? reader->locate_cut(*lower_cut_, workspace)
+                                                     : reader->get_begin_position());
+    RS_ASSIGN_OR_RETURN(const RunPosition upper, upper_cut_
+                                                     ? reader->locate_cut(*upper_cut_, workspace)
+                                                     : reader->get_end_position());
+    if (verify_blocks) RS_RETURN_IF_ERROR(reader->verify_blocks(lower, upper, workspace));
+    return OpenSlice{reader, get_run_slice(lower, upper)};
+  };
+  Result<OpenSlice> slice = locate_slice();
+  if (slice.ok() || (reader == nullptr && absl::IsUnavailable(slice.status()))) return slice;
+  runs_.report_lost_run(request_.plan_hash(), run_id, reader.get(), slice.status());
+  return make_error(StatusCode::kNotFound, "run_id={} is lost", run_id);
+}
+
+FetchResponse::OpenSlice FetchResponse::start_next_slice(std::span<std::byte> workspace) {
+  PendingSlice& slice = slices_.emplace_back();
+  SliceHeader& header = slice.header;
+  header.run_id = request_.run_ids(next_run_index_++);
+  header.keep_alive = request_.keep_alive();
+  Result<OpenSlice> source = open_slice(header.run_id, request_.verify_blocks(), workspace);
+  if (!source.ok()) {
+    header.state = absl::IsUnavailable(source.status()) ? SliceState::kBusy : SliceState::kMissing;
+    return {};
+  }
+  const RunSlice& extent = source->extent;
+  header.state = SliceState::kPresent;
+  header.first_ordinal = extent.first_ordinal;
+  header.record_count = extent.record_count;
+  slice.part_bytes[kHeadBlock] = extent.head ? kUnknownBlockBytes : 0;
+  slice.part_bytes[kWholeBlocks] = extent.size_bytes;
+  slice.part_bytes[kTailBlock] = extent.tail ? kUnknownBlockBytes : 0;
+  return *std::move(source);
+}
+
+// Another copy of the run can have other blocks. The reducer's block checksums detect a
+// replacement that these comparisons do not.
+Result<FetchResponse::OpenSlice> FetchResponse::reopen_slice(const PendingSlice& slice,
+                                                             std::span<std::byte> workspace) {
+  if (slice.header.record_count == 0) return OpenSlice{};
+  RS_ASSIGN_OR_RETURN(OpenSlice source, open_slice(slice.header.run_id, false, workspace));
+  if (source.extent.size_bytes != slice.part_bytes[kWholeBlocks] ||
+      source.extent.head.has_value() != (slice.part_bytes[kHeadBlock] > 0) ||
+      source.extent.tail.has_value() != (slice.part_bytes[kTailBlock] > 0)) {
+    return make_error(StatusCode::kAborted, "run_id={} was replaced", slice.header.run_id);
+  }
+  return source;
+}
+
+Result<ResponseChunk> FetchResponse::peek_chunk(std::span<std::byte> buffer,
+                                                std::span<std::byte> workspace,
+                                                bool allow_file_range) {
+  RS_CHECK(buffer.size() >= kMaxBlockBytes);
+  ChunkBuilder builder{buffer, workspace, allow_file_range, consumed_bytes_};
+  for (size_t index = 0; index < kMaxSlicesPerChunk && !builder.is_full; ++index) {
+    OpenSlice source;
+    if (index < slices_.size()) {
+      RS_ASSIGN_OR_RETURN(source, reopen_slice(slices_[index], workspace));
+    } else if (next_run_index_ < request_.run_ids_size()) {
+      source = start_next_slice(workspace);
+    } else {
+      break;
+    }
+    if (Status status = builder.append_slice(slices_[index], source); !status.ok()) {
+      if (!absl::IsAborted(status)) {
+        runs_.report_lost_run(request_.plan_hash(), slices_[index].header.run_id,
+                              source.reader.get(), status);
+      }
+      return status;
+    }
+  }
+  return std::move(builder.chunk);
+}
+
+void FetchResponse::consume_bytes(uint64_t size_bytes) {
+  consumed_bytes_ += size_bytes;
+  auto slice = slices_.begin();
+  for (; slice != slices_.end(); ++slice) {
+    const uint64_t slice_bytes = std::reduce(slice->part_bytes.begin(), slice->part_bytes.end());
+    if (consumed_bytes_ < slice_bytes) break;
+    consumed_bytes_ -= slice_bytes;
+  }
+  slices_.erase(slices_.begin(), slice);
+}
+
+}  // namespace rangesort

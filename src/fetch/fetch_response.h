@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "proto/fetch.pb.h"
+#include "fetch/fetch_protocol.h"
+#include "run/run_reader.h"
+#include "fetch/run_source.h"
+
+namespace rangesort {
+
+// The next bytes of a response: the start of a buffer, then possibly a range of a run file.
+struct ResponseChunk {
+  size_t buffered_bytes = 0;
+  std::shared_ptr<const RunReader> file_reader;
+  uint64_t file_offset = 0;
+  uint64_t file_bytes = 0;
+};
+
+// Produces the response to one request. Between calls it holds no buffer and no open file: bytes
+// that a socket did not accept are produced again. Reports lost runs to the RunSource.
+class FetchResponse {
+ public:
+  FetchResponse(proto::FetchRequest request, RunSource& runs);
+
+  bool is_complete() const { return slices_.empty() && next_run_index_ == request_.run_ids_size(); }
+
+  // Returns the bytes after the consumed ones; at least as many as the last call left unconsumed,
+  // if the arguments are the same. `buffer` holds at least kMaxBlockBytes, and `workspace`
+  // kRunWorkspaceBytes. An error means that the response cannot be completed.
+  Result<ResponseChunk> peek_chunk(std::span<std::byte> buffer, std::span<std::byte> workspace,
+                                   bool allow_file_range);
+
+  void consume_bytes(uint64_t size_bytes);
+
+ private:
+  enum Part { kHeader, kHeadBlock, kWholeBlocks, kTailBlock, kPartCount };
+
+  // A slice whose header has been produced.
+  struct PendingSlice {
+    SliceHeader header;
+    std::array<uint64_t, kPartCount> part_bytes{sizeof(SliceHeader)};
+  };
+  struct OpenSlice {
+    std::shared_ptr<const RunReader> reader;
+    RunSlice extent;
+  };
+  struct ChunkBuilder;
+
+  Result<OpenSlice> open_slice(uint32_t run_id, bool verify_blocks, std::span<std::byte> workspace);
+  OpenSlice start_next_slice(std::span<std::byte> workspace);
+  Result<OpenSlice> reopen_slice(const PendingSlice& slice, std::span<std::byte> workspace);
+
+  const proto::FetchRequest request_;
+  RunSource& runs_;
+  std::optional<Cut> lower_cut_;
+  std::optional<Cut> upper_cut_;
+  int next_run_index_ = 0;
+  std::vector<PendingSlice> slices_;
+  uint64_t consumed_bytes_ = 0;  // Of the first of `slices_`.
+};
+
+}  // namespace rangesort

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "net/address.h"
+
+namespace rangesort {
+
+namespace proto {
+class RunLocations;
+}
+
+struct RunHolder {
+  std::string worker_id;
+  Address address;
+
+  bool operator==(const RunHolder&) const = default;
+};
+
+// An immutable view of a RunLocationTable.
+struct RunLocationSnapshot {
+  uint64_t version = 0;
+  // By holder index. An index that was never defined has an empty worker_id.
+  std::vector<RunHolder> holders;
+  // By run id: indexes of defined holders, best first.
+  std::vector<std::vector<uint32_t>> run_holders;
+};
+
+// Which workers hold each run of one plan. Thread-safe.
+class RunLocationTable {
+ public:
+  // Starts with no holder for any run.
+  RunLocationTable(uint64_t plan_hash, uint32_t run_count);
+
+  // Ignores an update for another plan. Returns kDataLoss, and changes nothing, if the update has
+  // a malformed address, a run id out of range or an undefined holder index.
+  Status apply_update(const proto::RunLocations& update);
+
+  uint64_t get_plan_hash() const { return plan_hash_; }
+  uint32_t get_run_count() const { return run_count_; }
+  // Increases with each applied update.
+  uint64_t get_version() const { return version_; }
+  std::shared_ptr<const RunLocationSnapshot> get_snapshot() const;
+
+ private:
+  const uint64_t plan_hash_;
+  const uint32_t run_count_;
+  std::atomic<uint64_t> version_ = 0;
+  mutable std::mutex mutex_;
+  RunLocationSnapshot current_;
+  mutable std::shared_ptr<const RunLocationSnapshot> snapshot_;  // A copy made on demand.
+};
+
+}  // namespace rangesort

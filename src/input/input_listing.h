@@ -1,0 +1,36 @@
+// Expands a job's input URLs (files, directories, globs) into an ordered list of pinned files.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "proto/job.pb.h"
+
+namespace rangesort {
+
+struct InputListing {
+  // In input order: order of the URLs, then bytewise path order (manifest order for the output of
+  // a job). Includes empty files.
+  std::vector<proto::InputFile> files;
+  uint64_t total_bytes = 0;
+  std::vector<std::string> notices;  // Skipped names, for standard error.
+};
+
+// Lists and validates `request.input_urls`. Also uses record_size, expected_record_count,
+// allow_empty and, unless it is empty, output_url. Every refusal is kInvalidArgument and names the
+// file and the cause; kUnavailable means that storage could not be reached.
+Result<InputListing> list_inputs(const proto::JobRequest& request);
+
+struct InputChanges {
+  std::vector<std::string> late_urls;      // Of files that are not pinned.
+  std::vector<std::string> modified_urls;  // Of pinned files with another size or version.
+};
+
+// Compares the files that `request.input_urls` match now with `pinned_files`. Validates nothing: a
+// URL may match no file any more. Both lists are in input order.
+Result<InputChanges> find_input_changes(const proto::JobRequest& request,
+                                        const std::vector<proto::InputFile>& pinned_files);
+
+}  // namespace rangesort

@@ -1,0 +1,141 @@
+#include "launcher/sort_directories.h"
+
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <filesystem>
+
+#include "base/parallel.h"
+#include "base/random_id.h"
+#include "console/console.h"
+#include "launcher/local_cluster.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kDeleteThreadCount = 32;
+
+std::string format_hash(std::string_view text) {
+  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
+
+std::string get_temporary_directory() {
+  const char* path = std::getenv("TMPDIR");
+  return path != nullptr && *path != '\0' ? path : "/var/tmp";
+}
+
+// The names are predictable and the parent may be shared. Network file systems can map the owner,
+// so it is compared only in a sticky directory: elsewhere, whoever could have created the entry
+// can also replace it.
+bool is_own_directory(const std::string& path) {
+  struct stat parent {};
+  struct stat entry {};
+  return ::stat(get_parent_url(path).c_str(), &parent) == 0 && ::lstat(path.c_str(), &entry) == 0 &&
+         S_ISDIR(entry.st_mode) && ((parent.st_mode & S_ISVTX) == 0 || entry.st_uid == ::geteuid());
+}
+
+// Returns an empty list if `path` is absent.
+std::vector<fs::path> list_directory(const fs::path& path) {
+  std::error_code ignored;
+  return {fs::directory_iterator(path, ignored), fs::directory_iterator()};
+}
+
+Status delete_tree(const fs::path& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  return error ? make_errno_error(error.value(), "delete", path.native()) : Status();
+}
+
+Status delete_scratch_directory(const fs::path& path) {
+  if (!is_own_directory(path)) return {};
+  const std::vector<fs::path> entries = list_directory(path);
+  RS_RETURN_IF_ERROR(run_in_parallel(entries.size(), kDeleteThreadCount, [&](size_t index, size_t) {
+    return delete_tree(entries[index]);
+  }));
+  return delete_tree(path);
+}
+
+}  // namespace
+
+Result<SortDirectories> SortDirectories::locate(const std::string& output_url,
+                                                const std::vector<std::string>& scratch_options,
+                                                bool is_dry_run) {
+  SortDirectories directories;
+  directories.name_ =
+      fmt::format(".rangesort-{}-{}", is_dry_run ? "dry-run" : "sort", format_hash(output_url));
+  std::string parent = get_parent_url(output_url);
+  if (is_s3_url(output_url)) {
+    RS_ASSIGN_OR_RETURN(parent, resolve_directory_option("TMPDIR", get_temporary_directory()));
+  }
+  directories.work_directory_ = join_url(parent, directories.name_);
+  for (const std::string& option : scratch_options) {
+    RS_ASSIGN_OR_RETURN(const std::string path, resolve_directory_option("--scratch", option));
+    if (path == output_url || is_below_url(path, output_url)) {
+      return make_error(StatusCode::kInvalidArgument, "--scratch {} is inside --output {}", path,
+                        output_url);
+    }
+    directories.scratch_directories_.push_back(join_url(path, directories.get_scratch_name()));
+  }
+  return directories;
+}
+
+Status SortDirectories::create_and_lock() {
+  RS_RETURN_IF_ERROR(create_private_directory(work_directory_));
+  RS_ASSIGN_OR_RETURN(lock_, lock_cluster_directory(work_directory_));
+  has_earlier_state_ = !list_directory(join_url(work_directory_, kStateDirectoryName)).empty();
+  for (const std::string& path : scratch_directories_) {
+    // The link lets a later run with another --scratch delete this directory.
+    const std::string link_path = join_url(work_directory_, "scratch-" + format_hash(path));
+    if (::symlink(path.c_str(), link_path.c_str()) != 0 && errno != EEXIST) {
+      return make_errno_error(errno, "symlink", link_path);
+    }
+    RS_RETURN_IF_ERROR(create_private_directory(path));
+  }
+  return {};
+}
+
+Status SortDirectories::delete_all() {
+  if (!lock_.is_open()) return {};
+  // A partly deleted state log would be reported as corrupt, so it is first renamed.
+  const std::string state_path = join_url(work_directory_, kStateDirectoryName);
+  const std::string discarded_path = state_path + "-" + generate_random_id();
+  if (std::rename(state_path.c_str(), discarded_path.c_str()) != 0 && errno != ENOENT) {
+    return make_errno_error(errno, "rename", state_path);
+  }
+  RS_RETURN_IF_ERROR(delete_scratch_directory(join_url(work_directory_, kScratchDirectoryName)));
+  for (const fs::path& entry : list_directory(work_directory_)) {
+    std::error_code ignored;
+    const fs::path target = fs::read_symlink(entry, ignored);
+    if (target.filename() == get_scratch_name())
+      RS_RETURN_IF_ERROR(delete_scratch_directory(target));
+    if (entry.filename() != kLockFileName) RS_RETURN_IF_ERROR(delete_tree(entry));
+  }
+  // From here on another `sort` may use the directory, in which case rmdir fails.
+  RS_RETURN_IF_ERROR(delete_tree(join_url(work_directory_, kLockFileName)));
+  lock_ = FileDescriptor();
+  ::rmdir(work_directory_.c_str());
+  std::ranges::sort(created_parents_, std::greater());
+  for (const std::string& path : created_parents_) ::rmdir(path.c_str());
+  return {};
+}
+
+Status SortDirectories::create_private_directory(const std::string& path) {
+  for (std::string parent = get_parent_url(path); ::access(parent.c_str(), F_OK) != 0;
+       parent = get_parent_url(parent)) {
+    created_parents_.push_back(parent);
+  }
+  RS_RETURN_IF_ERROR(create_local_directory(get_parent_url(path)));
+  if (::mkdir(path.c_str(), S_IRWXU) == 0) return {};
+  if (errno != EEXIST) return convert_to_usage_error(make_errno_error(errno, "mkdir", path));
+  if (is_own_directory(path)) return {};
+  return make_error(StatusCode::kInvalidArgument, "path={} is not a directory of uid={}", path,
+                    ::geteuid());
+}
+
+}  // namespace rangesort

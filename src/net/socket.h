@@ -1,0 +1,53 @@
+// Non-blocking, close-on-exec stream sockets.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+#include "net/address.h"
+
+namespace rangesort {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof(storage);
+};
+
+// Returns one or more addresses, IPv4 first, or kUnavailable. Blocks to look up a name.
+Result<std::vector<SocketAddress>> resolve_address(const Address& address);
+
+// Returns an address in the abstract namespace of Unix sockets, which has no file to clean up.
+SocketAddress make_unix_address(std::string_view name);
+
+Result<FileDescriptor> open_listening_socket(const SocketAddress& address);
+
+// Starts to connect. A failure can also surface in the first read or write.
+Result<FileDescriptor> open_connecting_socket(const SocketAddress& address);
+
+// Both return a numeric address, or one with an empty host if the socket has no IP address.
+Address get_socket_address(int socket);
+Address get_peer_address(int socket);
+
+// Returns whether the other end of a Unix socket has our effective user id.
+bool is_peer_same_user(int socket);
+
+// Unix sockets do not size their send buffers by themselves, as TCP sockets do.
+void enlarge_send_buffer(int socket);
+
+// Waits for poll(2) `events`, an error or a hang-up. Returns false at the deadline.
+bool wait_for_socket(int socket, short events, std::chrono::steady_clock::time_point deadline);
+
+// Returns kUnavailable with "OPERATION failed: DESCRIPTION".
+Status make_socket_error(int error_number, std::string_view operation);
+
+// Raises the soft limit on open files to the hard limit, and returns it.
+uint64_t raise_open_file_limit();
+
+}  // namespace rangesort

@@ -1,0 +1,176 @@
+#include "output/manifest.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "base/sizes.h"
+#include "base/parallel.h"
+#include "storage/extents.h"
+#include "storage/storage.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+constexpr uint64_t kMaxDocumentBytes = kGiB;
+
+template <typename... Args>
+Status make_data_loss_error(fmt::format_string<Args...> format, Args&&... args) {
+  return make_error(StatusCode::kDataLoss, format, std::forward<Args>(args)...);
+}
+
+Status validate_path(const std::string& path) {
+  for (const auto& component : absl::StrSplit(path, '/')) {
+    if (component.empty() || component == "." || component == ".." ||
+        component.find('\0') != std::string::npos) {
+      return make_data_loss_error("path={} must be relative, without '.' or '..' components", path);
+    }
+  }
+  return absl::OkStatus();
+}
+
+Status validate_range(const RecordLayout& layout, const ManifestRange* previous,
+                      const ManifestRange& range) {
+  RS_RETURN_IF_ERROR(validate_path(range.path));
+  if (range.record_count == 0 || range.size_bytes % layout.get_record_size() != 0 ||
+      range.size_bytes / layout.get_record_size() != range.record_count) {
+    return make_data_loss_error(
+        "range {}: size_bytes={} must be positive and equal record_count={} times record_size={}",
+        range.path, range.size_bytes, range.record_count, layout.get_record_size());
+  }
+  if (range.first_key.size() != layout.get_key_size() ||
+      range.last_key.size() != layout.get_key_size()) {
+    return make_data_loss_error("range {}: first_key and last_key must have key_size={} bytes",
+                                range.path, layout.get_key_size());
+  }
+  if (range.first_key > range.last_key || (previous && previous->last_key > range.first_key)) {
+    return make_data_loss_error(
+        "range {}: first_key must be from the previous range's last_key to its own last_key",
+        range.path);
+  }
+  if (range.continues_previous !=
+      (previous && continues_first_field(layout, previous->last_key, range.first_key))) {
+    return make_data_loss_error("range {}: continues_previous={} contradicts first_key", range.path,
+                                range.continues_previous);
+  }
+  return absl::OkStatus();
+}
+
+template <typename Document>
+Result<Document> read_document(Storage& storage, const std::string& url,
+                               Result<Document> (*parse_document)(std::string_view)) {
+  RS_ASSIGN_OR_RETURN(const std::string content, storage.read_file(url, kMaxDocumentBytes));
+  Result<Document> document = parse_document(content);
+  if (document.ok()) return document;
+  return attach_path(
+      make_error(document.status().code(), "file={}: {}", url, get_message(document.status())),
+      url);
+}
+
+}  // namespace
+
+std::string format_range_name(size_t range_index, size_t range_count) {
+  const size_t digit_count = std::max<size_t>(5, fmt::formatted_size("{}", range_count - 1));
+  return fmt::format("part-{:0{}}.dat", range_index, digit_count);
+}
+
+bool continues_first_field(const RecordLayout& layout, std::string_view previous_key,
+                           std::string_view next_key) {
+  return next_key.starts_with(previous_key.substr(0, layout.get_first_field_size()));
+}
+
+Result<proto::InputFile> pin_range_file(const std::string& output_url, const ManifestRange& range) {
+  const std::string url = join_url(output_url, range.path);
+  Result<proto::InputFile> file = pin_file(url);
+  if (absl::IsNotFound(file.status())) {
+    return attach_path(make_data_loss_error("file={} is in the manifest but is missing", url), url);
+  }
+  if (file.ok() && file->size_bytes() != range.size_bytes) {
+    return attach_path(
+        make_data_loss_error("file={}: size_bytes={} differs from the manifest's size_bytes={}",
+                             url, file->size_bytes(), range.size_bytes),
+        url);
+  }
+  return file;
+}
+
+Status pin_range_files(const std::string& output_url, std::span<const ManifestRange> ranges,
+                       std::span<proto::InputFile> files) {
+  return run_in_parallel(ranges.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
+    if (files[index].url().empty()) {
+      RS_ASSIGN_OR_RETURN(files[index], pin_range_file(output_url, ranges[index]));
+    }
+    return absl::OkStatus();
+  });
+}
+
+Status check_range_checksum(const ManifestRange& range, const std::string& url, uint64_t checksum) {
+  if (checksum == range.checksum) return absl::OkStatus();
+  return attach_path(
+      make_data_loss_error("file={}: checksum={:016x} differs from the manifest's checksum={:016x}",
+                           url, checksum, range.checksum),
+      url);
+}
+
+Status validate_manifest(const Manifest& manifest) {
+  const Result<RecordLayout> layout = RecordLayout::parse(manifest.key, manifest.record_size);
+  if (!layout.ok()) return make_data_loss_error("{}", get_message(layout.status()));
+  RS_RETURN_IF_ERROR(validate_path(manifest.input_list_path));
+  absl::flat_hash_set<std::string_view> paths;
+  uint64_t size_bytes = 0;
+  uint64_t checksum = 0;
+  const ManifestRange* previous = nullptr;
+  for (const ManifestRange& range : manifest.ranges) {
+    RS_RETURN_IF_ERROR(validate_range(*layout, previous, range));
+    if (!paths.insert(range.path).second) {
+      return make_data_loss_error("range {} is listed twice", range.path);
+    }
+    if (range.size_bytes > INT64_MAX - size_bytes) {
+      return make_data_loss_error("range {}: the total size exceeds 2^63 bytes", range.path);
+    }
+    size_bytes += range.size_bytes;
+    checksum += range.checksum;
+    previous = &range;
+  }
+  if (size_bytes / manifest.record_size != manifest.record_count || checksum != manifest.checksum) {
+    return make_data_loss_error(
+        "record_count={} and checksum={:016x} differ from the sums over the ranges, {} and {:016x}",
+        manifest.record_count, manifest.checksum, size_bytes / manifest.record_size, checksum);
+  }
+  return absl::OkStatus();
+}
+
+Result<Manifest> read_manifest(Storage& storage, const std::string& output_url) {
+  return read_document(storage, join_url(output_url, kManifestName), parse_manifest);
+}
+
+Result<Manifest> read_manifest(const std::string& output_url) {
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
+  return read_manifest(*storage, output_url);
+}
+
+Result<Manifest> read_required_manifest(const std::string& output_url) {
+  Result<Manifest> manifest = read_manifest(output_url);
+  if (!absl::IsNotFound(manifest.status())) return manifest;
+  return attach_path(make_error(StatusCode::kInvalidArgument,
+                                "output={} is not the output of a finished job: it has no "
+                                "rangesort manifest ({})",
+                                output_url, kManifestName),
+                     output_url);
+}
+
+Result<std::vector<proto::InputFile>> read_input_list(Storage& storage,
+                                                      const std::string& output_url,
+                                                      const Manifest& manifest) {
+  return read_document(storage, join_url(output_url, manifest.input_list_path), parse_input_list);
+}
+
+Result<std::vector<proto::InputFile>> read_input_list(const std::string& output_url,
+                                                      const Manifest& manifest) {
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
+  return read_input_list(*storage, output_url, manifest);
+}
+
+}  // namespace rangesort

@@ -1,0 +1,76 @@
+#include "output/manifest.h"
+
+#include <nlohmann/json.hpp>
+
+#include "output/test_output.h"
+
+namespace rangesort {
+namespace {
+
+Manifest make_valid_manifest() { return make_manifest({make_records(0, 5), make_records(4, 9)}); }
+
+TEST(ManifestTest, RoundTripsWithPathsThatAreNotUtf8) {
+  Manifest manifest = make_valid_manifest();
+  manifest.stable = true;
+  manifest.commit_unix_ms = 1'767'225'600'123;
+  manifest.input_urls = {"/dépôt \"1\"", "/latin-\xe9"};
+  EXPECT_EQ(parse_manifest(serialize_manifest(manifest)).value(), manifest);
+
+  const proto::InputFile file = make_input_file({"/latin-\xe9", 20, "etag"});
+  EXPECT_EQ(parse_input_list(serialize_input_list({file})).value().at(0).SerializeAsString(),
+            file.SerializeAsString());
+}
+
+TEST(ManifestTest, RejectsEachInvalidMember) {
+  struct TestCase {
+    std::string pointer;
+    nlohmann::json value;
+    std::string expected_text;
+  };
+  const TestCase test_cases[] = {
+      {"/record_count", 11, "differ from the sums"},
+      {"/record_count", -1, "record_count must be an integer"},
+      {"/checksum", "0000000000000000", "differ from the sums"},
+      {"/checksum", "00", "16 hex digits"},
+      {"/record_size", 0, "record_size=0"},
+      {"/key", "0:11", "exceeds record_size"},
+      {"/input_list", "/absolute", "must be relative"},
+      {"/ranges", nullptr, "must be an array"},
+      {"/ranges/0/path", "../other", "must be relative"},
+      {"/ranges/1/path", "part-00000.dat", "listed twice"},
+      {"/ranges/0/size_bytes", 40, "size_bytes=40"},
+      {"/ranges/0/first_key", "30", "key_size=8"},
+      {"/ranges/1/first_key", "3030303030303030", "previous range's last_key"},
+      {"/ranges/1/continues_previous", false, "contradicts"},
+  };
+  for (const TestCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.pointer);
+    nlohmann::json document = nlohmann::json::parse(serialize_manifest(make_valid_manifest()));
+    document[nlohmann::json::json_pointer(test_case.pointer)] = test_case.value;
+    expect_error(parse_manifest(document.dump()).status(), StatusCode::kDataLoss,
+                 test_case.expected_text);
+  }
+}
+
+TEST(ManifestTest, RejectsEveryTruncation) {
+  const std::string content = serialize_manifest(make_valid_manifest());
+  for (size_t size = 0; size <= content.rfind('}'); ++size) {
+    EXPECT_TRUE(absl::IsDataLoss(parse_manifest(content.substr(0, size)).status())) << size;
+  }
+}
+
+TEST(ManifestTest, DistinguishesNewerAndForeignDocuments) {
+  expect_error(parse_manifest(R"({"format_version": 2, "job_id": "a"})").status(),
+               StatusCode::kInvalidArgument, "upgrade");
+  EXPECT_TRUE(absl::IsNotFound(parse_manifest(R"({"entries": []})").status()));
+  EXPECT_TRUE(
+      parse_manifest(serialize_manifest(make_valid_manifest()).insert(1, "\"new\": 1,")).ok());
+}
+
+TEST(ManifestTest, RangeNamesSortInRangeOrder) {
+  EXPECT_EQ(format_range_name(7, 100'000), "part-00007.dat");
+  EXPECT_LT(format_range_name(99'999, 100'001), format_range_name(100'000, 100'001));
+}
+
+}  // namespace
+}  // namespace rangesort

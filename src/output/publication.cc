@@ -1,0 +1,100 @@
+#include "output/publication.h"
+
+#include "base/version.h"
+#include "output/manifest.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+constexpr const char* kInputListName = "_inputs.json";
+
+}  // namespace
+
+Result<PublishRequest> make_publish_request(Storage& storage, const proto::JobRecord& job,
+                                            const std::string& publisher_id,
+                                            int64_t commit_unix_ms) {
+  const proto::JobRequest& request = job.request();
+  RS_ASSIGN_OR_RETURN(const RecordLayout layout,
+                      RecordLayout::parse(request.key(), request.record_size()));
+  PublishRequest publication{.output_url = request.output_url(),
+                             .staging_url = job.staging_url(),
+                             .publisher_id = publisher_id};
+  Manifest manifest{
+      .job_id = job.job_id(),
+      .record_size = request.record_size(),
+      .key = request.key(),
+      .stable = request.stable(),
+      .program_version = std::string(get_program_version()),
+      .submit_unix_ms = job.submit_unix_ms(),
+      .commit_unix_ms = commit_unix_ms,
+      .input_urls = {request.input_urls().begin(), request.input_urls().end()},
+      .input_list_path = storage.get_published_path(
+          request.output_url(), join_url(job.staging_url(), kInputListName), kInputListName)};
+
+  const size_t range_count = job.accepted_files().size();
+  for (uint32_t index = 0; index < range_count; ++index) {
+    if (!job.accepted_files().contains(index)) {
+      return make_error(StatusCode::kDataLoss, "range_index={} has no accepted file", index);
+    }
+    const proto::RangeFile& file = job.accepted_files().at(index);
+    const std::string path = storage.get_published_path(request.output_url(), file.url(),
+                                                        format_range_name(index, range_count));
+    const bool continues_previous =
+        index > 0 &&
+        continues_first_field(layout, manifest.ranges.back().last_key, file.first_key());
+    manifest.ranges.push_back({path, file.record_count(),
+                               file.record_count() * request.record_size(), file.checksum(),
+                               file.first_key(), file.last_key(), continues_previous});
+    manifest.record_count += file.record_count();
+    manifest.checksum += file.checksum();
+    publication.data_files.push_back({file.url(), path});
+  }
+  RS_RETURN_IF_ERROR(validate_manifest(manifest));
+  uint64_t input_bytes = 0;
+  for (const proto::InputFile& file : job.inputs()) input_bytes += file.size_bytes();
+  if (manifest.record_count * manifest.record_size != input_bytes) {
+    return make_error(StatusCode::kDataLoss,
+                      "record_count={} of the accepted files does not match input_bytes={}",
+                      manifest.record_count, input_bytes);
+  }
+  publication.metadata_files.push_back(
+      {manifest.input_list_path, serialize_input_list({job.inputs().begin(), job.inputs().end()})});
+  publication.manifest = {std::string(kManifestName), serialize_manifest(manifest)};
+  return publication;
+}
+
+Result<std::optional<proto::JobRecord>> read_published_job(Storage& storage,
+                                                           const std::string& output_url) {
+  const Result<Manifest> manifest = read_manifest(storage, output_url);
+  if (absl::IsNotFound(manifest.status())) return std::nullopt;
+  RS_RETURN_IF_ERROR(manifest.status());
+  RS_ASSIGN_OR_RETURN(std::vector<proto::InputFile> inputs,
+                      read_input_list(storage, output_url, *manifest));
+
+  proto::JobRecord job;
+  job.set_job_id(manifest->job_id);
+  job.set_state(proto::SUCCEEDED);
+  job.set_submit_unix_ms(manifest->submit_unix_ms);
+  job.set_end_unix_ms(manifest->commit_unix_ms);
+  job.set_input_bytes(manifest->record_count * manifest->record_size);
+  for (proto::InputFile& file : inputs) *job.add_inputs() = std::move(file);
+  proto::JobRequest& request = *job.mutable_request();
+  for (const std::string& url : manifest->input_urls) request.add_input_urls(url);
+  request.set_output_url(output_url);
+  request.set_key(manifest->key);
+  request.set_record_size(manifest->record_size);
+  request.set_stable(manifest->stable);
+  for (uint32_t index = 0; index < manifest->ranges.size(); ++index) {
+    const ManifestRange& range = manifest->ranges[index];
+    proto::RangeFile& file = (*job.mutable_accepted_files())[index];
+    file.set_url(join_url(output_url, range.path));
+    file.set_record_count(range.record_count);
+    file.set_checksum(range.checksum);
+    file.set_first_key(range.first_key);
+    file.set_last_key(range.last_key);
+  }
+  return job;
+}
+
+}  // namespace rangesort

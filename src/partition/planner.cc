@@ -1,0 +1,260 @@
+#include "partition/planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include "base/memory_layout.h"
+#include "base/s3_limits.h"
+#include "base/s3_url.h"
+#include "partition/input_checksums.h"
+#include "partition/rebalancer.h"
+
+namespace rangesort {
+namespace {
+
+// A slice is the part of one run in one window.
+constexpr uint64_t kMinTaskBytes = kMiB;
+constexpr uint64_t kPreferredSliceBytes = 16 * kKiB;
+constexpr uint64_t kMinSliceBytes = 4 * kKiB;  // Smaller slices cost more than a third pass.
+constexpr uint64_t kMaxRangeCount = 1'000'000;
+constexpr uint64_t kMaxDefaultRangeCount = 2048;  // Or four per slot, if that is more.
+
+// n samples per part give a relative size error of 1 / sqrt(n).
+constexpr uint64_t kPreferredSamplesPerPart = 2500;
+constexpr uint64_t kMinSamplesPerPart = 40;
+constexpr uint64_t kPreferredSampleBytes = 64 * kMiB;
+constexpr uint64_t kMaxSampleBytes = 256 * kMiB;
+constexpr uint64_t kMaxSampleBytesPerTask = 2 * kMiB;
+
+struct ClusterCapacity {
+  uint64_t slot_bytes = kMaxSegmentBytes;  // A window is written as one segment.
+  uint64_t output_buffer_bytes = UINT64_MAX;
+  uint64_t min_memory_bytes = UINT64_MAX;
+  uint64_t slot_count = 0;
+  uint64_t thread_count = 0;
+};
+
+ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers) {
+  std::vector<uint64_t> slot_sizes;
+  slot_sizes.reserve(workers.size());
+  for (const WorkerCapacity& worker : workers) {
+    slot_sizes.push_back(
+        compute_memory_layout(worker.memory_bytes, worker.thread_count).slot_bytes);
+  }
+  std::ranges::sort(slot_sizes);
+  ClusterCapacity total;
+  for (const WorkerCapacity& worker : workers) {
+    const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
+    if (layout.slot_bytes < slot_sizes[slot_sizes.size() / 2] / 2) continue;
+    total.slot_bytes = std::min(total.slot_bytes, layout.slot_bytes);
+    total.output_buffer_bytes = std::min(total.output_buffer_bytes, layout.output_buffer_bytes);
+    total.min_memory_bytes = std::min(total.min_memory_bytes, worker.memory_bytes);
+    total.slot_count += layout.slot_count;
+    total.thread_count += std::min(worker.thread_count, layout.slot_count);
+  }
+  return total;
+}
+
+// Returns at least `required_count`: enough tasks to occupy every slot if the input is large
+// enough for that, and a whole number for each thread.
+uint64_t choose_task_count(uint64_t required_count, uint64_t input_bytes,
+                           const ClusterCapacity& cluster) {
+  const uint64_t useful_count =
+      std::min({cluster.slot_count, input_bytes / kMinTaskBytes,
+                static_cast<uint64_t>(std::sqrt(input_bytes / (2 * kMinSliceBytes)))});
+  const uint64_t unit = cluster.thread_count;
+  if (useful_count < unit && required_count <= unit) return std::max(required_count, useful_count);
+  return std::max(divide_rounding_up(required_count, unit), useful_count / unit) * unit;
+}
+
+uint64_t choose_sample_count(uint64_t part_count, uint64_t record_count,
+                             const RecordLayout& layout) {
+  // Sort entries dominate the memory of a shorter key.
+  const uint64_t key_size = std::max<uint64_t>(layout.get_key_size(), kSortBytesPerRecord);
+  const uint64_t affordable_count =
+      std::min(std::max(kPreferredSampleBytes / key_size, part_count * kMinSamplesPerPart),
+               kMaxSampleBytes / key_size);
+  const uint64_t readable_count = std::max(record_count / 32, kMiB / layout.get_record_size());
+  return std::min(
+      {part_count * kPreferredSamplesPerPart, affordable_count, readable_count, record_count});
+}
+
+// Returns a count that leaves each window four standard errors of the sample below its capacity.
+uint64_t choose_window_count(uint64_t record_count, uint64_t window_capacity,
+                             const RecordLayout& layout) {
+  const uint64_t min_count = divide_rounding_up(record_count, window_capacity);
+  if (min_count <= 1) return 1;
+  const double samples_per_window =
+      static_cast<double>(choose_sample_count(min_count, record_count, layout)) / min_count;
+  const double margin = std::clamp(4 / std::sqrt(samples_per_window), 0.1, 0.6);
+  return static_cast<uint64_t>(std::ceil((1 + margin) * record_count / window_capacity));
+}
+
+uint64_t choose_split_count(uint64_t record_count, const RecordLayout& layout,
+                            const ClusterCapacity& cluster, bool force_map_merge) {
+  const uint32_t record_size = layout.get_record_size();
+  const uint64_t input_bytes = record_count * record_size;
+  const uint64_t chunk_count =
+      divide_rounding_up(record_count, get_chunk_capacity(cluster.slot_bytes, record_size));
+  const uint64_t window_count = choose_window_count(
+      record_count, get_window_capacity(cluster.slot_bytes, record_size, layout.get_key_size(), 0),
+      layout);
+  const uint64_t slice_bytes = std::max<uint64_t>(input_bytes / chunk_count / window_count, 1);
+  const uint64_t max_run_count =
+      cluster.slot_bytes / 8 / (kMergeBytesPerRun + layout.get_key_size());
+  uint64_t fan_in = divide_rounding_up(chunk_count, max_run_count);
+  if (slice_bytes < kMinSliceBytes) fan_in = std::max(fan_in, kPreferredSliceBytes / slice_bytes);
+  if (force_map_merge) fan_in = chunk_count;
+  fan_in = std::min(fan_in, get_max_merge_fan_in(cluster.slot_bytes));
+  const uint64_t required_count = divide_rounding_up(chunk_count, fan_in);
+  return std::min(record_count, choose_task_count(required_count, input_bytes, cluster));
+}
+
+Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window_count,
+                                    const ClusterCapacity& cluster) {
+  const proto::JobRequest& request = job.request();
+  uint64_t requested_count = request.range_count();
+  if (request.range_size_bytes() != 0) {
+    requested_count = (job.input_bytes() - 1) / request.range_size_bytes() + 1;
+  }
+  uint64_t min_count = 1;
+  if (is_s3_url(request.output_url())) {
+    const uint64_t max_file_bytes = get_max_upload_size(cluster.output_buffer_bytes);
+    // Ranges of few records may have twice the mean size.
+    if (job.input_bytes() > max_file_bytes) min_count = 2 * job.input_bytes() / max_file_bytes + 1;
+    if (requested_count != 0 && requested_count < min_count) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "ranges={} gives files above the S3 upload limit of {} bytes at worker "
+                        "memory={}: use at least {} ranges, or more --memory",
+                        requested_count, max_file_bytes, cluster.min_memory_bytes, min_count);
+    }
+  }
+  const uint64_t record_count = job.input_bytes() / request.record_size();
+  const uint64_t default_count = std::min(
+      {window_count, std::max(kMaxDefaultRangeCount, 4 * cluster.slot_count),
+       record_count / kMinBalancedRecordCount / cluster.thread_count * cluster.thread_count});
+  const uint64_t range_count = std::min(
+      record_count, requested_count != 0 ? requested_count
+                                         : choose_task_count(std::max(default_count, min_count),
+                                                             job.input_bytes(), cluster));
+  if (range_count > kMaxRangeCount) {
+    return make_error(StatusCode::kInvalidArgument, "ranges={} exceeds the limit of {}",
+                      range_count, kMaxRangeCount);
+  }
+  return range_count;
+}
+
+void plan_sample(uint64_t record_count, const RecordLayout& layout, const ClusterCapacity& cluster,
+                 proto::Plan& plan) {
+  const uint64_t partition_count = uint64_t{plan.range_count()} * plan.partitions_per_range();
+  if (partition_count == 1) return;
+  const uint64_t split_count = plan.split_ends_size();
+  // A task's records must fit in half a slot, and its keys in one small message.
+  const uint64_t max_per_task = std::min(cluster.slot_bytes / 2 / layout.get_record_size(),
+                                         kMaxSampleBytesPerTask / layout.get_key_size());
+  const uint64_t per_split = std::min(
+      divide_rounding_up(choose_sample_count(partition_count, record_count, layout), split_count),
+      max_per_task);
+  const uint64_t required_count = divide_rounding_up(split_count, max_per_task / per_split);
+  plan.set_samples_per_split(per_split);
+  plan.set_sample_task_count(std::min(split_count, std::max(required_count, cluster.slot_count)));
+}
+
+}  // namespace
+
+Result<proto::Plan> create_plan(const proto::JobRecord& job, const RecordLayout& layout,
+                                const std::vector<WorkerCapacity>& workers, bool force_map_merge) {
+  proto::Plan plan;
+  const uint32_t record_size = layout.get_record_size();
+  const uint64_t record_count = job.input_bytes() / record_size;
+  if (record_count == 0) return plan;
+
+  const ClusterCapacity cluster = sum_capacity(workers);
+  const uint64_t split_count = choose_split_count(record_count, layout, cluster, force_map_merge);
+  std::set<uint64_t> split_ends = find_required_split_ends(job);
+  for (uint64_t index = 1; index <= split_count; ++index) {
+    split_ends.insert(static_cast<uint64_t>(__uint128_t{record_count} * index / split_count));
+  }
+  const uint64_t window_capacity = get_window_capacity(cluster.slot_bytes, record_size,
+                                                       layout.get_key_size(), split_ends.size());
+  if (window_capacity * record_size < cluster.slot_bytes / 2) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "input_bytes={} needs run_count={}, more than worker memory={} can merge: "
+                      "raise --memory or lower --threads",
+                      job.input_bytes(), split_ends.size(), cluster.min_memory_bytes);
+  }
+  const uint64_t window_count = choose_window_count(record_count, window_capacity, layout);
+  RS_ASSIGN_OR_RETURN(const uint64_t range_count, choose_range_count(job, window_count, cluster));
+
+  plan.mutable_split_ends()->Add(split_ends.begin(), split_ends.end());
+  plan.set_slot_bytes(cluster.slot_bytes);
+  plan.set_min_worker_memory_bytes(cluster.min_memory_bytes);
+  plan.set_range_count(range_count);
+  plan.set_partitions_per_range(divide_rounding_up(window_count, range_count));
+  plan.set_window_capacity(window_capacity);
+  plan.set_merge_fan_in(divide_rounding_up(divide_rounding_up(record_count, split_count),
+                                           get_chunk_capacity(cluster.slot_bytes, record_size)));
+  plan_sample(record_count, layout, cluster, plan);
+  return plan;
+}
+
+InputIndex::InputIndex(const proto::JobRecord& job) : job_(job) {
+  for (const proto::InputFile& file : job.inputs()) {
+    file_ends_.push_back(get_record_count() + file.size_bytes() / job.request().record_size());
+  }
+}
+
+uint64_t InputIndex::get_split_start(uint32_t split_index) const {
+  return split_index == 0 ? 0 : job_.plan().split_ends(split_index - 1);
+}
+
+uint64_t InputIndex::get_split_record_count(uint32_t split_index) const {
+  return job_.plan().split_ends(split_index) - get_split_start(split_index);
+}
+
+uint64_t InputIndex::get_sample_count(uint32_t split_index) const {
+  return std::min<uint64_t>(job_.plan().samples_per_split(), get_split_record_count(split_index));
+}
+
+void InputIndex::append_split_extents(uint32_t split_index, Extents& extents) const {
+  append_extents(get_split_start(split_index), get_split_record_count(split_index), extents);
+}
+
+void InputIndex::append_sample_extents(uint32_t split_index, Extents& extents) const {
+  const uint64_t record_count = get_split_record_count(split_index);
+  const uint64_t sample_count = get_sample_count(split_index);
+  // More extents follow ordered input more closely, but on S3 each costs as much as megabytes.
+  const int s3_extent_count = std::clamp(1024 / job_.plan().split_ends_size(), 1, 4);
+  const uint64_t extent_count =
+      std::min<uint64_t>(sample_count, is_s3_url(job_.inputs(0).url()) ? s3_extent_count : 32);
+  std::minstd_rand random(split_index + 1);
+  const uint64_t skipped_count = record_count - sample_count;
+  uint64_t stratum_start = get_split_start(split_index);
+  for (uint64_t index = 0; index < extent_count; ++index) {
+    const uint64_t read_count = (sample_count + index) / extent_count;
+    const uint64_t gap_count = (skipped_count + index) / extent_count;
+    random.discard(2);
+    append_extents(stratum_start + random() % (gap_count + 1), read_count, extents);
+    stratum_start += read_count + gap_count;
+  }
+}
+
+void InputIndex::append_extents(uint64_t first_record, uint64_t record_count,
+                                Extents& extents) const {
+  const uint64_t record_size = job_.request().record_size();
+  while (record_count > 0) {
+    const auto file_end = std::ranges::upper_bound(file_ends_, first_record);
+    const proto::InputFile& file = job_.inputs(static_cast<int>(file_end - file_ends_.begin()));
+    const uint64_t remaining_count = *file_end - first_record;
+    const uint64_t extent_count = std::min(record_count, remaining_count);
+    proto::Extent& extent = *extents.Add();
+    *extent.mutable_file() = file;
+    extent.set_offset_bytes(file.size_bytes() - remaining_count * record_size);
+    extent.set_size_bytes(extent_count * record_size);
+    first_record += extent_count;
+    record_count -= extent_count;
+  }
+}
+
+}  // namespace rangesort

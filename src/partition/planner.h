@@ -1,0 +1,48 @@
+// Chooses task sizes for a job, and maps splits to input extents.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/status.h"
+#include "proto/state.pb.h"
+#include "sort/record_layout.h"
+
+namespace rangesort {
+
+struct WorkerCapacity {
+  uint64_t memory_bytes;
+  uint32_t thread_count;
+};
+
+// Returns kInvalidArgument if the job cannot run in the workers' memory. Workers with less than
+// half of the median slot size are left out. Requires: `workers` or the input is nonempty.
+Result<proto::Plan> create_plan(const proto::JobRecord& job, const RecordLayout& layout,
+                                const std::vector<WorkerCapacity>& workers,
+                                bool force_map_merge = false);
+
+// Addresses the concatenated input by record index. `job` must outlive this object.
+class InputIndex {
+ public:
+  using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
+
+  explicit InputIndex(const proto::JobRecord& job);
+
+  uint64_t get_record_count() const { return file_ends_.empty() ? 0 : file_ends_.back(); }
+
+  // The following require that the job has a plan.
+  uint64_t get_split_record_count(uint32_t split_index) const;
+  void append_split_extents(uint32_t split_index, Extents& extents) const;
+  // Appends extents that hold get_sample_count(split_index) records. They depend only on the plan.
+  void append_sample_extents(uint32_t split_index, Extents& extents) const;
+  uint64_t get_sample_count(uint32_t split_index) const;
+
+ private:
+  uint64_t get_split_start(uint32_t split_index) const;
+  void append_extents(uint64_t first_record, uint64_t record_count, Extents& extents) const;
+
+  const proto::JobRecord& job_;
+  std::vector<uint64_t> file_ends_;
+};
+
+}  // namespace rangesort

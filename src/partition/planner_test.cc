@@ -1,0 +1,158 @@
+#include "partition/planner.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "partition/test_partitioning.h"
+
+namespace rangesort::test_partitioning {
+namespace {
+
+using testing::HasSubstr;
+
+void check_plan_fits(const proto::Plan& plan, uint64_t record_count, const RecordLayout& layout,
+                     uint64_t slot_bytes) {
+  const uint32_t record_size = layout.get_record_size();
+  ASSERT_LE(plan.merge_fan_in(), get_max_merge_fan_in(slot_bytes));
+  uint64_t start = 0;
+  for (const uint64_t end : plan.split_ends()) {
+    ASSERT_GT(end, start);
+    ASSERT_LE(end - start, plan.merge_fan_in() * get_chunk_capacity(slot_bytes, record_size));
+    start = end;
+  }
+  ASSERT_EQ(start, record_count);
+  ASSERT_LE(plan.window_capacity() * record_size + get_staging_bytes(slot_bytes) +
+                plan.split_ends_size() * (kMergeBytesPerRun + layout.get_key_size()),
+            slot_bytes);
+  ASSERT_LE(plan.range_count(), record_count);
+  const uint64_t partition_count = uint64_t{plan.range_count()} * plan.partitions_per_range();
+  ASSERT_GE(partition_count * plan.window_capacity(), record_count);
+  ASSERT_EQ(plan.sample_task_count() == 0, partition_count == 1);
+}
+
+TEST(PlannerTest, EveryTaskFitsInASlot) {
+  constexpr uint32_t kRecordSizes[] = {1, 8, 100, 4096, 65536};
+  constexpr uint64_t kMemorySizes[] = {16 * kMiB, 256 * kMiB, 24 * kGiB};
+  int three_pass_count = 0;
+  int above_32_bit_count = 0;
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    std::mt19937_64 random(seed);
+    const uint32_t record_size = kRecordSizes[random() % std::size(kRecordSizes)];
+    const std::string key = fmt::format("0:{}", 1 + random() % std::min(record_size, 256U));
+    const RecordLayout layout = RecordLayout::parse(key, record_size).value();
+    const WorkerCapacity worker = {kMemorySizes[random() % std::size(kMemorySizes)],
+                                   1U << random() % 5};
+    const auto record_count = static_cast<uint64_t>(std::pow(
+        1000.0 * worker.memory_bytes / record_size, std::uniform_real_distribution()(random)));
+    const Result<proto::Plan> plan = create_plan(make_job({record_count}, record_size), layout,
+                                                 {size_t{1} << random() % 11, worker});
+    ASSERT_TRUE(plan.ok()) << plan.status();
+    ASSERT_NO_FATAL_FAILURE(check_plan_fits(
+        *plan, record_count, layout,
+        compute_memory_layout(worker.memory_bytes, worker.thread_count).slot_bytes));
+    three_pass_count += plan->merge_fan_in() > 1 ? 1 : 0;
+    above_32_bit_count += record_count > UINT32_MAX ? 1 : 0;
+  }
+  EXPECT_GT(three_pass_count, 20);
+  EXPECT_GT(above_32_bit_count, 20);
+}
+
+TEST(PlannerTest, AddsAThirdPassOnlyForSmallSlices) {
+  struct TestCase {
+    uint64_t record_count;
+    size_t worker_count;
+    WorkerCapacity worker;
+    bool expects_third_pass;
+  };
+  const TestCase test_cases[] = {
+      {200'000'000, 32, {256 * kMiB, 1}, false},
+      {5'000'000'000, 1000, {256 * kMiB, 1}, false},
+      {400'000'000'000, 250, {24 * kGiB, 16}, false},
+      {500 * (16 * kMiB) / kRecordSize, 1, {16 * kMiB, 1}, true},
+  };
+  for (const TestCase& test_case : test_cases) {
+    const proto::Plan plan = create_plan(make_job({test_case.record_count}), make_layout(),
+                                         {test_case.worker_count, test_case.worker})
+                                 .value();
+    EXPECT_EQ(plan.merge_fan_in() > 1, test_case.expects_third_pass) << test_case.record_count;
+  }
+}
+
+TEST(PlannerTest, DefaultRangesOfLargeRecordsAreSubjectToTheBalanceLimit) {
+  const proto::Plan plan =
+      create_plan(make_job({500'000}, 4096), RecordLayout::parse("0:8", 4096).value(),
+                  {8, {16 * kMiB, 1}})
+          .value();
+  EXPECT_GE(500'000 / plan.range_count(), kMinBalancedRecordCount);
+  EXPECT_GE(plan.range_count(), 16);
+}
+
+TEST(PlannerTest, LeavesOutAMuchSmallerWorker) {
+  const proto::Plan plan = create_plan(make_job({10'000'000}), make_layout(),
+                                       {{16 * kMiB, 1}, {200 * kMiB, 1}, {256 * kMiB, 1}})
+                               .value();
+  EXPECT_EQ(plan.min_worker_memory_bytes(), 200 * kMiB);
+}
+
+TEST(PlannerTest, RefusesJobsBeyondALimit) {
+  const auto get_refusal = [](proto::JobRecord job, uint32_t range_count) {
+    job.mutable_request()->set_range_count(range_count);
+    const Status status = create_plan(job, make_layout(), {{16 * kMiB, 1}}).status();
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+    return std::string(status.message());
+  };
+  EXPECT_THAT(get_refusal(make_job({400'000'000'000}), 0), HasSubstr("raise --memory"));
+  EXPECT_THAT(get_refusal(make_job({2'000'000}), 1'000'001), HasSubstr("ranges=1000001"));
+}
+
+// Returns the index in the concatenated input of each record of `extents`.
+std::vector<uint64_t> list_record_indexes(const proto::JobRecord& job,
+                                          const InputIndex::Extents& extents) {
+  std::map<std::string, uint64_t> file_offsets;
+  uint64_t file_offset = 0;
+  for (const proto::InputFile& file : job.inputs()) {
+    file_offsets[file.url()] = std::exchange(file_offset, file_offset + file.size_bytes());
+  }
+  std::vector<uint64_t> indexes;
+  for (const proto::Extent& extent : extents) {
+    const uint64_t end = extent.offset_bytes() + extent.size_bytes();
+    EXPECT_GT(extent.size_bytes(), 0);
+    EXPECT_LE(end, extent.file().size_bytes());
+    file_offset = file_offsets.at(extent.file().url());
+    for (uint64_t offset = extent.offset_bytes(); offset < end; offset += kRecordSize) {
+      indexes.push_back((file_offset + offset) / kRecordSize);
+    }
+  }
+  return indexes;
+}
+
+TEST(InputIndexTest, SplitsCoverTheInputAndSamplesAreDistinctRecordsOfTheirSplit) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    std::mt19937_64 random(seed);
+    std::vector<uint64_t> record_counts(1 + random() % 200);
+    for (uint64_t& count : record_counts) count = random() % (uint64_t{1} << random() % 16);
+    ++record_counts[random() % record_counts.size()];
+    proto::JobRecord job = make_job(record_counts, kRecordSize, seed % 2 == 0 ? "/data" : "s3://b");
+    *job.mutable_plan() = create_plan(job, make_layout(), {4, {16 * kMiB, 1}}).value();
+    const InputIndex input(job);
+    uint64_t next_index = 0;
+    for (int split = 0; split < job.plan().split_ends_size(); ++split) {
+      InputIndex::Extents extents;
+      input.append_split_extents(split, extents);
+      const std::vector<uint64_t> indexes = list_record_indexes(job, extents);
+      for (const uint64_t index : indexes) ASSERT_EQ(index, next_index++);
+      extents.Clear();
+      input.append_sample_extents(split, extents);
+      const std::vector<uint64_t> sampled_indexes = list_record_indexes(job, extents);
+      EXPECT_EQ(sampled_indexes.size(), input.get_sample_count(split));
+      EXPECT_TRUE(std::ranges::includes(indexes, sampled_indexes));
+    }
+    EXPECT_EQ(next_index * kRecordSize, job.input_bytes());
+  }
+}
+
+}  // namespace
+}  // namespace rangesort::test_partitioning

@@ -1,0 +1,243 @@
+#include "partition/rebalancer.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <functional>
+
+#include "partition/test_partitioning.h"
+
+namespace rangesort::test_partitioning {
+namespace {
+
+using Random = std::mt19937_64;
+
+struct Distribution {
+  std::string_view name;
+  // Returns the key at `index` of an input that is sorted into `range_count` ranges.
+  uint64_t (*generate_key)(Random& random, uint64_t index, uint64_t range_count);
+};
+
+uint64_t make_scan_key(Random& random, uint64_t parcel) {
+  return make_key(parcel * 2'654'435'761 % 4'000'000'007, random());
+}
+
+constexpr Distribution kDistributions[] = {
+    {"small_values",
+     [](Random& random, uint64_t, uint64_t) { return make_scan_key(random, random() % 20'000); }},
+    {"zipf",
+     [](Random& random, uint64_t, uint64_t) {
+       return make_scan_key(random, std::exp(std::uniform_real_distribution(0.0, 10.0)(random)));
+     }},
+    {"hot_value",
+     [](Random& random, uint64_t index, uint64_t) {
+       return make_scan_key(random, index % 2 == 0 ? 1 : random() % 20'000);
+     }},
+    {"hot_key",
+     [](Random& random, uint64_t index, uint64_t) {
+       return index % 2 == 0 ? make_key(1 << 30, 5) : make_scan_key(random, random() % 20'000);
+     }},
+    {"single_key", [](Random&, uint64_t, uint64_t) { return make_key(7, 7); }},
+    {"zero_key", [](Random&, uint64_t, uint64_t) { return make_key(0); }},
+    {"sorted", [](Random&, uint64_t index, uint64_t) { return make_key(index / 3, index); }},
+    {"reversed", [](Random&, uint64_t index, uint64_t) { return make_key(1'000'000 - index / 3); }},
+    {"clustered",
+     [](Random& random, uint64_t index, uint64_t) {
+       return make_scan_key(random, index / 500) + make_key(index % 100);
+     }},
+    {"only_large_values",
+     [](Random& random, uint64_t, uint64_t range_count) {
+       return make_scan_key(random, random() % (range_count * (1 + range_count % 7) + 1));
+     }},
+    {"some_large_values",
+     [](Random& random, uint64_t index, uint64_t range_count) {
+       return make_scan_key(random, random() % (index % 4 == 0 ? range_count / 2 + 1 : 20'000));
+     }},
+};
+
+struct Outcome {
+  std::vector<uint64_t> boundaries{0};
+  int round_count = 0;
+};
+
+// Checks that the windows fit, and that together they hold each record once.
+Outcome run_rebalancer(const ModelJob& job, SampleKind sample_kind,
+                       const Rebalancer::Parameters& parameters, Random& random) {
+  const proto::Partitioning partitioning = job.choose_partitioning(sample_kind);
+  Rebalancer rebalancer(parameters, partitioning);
+  Outcome outcome;
+  for (; !rebalancer.is_finished() && outcome.round_count < 1000; ++outcome.round_count) {
+    job.run_query_round(rebalancer, partitioning, random);
+  }
+  uint64_t rank = 0;
+  for (const proto::Range& range : rebalancer.get_ranges()) {
+    for (const proto::Window& window : range.windows()) {
+      const proto::Interval& interval = window.interval();
+      EXPECT_LE(window.record_count(), parameters.window_capacity);
+      EXPECT_EQ(interval.has_lower() ? job.get_rank(interval.lower()) : 0, rank);
+      rank += window.record_count();
+      EXPECT_EQ(interval.has_upper() ? job.get_rank(interval.upper()) : parameters.record_count,
+                rank);
+    }
+    EXPECT_GT(rank, outcome.boundaries.back());
+    EXPECT_LE(rank - outcome.boundaries.back(),
+              get_balance_limit(parameters.record_count, parameters.range_count));
+    outcome.boundaries.push_back(rank);
+  }
+  EXPECT_EQ(rebalancer.get_ranges().size(), parameters.range_count);
+  EXPECT_EQ(rank, parameters.record_count);
+  return outcome;
+}
+
+// Returns the ranks at which the value of record `rank` starts and ends.
+std::pair<uint64_t, uint64_t> find_value(const KeySequence& sorted, uint64_t rank) {
+  const uint64_t value = sorted.get_key(rank) >> 32;
+  return {sorted.count_keys_below(make_key(value)), sorted.count_keys_below(make_key(value + 1))};
+}
+
+// Returns whether some `range_count` ranges of 1 to `limit` records divide no value of at most
+// `max_value_size` records.
+bool can_keep_values_whole(const KeySequence& sorted, uint64_t range_count, uint64_t limit,
+                           uint64_t max_value_size) {
+  uint64_t max_range_count = 0;
+  for (uint64_t rank = 0; rank < sorted.get_size();) {
+    const uint64_t size = find_value(sorted, rank).second - rank;
+    max_range_count += size <= max_value_size ? 1 : size;
+    rank += size;
+  }
+  uint64_t rank = 0;
+  for (uint64_t index = 1; index < range_count && rank + limit < sorted.get_size(); ++index) {
+    const auto [start, end] = find_value(sorted, rank + limit);
+    rank = end - start <= max_value_size ? start : rank + limit;
+  }
+  return rank + limit >= sorted.get_size() && max_range_count >= range_count;
+}
+
+void check_divided_values(const KeySequence& sorted, const std::vector<uint64_t>& boundaries) {
+  const uint64_t range_count = boundaries.size() - 1;
+  const uint64_t limit = get_balance_limit(sorted.get_size(), range_count);
+  for (size_t index = 1; index < range_count; ++index) {
+    const auto [start, end] = find_value(sorted, boundaries[index]);
+    if (start == boundaries[index]) continue;
+    SCOPED_TRACE(fmt::format("boundary={} divides the value [{}, {}); limit={}", boundaries[index],
+                             start, end, limit));
+    const uint64_t previous = boundaries[index - 1];
+    const uint64_t next = boundaries[index + 1];
+    for (const uint64_t edge : {start, end}) {
+      ASSERT_FALSE(previous < edge && edge < next && edge - previous <= limit &&
+                   next - edge <= limit);
+    }
+    ASSERT_FALSE(can_keep_values_whole(sorted, range_count, limit, end - start));
+  }
+}
+
+class RebalancerPropertyTest : public testing::TestWithParam<Distribution> {
+ protected:
+  // Each generated key stands for `copy_count` records.
+  static ModelJob create_job(Random& random, uint64_t key_count, uint64_t copy_count,
+                             uint32_t range_count, const std::vector<WorkerCapacity>& workers) {
+    KeySequence input;
+    for (uint64_t index = 0; index < key_count; ++index) {
+      input.append_key(GetParam().generate_key(random, index, range_count), copy_count);
+    }
+    return {std::move(input), range_count, workers};
+  }
+
+  static void check_job(const ModelJob& job, const Rebalancer::Parameters& parameters,
+                        int max_round_count, Random& random) {
+    for (const SampleKind kind :
+         {SampleKind::kReal, SampleKind::kUseless, SampleKind::kMisleading}) {
+      SCOPED_TRACE(fmt::format("sample_kind={} record_count={} range_count={}",
+                               static_cast<int>(kind), parameters.record_count,
+                               parameters.range_count));
+      const Outcome outcome = run_rebalancer(job, kind, parameters, random);
+      ASSERT_LE(outcome.round_count, max_round_count);
+      check_divided_values(job.get_sorted_input(), outcome.boundaries);
+    }
+  }
+};
+
+TEST_P(RebalancerPropertyTest, BalancesRangesAndKeepsValuesWhole) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    const std::vector<WorkerCapacity> workers(1 + random() % 8, {16 * kMiB, 1});
+    const ModelJob job = create_job(random, 30'000, 20, 1 + random() % 60, workers);
+    check_job(job, job.get_rebalancer_parameters(), 40, random);
+  }
+}
+
+TEST_P(RebalancerPropertyTest, HandlesFewRecordsPerRange) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    const uint64_t record_count = 1 + random() % (seed % 2 == 0 ? 40 : 2000);
+    const ModelJob job = create_job(random, record_count, 1, 1 + random() % 40, {{16 * kMiB, 1}});
+    check_job(job, job.get_rebalancer_parameters(), 40, random);
+  }
+}
+
+TEST_P(RebalancerPropertyTest, HandlesRangesOfMoreThan32BitRecordCounts) {
+  Random random(1);
+  const ModelJob job = create_job(random, 10'000, 3'000'000, 6, {4, {64 * kGiB, 1}});
+  ASSERT_GT(job.get_sorted_input().get_size() / 6, UINT32_MAX);
+  check_job(job, job.get_rebalancer_parameters(), 40, random);
+}
+
+TEST_P(RebalancerPropertyTest, FinishesWithFewSamplesPerRound) {
+  Random random(1);
+  const ModelJob job = create_job(random, 30'000, 40, 10, {3, {16 * kMiB, 1}});
+  Rebalancer::Parameters parameters = job.get_rebalancer_parameters();
+  parameters.max_samples_per_round = 1;
+  check_job(job, parameters, 200, random);
+}
+
+INSTANTIATE_TEST_SUITE_P(Distributions, RebalancerPropertyTest, testing::ValuesIn(kDistributions),
+                         [](const auto& test) { return std::string(test.param.name); });
+
+ModelJob create_uniform_job(Random& random) {
+  KeySequence input;
+  while (input.get_size() < 800'000) input.append_key(random() / 2);
+  return {std::move(input), 8, {4, {16 * kMiB, 1}}};
+}
+
+TEST(RebalancerTest, KeepsPredictedBoundariesOfRepresentativeSample) {
+  Random random(1);
+  const ModelJob job = create_uniform_job(random);
+  const Outcome outcome =
+      run_rebalancer(job, SampleKind::kReal, job.get_rebalancer_parameters(), random);
+  const proto::Partitioning partitioning = job.choose_partitioning(SampleKind::kReal);
+  std::vector<uint64_t> expected_boundaries{0};
+  for (const uint32_t index : partitioning.boundary_cut_indexes()) {
+    expected_boundaries.push_back(job.get_rank(partitioning.cuts(index)));
+  }
+  expected_boundaries.push_back(800'000);
+  EXPECT_EQ(outcome.boundaries, expected_boundaries);
+  EXPECT_EQ(outcome.round_count, 1);
+}
+
+TEST(RebalancerTest, RejectsAnswersThatDoNotFitTheQuery) {
+  Random random(1);
+  const ModelJob job = create_uniform_job(random);
+  const proto::Partitioning partitioning = job.choose_partitioning(SampleKind::kUseless);
+  Rebalancer rebalancer(job.get_rebalancer_parameters(), partitioning);
+  proto::TaskResult answer;
+  answer.add_counts(1);
+  EXPECT_FALSE(rebalancer.add_answer(answer)) << "too few counts";
+  answer.mutable_counts()->Resize(partitioning.cuts_size(), 0);
+  EXPECT_FALSE(rebalancer.add_answer(answer)) << "decreasing counts";
+  job.run_query_round(rebalancer, partitioning, random);
+  ASSERT_TRUE(rebalancer.get_query().has_sample_query());
+  EXPECT_FALSE(rebalancer.add_answer(answer)) << "no samples";
+}
+
+TEST(RebalancerTest, BalanceLimitIsBelow110PercentFrom10000RecordsPerRange) {
+  EXPECT_EQ(get_balance_limit(100'000, 10), 10'999);
+  EXPECT_EQ(get_balance_limit(4'000'000'000'000, 40), 109'999'999'999);
+  EXPECT_EQ(get_balance_limit(50'000, 10), 6000);
+  EXPECT_EQ(get_balance_limit(500, 10), 100);
+  EXPECT_EQ(get_balance_limit(19, 10), 2);
+}
+
+}  // namespace
+}  // namespace rangesort::test_partitioning

@@ -1,0 +1,15 @@
+add_source_directory(proto base)
+
+find_program(PROTOC protoc REQUIRED)
+file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
+foreach(schema ${schemas})
+  get_filename_component(name ${schema} NAME_WE)
+  set(stem ${PROJECT_BINARY_DIR}/generated/proto/${name}.pb)
+  add_custom_command(OUTPUT ${stem}.cc ${stem}.h DEPENDS ${schemas}
+    COMMAND ${PROTOC} -I ${PROJECT_SOURCE_DIR}/src --cpp_out=${PROJECT_BINARY_DIR}/generated ${schema})
+  list(APPEND generated_sources ${stem}.cc ${stem}.h)
+endforeach()
+add_library(rangesort_messages STATIC ${generated_sources})
+target_link_libraries(rangesort_messages PUBLIC rangesort_settings)
+target_link_libraries(rangesort_proto PUBLIC rangesort_messages)

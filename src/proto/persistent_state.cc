@@ -1,0 +1,73 @@
+#include "proto/persistent_state.h"
+
+#include <algorithm>
+
+namespace rangesort {
+namespace {
+
+constexpr int kMaxRetainedJobs = 1000;
+
+// Keeps only what status, events and cleanup need.
+void compact_released_job(proto::JobRecord& job) {
+  job.mutable_maps()->set_completed(job.maps().completed() + job.runs_size());
+  job.mutable_reduces()->set_completed(job.reduces().completed() + job.accepted_files_size());
+  job.clear_inputs();
+  job.clear_ranges();
+  job.clear_runs();
+  job.clear_accepted_files();
+  if (job.has_plan()) job.mutable_plan()->clear_split_ends();
+  if (job.has_partitioning()) {
+    job.mutable_partitioning()->clear_cuts();
+    job.mutable_partitioning()->clear_boundary_cut_indexes();
+  }
+  job = proto::JobRecord(job);  // Cleared fields keep their memory; a copy does not.
+}
+
+void apply_job_update(const proto::LogRecord& record, proto::PersistentState& state) {
+  const proto::JobRecord& update = record.job();
+  auto& jobs = *state.mutable_jobs();
+  auto* job = const_cast<proto::JobRecord*>(find_job(state, update.job_id()));
+  if (job == nullptr) {
+    const auto oldest = std::ranges::find_if(jobs, &proto::JobRecord::cleaned_up);
+    if (jobs.size() >= kMaxRetainedJobs && oldest != jobs.end()) jobs.erase(oldest);
+    job = jobs.Add();
+  }
+  if (update.has_error()) job->clear_error();
+  if (record.replaces_late_files()) job->clear_late_files();
+  job->MergeFrom(update);
+  for (const uint32_t index : record.revoked_range_indexes()) {
+    job->mutable_accepted_files()->erase(index);
+  }
+  if (update.released()) compact_released_job(*job);
+}
+
+}  // namespace
+
+void apply_log_record(const proto::LogRecord& record, proto::PersistentState& state) {
+  if (record.has_job()) apply_job_update(record, state);
+  if (!record.joined_worker_id().empty()) state.add_worker_ids(record.joined_worker_id());
+  for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
+    (*state.mutable_drained_incarnations())[worker_id] = incarnation;
+  }
+  if (!record.departed_worker_id().empty()) {
+    auto& ids = *state.mutable_worker_ids();
+    ids.erase(std::remove(ids.begin(), ids.end(), record.departed_worker_id()), ids.end());
+  }
+}
+
+const proto::JobRecord* find_job(const proto::PersistentState& state, std::string_view job_id) {
+  const auto match = std::find_if(state.jobs().rbegin(), state.jobs().rend(),
+                                  [&](const auto& job) { return job.job_id() == job_id; });
+  return match == state.jobs().rend() ? nullptr : &*match;
+}
+
+proto::Phase get_phase(const proto::JobRecord& job) {
+  if (job.released()) return proto::DONE;
+  if (!job.has_plan()) return proto::PLAN;
+  if (!job.has_partitioning()) return proto::SAMPLE;
+  const auto range_count = static_cast<int>(job.plan().range_count());
+  if (job.ranges_size() < range_count) return proto::MAP;
+  return job.accepted_files_size() < range_count ? proto::REDUCE : proto::COMMIT;
+}
+
+}  // namespace rangesort

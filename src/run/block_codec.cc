@@ -1,0 +1,121 @@
+#include "run/block_codec.h"
+
+#include <lz4.h>
+
+#include <cstring>
+
+#include "run/block_hash.h"
+#include "run/column_codec.h"
+
+namespace rangesort {
+namespace {
+
+struct StoredHeader {
+  uint64_t checksum;  // Of the rest of the block.
+  uint32_t record_count;
+  uint32_t payload_bytes : 24;
+  uint32_t codec : 8;
+};
+static_assert(sizeof(StoredHeader) == kBlockHeaderBytes);
+
+uint64_t compute_block_checksum(std::span<const std::byte> block, const BlockAddress& address) {
+  return hash_with_context(block.subspan(sizeof(uint64_t)),
+                           {address.plan_hash, address.run_id, address.first_ordinal});
+}
+
+// Returns the size of the payload, or 0 if it exceeds `output`.
+size_t compress_records(std::span<const std::byte> records, uint32_t record_size, BlockCodec codec,
+                        std::span<std::byte> output, std::span<std::byte> workspace) {
+  if (codec == BlockCodec::kNone) return 0;
+  if (codec == BlockCodec::kFast) return compress_columns(records, record_size, output, workspace);
+  return LZ4_compress_default(reinterpret_cast<const char*>(records.data()),
+                              reinterpret_cast<char*>(output.data()), records.size(),
+                              output.size());
+}
+
+// Returns whether `payload` is valid and fills `records` exactly.
+bool decompress_records(std::span<const std::byte> payload, uint32_t record_size, BlockCodec codec,
+                        std::span<std::byte> records, std::span<std::byte> workspace) {
+  if (codec == BlockCodec::kNone) {
+    std::memcpy(records.data(), payload.data(), records.size());
+    return true;
+  }
+  if (codec == BlockCodec::kFast) {
+    return decompress_columns(payload, record_size, records, workspace);
+  }
+  return LZ4_decompress_safe(reinterpret_cast<const char*>(payload.data()),
+                             reinterpret_cast<char*>(records.data()), payload.size(),
+                             records.size()) == static_cast<int>(records.size());
+}
+
+}  // namespace
+
+Result<BlockHeader> parse_block_header(std::span<const std::byte> bytes, uint32_t record_size) {
+  if (bytes.size() < kBlockHeaderBytes) {
+    return make_error(StatusCode::kDataLoss, "truncated block header: size_bytes={}", bytes.size());
+  }
+  StoredHeader stored;
+  std::memcpy(&stored, bytes.data(), sizeof stored);
+  const uint32_t payload_bytes = stored.payload_bytes;
+  const auto codec = static_cast<BlockCodec>(stored.codec);
+  const uint64_t record_bytes = uint64_t{stored.record_count} * record_size;
+  const bool is_size_valid =
+      codec == BlockCodec::kNone ? payload_bytes == record_bytes : payload_bytes < record_bytes;
+  if (codec > BlockCodec::kStrong || record_bytes == 0 || record_bytes > kMaxBlockRecordBytes ||
+      !is_size_valid) {
+    return make_error(
+        StatusCode::kDataLoss,
+        "invalid block header: record_count={} record_size={} payload_bytes={} codec={}",
+        stored.record_count, record_size, payload_bytes, static_cast<int>(codec));
+  }
+  return BlockHeader{stored.record_count, static_cast<uint32_t>(kBlockHeaderBytes + payload_bytes),
+                     codec};
+}
+
+BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_size,
+                         const BlockAddress& address, BlockCodec codec, std::span<std::byte> output,
+                         std::span<std::byte> workspace) {
+  RS_CHECK(!records.empty() && records.size() <= kMaxBlockRecordBytes);
+  RS_CHECK(output.size() >= kBlockHeaderBytes + records.size());
+  const std::span<std::byte> payload = output.subspan(kBlockHeaderBytes);
+  size_t payload_bytes = compress_records(records, record_size, codec,
+                                          payload.first(records.size() * 7 / 8), workspace);
+  if (payload_bytes == 0) {
+    codec = BlockCodec::kNone;
+    payload_bytes = records.size();
+    std::memcpy(payload.data(), records.data(), payload_bytes);
+  }
+  const std::span<std::byte> block = output.first(kBlockHeaderBytes + payload_bytes);
+  StoredHeader stored = {0, static_cast<uint32_t>(records.size() / record_size),
+                         static_cast<uint32_t>(payload_bytes), static_cast<uint32_t>(codec)};
+  std::memcpy(block.data(), &stored, sizeof stored);
+  stored.checksum = compute_block_checksum(block, address);
+  std::memcpy(block.data(), &stored.checksum, sizeof stored.checksum);
+  return {stored.record_count, static_cast<uint32_t>(block.size()), codec};
+}
+
+Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t record_size,
+                                 const BlockAddress& address, std::span<std::byte> output,
+                                 std::span<std::byte> workspace) {
+  RS_ASSIGN_OR_RETURN(const BlockHeader header, parse_block_header(bytes, record_size));
+  const auto make_block_error = [&](std::string_view reason) {
+    return make_error(
+        StatusCode::kDataLoss, "{}: run_id={} first_ordinal={} record_count={} block_bytes={}",
+        reason, address.run_id, address.first_ordinal, header.record_count, header.block_bytes);
+  };
+  if (header.block_bytes > bytes.size()) return make_block_error("truncated block");
+  const std::span<const std::byte> block = bytes.first(header.block_bytes);
+  const uint64_t checksum = compute_block_checksum(block, address);
+  if (std::memcmp(block.data(), &checksum, sizeof checksum) != 0) {
+    return make_block_error("block checksum mismatch");
+  }
+  const size_t record_bytes = size_t{header.record_count} * record_size;
+  if (record_bytes > output.size()) return make_block_error("block has more records than expected");
+  if (!decompress_records(block.subspan(kBlockHeaderBytes), record_size, header.codec,
+                          output.first(record_bytes), workspace)) {
+    return make_block_error("invalid compressed block");
+  }
+  return header;
+}
+
+}  // namespace rangesort

@@ -1,0 +1,59 @@
+// A block is a header followed by the possibly compressed bytes of consecutive records of one run.
+// Run files store blocks, and holders send them unchanged. See docs/run-format.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/sizes.h"
+#include "base/status.h"
+
+namespace rangesort {
+
+inline constexpr size_t kBlockHeaderBytes = 16;
+inline constexpr size_t kMaxBlockRecordBytes = 64 * kKiB;  // Before compression.
+inline constexpr size_t kMaxBlockBytes = kBlockHeaderBytes + kMaxBlockRecordBytes;
+// Size of the `workspace` arguments below, which must be 8-byte aligned. Their content need not be
+// preserved between calls.
+inline constexpr size_t kCodecWorkspaceBytes = 192 * kKiB;
+
+// In order of CPU cost.
+enum class BlockCodec : uint8_t {
+  kNone = 0,
+  kFast = 1,    // column_codec.h: for fields at fixed offsets.
+  kStrong = 2,  // LZ4: finds repetitions at any offset, as in free text.
+};
+
+// The position of a block. It is not stored but seeds the checksum, so that a block fails
+// verification at any other position.
+struct BlockAddress {
+  uint64_t plan_hash = 0;
+  uint32_t run_id = 0;
+  uint64_t first_ordinal = 0;
+};
+
+struct BlockHeader {
+  uint32_t record_count = 0;  // At least 1.
+  uint32_t block_bytes = 0;   // Header included; at most kMaxBlockBytes.
+  BlockCodec codec = BlockCodec::kNone;
+};
+
+// Parses and bounds the header at the start of `bytes`, without verifying the checksum. Returns
+// kDataLoss if it is invalid or if `bytes` is shorter than kBlockHeaderBytes.
+Result<BlockHeader> parse_block_header(std::span<const std::byte> bytes, uint32_t record_size);
+
+// Encodes `records` (1 record to kMaxBlockRecordBytes) into `output`, which holds at least
+// kBlockHeaderBytes + records.size(). Uses BlockCodec::kNone if `codec` saves too little.
+BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_size,
+                         const BlockAddress& address, BlockCodec codec, std::span<std::byte> output,
+                         std::span<std::byte> workspace);
+
+// Verifies the block at the start of `bytes` and writes its records to the start of `output`,
+// modifying no byte after them. Returns kDataLoss if the block is truncated, corrupt or not the one
+// at `address`, or if its records exceed `output`.
+Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t record_size,
+                                 const BlockAddress& address, std::span<std::byte> output,
+                                 std::span<std::byte> workspace);
+
+}  // namespace rangesort

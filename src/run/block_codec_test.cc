@@ -1,0 +1,114 @@
+#include "run/block_codec.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "run/block_encoder.h"
+#include "run/column_codec.h"
+#include "sort/test_records.h"
+
+namespace rangesort::test_records {
+namespace {
+
+// Each field of up to `max_field_size` bytes has `value_count` values that differ in
+// `varying_bits`.
+Bytes make_field_records(size_t record_size, size_t record_count, size_t max_field_size,
+                         size_t value_count, uint8_t varying_bits, Random& random) {
+  Bytes values(value_count * record_size);
+  for (std::byte& value : values) value = static_cast<std::byte>((random() & varying_bits) ^ 0xa5);
+  Bytes records(record_count * record_size);
+  for (size_t offset = 0, size = 0; offset < record_size; offset += size) {
+    size = std::min(1 + random() % max_field_size, record_size - offset);
+    for (size_t row = 0; row < record_count; ++row) {
+      std::copy_n(&values[random() % value_count * record_size + offset], size,
+                  &records[row * record_size + offset]);
+    }
+  }
+  return records;
+}
+
+TEST(BlockCodecTest, DecodesWhatEveryCodecEncodes) {
+  std::map<BlockCodec, int> block_counts;
+  for (uint64_t seed = 0; seed < 1500; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    const auto record_size = choose_value<size_t>(random, {1, 7, 8, 9, 15, 16, 100, 4096, 65536});
+    const size_t capacity = kMaxBlockRecordBytes / record_size;
+    const auto count = choose_value<size_t>(random, {1, capacity, 1 + random() % capacity});
+    const Bytes records =
+        make_field_records(record_size, count, 50, 1 + (count >> random() % 14),
+                           choose_value<uint8_t>(random, {0xff, 0x7f, 0x0f, 0x81}), random);
+    const BlockAddress address = {random(), 1, random()};
+    for (const BlockCodec codec : {BlockCodec::kNone, BlockCodec::kFast, BlockCodec::kStrong}) {
+      const auto encode_records = [&](std::byte initial_value) {
+        Bytes workspace(kCodecWorkspaceBytes, initial_value);
+        Bytes block(kBlockHeaderBytes + records.size(), initial_value);
+        block.resize(
+            encode_block(records, record_size, address, codec, block, workspace).block_bytes);
+        return block;
+      };
+      const Bytes block = encode_records(std::byte{0});
+      EXPECT_TRUE(block == encode_records(std::byte{0xff}));
+      Bytes workspace(kCodecWorkspaceBytes);
+      Bytes expected = records;
+      expected.resize(records.size() + 16, std::byte{0x33});
+      Bytes decoded(expected.size(), std::byte{0x33});
+      ++block_counts[decode_block(block, record_size, address, decoded, workspace).value().codec];
+      EXPECT_TRUE(decoded == expected);
+    }
+  }
+  EXPECT_GT(block_counts[BlockCodec::kFast], 300);
+  EXPECT_GT(block_counts[BlockCodec::kStrong], 300);
+}
+
+TEST(BlockCodecTest, RefusesOtherAddressAndSmallOutput) {
+  Bytes records(1000);
+  Bytes block(kMaxBlockBytes);
+  Bytes workspace(kCodecWorkspaceBytes);
+  encode_block(records, 100, {1, 2, 3}, BlockCodec::kFast, block, workspace);
+  for (const BlockAddress address : {BlockAddress{0, 2, 3}, {1, 0, 3}, {1, 2, 0}}) {
+    EXPECT_TRUE(absl::IsDataLoss(decode_block(block, 100, address, records, workspace).status()));
+  }
+  EXPECT_TRUE(decode_block(block, 100, {1, 2, 3}, records, workspace).ok());
+  records.pop_back();
+  EXPECT_TRUE(absl::IsDataLoss(decode_block(block, 100, {1, 2, 3}, records, workspace).status()));
+}
+
+TEST(ColumnCodecTest, RefusesPayloadOfAnyOtherSize) {
+  Random random(1);
+  Bytes records = make_field_records(20, 100, 10, 5, 0xff, random);
+  Bytes payload(records.size());
+  Bytes workspace(kCodecWorkspaceBytes);
+  const size_t payload_bytes = compress_columns(records, 20, payload, workspace);
+  for (size_t size = 0; size <= payload.size(); ++size) {
+    EXPECT_EQ(decompress_columns(std::span(payload).first(size), 20, records, workspace),
+              size == payload_bytes)
+        << "size=" << size;
+  }
+}
+
+TEST(BlockEncoderTest, FollowsChangesOfContentUpToMaxCodec) {
+  Random random(1);
+  // The text repeats at a period that no column shares.
+  const Bytes text = make_field_records(601, 100, 1, 1, 0xff, random);
+  const std::pair<Bytes, BlockCodec> phases[] = {
+      {make_field_records(100, 600, 1, 600, 0xff, random), BlockCodec::kNone},
+      {make_field_records(100, 600, 30, 8, 0xff, random), BlockCodec::kFast},
+      {text, BlockCodec::kStrong},
+      {make_field_records(100, 600, 1, 600, 0x0f, random), BlockCodec::kFast},
+  };
+  Bytes block(kMaxBlockBytes);
+  Bytes workspace(kCodecWorkspaceBytes);
+  for (const BlockCodec max_codec : {BlockCodec::kNone, BlockCodec::kFast, BlockCodec::kStrong}) {
+    BlockEncoder encoder(100, max_codec, workspace);
+    for (const auto& [records, best_codec] : phases) {
+      for (int index = 0; index < 100; ++index) encoder.encode_records(records, {}, block);
+      EXPECT_EQ(encoder.encode_records(records, {}, block).codec,
+                best_codec <= max_codec ? best_codec : BlockCodec::kNone);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rangesort::test_records

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "run/block_codec.h"
+
+namespace rangesort {
+
+// Nanoseconds to write, read and transfer one byte of a block. See journal/block-compression.md.
+inline constexpr double kDefaultStoredByteCost = 4.0;
+inline constexpr double kInMemoryStoredByteCost = 1.0;  // It reaches neither disk nor network.
+
+// Encodes the blocks of one run with the codec that suits its records, as measured on occasional
+// probe blocks. Not thread-safe.
+class BlockEncoder {
+ public:
+  // Uses no codec above `max_codec`. `workspace` is as in block_codec.h and outlives the encoder.
+  BlockEncoder(uint32_t record_size, BlockCodec max_codec, std::span<std::byte> workspace,
+               double stored_byte_cost = kDefaultStoredByteCost)
+      : record_size_(record_size),
+        max_codec_(max_codec),
+        workspace_(workspace),
+        stored_byte_cost_(stored_byte_cost) {}
+
+  // As encode_block.
+  BlockHeader encode_records(std::span<const std::byte> records, const BlockAddress& address,
+                             std::span<std::byte> output);
+
+ private:
+  uint32_t record_size_;
+  BlockCodec max_codec_;
+  std::span<std::byte> workspace_;
+  double stored_byte_cost_;
+  BlockCodec codec_ = BlockCodec::kNone;
+  uint64_t record_bytes_ = 0;
+  uint64_t next_probe_offset_ = 0;
+};
+
+}  // namespace rangesort

@@ -1,0 +1,236 @@
+#include "run/column_codec.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "run/block_codec.h"
+#include "sort/extract_bits.h"
+
+namespace rangesort {
+namespace {
+
+constexpr size_t kWordBytes = sizeof(uint64_t);
+constexpr size_t kMaxRecordCount = kMaxBlockRecordBytes / kWordBytes;
+// The widest field that one word holds at any bit offset. Wider fields are stored as whole words.
+constexpr int kMaxPackedBits = 56;
+constexpr int kHashBits = 13;
+constexpr size_t kIndexesPerWord = kWordBytes / sizeof(uint16_t);
+
+struct [[gnu::packed]] ColumnHeader {
+  uint64_t constant_bits;
+  uint64_t varying_mask;
+  uint16_t dictionary_size;  // 0 if the column stores a value for each record.
+
+  int get_value_bits() const { return std::popcount(varying_mask); }
+  int get_index_bits() const {
+    return dictionary_size == 0 ? 0 : std::bit_width(dictionary_size - 1U);
+  }
+  size_t get_value_count(size_t record_count) const {
+    return dictionary_size == 0 ? record_count : dictionary_size;
+  }
+  size_t get_value_bytes(size_t record_count) const {
+    return divide_rounding_up(get_value_count(record_count) * get_value_bits(), 8);
+  }
+  size_t get_column_bytes(size_t record_count) const {
+    return sizeof(ColumnHeader) + get_value_bytes(record_count) +
+           divide_rounding_up(record_count * get_index_bits(), 8);
+  }
+};
+
+struct Workspace {
+  std::array<uint64_t, kMaxRecordCount> values;
+  std::array<uint16_t, kMaxRecordCount + 512> indexes;
+  std::array<uint64_t, kMaxRecordCount> dictionary;
+  std::array<uint16_t, size_t{1} << kHashBits> first_row_by_hash;
+};
+static_assert(sizeof(Workspace) <= kCodecWorkspaceBytes);
+
+Workspace& construct_workspace(std::span<std::byte> bytes) {
+  RS_CHECK(bytes.size() >= sizeof(Workspace));
+  return *new (bytes.data()) Workspace;
+}
+
+uint64_t load_word(const void* bytes) {
+  uint64_t word = 0;
+  std::memcpy(&word, bytes, sizeof word);
+  return word;
+}
+
+void store_word(std::byte* bytes, uint64_t word) { std::memcpy(bytes, &word, sizeof word); }
+
+size_t hash_value(uint64_t value) { return value * 0x9e3779b97f4a7c15 >> (64 - kHashBits); }
+
+// Concatenates the `mask` bits of `count` words. May modify a word after the result.
+void pack_words(const void* words, size_t count, uint64_t mask, std::byte* output) {
+  const unsigned width = std::popcount(mask);
+  if (width == 0) return;
+  if (width == 64) {
+    std::memcpy(output, words, count * kWordBytes);
+    return;
+  }
+  const auto* input = static_cast<const std::byte*>(words);
+  uint64_t pending_bits = 0;
+  unsigned pending_count = 0;
+  for (size_t index = 0; index < count; ++index) {
+    pending_bits |= extract_bits(load_word(input + index * kWordBytes), mask) << pending_count;
+    store_word(output, pending_bits);
+    pending_count += width;
+    output += pending_count / 8;
+    pending_bits >>= pending_count & ~7U;
+    pending_count %= 8;
+  }
+}
+
+// Stores convert(field) every `stride` bytes for `count` fields of `width` bits. The argument of
+// `convert` has arbitrary bits above the field. May read a word after the fields.
+template <typename Convert>
+void unpack_fields(const std::byte* input, size_t count, size_t width, std::byte* output,
+                   size_t stride, Convert convert) {
+#pragma GCC unroll 4
+  for (size_t index = 0; index < count; ++index) {
+    const size_t bit_offset = index * width;
+    store_word(output + index * stride,
+               convert(load_word(input + bit_offset / 8) >> bit_offset % 8));
+  }
+}
+
+// Fills `values` and `first_row_by_hash`, and returns the mask of the bits that vary.
+uint64_t load_column(const std::byte* column, size_t record_size, size_t record_count,
+                     uint64_t column_mask, Workspace& workspace) {
+  uint64_t any_bits = 0;
+  uint64_t common_bits = UINT64_MAX;
+#pragma GCC unroll 4
+  for (size_t row = record_count; row-- > 0;) {
+    const uint64_t value = load_word(column + row * record_size) & column_mask;
+    workspace.values[row] = value;
+    workspace.first_row_by_hash[hash_value(value)] = row;
+    any_bits |= value;
+    common_bits &= value;
+  }
+  return any_bits ^ common_bits;
+}
+
+// Fills `dictionary` and `indexes`, and returns the dictionary's size. The hash table is complete
+// and read-only here, so iterations overlap. A value that loses a hash collision is stored again.
+size_t build_dictionary(size_t record_count, Workspace& workspace) {
+  size_t size = 0;
+#pragma GCC unroll 4
+  for (size_t row = 0; row < record_count; ++row) {
+    const uint64_t value = workspace.values[row];
+    const size_t first_row = workspace.first_row_by_hash[hash_value(value)];
+    workspace.dictionary[size] = value;
+    workspace.indexes[row] = size;
+    if (workspace.values[first_row] != value) [[unlikely]] {
+      ++size;
+      continue;
+    }
+    workspace.indexes[row] = workspace.indexes[first_row];
+    size += static_cast<size_t>(first_row == row);
+  }
+  return size;
+}
+
+// Extrapolates from the last rows, where new values are rarest, so the result tends to be low.
+size_t estimate_dictionary_size(size_t record_count, const Workspace& workspace) {
+  const size_t sample_count = std::min<size_t>(record_count, 16);
+  size_t new_value_count = 0;
+  for (size_t row = record_count - sample_count; row < record_count; ++row) {
+    new_value_count +=
+        static_cast<size_t>(workspace.first_row_by_hash[hash_value(workspace.values[row])] == row);
+  }
+  return std::max<size_t>(2, new_value_count * record_count / sample_count);
+}
+
+// Builds the dictionary and returns its size, or returns 0 if the column is smaller without one.
+size_t choose_dictionary_size(ColumnHeader header, size_t record_count, Workspace& workspace) {
+  const size_t plain_bytes = header.get_column_bytes(record_count);
+  header.dictionary_size = estimate_dictionary_size(record_count, workspace);
+  if (header.get_column_bytes(record_count) >= plain_bytes) return 0;
+  header.dictionary_size = build_dictionary(record_count, workspace);
+  return header.get_column_bytes(record_count) >= plain_bytes ? 0 : header.dictionary_size;
+}
+
+// The last column's word ends with the record, so it may overlap the previous column.
+size_t get_word_offset(size_t column_index, size_t record_size) {
+  return std::min(column_index * kWordBytes, record_size - kWordBytes);
+}
+
+}  // namespace
+
+size_t compress_columns(std::span<const std::byte> records, uint32_t record_size,
+                        std::span<std::byte> output, std::span<std::byte> workspace) {
+  if (record_size < kWordBytes) return 0;
+  Workspace& arrays = construct_workspace(workspace);
+  const size_t record_count = records.size() / record_size;
+  size_t size_bytes = 0;
+  for (size_t column = divide_rounding_up(record_size, kWordBytes); column-- > 0;) {
+    const size_t offset = get_word_offset(column, record_size);
+    uint64_t varying_mask = load_column(&records[offset], record_size, record_count,
+                                        UINT64_MAX << 8 * (column * kWordBytes - offset), arrays);
+    if (std::popcount(varying_mask) > kMaxPackedBits) varying_mask = UINT64_MAX;
+    ColumnHeader header = {arrays.values[0] & ~varying_mask, varying_mask, 0};
+    header.dictionary_size = choose_dictionary_size(header, record_count, arrays);
+    const size_t end = size_bytes + header.get_column_bytes(record_count);
+    if (end + kWordBytes > output.size()) return 0;
+    std::memcpy(&output[size_bytes], &header, sizeof header);
+    std::byte* values = &output[size_bytes + sizeof header];
+    if (header.dictionary_size == 0) {
+      pack_words(arrays.values.data(), record_count, varying_mask, values);
+    } else {
+      pack_words(arrays.dictionary.data(), header.dictionary_size, varying_mask, values);
+      std::fill_n(&arrays.indexes[record_count], kIndexesPerWord, 0);
+      pack_words(arrays.indexes.data(), divide_rounding_up(record_count, kIndexesPerWord),
+                 ((uint64_t{1} << header.get_index_bits()) - 1) * 0x0001'0001'0001'0001,
+                 values + header.get_value_bytes(record_count));
+    }
+    size_bytes = end;
+  }
+  store_word(&output[size_bytes], 0);
+  return size_bytes + kWordBytes;
+}
+
+bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size,
+                        std::span<std::byte> records, std::span<std::byte> workspace) {
+  if (record_size < kWordBytes) return false;
+  Workspace& arrays = construct_workspace(workspace);
+  uint64_t* const dictionary = arrays.dictionary.data();
+  // Strided stores are slow if they miss the cache, so the records are assembled in the workspace.
+  auto* const decoded = reinterpret_cast<std::byte*>(arrays.values.data());
+  const size_t record_count = records.size() / record_size;
+  for (size_t column = divide_rounding_up(record_size, kWordBytes); column-- > 0;) {
+    ColumnHeader header;
+    if (payload.size() < sizeof header) return false;
+    std::memcpy(&header, payload.data(), sizeof header);
+    const int value_bits = header.get_value_bits();
+    const size_t column_bytes = header.get_column_bytes(record_count);
+    if ((value_bits > kMaxPackedBits && value_bits < 64) || header.dictionary_size > record_count ||
+        column_bytes + kWordBytes > payload.size()) {
+      return false;
+    }
+    const auto restore_value = [constant_bits = header.constant_bits,
+                                mask = header.varying_mask](uint64_t field) {
+      return deposit_bits(field, mask) | constant_bits;
+    };
+    const std::byte* values = &payload[sizeof header];
+    std::byte* output = decoded + get_word_offset(column, record_size);
+    if (header.dictionary_size == 0) {
+      unpack_fields(values, record_count, value_bits, output, record_size, restore_value);
+    } else {
+      unpack_fields(values, header.dictionary_size, value_bits,
+                    reinterpret_cast<std::byte*>(dictionary), kWordBytes, restore_value);
+      // Every index that fits its field has an entry, so none needs a bounds check.
+      const size_t index_mask = (size_t{1} << header.get_index_bits()) - 1;
+      std::fill(dictionary + header.dictionary_size, dictionary + index_mask + 1, 0);
+      unpack_fields(values + header.get_value_bytes(record_count), record_count,
+                    header.get_index_bits(), output, record_size,
+                    [=](uint64_t field) { return dictionary[field & index_mask]; });
+    }
+    payload = payload.subspan(column_bytes);
+  }
+  std::memcpy(records.data(), decoded, records.size());
+  return payload.size() == kWordBytes;
+}
+
+}  // namespace rangesort

@@ -1,0 +1,261 @@
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "base/aligned_buffer.h"
+#include "base/random_id.h"
+#include "run/run_reader.h"
+#include "run/run_writer.h"
+#include "sort/checksum.h"
+#include "sort/record_merger.h"
+#include "sort/test_records.h"
+
+namespace rangesort::test_records {
+namespace {
+
+constexpr uint32_t kRunId = 1;
+
+class RunFileTest : public testing::Test {
+ protected:
+  void TearDown() override { std::filesystem::remove(path_); }
+
+  size_t get_record_size() const { return plan_->layout.get_record_size(); }
+  size_t get_record_count() const { return records_.size() / get_record_size(); }
+
+  std::vector<Cut> make_random_cuts(size_t cut_count) {
+    std::vector<Cut> cuts(records_.empty() ? std::min<size_t>(cut_count, 1) : cut_count);
+    for (Cut& cut : cuts) {
+      if (records_.empty()) break;
+      const size_t ordinal = random_() % get_record_count();
+      cut = {plan_->layout.get_normalized_key(&records_[ordinal * get_record_size()]),
+             static_cast<uint32_t>(random_() % 3), ordinal};
+      if (random_() % 8 == 0) ++cut.key[random_() % cut.key.size()];
+    }
+    std::ranges::sort(cuts);
+    return cuts;
+  }
+
+  Result<RunSummary> write_file(BlockCodec codec, size_t declared_count) {
+    std::filesystem::remove(path_);
+    const std::span<const std::byte> slice = records_;
+    return write_run(*plan_,
+                     {.path = path_,
+                      .run_id = kRunId,
+                      .record_count = declared_count,
+                      .codec = codec,
+                      .use_direct_io = random_() % 8 == 0,
+                      .staging = staging_.get_span()},
+                     *make_record_merger(plan_->layout, {&slice, 1}));
+  }
+
+  void create_run(const RecordLayout& layout, size_t record_count, size_t cut_count,
+                  BlockCodec codec) {
+    plan_ = std::make_shared<RunPlan>(RunPlan{layout, random_(), {}});
+    records_ = make_random_records(layout, record_count, random_);
+    if (random_() % 2 == 0)
+      std::ranges::transform(records_, records_.begin(), [](std::byte value) {
+        return value > std::byte{8} ? std::byte{} : value;
+      });
+    records_ = sort_with_stable_sort(layout, records_);
+    plan_->partition_cuts = make_random_cuts(cut_count);
+    summary_ = write_file(codec, record_count).value();
+  }
+
+  void create_random_run(uint64_t seed) {
+    random_.seed(seed);
+    const RecordLayout layout = make_random_layout(random_);
+    create_run(layout, choose_record_count(layout, 10000, random_),
+               choose_value<size_t>(random_, {0, 1, 10, 300}),
+               choose_value(random_, {BlockCodec::kNone, BlockCodec::kFast, BlockCodec::kStrong}));
+  }
+
+  Result<std::unique_ptr<RunReader>> open_run() {
+    return RunReader::open(path_, plan_, kRunId, cache_);
+  }
+
+  // Does what a holder and a reducer do together.
+  Bytes transfer_slice(const RunReader& reader, const RunSlice& slice) {
+    Bytes blocks;
+    const auto append_edge = [&](const EdgeBlock& edge) {
+      Bytes block(kMaxBlockBytes);
+      block.resize(reader.read_edge_block(edge, block, workspace_).value());
+      blocks.insert(blocks.end(), block.begin(), block.end());
+    };
+    if (slice.head) append_edge(*slice.head);
+    Bytes body(slice.size_bytes);
+    EXPECT_EQ(pread(reader.get_file_descriptor(), body.data(), body.size(), slice.file_offset),
+              body.size());
+    blocks.insert(blocks.end(), body.begin(), body.end());
+    if (slice.tail) append_edge(*slice.tail);
+
+    Bytes records(slice.record_count * get_record_size());
+    size_t count = 0;
+    for (size_t offset = 0; offset < blocks.size();) {
+      const BlockHeader header =
+          decode_block(std::span(blocks).subspan(offset), get_record_size(),
+                       {plan_->plan_hash, kRunId, slice.first_ordinal + count},
+                       std::span(records).subspan(count * get_record_size()), workspace_)
+              .value();
+      offset += header.block_bytes;
+      count += header.record_count;
+    }
+    EXPECT_EQ(count, slice.record_count);
+    return records;
+  }
+
+  // Reads the footer, every index page and every block.
+  Status read_whole_file() {
+    RS_ASSIGN_OR_RETURN(const auto reader, open_run());
+    std::vector<Cut> samples;
+    RS_RETURN_IF_ERROR(reader->locate_cuts(plan_->partition_cuts, workspace_).status());
+    return reader->sample_records(0, get_record_count(), 1, samples, workspace_).status();
+  }
+
+  void flip_bit(size_t offset) {
+    std::fstream file(path_, std::ios::in | std::ios::out | std::ios::binary);
+    const int value = file.seekg(offset).get();
+    file.seekp(offset).put(static_cast<char>(value ^ (1 << offset % 8)));
+  }
+
+  const std::string path_ = testing::TempDir() + "run-" + generate_random_id();
+  const RecordLayout small_layout_ = RecordLayout::parse("0:4", 10).value();
+  Random random_{1};
+  AlignedBuffer staging_ = AlignedBuffer::allocate(kMiB).value();
+  Bytes workspace_ = Bytes(kRunWorkspaceBytes);
+  RunIndexCache cache_{16 * kKiB};
+  std::shared_ptr<RunPlan> plan_;
+  Bytes records_;
+  RunSummary summary_;
+};
+
+TEST_F(RunFileTest, ScanAndSamplesMatchWrittenRecords) {
+  for (uint64_t seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    create_random_run(seed);
+    const auto reader = open_run().value();
+    const RunSummary expected = {kRunId, get_record_count(),
+                                 compute_record_checksum(records_, get_record_size()),
+                                 std::filesystem::file_size(path_)};
+    EXPECT_EQ(summary_, expected);
+    EXPECT_EQ(reader->get_summary(), expected);
+    EXPECT_LE(summary_.stored_bytes, get_max_run_file_bytes(*plan_, get_record_count()));
+
+    Bytes scanned;
+    Bytes buffer(kMaxBlockRecordBytes);
+    for (BlockBoundary cursor;;) {
+      const auto records = reader->read_next_block(cursor, buffer, workspace_).value();
+      if (records.empty()) break;
+      scanned.insert(scanned.end(), records.begin(), records.end());
+    }
+    EXPECT_TRUE(scanned == records_);
+
+    const auto stride = choose_value<uint64_t>(random_, {1, 7, 1000});
+    const uint64_t end_ordinal = random_() % (get_record_count() + 1);
+    uint64_t ordinal = random_() % (get_record_count() + 1);
+    std::vector<Cut> samples;
+    const auto distance = reader->sample_records(ordinal, end_ordinal, stride, samples, workspace_);
+    std::vector<Cut> expected_samples;
+    for (; ordinal < end_ordinal; ordinal += stride) {
+      expected_samples.push_back(
+          {plan_->layout.get_normalized_key(&records_[ordinal * get_record_size()]), kRunId,
+           ordinal});
+    }
+    EXPECT_EQ(samples, expected_samples);
+    EXPECT_EQ(distance.value(), ordinal - end_ordinal);
+  }
+}
+
+TEST_F(RunFileTest, SlicesBetweenAnyCutsHoldExactlyTheirRecords) {
+  for (uint64_t seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    create_random_run(seed);
+    const auto reader = open_run().value();
+    std::vector<Cut> cuts = make_random_cuts(choose_value<size_t>(random_, {1, 5, 60}));
+    std::ranges::sample(plan_->partition_cuts, std::back_inserter(cuts), 5, random_);
+    std::ranges::sort(cuts);
+    std::vector<RunPosition> positions = reader->locate_cuts(cuts, workspace_).value();
+    for (size_t index = 0; index < cuts.size(); ++index) {
+      const size_t expected =
+          count_records_left_of_cut(plan_->layout, records_, kRunId, 0, cuts[index]);
+      EXPECT_EQ(positions[index].ordinal, expected);
+      EXPECT_EQ(reader->locate_cut(cuts[index], workspace_).value().ordinal, expected);
+    }
+    for (size_t index = 0; index < plan_->partition_cuts.size(); ++index) {
+      EXPECT_EQ(reader->locate_partition_cut(index).value().ordinal,
+                count_records_left_of_cut(plan_->layout, records_, kRunId, 0,
+                                          plan_->partition_cuts[index]));
+    }
+    positions.push_back(reader->get_end_position());
+    Bytes transferred;
+    RunPosition lower = reader->get_begin_position();
+    for (const RunPosition& upper : positions) {
+      const Bytes records = transfer_slice(*reader, get_run_slice(lower, upper));
+      transferred.insert(transferred.end(), records.begin(), records.end());
+      EXPECT_TRUE(reader->verify_blocks(lower, upper, workspace_).ok());
+      lower = upper;
+    }
+    EXPECT_TRUE(transferred == records_);
+    EXPECT_LE(cache_.get_used_bytes(), 16 * kKiB);
+  }
+}
+
+TEST_F(RunFileTest, WritesIndexLargerThanStaging) {
+  create_run(small_layout_, 30000, 40000, BlockCodec::kNone);
+  EXPECT_TRUE(read_whole_file().ok());
+}
+
+TEST_F(RunFileTest, LocatesKnownCutsWithoutReadingFile) {
+  create_run(small_layout_, 20000, 20, BlockCodec::kNone);
+  const auto reader = open_run().value();
+  const Cut cut = make_random_cuts(1).front();
+  const uint64_t ordinal = reader->locate_cut(cut, workspace_).value().ordinal;
+  std::filesystem::resize_file(path_, 0);
+  EXPECT_EQ(reader->locate_cut(cut, workspace_).value().ordinal, ordinal);
+  EXPECT_TRUE(reader->locate_cuts(plan_->partition_cuts, workspace_).ok());
+  EXPECT_EQ(reader->verify_blocks({}, reader->get_end_position(), workspace_).code(),
+            StatusCode::kDataLoss);
+}
+
+TEST_F(RunFileTest, DetectsCorruptionOfEveryByte) {
+  for (const BlockCodec codec : {BlockCodec::kNone, BlockCodec::kFast, BlockCodec::kStrong}) {
+    create_run(small_layout_, 200, 3, codec);
+    for (size_t offset = 0; offset < summary_.stored_bytes; ++offset) {
+      flip_bit(offset);
+      const Status status = read_whole_file();
+      ASSERT_EQ(status.code(), StatusCode::kDataLoss) << "offset=" << offset;
+      ASSERT_EQ(get_attached_path(status), path_);
+      flip_bit(offset);
+    }
+    EXPECT_TRUE(read_whole_file().ok());
+  }
+}
+
+TEST_F(RunFileTest, RefusesEveryTruncationAndAbsentFile) {
+  create_run(small_layout_, 100, 3, BlockCodec::kNone);
+  for (size_t size = summary_.stored_bytes; size-- > 0;) {
+    std::filesystem::resize_file(path_, size);
+    ASSERT_EQ(open_run().status().code(), StatusCode::kDataLoss) << "size=" << size;
+  }
+  std::filesystem::remove(path_);
+  EXPECT_EQ(open_run().status().code(), StatusCode::kNotFound);
+}
+
+TEST_F(RunFileTest, RefusesFileOfOtherRunOrPlan) {
+  create_run(small_layout_, 100, 3, BlockCodec::kNone);
+  EXPECT_EQ(RunReader::open(path_, plan_, kRunId + 1, cache_).status().code(),
+            StatusCode::kDataLoss);
+  ++plan_->plan_hash;
+  EXPECT_EQ(open_run().status().code(), StatusCode::kDataLoss);
+}
+
+TEST_F(RunFileTest, FailsIfSourceHasOtherRecordCount) {
+  create_run(small_layout_, 20000, 3, BlockCodec::kNone);
+  for (const size_t declared_count : {0, 19999, 20001}) {
+    EXPECT_EQ(write_file(BlockCodec::kNone, declared_count).status().code(), StatusCode::kInternal);
+    EXPECT_EQ(open_run().status().code(), StatusCode::kDataLoss);
+  }
+}
+
+}  // namespace
+}  // namespace rangesort::test_records

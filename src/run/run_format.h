@@ -1,0 +1,68 @@
+// The stored layout of a run file: blocks, index pages, footer. See docs/run-format.md.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/sizes.h"
+#include "run/block_hash.h"
+
+namespace rangesort {
+
+static_assert(std::endian::native == std::endian::little);
+
+inline constexpr std::array<char, 8> kRunMagic = {'R', 'S', 'O', 'R', 'T', 'R', 'U', 'N'};
+inline constexpr uint32_t kRunFormatVersion = 1;
+inline constexpr size_t kEntriesPerIndexPage = 64;
+
+// The start of a block, or the end of the last block.
+struct BlockBoundary {
+  uint64_t ordinal = 0;
+  uint64_t file_offset = 0;
+
+  bool operator==(const BlockBoundary&) const = default;
+};
+
+// The index has one entry for each partition cut, then one for the end of each block.
+struct IndexPage {
+  std::array<BlockBoundary, kEntriesPerIndexPage> entries{};
+  uint64_t checksum = 0;
+};
+
+struct RunFooter {
+  uint64_t plan_hash = 0;
+  uint64_t record_count = 0;
+  uint64_t record_checksum = 0;
+  uint64_t index_offset = 0;
+  uint64_t block_count = 0;
+  uint32_t cut_count = 0;
+  uint32_t run_id = 0;
+  uint32_t record_size = 0;
+  uint32_t format_version = kRunFormatVersion;
+  std::array<char, 8> magic = kRunMagic;
+  uint64_t checksum = 0;
+};
+static_assert(sizeof(IndexPage) == 1032 && sizeof(RunFooter) == 72);
+
+inline uint64_t compute_footer_checksum(const RunFooter& footer) {
+  return hash_with_context(
+      std::as_bytes(std::span(&footer, 1)).first(offsetof(RunFooter, checksum)),
+      {kRunFormatVersion});
+}
+
+// The footer's checksum binds a page to its file.
+inline uint64_t compute_page_checksum(const IndexPage& page, uint64_t page_index,
+                                      const RunFooter& footer) {
+  return hash_with_context(std::as_bytes(std::span(page.entries)), {footer.checksum, page_index});
+}
+
+// Returns the size of the index and the footer.
+constexpr uint64_t get_trailer_bytes(uint64_t index_entry_count) {
+  return divide_rounding_up(index_entry_count, kEntriesPerIndexPage) * sizeof(IndexPage) +
+         sizeof(RunFooter);
+}
+
+}  // namespace rangesort

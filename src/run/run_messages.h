@@ -1,0 +1,17 @@
+#pragma once
+
+#include "proto/job.pb.h"
+#include "run/run_plan.h"
+
+namespace rangesort {
+
+inline proto::RunSummary make_run_message(const RunSummary& summary) {
+  proto::RunSummary message;
+  message.set_run_id(summary.run_id);
+  message.set_record_count(summary.record_count);
+  message.set_checksum(summary.checksum);
+  message.set_stored_bytes(summary.stored_bytes);
+  return message;
+}
+
+}  // namespace rangesort

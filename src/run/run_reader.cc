@@ -1,0 +1,346 @@
+#include "run/run_reader.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <numeric>
+
+#include "base/aligned_buffer.h"
+
+namespace rangesort {
+namespace {
+
+std::atomic<uint64_t> next_cache_id = 0;
+
+template <typename T>
+std::span<std::byte> get_object_bytes(T& object) {
+  return std::as_writable_bytes(std::span(&object, 1));
+}
+
+RunIndexCache::Key make_page_key(uint64_t cache_id, uint64_t page_index) {
+  return {2 * cache_id, page_index, 0};
+}
+
+RunIndexCache::Key make_cut_key(uint64_t cache_id, const Cut& cut) {
+  const std::string bytes = fmt::format("{} {} {}", cut.run_id, cut.ordinal, cut.key);
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return {2 * cache_id + 1, hash.low64, hash.high64};
+}
+
+RunPosition make_position(const BlockBoundary& boundary) {
+  return {boundary.ordinal, boundary, boundary};
+}
+
+}  // namespace
+
+struct RunReader::DecodedBlock {
+  BlockBoundary begin;
+  BlockBoundary end;
+  BlockCodec codec;
+  std::span<const std::byte> records;
+};
+
+struct RunReader::CutSearch {
+  const Cut* cut;
+  size_t partition_index;
+  RunPosition* position;
+};
+
+RunSlice get_run_slice(const RunPosition& lower, const RunPosition& upper) {
+  RunSlice slice{.first_ordinal = lower.ordinal};
+  if (upper.ordinal <= lower.ordinal) return slice;
+  slice.record_count = upper.ordinal - lower.ordinal;
+  if (lower.ordinal < lower.block_end.ordinal) {
+    slice.head = {lower.block_begin, lower.block_end, lower.ordinal,
+                  std::min(upper.ordinal, lower.block_end.ordinal)};
+  }
+  if (upper.ordinal <= lower.block_end.ordinal) return slice;
+  slice.file_offset = lower.block_end.file_offset;
+  slice.size_bytes = upper.block_begin.file_offset - slice.file_offset;
+  if (upper.block_begin.ordinal < upper.ordinal) {
+    slice.tail = {upper.block_begin, upper.block_end, upper.block_begin.ordinal, upper.ordinal};
+  }
+  return slice;
+}
+
+RunReader::RunReader(std::string path, FileDescriptor file, std::shared_ptr<const RunPlan> plan,
+                     RunIndexCache& cache)
+    : path_(std::move(path)),
+      file_(std::move(file)),
+      plan_(std::move(plan)),
+      cache_(cache),
+      cache_id_(next_cache_id++) {}
+
+Result<std::unique_ptr<RunReader>> RunReader::open(const std::string& path,
+                                                   std::shared_ptr<const RunPlan> plan,
+                                                   uint32_t run_id, RunIndexCache& cache) {
+  FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) return make_errno_error(errno, "open", path);
+  std::unique_ptr<RunReader> reader(new RunReader(path, std::move(file), std::move(plan), cache));
+  RS_RETURN_IF_ERROR(reader->read_footer(run_id));
+  return reader;
+}
+
+Status RunReader::annotate_error(const Status& status) const {
+  return attach_path(make_error(status.code(), "path={}: {}", path_, get_message(status)), path_);
+}
+
+Status RunReader::read_footer(uint32_t run_id) {
+  struct stat file_status {};
+  if (fstat(file_.get(), &file_status) != 0) return make_errno_error(errno, "fstat", path_);
+  const uint64_t file_bytes = file_status.st_size;
+  const auto make_footer_error = [&](const std::string& reason) {
+    return annotate_error(
+        make_error(StatusCode::kDataLoss, "size_bytes={}: {}", file_bytes, reason));
+  };
+  if (file_bytes < sizeof footer_) return make_footer_error("run file has no footer");
+  RS_RETURN_IF_ERROR(read_bytes(file_bytes - sizeof footer_, get_object_bytes(footer_)));
+  if (footer_.magic != kRunMagic) return make_footer_error("run file has no footer");
+  if (footer_.format_version != kRunFormatVersion) {
+    return make_footer_error(fmt::format("format_version={} differs from supported version {}",
+                                         footer_.format_version, kRunFormatVersion));
+  }
+  if (footer_.checksum != compute_footer_checksum(footer_)) {
+    return make_footer_error("footer checksum mismatch");
+  }
+  if (footer_.plan_hash != plan_->plan_hash || footer_.run_id != run_id ||
+      footer_.record_size != plan_->layout.get_record_size() ||
+      footer_.cut_count != plan_->partition_cuts.size()) {
+    return make_footer_error(fmt::format(
+        "file has plan_hash={:016x} run_id={} record_size={} cut_count={}, expected {:016x} {} {} "
+        "{}",
+        footer_.plan_hash, footer_.run_id, footer_.record_size, footer_.cut_count, plan_->plan_hash,
+        run_id, plan_->layout.get_record_size(), plan_->partition_cuts.size()));
+  }
+  if (footer_.index_offset > file_bytes || footer_.block_count > footer_.index_offset ||
+      file_bytes - footer_.index_offset !=
+          get_trailer_bytes(footer_.cut_count + footer_.block_count)) {
+    return make_footer_error(fmt::format("size does not match index_offset={} and block_count={}",
+                                         footer_.index_offset, footer_.block_count));
+  }
+  summary_ = {run_id, footer_.record_count, footer_.record_checksum, file_bytes};
+  end_ = {footer_.record_count, footer_.index_offset};
+  return absl::OkStatus();
+}
+
+Status RunReader::read_bytes(uint64_t file_offset, std::span<std::byte> output) const {
+  while (!output.empty()) {
+    const ssize_t size = pread(file_.get(), output.data(), output.size(), file_offset);
+    if (size < 0 && errno == EINTR) continue;
+    if (size < 0) return make_errno_error(errno, "pread", path_);
+    if (size == 0) {
+      return annotate_error(
+          make_error(StatusCode::kDataLoss, "run file is truncated at offset={}", file_offset));
+    }
+    output = output.subspan(size);
+    file_offset += size;
+  }
+  return absl::OkStatus();
+}
+
+Result<BlockBoundary> RunReader::read_index_entry(uint64_t entry_index) const {
+  const uint64_t page_index = entry_index / kEntriesPerIndexPage;
+  const size_t index_in_page = entry_index % kEntriesPerIndexPage;
+  const RunIndexCache::Key key = make_page_key(cache_id_, page_index);
+  BlockBoundary entry;
+  if (cache_.read_value(key, index_in_page * sizeof entry, get_object_bytes(entry))) return entry;
+
+  IndexPage page;
+  RS_RETURN_IF_ERROR(
+      read_bytes(footer_.index_offset + page_index * sizeof page, get_object_bytes(page)));
+  if (page.checksum != compute_page_checksum(page, page_index, footer_)) {
+    return annotate_error(
+        make_error(StatusCode::kDataLoss, "index checksum mismatch: page_index={}", page_index));
+  }
+  cache_.insert_value(key, get_object_bytes(page.entries));
+  return page.entries[index_in_page];
+}
+
+// Returns the boundaries of the block that holds record `ordinal`.
+Result<RunPosition> RunReader::find_block(uint64_t ordinal) const {
+  RunPosition position = {ordinal, {}, end_};
+  for (uint64_t low = 0, high = footer_.block_count; low < high;) {
+    const uint64_t middle = low + (high - low) / 2;
+    RS_ASSIGN_OR_RETURN(const BlockBoundary boundary, read_index_entry(footer_.cut_count + middle));
+    if (boundary.ordinal <= ordinal) {
+      position.block_begin = boundary;
+      low = middle + 1;
+    } else {
+      position.block_end = boundary;
+      high = middle;
+    }
+  }
+  return position;
+}
+
+// Reads no byte after `end_offset`. Decodes into the start of `workspace` if `output` is empty.
+Result<RunReader::DecodedBlock> RunReader::read_block(const BlockBoundary& begin,
+                                                      uint64_t end_offset,
+                                                      std::span<std::byte> output,
+                                                      std::span<std::byte> workspace) const {
+  if (output.empty()) output = take_prefix(workspace, kMaxBlockRecordBytes);
+  const std::span<std::byte> codec_workspace = take_prefix(workspace, kCodecWorkspaceBytes);
+  const std::span<std::byte> bytes =
+      take_prefix(workspace, std::min<uint64_t>(end_offset - begin.file_offset, kMaxBlockBytes));
+  RS_RETURN_IF_ERROR(read_bytes(begin.file_offset, bytes));
+  const Result<BlockHeader> header =
+      decode_block(bytes, footer_.record_size, {footer_.plan_hash, footer_.run_id, begin.ordinal},
+                   output, codec_workspace);
+  if (!header.ok()) return annotate_error(header.status());
+  return DecodedBlock{
+      begin,
+      {begin.ordinal + header->record_count, begin.file_offset + header->block_bytes},
+      header->codec,
+      output.first(size_t{header->record_count} * footer_.record_size)};
+}
+
+Result<RunReader::DecodedBlock> RunReader::read_block_with_record(
+    uint64_t ordinal, std::span<std::byte> workspace) const {
+  RS_ASSIGN_OR_RETURN(const RunPosition position, find_block(ordinal));
+  RS_ASSIGN_OR_RETURN(
+      const DecodedBlock block,
+      read_block(position.block_begin, position.block_end.file_offset, {}, workspace));
+  if (block.end != position.block_end || ordinal >= block.end.ordinal) {
+    return annotate_error(
+        make_error(StatusCode::kDataLoss, "index does not match the block of ordinal={}", ordinal));
+  }
+  return block;
+}
+
+Result<RunPosition> RunReader::locate_partition_cut(size_t cut_index) const {
+  RS_CHECK(cut_index < footer_.cut_count);
+  RS_ASSIGN_OR_RETURN(const BlockBoundary boundary, read_index_entry(cut_index));
+  return make_position(boundary);
+}
+
+Result<RunPosition> RunReader::locate_cut(const Cut& cut, std::span<std::byte> workspace) const {
+  RS_ASSIGN_OR_RETURN(const std::vector<RunPosition> positions, locate_cuts({&cut, 1}, workspace));
+  return positions.front();
+}
+
+Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const Cut> cuts,
+                                                        std::span<std::byte> workspace) const {
+  if (!std::ranges::is_sorted(cuts)) {
+    return make_error(StatusCode::kInvalidArgument, "cuts are not increasing: cut_count={}",
+                      cuts.size());
+  }
+  const std::vector<Cut>& partition_cuts = plan_->partition_cuts;
+  std::vector<RunPosition> positions(cuts.size());
+  std::vector<CutSearch> searches;
+  for (size_t index = 0; index < cuts.size(); ++index) {
+    const Cut& cut = cuts[index];
+    const auto next_cut = std::ranges::lower_bound(partition_cuts, cut);
+    const size_t partition_index = next_cut - partition_cuts.begin();
+    if (next_cut != partition_cuts.end() && *next_cut == cut) {
+      RS_ASSIGN_OR_RETURN(positions[index], locate_partition_cut(partition_index));
+    } else if (!cache_.read_value(make_cut_key(cache_id_, cut), 0,
+                                  get_object_bytes(positions[index]))) {
+      searches.push_back({&cut, partition_index, &positions[index]});
+    }
+  }
+  for (auto begin = searches.begin(); begin != searches.end();) {
+    const auto end = std::ranges::upper_bound(begin, searches.end(), begin->partition_index, {},
+                                              &CutSearch::partition_index);
+    RS_RETURN_IF_ERROR(search_partition(begin->partition_index, {begin, end}, workspace));
+    begin = end;
+  }
+  for (const CutSearch& search : searches) {
+    cache_.insert_value(make_cut_key(cache_id_, *search.cut), get_object_bytes(*search.position));
+  }
+  return positions;
+}
+
+Status RunReader::search_partition(size_t partition_index, std::span<const CutSearch> searches,
+                                   std::span<std::byte> workspace) const {
+  BlockBoundary begin;
+  BlockBoundary end = end_;
+  if (partition_index > 0) {
+    RS_ASSIGN_OR_RETURN(begin, read_index_entry(partition_index - 1));
+  }
+  if (partition_index < footer_.cut_count) {
+    RS_ASSIGN_OR_RETURN(end, read_index_entry(partition_index));
+  }
+  return search_blocks(begin, end, searches, workspace);
+}
+
+// Divides the searches at the middle block, so that no block is read twice.
+Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary& end,
+                                std::span<const CutSearch> searches,
+                                std::span<std::byte> workspace) const {
+  if (searches.empty() || begin.ordinal >= end.ordinal) {
+    for (const CutSearch& search : searches) *search.position = make_position(begin);
+    return absl::OkStatus();
+  }
+  RS_ASSIGN_OR_RETURN(const DecodedBlock block,
+                      read_block_with_record(std::midpoint(begin.ordinal, end.ordinal), workspace));
+  const auto find_ordinal = [&](const CutSearch& search) {
+    return block.begin.ordinal + count_records_left_of_cut(plan_->layout, block.records,
+                                                           footer_.run_id, block.begin.ordinal,
+                                                           *search.cut);
+  };
+  const auto inner_begin =
+      std::ranges::upper_bound(searches, block.begin.ordinal, {}, find_ordinal);
+  const auto inner_end = std::ranges::lower_bound(searches, block.end.ordinal, {}, find_ordinal);
+  for (const CutSearch& search : std::span(inner_begin, inner_end)) {
+    *search.position = {find_ordinal(search), block.begin, block.end};
+  }
+  RS_RETURN_IF_ERROR(search_blocks(begin, block.begin, {searches.begin(), inner_begin}, workspace));
+  return search_blocks(block.end, end, {inner_end, searches.end()}, workspace);
+}
+
+Result<size_t> RunReader::read_edge_block(const EdgeBlock& edge, std::span<std::byte> output,
+                                          std::span<std::byte> workspace) const {
+  RS_ASSIGN_OR_RETURN(const DecodedBlock block,
+                      read_block(edge.block_begin, edge.block_end.file_offset, {}, workspace));
+  RS_CHECK(block.begin.ordinal <= edge.begin_ordinal && edge.end_ordinal <= block.end.ordinal);
+  const std::span<const std::byte> records =
+      block.records.subspan((edge.begin_ordinal - block.begin.ordinal) * footer_.record_size,
+                            (edge.end_ordinal - edge.begin_ordinal) * footer_.record_size);
+  return encode_block(records, footer_.record_size,
+                      {footer_.plan_hash, footer_.run_id, edge.begin_ordinal}, block.codec, output,
+                      workspace.subspan(kMaxBlockRecordBytes))
+      .block_bytes;
+}
+
+Result<uint64_t> RunReader::sample_records(uint64_t first_ordinal, uint64_t end_ordinal,
+                                           uint64_t stride, std::vector<Cut>& samples,
+                                           std::span<std::byte> workspace) const {
+  RS_CHECK(stride >= 1 && end_ordinal <= end_.ordinal);
+  DecodedBlock block{};
+  for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
+    if (ordinal >= block.end.ordinal) {
+      RS_ASSIGN_OR_RETURN(block, read_block_with_record(ordinal, workspace));
+    }
+    const std::byte* record = &block.records[(ordinal - block.begin.ordinal) * footer_.record_size];
+    samples.push_back({plan_->layout.get_normalized_key(record), footer_.run_id, ordinal});
+    if (stride >= end_ordinal - ordinal) return stride - (end_ordinal - ordinal);
+  }
+  return first_ordinal - end_ordinal;
+}
+
+Status RunReader::verify_blocks(const RunPosition& lower, const RunPosition& upper,
+                                std::span<std::byte> workspace) const {
+  if (upper.ordinal <= lower.ordinal) return absl::OkStatus();
+  for (BlockBoundary cursor = lower.block_begin; cursor.ordinal < upper.ordinal;) {
+    RS_ASSIGN_OR_RETURN(const DecodedBlock block,
+                        read_block(cursor, upper.block_end.file_offset, {}, workspace));
+    cursor = block.end;
+  }
+  return absl::OkStatus();
+}
+
+Result<std::span<const std::byte>> RunReader::read_next_block(
+    BlockBoundary& cursor, std::span<std::byte> output, std::span<std::byte> workspace) const {
+  RS_CHECK(output.size() >= kMaxBlockRecordBytes);
+  if (cursor == end_) return std::span<const std::byte>();
+  RS_ASSIGN_OR_RETURN(const DecodedBlock block,
+                      read_block(cursor, end_.file_offset, output, workspace));
+  cursor = block.end;
+  return block.records;
+}
+
+}  // namespace rangesort

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+#include "run/block_codec.h"
+#include "run/run_format.h"
+#include "run/run_index_cache.h"
+#include "run/run_plan.h"
+
+namespace rangesort {
+
+// Size of the `workspace` arguments below, which must be 8-byte aligned. A workspace serves one
+// call at a time, and its content need not be preserved between calls.
+inline constexpr size_t kRunWorkspaceBytes = kCodecWorkspaceBytes + 2 * kMaxBlockRecordBytes + 4096;
+
+// A position between two records of a run. Valid only for the reader that returned it.
+struct RunPosition {
+  uint64_t ordinal = 0;  // The number of records on its left.
+  // The block that the position divides. Both are the position itself if it divides none.
+  BlockBoundary block_begin;
+  BlockBoundary block_end;
+};
+
+// The records [begin_ordinal, end_ordinal) of one block.
+struct EdgeBlock {
+  BlockBoundary block_begin;
+  BlockBoundary block_end;
+  uint64_t begin_ordinal = 0;
+  uint64_t end_ordinal = 0;
+};
+
+// The blocks that hold exactly the records between two positions: `head`, a byte range of the file
+// with whole blocks, and `tail`. The first block's BlockAddress has `first_ordinal`, and each later
+// one continues after the records of its predecessor.
+struct RunSlice {
+  uint64_t first_ordinal = 0;
+  uint64_t record_count = 0;
+  std::optional<EdgeBlock> head;
+  uint64_t file_offset = 0;
+  uint64_t size_bytes = 0;
+  std::optional<EdgeBlock> tail;
+};
+
+// Returns the slice between two positions of one run; an empty one if `upper` precedes `lower`.
+RunSlice get_run_slice(const RunPosition& lower, const RunPosition& upper);
+
+// Reads one run file. Thread-safe. Every method returns kDataLoss, with the path attached, if a
+// part of the file that it reads is truncated or corrupt.
+class RunReader {
+ public:
+  // Reads only the file's footer. Returns kNotFound if `path` is absent, and kDataLoss if it is not
+  // a complete file of this format version, plan and run. `cache` must outlive the reader.
+  static Result<std::unique_ptr<RunReader>> open(const std::string& path,
+                                                 std::shared_ptr<const RunPlan> plan,
+                                                 uint32_t run_id, RunIndexCache& cache);
+
+  const RunPlan& get_plan() const { return *plan_; }
+  const RunSummary& get_summary() const { return summary_; }
+  const std::string& get_path() const { return path_; }
+  // For pread or sendfile of a RunSlice's byte range.
+  int get_file_descriptor() const { return file_.get(); }
+
+  RunPosition get_begin_position() const { return {}; }
+  RunPosition get_end_position() const { return {end_.ordinal, end_, end_}; }
+
+  // Returns the position of partition_cuts[cut_index], from the index. Requires that it exists.
+  Result<RunPosition> locate_partition_cut(size_t cut_index) const;
+
+  // Returns the position of any cut: from the index for a partition cut, otherwise from the cache
+  // or by binary search among the blocks of one partition.
+  Result<RunPosition> locate_cut(const Cut& cut, std::span<std::byte> workspace) const;
+
+  // As locate_cut for each of the increasing `cuts`, at a total cost of about one pass at most.
+  Result<std::vector<RunPosition>> locate_cuts(std::span<const Cut> cuts,
+                                               std::span<std::byte> workspace) const;
+
+  // Encodes the records of `edge` as one block in `output`, which holds kMaxBlockBytes, and returns
+  // the size of that block.
+  Result<size_t> read_edge_block(const EdgeBlock& edge, std::span<std::byte> output,
+                                 std::span<std::byte> workspace) const;
+
+  // Appends to `samples` the records with ordinals first_ordinal, first_ordinal + stride, ... below
+  // `end_ordinal`. Returns the distance from `end_ordinal` to the next ordinal of that sequence,
+  // which is the offset of the first sample in the next run's slice. Requires: stride >= 1.
+  Result<uint64_t> sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
+                                  std::vector<Cut>& samples, std::span<std::byte> workspace) const;
+
+  // Verifies every block that holds a record between the positions.
+  Status verify_blocks(const RunPosition& lower, const RunPosition& upper,
+                       std::span<std::byte> workspace) const;
+
+  // Decodes the block at `cursor` into `output`, which holds kMaxBlockRecordBytes, advances
+  // `cursor` and returns the records, or an empty span at the end. A scan starts at
+  // BlockBoundary{}.
+  Result<std::span<const std::byte>> read_next_block(BlockBoundary& cursor,
+                                                     std::span<std::byte> output,
+                                                     std::span<std::byte> workspace) const;
+
+ private:
+  struct DecodedBlock;
+  struct CutSearch;
+
+  RunReader(std::string path, FileDescriptor file, std::shared_ptr<const RunPlan> plan,
+            RunIndexCache& cache);
+
+  Status read_footer(uint32_t run_id);
+  Status read_bytes(uint64_t file_offset, std::span<std::byte> output) const;
+  Result<BlockBoundary> read_index_entry(uint64_t entry_index) const;
+  Result<RunPosition> find_block(uint64_t ordinal) const;
+  Result<DecodedBlock> read_block(const BlockBoundary& begin, uint64_t end_offset,
+                                  std::span<std::byte> output,
+                                  std::span<std::byte> workspace) const;
+  Result<DecodedBlock> read_block_with_record(uint64_t ordinal,
+                                              std::span<std::byte> workspace) const;
+  Status search_partition(size_t partition_index, std::span<const CutSearch> searches,
+                          std::span<std::byte> workspace) const;
+  Status search_blocks(const BlockBoundary& begin, const BlockBoundary& end,
+                       std::span<const CutSearch> searches, std::span<std::byte> workspace) const;
+  Status annotate_error(const Status& status) const;
+
+  const std::string path_;
+  const FileDescriptor file_;
+  const std::shared_ptr<const RunPlan> plan_;
+  RunIndexCache& cache_;
+  const uint64_t cache_id_;
+  RunSummary summary_;
+  BlockBoundary end_;
+  RunFooter footer_;
+};
+
+}  // namespace rangesort

@@ -1,0 +1,166 @@
+#include "run/run_writer.h"
+
+#include <algorithm>
+#include <cstring>
+#include <vector>
+
+#include "base/aligned_buffer.h"
+#include "base/file_writer.h"
+#include "run/run_format.h"
+#include "sort/checksum.h"
+
+namespace rangesort {
+namespace {
+
+uint64_t get_max_block_count(const RunPlan& plan, uint64_t record_count) {
+  const uint64_t records_per_block = kMaxBlockRecordBytes / plan.layout.get_record_size();
+  return std::min(record_count, record_count / records_per_block + plan.partition_cuts.size() + 1);
+}
+
+uint64_t get_max_index_entry_count(const RunPlan& plan, uint64_t record_count) {
+  return plan.partition_cuts.size() + get_max_block_count(plan, record_count);
+}
+
+class RunWriter {
+ public:
+  RunWriter(const RunPlan& plan, const RunWriteOptions& options)
+      : plan_(plan),
+        options_(options),
+        encoder_(plan.layout.get_record_size(), options.codec,
+                 options.staging.first(kCodecWorkspaceBytes), options.stored_byte_cost) {}
+
+  Result<RunSummary> write_file(RecordSource& source) {
+    std::span<std::byte> staging = options_.staging.subspan(kCodecWorkspaceBytes);
+    const std::span<std::byte> record_buffer = take_prefix(staging, kMaxBlockRecordBytes);
+    allocate_index(staging);
+    const FileWriterOptions file_options = {
+        .use_direct_io = options_.use_direct_io,
+        .min_span_bytes = kMaxBlockBytes,
+        .expected_size_bytes = get_max_run_file_bytes(plan_, options_.record_count),
+        .fault_point = "scratch.write"};
+    RS_ASSIGN_OR_RETURN(file_, FileWriter::create_file(options_.path, staging, file_options));
+    RS_RETURN_IF_ERROR(write_blocks(source, record_buffer));
+    RS_RETURN_IF_ERROR(write_trailer());
+    const uint64_t stored_bytes = file_->get_stream().get_size_bytes();
+    RS_RETURN_IF_ERROR(file_->close_file(/*make_durable=*/false));
+    return RunSummary{options_.run_id, end_.ordinal, record_checksum_, stored_bytes};
+  }
+
+ private:
+  // An index that would take more than half of `staging` goes on the heap.
+  void allocate_index(std::span<std::byte>& staging) {
+    const size_t entry_count = get_max_index_entry_count(plan_, options_.record_count);
+    const size_t index_bytes = divide_rounding_up(entry_count * sizeof(BlockBoundary), 4096) * 4096;
+    if (index_bytes <= staging.size() / 2) {
+      index_ = {reinterpret_cast<BlockBoundary*>(take_prefix(staging, index_bytes).data()),
+                entry_count};
+    } else {
+      heap_index_.resize(entry_count);
+      index_ = heap_index_;
+    }
+  }
+
+  Status write_blocks(RecordSource& source, std::span<std::byte> buffer) {
+    const size_t record_size = plan_.layout.get_record_size();
+    const size_t capacity_bytes = buffer.size() / record_size * record_size;
+    size_t kept_bytes = 0;
+    for (bool is_last = false; !is_last;) {
+      RS_ASSIGN_OR_RETURN(const size_t count, source.read_records(buffer.subspan(kept_bytes)));
+      std::span<std::byte> records = buffer.first(kept_bytes + count * record_size);
+      is_last = records.size() < capacity_bytes;
+      const uint64_t read_count = end_.ordinal + records.size() / record_size;
+      if (is_last ? read_count != options_.record_count : read_count > options_.record_count) {
+        return make_error(StatusCode::kInternal,
+                          "run_id={}: read {} records, expected record_count={}", options_.run_id,
+                          read_count, options_.record_count);
+      }
+      RS_RETURN_IF_ERROR(write_complete_partitions(records));
+      // The start of a partition waits for more records, so that a small partition is one block.
+      kept_bytes = is_last || records.size() == capacity_bytes ? 0 : records.size();
+      if (kept_bytes > 0) {
+        std::memmove(buffer.data(), records.data(), kept_bytes);
+      } else {
+        RS_RETURN_IF_ERROR(write_block(records));
+      }
+    }
+    while (cut_index_ < plan_.partition_cuts.size()) index_[cut_index_++] = end_;
+    return absl::OkStatus();
+  }
+
+  // Writes the records on the left of the last cut that lies in `records`, and removes them.
+  Status write_complete_partitions(std::span<std::byte>& records) {
+    while (cut_index_ < plan_.partition_cuts.size()) {
+      const size_t left_bytes =
+          plan_.layout.get_record_size() *
+          count_records_left_of_cut(plan_.layout, records, options_.run_id, end_.ordinal,
+                                    plan_.partition_cuts[cut_index_]);
+      if (left_bytes == records.size()) break;
+      RS_RETURN_IF_ERROR(write_block(take_prefix(records, left_bytes)));
+      index_[cut_index_++] = end_;
+    }
+    return absl::OkStatus();
+  }
+
+  Status write_block(std::span<const std::byte> records) {
+    if (records.empty()) return absl::OkStatus();
+    const uint32_t record_size = plan_.layout.get_record_size();
+    record_checksum_ += compute_record_checksum(records, record_size);
+    RS_ASSIGN_OR_RETURN(const std::span<std::byte> output, file_->get_stream().acquire_buffer());
+    const BlockHeader header =
+        encoder_.encode_records(records, {plan_.plan_hash, options_.run_id, end_.ordinal}, output);
+    end_.ordinal += header.record_count;
+    end_.file_offset += header.block_bytes;
+    const size_t entry_index = plan_.partition_cuts.size() + block_count_++;
+    RS_CHECK(entry_index < index_.size());
+    index_[entry_index] = end_;
+    return file_->get_stream().append_buffer(header.block_bytes);
+  }
+
+  Status write_trailer() {
+    RunFooter footer = {.plan_hash = plan_.plan_hash,
+                        .record_count = end_.ordinal,
+                        .record_checksum = record_checksum_,
+                        .index_offset = end_.file_offset,
+                        .block_count = block_count_,
+                        .cut_count = static_cast<uint32_t>(plan_.partition_cuts.size()),
+                        .run_id = options_.run_id,
+                        .record_size = plan_.layout.get_record_size()};
+    footer.checksum = compute_footer_checksum(footer);
+    const size_t entry_count = footer.cut_count + block_count_;
+    for (size_t first = 0; first < entry_count; first += kEntriesPerIndexPage) {
+      IndexPage page;
+      std::copy_n(&index_[first], std::min(kEntriesPerIndexPage, entry_count - first),
+                  page.entries.begin());
+      page.checksum = compute_page_checksum(page, first / kEntriesPerIndexPage, footer);
+      RS_RETURN_IF_ERROR(file_->get_stream().append_copy(std::as_bytes(std::span(&page, 1))));
+    }
+    return file_->get_stream().append_copy(std::as_bytes(std::span(&footer, 1)));
+  }
+
+  const RunPlan& plan_;
+  const RunWriteOptions& options_;
+  BlockEncoder encoder_;
+  std::span<BlockBoundary> index_;
+  std::vector<BlockBoundary> heap_index_;
+  std::unique_ptr<FileWriter> file_;
+  BlockBoundary end_;
+  size_t cut_index_ = 0;  // The first cut whose position is unknown.
+  uint64_t block_count_ = 0;
+  uint64_t record_checksum_ = 0;
+};
+
+}  // namespace
+
+uint64_t get_max_run_file_bytes(const RunPlan& plan, uint64_t record_count) {
+  return record_count * plan.layout.get_record_size() +
+         get_max_block_count(plan, record_count) * kBlockHeaderBytes +
+         get_trailer_bytes(get_max_index_entry_count(plan, record_count));
+}
+
+Result<RunSummary> write_run(const RunPlan& plan, const RunWriteOptions& options,
+                             RecordSource& source) {
+  RS_CHECK(options.staging.size() >= kCodecWorkspaceBytes);
+  return RunWriter(plan, options).write_file(source);
+}
+
+}  // namespace rangesort

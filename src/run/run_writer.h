@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "base/status.h"
+#include "run/block_encoder.h"
+#include "run/run_plan.h"
+#include "sort/record_source.h"
+
+namespace rangesort {
+
+struct RunWriteOptions {
+  std::string path;
+  uint32_t run_id = 0;
+  uint64_t record_count = 0;  // The number of records that the source yields.
+  // The most expensive codec that the writer may choose; see BlockEncoder.
+  BlockCodec codec = BlockCodec::kStrong;
+  double stored_byte_cost = kDefaultStoredByteCost;
+  bool use_direct_io = false;
+  std::span<std::byte> staging;  // At least 1 MiB, aligned to 4 KiB.
+};
+
+// Returns an upper bound of the size of a run's file.
+uint64_t get_max_run_file_bytes(const RunPlan& plan, uint64_t record_count);
+
+// Writes the sorted records of `source` to a new run file, without fsync. To cancel or to measure
+// progress, wrap `source`: it is read in parts of at most kMaxBlockRecordBytes, and its errors are
+// returned unchanged. After an error, the caller deletes the file, which no reader accepts.
+Result<RunSummary> write_run(const RunPlan& plan, const RunWriteOptions& options,
+                             RecordSource& source);
+
+}  // namespace rangesort

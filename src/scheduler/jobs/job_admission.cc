@@ -1,0 +1,199 @@
+// The part of JobRegistry that makes submissions idempotent.
+
+#include <algorithm>
+#include <map>
+
+#include "scheduler/jobs/job_registry.h"
+#include "proto/persistent_state.h"
+
+namespace rangesort {
+namespace {
+
+bool is_same_job(const proto::JobRequest& left, const proto::JobRequest& right) {
+  return std::ranges::equal(left.input_urls(), right.input_urls()) && left.key() == right.key() &&
+         left.record_size() == right.record_size();
+}
+
+// Returns how the pinned input of `job` differs from the submission's, or an empty string.
+std::string describe_input_change(const proto::JobRecord& job, const Submission& submission) {
+  const proto::JobRequest& request = submission.request;
+  const uint64_t record_count = job.input_bytes() / request.record_size();
+  if (request.has_expected_record_count() && request.expected_record_count() != record_count) {
+    return fmt::format("it pinned record_count={}, not expect_records={}", record_count,
+                       request.expected_record_count());
+  }
+  if (!submission.inputs.ok()) return {};
+  std::map<std::string_view, const proto::InputFile*> current_files;
+  for (const proto::InputFile& file : *submission.inputs) current_files[file.url()] = &file;
+  for (const proto::InputFile& file : job.inputs()) {
+    const auto current = current_files.find(file.url());
+    if (current == current_files.end()) return fmt::format("path={} no longer exists", file.url());
+    if (current->second->size_bytes() != file.size_bytes() ||
+        current->second->version() != file.version()) {
+      return fmt::format("path={} has a different size or version", file.url());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+const proto::JobRecord* JobRegistry::find_latest_job(const std::string& output_url) const {
+  const auto& jobs = context_.get_state().jobs();
+  const auto match = std::find_if(jobs.rbegin(), jobs.rend(), [&](const proto::JobRecord& job) {
+    return job.request().output_url() == output_url;
+  });
+  return match == jobs.rend() ? nullptr : &*match;
+}
+
+Result<const proto::JobRecord*> JobRegistry::admit_submission(Submission& submission) {
+  const proto::JobRequest& request = submission.request;
+  const proto::JobRecord* latest = find_latest_job(request.output_url());
+  const bool is_in_use = latest != nullptr && !latest->released();
+  if (submission.published_job &&
+      !(is_in_use && latest->job_id() == submission.published_job->job_id())) {
+    submission.notices.emplace_back("the job had already finished; its output is unchanged");
+    return attach_to_published_job(submission);
+  }
+  if (!is_in_use) {
+    RS_RETURN_IF_ERROR(submission.inputs.status());
+    RS_RETURN_IF_ERROR(submission.output_status);
+    return create_job(submission, latest);
+  }
+  if (!is_same_job(latest->request(), request)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} is in use by job_id={}, which has other inputs, key or record "
+                      "size: cancel that job or choose another output",
+                      request.output_url(), latest->job_id());
+  }
+  if (latest->state() == proto::FAILED && !latest->commit_decided() && !submission.published_job) {
+    RS_RETURN_IF_ERROR(submission.inputs.status());
+    RS_RETURN_IF_ERROR(submission.output_status);
+    std::string reason = describe_input_change(*latest, submission);
+    if (!reason.empty()) reason = "its input changed: " + reason;
+    if (!latest->error().retryable()) reason = "it failed with: " + latest->error().message();
+    // Without a plan there is no work to keep, and the new options may be the fix.
+    if (!reason.empty() || !latest->has_plan()) {
+      if (!reason.empty()) {
+        submission.notices.push_back(fmt::format(
+            "starting a new job in place of job_id={}, because {}", latest->job_id(), reason));
+      }
+      release_job(*latest);
+      return create_job(submission, latest);
+    }
+  }
+  if (request.range_count() != latest->request().range_count() ||
+      request.range_size_bytes() != latest->request().range_size_bytes()) {
+    submission.notices.push_back(fmt::format(
+        "job_id={} keeps the --ranges or --range-size of its first submission", latest->job_id()));
+  }
+  return attach_to_job(*latest, submission);
+}
+
+Result<const proto::JobRecord*> JobRegistry::attach_to_job(const proto::JobRecord& job,
+                                                           const Submission& submission) {
+  const proto::JobRequest& request = submission.request;
+  if (request.has_expected_record_count() &&
+      request.expected_record_count() != job.input_bytes() / request.record_size()) {
+    return make_error(StatusCode::kInvalidArgument, "job_id={} already writes output={}, and {}",
+                      job.job_id(), request.output_url(), describe_input_change(job, submission));
+  }
+  update_late_files(job, job, submission);
+  if (job.state() == proto::FAILED) {
+    proto::JobRecord update;
+    update.set_state(proto::QUEUED);
+    update.set_end_unix_ms(0);
+    update.set_stopped_ms(job.stopped_ms() +
+                          std::max<int64_t>(context_.get_time() - job.end_unix_ms(), 0));
+    update.set_deadline_unix_ms(request.deadline_unix_ms());
+    set_job_state(job, std::move(update));
+    context_.record_event(job, "job_resumed", "submitted again");
+  } else if (job.deadline_unix_ms() == 0 && request.deadline_unix_ms() != 0) {
+    // An existing deadline stays: repeating `--deadline 4h` would postpone it each time.
+    proto::JobRecord update;
+    update.set_deadline_unix_ms(request.deadline_unix_ms());
+    context_.update_job(job, std::move(update));
+  }
+  return &job;
+}
+
+Result<const proto::JobRecord*> JobRegistry::attach_to_published_job(const Submission& submission) {
+  RS_CHECK(submission.published_job.has_value());
+  const proto::JobRecord& published = *submission.published_job;
+  const std::string& output_url = submission.request.output_url();
+  if (!is_same_job(published.request(), submission.request)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} is not empty: it holds the result of job_id={}, which had other "
+                      "inputs, key or record size; nothing is overwritten",
+                      output_url, published.job_id());
+  }
+  RS_RETURN_IF_ERROR(submission.inputs.status());
+  if (const std::string change = describe_input_change(published, submission); !change.empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} holds the result of job_id={}, whose input changed: {}; nothing "
+                      "is overwritten, so choose another output",
+                      output_url, published.job_id(), change);
+  }
+  const proto::JobRecord* job = find_job(context_.get_state(), published.job_id());
+  if (job == nullptr || job->state() != proto::SUCCEEDED) {
+    proto::JobRecord update;
+    update.set_job_id(published.job_id());
+    if (job == nullptr) {
+      *update.mutable_request() = submission.request;
+      update.set_staging_url(submission.published_staging_url);
+    }
+    update.set_input_bytes(published.input_bytes());
+    update.set_submit_unix_ms(published.submit_unix_ms());
+    update.set_end_unix_ms(published.end_unix_ms());
+    update.set_state(proto::SUCCEEDED);
+    set_job_state(update, update);
+    job = find_job(context_.get_state(), published.job_id());
+    release_job(*job);
+  }
+  update_late_files(*job, published, submission);
+  return job;
+}
+
+const proto::JobRecord* JobRegistry::create_job(Submission& submission,
+                                                const proto::JobRecord* previous) {
+  proto::JobRecord record;
+  record.set_job_id(submission.job_id);
+  *record.mutable_request() = submission.request;
+  record.set_staging_url(submission.staging_url);
+  record.set_state(proto::QUEUED);
+  record.set_submit_unix_ms(context_.get_time());
+  record.set_deadline_unix_ms(submission.request.deadline_unix_ms());
+  if (previous != nullptr) record.set_previous_job_id(previous->job_id());
+  uint64_t input_bytes = 0;
+  for (proto::InputFile& file : *submission.inputs) {
+    input_bytes += file.size_bytes();
+    *record.add_inputs() = std::move(file);
+  }
+  record.set_input_bytes(input_bytes);
+  set_job_state(record, record);
+  const proto::JobRecord* job = find_job(context_.get_state(), submission.job_id);
+  context_.record_event(*job, "job_submitted",
+                        fmt::format("input_files={} input_bytes={} output={}", job->inputs_size(),
+                                    input_bytes, submission.request.output_url()));
+  return job;
+}
+
+void JobRegistry::update_late_files(const proto::JobRecord& job, const proto::JobRecord& pinned,
+                                    const Submission& submission) {
+  if (!submission.inputs.ok()) return;
+  std::set<std::string_view> pinned_urls;
+  for (const proto::InputFile& file : pinned.inputs()) pinned_urls.insert(file.url());
+  proto::LogRecord record;
+  for (const proto::InputFile& file : *submission.inputs) {
+    if (!pinned_urls.contains(file.url())) record.mutable_job()->add_late_files(file.url());
+  }
+  const bool clears_warning =
+      !job.input_warning().empty() && describe_input_change(pinned, submission).empty();
+  if (!clears_warning && std::ranges::equal(record.job().late_files(), job.late_files())) return;
+  if (clears_warning) record.mutable_job()->set_input_warning("");
+  record.set_replaces_late_files(true);
+  record.mutable_job()->set_job_id(job.job_id());
+  context_.append_record(std::move(record));
+}
+
+}  // namespace rangesort

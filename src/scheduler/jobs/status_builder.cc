@@ -1,0 +1,95 @@
+#include "scheduler/jobs/status_builder.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "proto/persistent_state.h"
+
+namespace rangesort {
+
+double compute_job_progress(const proto::JobRecord& job, double running_map_count,
+                            double running_reduce_count) {
+  constexpr double kMapShareOfTime = 0.45;
+  const auto get_fraction = [](double task_count, uint64_t total) {
+    return total == 0 ? 0 : std::min(1.0, task_count / total);
+  };
+  return kMapShareOfTime * get_fraction(job.runs_size() + running_map_count, job.maps().total()) +
+         (1 - kMapShareOfTime) *
+             get_fraction(job.accepted_files_size() + running_reduce_count, job.reduces().total());
+}
+
+proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState durable_state,
+                                  int64_t now_ms) {
+  proto::JobStatus status;
+  status.set_job_id(job.job_id());
+  status.set_output(job.request().output_url());
+  // A start or a resumption promises nothing, so it need not be durable to be shown.
+  const proto::JobState state = is_unfinished(job.state()) ? job.state() : durable_state;
+  status.set_state(state);
+  if (state == proto::FAILED && job.has_error()) *status.mutable_error() = job.error();
+  const proto::Phase phase = get_phase(job);
+  status.set_phase(phase == proto::DONE && is_unfinished(state) ? proto::COMMIT : phase);
+  const int64_t end_ms = is_unfinished(job.state()) ? now_ms : job.end_unix_ms();
+  status.set_elapsed_seconds(
+      std::max<int64_t>(end_ms - job.submit_unix_ms() - job.stopped_ms(), 0) / 1000.0);
+  status.set_stopped_seconds(job.stopped_ms() / 1000.0);
+  status.set_submit_unix_ms(job.submit_unix_ms());
+  status.set_input_bytes(job.input_bytes());
+  status.set_progress(job.state() == proto::SUCCEEDED ? 1 : compute_job_progress(job, 0, 0));
+  if (job.state() == proto::SUCCEEDED) status.set_estimated_finish_unix_ms(end_ms);
+  if (job.deadline_unix_ms() != 0) status.set_deadline_unix_ms(job.deadline_unix_ms());
+
+  *status.mutable_maps() = job.maps();
+  *status.mutable_reduces() = job.reduces();
+  if (!job.released()) {
+    status.mutable_maps()->set_completed(job.runs_size());
+    status.mutable_reduces()->set_completed(job.accepted_files_size());
+  }
+  status.mutable_workers()->set_lost(job.lost_worker_count());
+  status.set_rejected_stale_commits(job.rejected_attempt_ids_size());
+  *status.mutable_late_files() = job.late_files();
+  status.set_input_warning(job.input_warning());
+  status.set_reexecuted_bytes(job.reexecuted_bytes());
+  status.set_shuffle_bytes(job.shuffle_bytes());
+  status.set_slot_bytes(job.plan().slot_bytes());
+  status.set_min_worker_memory_bytes(job.plan().min_worker_memory_bytes());
+  status.set_cleaned_up(job.cleaned_up());
+
+  for (const auto& [phase_number, duration_ms] : job.phase_ms()) {
+    const std::string& name = proto::Phase_Name(static_cast<proto::Phase>(phase_number));
+    (*status.mutable_phase_seconds())[absl::AsciiStrToLower(name)] = duration_ms / 1000.0;
+  }
+  *status.mutable_activity_seconds() = job.task_seconds();
+  std::pair<double, std::string> longest;
+  for (const auto& [activity, seconds] : job.task_seconds()) {
+    longest = std::max(longest, std::pair(seconds, activity));
+  }
+  status.set_bottleneck(longest.second);
+  return status;
+}
+
+proto::WorkerStatus build_worker_status(const Worker& worker, int64_t now_ms) {
+  proto::WorkerStatus status;
+  status.set_worker_id(worker.get_id());
+  status.set_address(worker.hello.address());
+  status.set_process_id(worker.hello.process_id());
+  if (!worker.is_connected()) {
+    status.set_state(worker.draining ? "drained" : "lost");
+  } else if (worker.suspect) {
+    status.set_state("suspect");
+  } else {
+    status.set_state(worker.draining ? "draining" : "alive");
+  }
+  status.set_problem(worker.heartbeat.storage_error());
+  status.set_memory_bytes(worker.hello.memory_bytes());
+  status.set_thread_count(worker.hello.thread_count());
+  status.set_running_task_count(worker.attempt_ids.size());
+  status.set_scratch_free_bytes(worker.heartbeat.scratch_free_bytes());
+  status.set_scratch_used_bytes(worker.heartbeat.scratch_used_bytes());
+  status.set_peak_rss_bytes(worker.heartbeat.peak_rss_bytes());
+  status.set_heartbeat_age_seconds((now_ms - worker.last_message_ms) / 1000.0);
+  return status;
+}
+
+}  // namespace rangesort

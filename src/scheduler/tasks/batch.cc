@@ -1,0 +1,92 @@
+#include "scheduler/tasks/batch.h"
+
+namespace rangesort {
+namespace {
+
+std::vector<WorkerIndex> find_targets(const WorkerTable& workers,
+                                      const proto::BatchRequest& request) {
+  std::vector<WorkerIndex> targets;
+  for (const Worker& worker : workers.get_workers()) {
+    if (request.on_every_worker() && !request.tasks().empty() && worker.is_connected() &&
+        !worker.draining) {
+      targets.push_back(worker.index);
+    }
+  }
+  return targets;
+}
+
+uint32_t count_tasks(const proto::BatchRequest& request, const std::vector<WorkerIndex>& targets) {
+  return request.on_every_worker() ? targets.size() : request.tasks_size();
+}
+
+}  // namespace
+
+Batch::Batch(Context& context, WorkerTable& workers, std::string batch_id,
+             proto::BatchRequest request)
+    : workers_(workers),
+      batch_id_(std::move(batch_id)),
+      request_(std::move(request)),
+      targets_(find_targets(workers, request_)),
+      surplus_workers_(workers.find_surplus_workers([](const Worker&) { return true; })),
+      tasks_(context, workers, count_tasks(request_, targets_), create_policy()) {
+  for (uint32_t index = 0; index < count_tasks(request_, targets_); ++index) {
+    reply_.add_results();
+    reply_.add_worker_ids();
+    tasks_.set_needed(index, true);
+    if (targets_.empty()) continue;
+    tasks_.adopt_attempt(workers.start_attempt(workers.get_worker(targets_[index]),
+                                               create_policy().create_task(index)));
+  }
+}
+
+TaskSet::Policy Batch::create_policy() {
+  return {[this](uint32_t index) {
+            proto::Task task = request_.tasks(targets_.empty() ? static_cast<int>(index) : 0);
+            task.mutable_attempt()->set_job_id(batch_id_);
+            task.mutable_attempt()->set_kind(proto::BATCH_TASK);
+            task.mutable_attempt()->set_index(index);
+            return task;
+          },
+          [this](const Worker& worker, uint32_t) {
+            if (!targets_.empty()) return Rating::kUnable;
+            return surplus_workers_.contains(worker.index) ? Rating::kAvoided : Rating::kPreferred;
+          }};
+}
+
+void Batch::store_result(uint32_t index, const Worker& worker, const proto::TaskResult& result) {
+  *reply_.mutable_results(static_cast<int>(index)) = result;
+  reply_.set_worker_ids(static_cast<int>(index), worker.get_id());
+  tasks_.set_needed(index, false);
+}
+
+void Batch::handle_attempt_end(const RunningAttempt& attempt, const proto::TaskResult* result) {
+  if (attempt.aborted) return;
+  const Worker& worker = workers_.get_worker(attempt.worker_index);
+  const uint32_t index = attempt.identity.index();
+  if (result != nullptr && !result->has_failure()) {
+    tasks_.handle_success(attempt);
+    store_result(index, worker, *result);
+  } else if (!targets_.empty()) {
+    proto::TaskResult lost;
+    lost.mutable_failure()->set_message("the worker was lost before it answered");
+    tasks_.handle_loss(attempt);
+    store_result(index, worker, result == nullptr ? lost : *result);
+  } else if (result == nullptr) {
+    tasks_.handle_loss(attempt);
+  } else if (tasks_.handle_failure(attempt, result->failure())) {
+    store_result(index, worker, *result);
+    has_failed_ = true;
+  }
+}
+
+double Batch::compute_progress() const {
+  const double remaining_count = tasks_.get_needed_count() - tasks_.sum_progress();
+  return reply_.results().empty() ? 1 : 1 - remaining_count / reply_.results_size();
+}
+
+std::optional<proto::BatchReply> Batch::take_reply() {
+  if (!has_failed_ && tasks_.get_needed_count() > 0) return std::nullopt;
+  return std::move(reply_);
+}
+
+}  // namespace rangesort

@@ -1,0 +1,121 @@
+#include "scheduler/tasks/run_table.h"
+
+#include <algorithm>
+
+namespace rangesort {
+
+RunTable::RunTable(Context& context, WorkerTable& workers, const FetchHealth& health,
+                   uint32_t run_count, uint64_t plan_hash)
+    : context_(context),
+      workers_(workers),
+      health_(health),
+      plan_hash_(plan_hash),
+      holders_(run_count) {
+  for (uint32_t run_id = 0; run_id < run_count; ++run_id) mark_changed(run_id);
+}
+
+void RunTable::mark_changed(uint32_t run_id) {
+  changed_runs_.insert(run_id);
+  if (!subscribers_.empty()) unsent_runs_.insert(run_id);
+}
+
+void RunTable::add_copy(uint32_t run_id, WorkerIndex holder) {
+  if (!runs_by_holder_[holder].insert(run_id).second) return;
+  holders_[run_id].insert(holders_[run_id].begin(), holder);
+  mark_changed(run_id);
+}
+
+bool RunTable::remove_copy(uint32_t run_id, WorkerIndex holder) {
+  if (runs_by_holder_[holder].erase(run_id) == 0) return false;
+  std::erase(holders_[run_id], holder);
+  mark_changed(run_id);
+  return true;
+}
+
+void RunTable::remove_worker(WorkerIndex holder) {
+  const std::set<uint32_t>& run_ids = runs_by_holder_[holder];
+  while (!run_ids.empty()) remove_copy(*run_ids.begin(), holder);
+  subscribers_.erase(holder);
+  new_subscribers_.erase(holder);
+}
+
+void RunTable::handle_holder_changed(WorkerIndex holder) {
+  for (const uint32_t run_id : runs_by_holder_[holder]) mark_changed(run_id);
+}
+
+bool RunTable::has_copy(uint32_t run_id, WorkerIndex holder) const {
+  return std::ranges::count(holders_[run_id], holder) != 0;
+}
+
+size_t RunTable::count_copies_on(WorkerIndex holder) const {
+  const auto match = runs_by_holder_.find(holder);
+  return match == runs_by_holder_.end() ? 0 : match->second.size();
+}
+
+int RunTable::rank_holder(WorkerIndex holder) const {
+  if (!workers_.get_worker(holder).is_responsive()) return 2;
+  return health_.is_degraded(holder) ? 1 : 0;
+}
+
+std::optional<WorkerIndex> RunTable::find_best_holder(uint32_t run_id) const {
+  const auto best = std::ranges::min_element(
+      holders_[run_id], {}, [&](WorkerIndex holder) { return rank_holder(holder); });
+  if (best == holders_[run_id].end() || rank_holder(*best) == 2) return std::nullopt;
+  return *best;
+}
+
+bool RunTable::has_healthy_copy(uint32_t run_id) const {
+  return std::ranges::any_of(holders_[run_id],
+                             [&](WorkerIndex holder) { return rank_holder(holder) == 0; });
+}
+
+bool RunTable::is_indispensable(WorkerIndex holder) const {
+  const auto match = runs_by_holder_.find(holder);
+  return match != runs_by_holder_.end() && std::ranges::any_of(match->second, [&](uint32_t run_id) {
+           return std::ranges::none_of(holders_[run_id], [&](WorkerIndex other) {
+             return other != holder && rank_holder(other) == 0;
+           });
+         });
+}
+
+void RunTable::send_locations() {
+  // Each update goes to every worker, so larger clusters collect changes for longer.
+  if (!unsent_runs_.empty() && context_.get_time() >= next_update_ms_) {
+    send_update(std::exchange(unsent_runs_, {}), subscribers_);
+    next_update_ms_ = context_.get_time() + std::ssize(subscribers_) / 8;
+  }
+  if (new_subscribers_.empty()) return;
+  std::set<uint32_t> run_ids;
+  for (uint32_t run_id = 0; run_id < holders_.size(); ++run_id)
+    run_ids.insert(run_ids.end(), run_id);
+  send_update(run_ids, new_subscribers_);
+  subscribers_.insert(new_subscribers_.begin(), new_subscribers_.end());
+  new_subscribers_.clear();
+}
+
+void RunTable::send_update(const std::set<uint32_t>& run_ids,
+                           const std::set<WorkerIndex>& recipients) {
+  const auto message = std::make_shared<proto::CoordinatorMessage>();
+  proto::RunLocations& update = *message->mutable_run_locations();
+  update.set_plan_hash(plan_hash_);
+  std::set<WorkerIndex> named_holders;
+  for (const uint32_t run_id : run_ids) {
+    std::vector<WorkerIndex> holders = holders_[run_id];
+    std::ranges::stable_sort(holders, {}, [&](WorkerIndex holder) { return rank_holder(holder); });
+    proto::RunLocations::Location& location = *update.add_locations();
+    location.set_run_id(run_id);
+    location.mutable_holder_indexes()->Add(holders.begin(), holders.end());
+    named_holders.insert(holders.begin(), holders.end());
+  }
+  for (const WorkerIndex index : named_holders) {
+    proto::RunLocations::Holder& holder = *update.add_holders();
+    holder.set_holder_index(index);
+    holder.set_worker_id(workers_.get_worker(index).get_id());
+    holder.set_address(workers_.get_worker(index).hello.address());
+  }
+  for (const WorkerIndex index : recipients) {
+    context_.add_effect(SendMessage{workers_.get_worker(index).session_id, message});
+  }
+}
+
+}  // namespace rangesort

@@ -1,2 +1,0 @@
-add_source_directory(shuffle sort rpc)
-set_source_files_properties(block_hash_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)

@@ -1,0 +1,108 @@
+// Drives the state log on one thread: watches it as a standby, takes over, and as the leader
+// writes records with group commit and renews the lease.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <condition_variable>
+#include <cstdint>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/background_threads.h"
+#include "state_log/state_log.h"
+
+namespace rangesort {
+
+struct LogDriverOptions {
+  bool standby = false;  // Otherwise the driver starts by taking over.
+  std::chrono::milliseconds lease_interval{1000};
+  std::chrono::milliseconds poll_interval{250};
+  // A standby takes over after this many consecutive polls without a new segment. Counting polls
+  // instead of time means that slow storage cannot shorten the observation.
+  uint32_t takeover_poll_count = 12;
+};
+
+struct Election {
+  std::string epoch_id;
+  proto::PersistentState state;
+};
+
+struct LogProgress {
+  uint64_t epoch = 0;                // 0: not the leader.
+  std::optional<Election> election;  // Set in the first progress of an epoch.
+  uint64_t durable_sequence = 0;     // The number of this epoch's records that are durable.
+  uint64_t confirmation = 0;         // See request_confirmation.
+  Status append_error;               // Why the current append or takeover is late, if it is.
+  Status fatal_error;                // The driver has stopped.
+};
+
+// Thread-safe. Calls that name an epoch are ignored unless it is the current one.
+class LogDriver {
+ public:
+  // `on_progress` is called on the driver's thread when take_progress has something new. It must
+  // not call the driver. Compactions run on `threads`.
+  LogDriver(StateLog log, LogDriverOptions options, BackgroundThreads& threads,
+            std::function<void()> on_progress);
+
+  // The driver's thread. Returns after a fatal error, or after request_stop and one attempt to
+  // write the queued records.
+  void run_until_stopped();
+  void request_stop();
+
+  void append_records(uint64_t epoch, std::vector<proto::LogRecord> records);
+
+  // Ends `epoch` at once, and starts one of at least `minimum_epoch` unless fenced.
+  void raise_epoch(uint64_t epoch, uint64_t minimum_epoch);
+
+  // Returns the value that LogProgress::confirmation reaches once a write that starts after this
+  // call is durable.
+  uint64_t request_confirmation();
+
+  // Blocks until a write that starts after this call is durable, the driver is a standby or has
+  // stopped, or `timeout` has passed.
+  void confirm_role(std::chrono::milliseconds timeout);
+
+  LogProgress take_progress();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  Status run_roles();
+  Status watch_leader(bool has_read_log);
+  Status take_over();
+  Status lead_epochs();
+  Status write_records(std::vector<proto::LogRecord> records);
+  Status retry_write(const std::function<Status()>& write);
+  Status measure_write(const std::function<Status()>& write);
+  uint32_t get_takeover_poll_count() const;
+  void start_epoch();
+  void start_compaction();
+  void update_progress(const std::function<void()>& update);
+  // Returns false if a stop was requested.
+  bool sleep_until(Clock::time_point deadline);
+
+  StateLog log_;                                           // Used only by the driver's thread.
+  std::array<Clock::duration, 2> last_write_durations_{};  // Likewise.
+  const LogDriverOptions options_;
+  BackgroundThreads& threads_;
+  const std::function<void()> on_progress_;
+
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  LogProgress progress_;
+  std::vector<proto::LogRecord> queued_records_;
+  uint64_t minimum_epoch_ = 0;  // Nonzero: raise_epoch was called.
+  std::optional<Clock::time_point> write_start_time_;
+  uint64_t requested_confirmation_ = 0;
+  uint64_t completed_confirmation_ = 0;
+  bool is_standby_;
+  bool is_compacting_ = false;
+  bool is_stop_requested_ = false;
+};
+
+}  // namespace rangesort

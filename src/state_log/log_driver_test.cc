@@ -1,0 +1,119 @@
+#include "state_log/log_driver.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "storage/memory_storage.h"
+
+namespace rangesort {
+namespace {
+
+using namespace std::chrono_literals;
+using Operation = MemoryStorage::Operation;
+
+// Only bounds a hang.
+constexpr auto kTimeout = 60s;
+
+bool wait_until(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(1ms);
+  }
+  return true;
+}
+
+// A LogDriver with short intervals on a thread of its own.
+class RunningDriver {
+ public:
+  RunningDriver(Storage& storage, bool standby)
+      : driver_(StateLog(&storage, "s3://bucket/state"),
+                {.standby = standby,
+                 .lease_interval = 2ms,
+                 .poll_interval = 2ms,
+                 .takeover_poll_count = 5},
+                threads_, [] {}) {
+    threads_.start_thread([this] { driver_.run_until_stopped(); });
+  }
+
+  ~RunningDriver() {
+    driver_.request_stop();
+    RS_CHECK(threads_.wait_for_threads(kTimeout));
+  }
+
+  LogProgress take_progress() { return driver_.take_progress(); }
+
+  // Returns the state at the start of the next epoch.
+  proto::PersistentState wait_for_election() {
+    std::optional<Election> election;
+    EXPECT_TRUE(wait_until([&] { return (election = take_progress().election).has_value(); }));
+    return election.value_or(Election()).state;
+  }
+
+  void append_worker_id(uint64_t epoch, const std::string& worker_id) {
+    proto::LogRecord record;
+    record.set_joined_worker_id(worker_id);
+    driver_.append_records(epoch, {record});
+  }
+
+ private:
+  BackgroundThreads threads_;
+  LogDriver driver_;
+};
+
+TEST(LogDriverTest, ReportsOutageAndThenWritesRecordOnce) {
+  MemoryStorage storage;
+  std::atomic<bool> is_failing = false;
+  storage.after_operation = [&](Operation, const std::string&) {
+    return is_failing ? absl::UnavailableError("reply lost") : Status();
+  };
+  {
+    RunningDriver leader(storage, /*standby=*/false);
+    leader.wait_for_election();
+    is_failing = true;
+    leader.append_worker_id(1, "worker");
+    leader.append_worker_id(2, "worker of another epoch");
+    ASSERT_TRUE(wait_until([&] { return !leader.take_progress().append_error.ok(); }));
+    EXPECT_EQ(leader.take_progress().durable_sequence, 0);
+    is_failing = false;
+    ASSERT_TRUE(wait_until([&] { return leader.take_progress().durable_sequence == 1; }));
+    EXPECT_EQ(leader.take_progress().append_error, Status());
+  }
+  const proto::PersistentState state = RunningDriver(storage, /*standby=*/true).wait_for_election();
+  ASSERT_EQ(state.worker_ids_size(), 1);
+  EXPECT_EQ(state.worker_ids(0), "worker");
+}
+
+TEST(LogDriverTest, LeadershipStabilizesIfWritesExceedTakeoverTimeout) {
+  constexpr uint64_t kStableAppendCount = 30;
+  MemoryStorage storage;
+  storage.before_operation = [](Operation operation, const std::string&) {
+    if (operation == Operation::kCreateIfAbsent) std::this_thread::sleep_for(30ms);
+    return Status();
+  };
+  RunningDriver first(storage, /*standby=*/false);
+  RunningDriver second(storage, /*standby=*/true);
+  // Each append waits for the previous one, so that each is a separate write.
+  uint64_t epoch = 0;
+  uint64_t append_count = 0;
+  const bool is_stable = wait_until([&] {
+    for (RunningDriver* driver : {&first, &second}) {
+      const LogProgress progress = driver->take_progress();
+      if (progress.epoch > epoch) {
+        epoch = progress.epoch;
+        append_count = 0;
+      }
+      if (epoch != 0 && progress.epoch == epoch && progress.durable_sequence == append_count) {
+        driver->append_worker_id(epoch, std::to_string(++append_count));
+      }
+    }
+    return append_count > kStableAppendCount;
+  });
+  EXPECT_TRUE(is_stable);
+  EXPECT_LT(epoch, 10);
+}
+
+}  // namespace
+}  // namespace rangesort

@@ -1,0 +1,338 @@
+// Files in the state directory, each named by a 20-digit number:
+//   N.segment   the N-th segment, from 1; it holds the checksum of segment N - 1
+//   N.snapshot  the state after segment N
+//   E.takeover  asks the leader of epoch E to stop appending
+//
+// A leader's next number is either free or holds its successor's epoch segment, which is never
+// deleted, so a leader cannot write into a truncated part of the log. A standby can, and therefore
+// lists the directory again after its append.
+#include "state_log/state_log.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "state_log/state_log_format.h"
+#include "proto/persistent_state.h"
+#include "storage/storage_errors.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+constexpr std::string_view kSegmentSuffix = ".segment";
+constexpr std::string_view kSnapshotSuffix = ".snapshot";
+constexpr std::string_view kTakeoverSuffix = ".takeover";
+constexpr size_t kNumberDigitCount = 20;
+constexpr uint64_t kMaxFileBytes = INT32_MAX;  // The limit of protobuf.
+constexpr int kMaxReplayAttemptCount = 8;
+constexpr int kMaxTakeoverAttemptCount = 64;
+
+std::string get_file_url(const std::string& directory_url, uint64_t number,
+                         std::string_view suffix) {
+  return join_url(directory_url, fmt::format("{:0{}}{}", number, kNumberDigitCount, suffix));
+}
+
+// Returns the numbers of the log's files with `suffix`. Other files are ignored.
+std::set<uint64_t> find_numbers(const std::vector<FileInfo>& files,
+                                const std::string& directory_url, std::string_view suffix) {
+  std::set<uint64_t> numbers;
+  for (const FileInfo& file : files) {
+    uint64_t number = 0;
+    if (absl::SimpleAtoi(get_base_name(file.url).substr(0, kNumberDigitCount), &number) &&
+        file.url == get_file_url(directory_url, number, suffix)) {
+      numbers.insert(number);
+    }
+  }
+  return numbers;
+}
+
+uint64_t get_highest_number(const std::set<uint64_t>& numbers) {
+  return numbers.empty() ? 0 : *numbers.rbegin();
+}
+
+}  // namespace
+
+struct StateLog::Listing {
+  // Returns the first segment in (`after`, `last`] that is absent, or 0.
+  uint64_t find_missing_segment(uint64_t after, uint64_t last) const {
+    for (uint64_t number = after + 1; number <= last; ++number) {
+      if (!segment_numbers.contains(number)) return number;
+    }
+    return 0;
+  }
+
+  std::set<uint64_t> segment_numbers;
+  uint64_t snapshot_number = 0;  // Of the newest snapshot.
+};
+
+StateLog::PendingSegment::PendingSegment(proto::LogSegment next_segment)
+    : segment(std::move(next_segment)), content(encode_log_segment(segment)) {}
+
+Status LogCompaction::compact_log() const {
+  Status status = storage->create_if_absent(
+      get_file_url(directory_url, segment_number, kSnapshotSuffix), snapshot);
+  if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, storage->list_files(directory_url));
+  const auto delete_below = [&](uint64_t limit, std::string_view suffix) -> Status {
+    for (const uint64_t number : find_numbers(files, directory_url, suffix)) {
+      if (number >= limit) break;
+      if (suffix == kSegmentSuffix && std::ranges::binary_search(epoch_segment_numbers, number)) {
+        continue;
+      }
+      RS_RETURN_IF_ERROR(storage->delete_file(get_file_url(directory_url, number, suffix)));
+    }
+    return {};
+  };
+  RS_RETURN_IF_ERROR(delete_below(segment_number, kSnapshotSuffix));
+  RS_RETURN_IF_ERROR(delete_below(segment_number + 1, kSegmentSuffix));
+  return delete_below(epoch, kTakeoverSuffix);
+}
+
+StateLog::StateLog(Storage* storage, std::string directory_url, StateLogOptions options)
+    : storage_(storage), directory_url_(std::move(directory_url)), options_(options) {}
+
+Result<bool> StateLog::read_new_segments() {
+  is_leader_ = false;
+  const uint64_t old_checksum = head_.previous_checksum();
+  RS_RETURN_IF_ERROR(replay_log(/*verify_head=*/false));
+  return head_.previous_checksum() != old_checksum;
+}
+
+Status StateLog::take_over(const std::string& epoch_id, uint64_t minimum_epoch) {
+  is_leader_ = false;
+  pending_segment_.reset();
+  queued_records_.clear();
+  RS_RETURN_IF_ERROR(storage_->prepare_directory(directory_url_));
+  std::optional<uint64_t> contested_epoch;
+  for (int attempt_count = 0; attempt_count < kMaxTakeoverAttemptCount; ++attempt_count) {
+    RS_RETURN_IF_ERROR(replay_log(/*verify_head=*/true));
+    // A leader that appends without pause wins every race, so it is asked to stop.
+    if (contested_epoch == head_.epoch()) {
+      Status status = storage_->create_if_absent(
+          get_file_url(directory_url_, head_.epoch(), kTakeoverSuffix), "");
+      if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+    }
+    contested_epoch = head_.epoch();
+    const PendingSegment pending(make_epoch_segment(epoch_id, minimum_epoch));
+    const uint64_t number = pending.segment.number();
+    Status status = write_segment(pending);
+    if (is_fenced(status)) continue;
+    RS_RETURN_IF_ERROR(status);
+    RS_ASSIGN_OR_RETURN(const Listing listing, list_log());
+    if (listing.snapshot_number < number &&
+        listing.find_missing_segment(listing.snapshot_number, number) == 0) {
+      apply_segment(pending.segment, pending.content);
+      is_leader_ = true;
+      return {};
+    }
+  }
+  return make_storage_error(StatusCode::kUnavailable, directory_url_,
+                            "takeover lost to other appends in attempt_count={} attempts",
+                            kMaxTakeoverAttemptCount);
+}
+
+Status StateLog::append_records(std::vector<proto::LogRecord> records) {
+  RS_RETURN_IF_ERROR(check_leadership());
+  std::ranges::move(records, std::back_inserter(queued_records_));
+  if (!pending_segment_ && queued_records_.empty()) pending_segment_.emplace(make_next_segment());
+  return write_queued_records();
+}
+
+Status StateLog::raise_epoch(const std::string& epoch_id, uint64_t minimum_epoch) {
+  RS_RETURN_IF_ERROR(check_leadership());
+  RS_RETURN_IF_ERROR(write_queued_records());
+  if (head_.epoch_id() == epoch_id && head_.epoch() >= minimum_epoch) return {};
+  pending_segment_.emplace(make_epoch_segment(epoch_id, minimum_epoch));
+  return write_queued_records();
+}
+
+std::optional<LogCompaction> StateLog::take_compaction() {
+  if (!is_leader_ || head_.number() < snapshot_number_ + options_.snapshot_interval) return {};
+  snapshot_number_ = head_.number();
+  return LogCompaction{storage_,
+                       directory_url_,
+                       head_.number(),
+                       head_.epoch(),
+                       {head_.epoch_segment_numbers().begin(), head_.epoch_segment_numbers().end()},
+                       encode_log_segment(head_)};
+}
+
+Result<StateLog::Listing> StateLog::list_log() {
+  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, storage_->list_files(directory_url_));
+  return Listing{find_numbers(files, directory_url_, kSegmentSuffix),
+                 get_highest_number(find_numbers(files, directory_url_, kSnapshotSuffix))};
+}
+
+// A concurrent compaction, or a directory restored beneath a standby, also looks like damage.
+// Damage is real only if a replay from nothing fails while the snapshot stays the same.
+Status StateLog::replay_log(bool verify_head) {
+  RS_ASSIGN_OR_RETURN(Listing listing, list_log());
+  for (int attempt_count = 0; attempt_count < kMaxReplayAttemptCount; ++attempt_count) {
+    Status status = replay_listing(listing, verify_head);
+    if (!absl::IsDataLoss(status) && !absl::IsNotFound(status)) return status;
+    head_.Clear();
+    const uint64_t old_snapshot_number = listing.snapshot_number;
+    RS_ASSIGN_OR_RETURN(listing, list_log());
+    if (attempt_count > 0 && listing.snapshot_number == old_snapshot_number) {
+      if (absl::IsDataLoss(status)) return status;
+      return make_storage_error(StatusCode::kDataLoss, get_attached_path(status),
+                                "corrupt state log: the file is missing");
+    }
+  }
+  return make_storage_error(StatusCode::kUnavailable, directory_url_,
+                            "the state log was compacted during each of attempt_count={} replays",
+                            kMaxReplayAttemptCount);
+}
+
+Status StateLog::replay_listing(const Listing& listing, bool verify_head) {
+  const uint64_t last_number =
+      std::max(get_highest_number(listing.segment_numbers), listing.snapshot_number);
+  snapshot_number_ = listing.snapshot_number;
+  if (head_.number() > last_number) head_.Clear();
+  if (head_.number() < snapshot_number_ || (verify_head && head_.number() == snapshot_number_)) {
+    head_.Clear();
+  }
+  if (head_.number() < snapshot_number_) {
+    const std::string url = get_file_url(directory_url_, snapshot_number_, kSnapshotSuffix);
+    RS_ASSIGN_OR_RETURN(const std::string content, storage_->read_file(url, kMaxFileBytes));
+    RS_ASSIGN_OR_RETURN(head_, decode_log_segment(content, url));
+    if (head_.number() != snapshot_number_) {
+      return make_storage_error(StatusCode::kDataLoss, url,
+                                "corrupt state log: the snapshot has number={}", head_.number());
+    }
+  }
+
+  // The next segment's previous_checksum verifies the head; without one, the head is read again.
+  const bool rereads_head =
+      verify_head && head_.number() == last_number && last_number > snapshot_number_;
+  const uint64_t missing_number = listing.find_missing_segment(head_.number(), last_number);
+  std::vector<std::string> urls;
+  for (uint64_t number = head_.number() + (rereads_head ? 0 : 1);
+       number <= (missing_number != 0 ? missing_number : last_number); ++number) {
+    urls.push_back(get_file_url(directory_url_, number, kSegmentSuffix));
+  }
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> contents,
+                      storage_->read_files(urls, kMaxFileBytes));
+  for (size_t index = 0; index < urls.size(); ++index) {
+    RS_ASSIGN_OR_RETURN(const proto::LogSegment segment,
+                        decode_log_segment(contents[index], urls[index]));
+    if (rereads_head && get_segment_checksum(contents[index]) == head_.previous_checksum()) break;
+    if (rereads_head || segment.number() != head_.number() + 1 ||
+        segment.previous_checksum() != head_.previous_checksum()) {
+      return make_storage_error(
+          StatusCode::kDataLoss, urls[index],
+          "corrupt state log: number={} log_id={} does not follow number={} log_id={}",
+          segment.number(), segment.log_id(), head_.number(), head_.log_id());
+    }
+    apply_segment(segment, contents[index]);
+  }
+  // A listing can miss a segment that was created during it.
+  return head_.number() < last_number ? replay_listing(listing, verify_head) : Status();
+}
+
+void StateLog::apply_segment(const proto::LogSegment& segment, std::string_view content) {
+  head_.set_number(segment.number());
+  head_.set_log_id(segment.log_id());
+  head_.set_epoch(segment.epoch());
+  head_.set_epoch_id(segment.epoch_id());
+  head_.set_previous_checksum(get_segment_checksum(content));
+  if (segment.starts_epoch()) head_.add_epoch_segment_numbers(segment.number());
+  for (const proto::LogRecord& record : segment.records()) {
+    apply_log_record(record, *head_.mutable_state());
+  }
+}
+
+proto::LogSegment StateLog::make_next_segment() const {
+  proto::LogSegment segment;
+  segment.set_number(head_.number() + 1);
+  segment.set_log_id(head_.log_id());
+  segment.set_epoch(head_.epoch());
+  segment.set_epoch_id(head_.epoch_id());
+  segment.set_previous_checksum(head_.previous_checksum());
+  return segment;
+}
+
+proto::LogSegment StateLog::make_epoch_segment(const std::string& epoch_id,
+                                               uint64_t minimum_epoch) const {
+  proto::LogSegment segment = make_next_segment();
+  if (segment.number() == 1) segment.set_log_id(epoch_id);
+  segment.set_epoch(std::max(head_.epoch() + 1, minimum_epoch));
+  segment.set_epoch_id(epoch_id);
+  segment.set_starts_epoch(true);
+  return segment;
+}
+
+// Returns kAborted if the segment's number belongs to another writer.
+Status StateLog::write_segment(const PendingSegment& pending) {
+  const std::string url = get_file_url(directory_url_, pending.segment.number(), kSegmentSuffix);
+  Status status = storage_->create_if_absent(url, pending.content);
+  if (absl::IsAlreadyExists(status)) {
+    // It may be ours, from a request whose reply was lost. If it is gone, a successor compacted it.
+    const Result<std::string> existing = storage_->read_file(url, kMaxFileBytes);
+    if (!existing.ok() && !absl::IsNotFound(existing.status())) return existing.status();
+    if (existing.ok() && *existing == pending.content) return {};
+    return make_storage_error(StatusCode::kAborted, url, "fenced by another coordinator");
+  }
+  return status;
+}
+
+Status StateLog::check_takeover_request() {
+  const Status status =
+      storage_->get_file_info(get_file_url(directory_url_, head_.epoch(), kTakeoverSuffix))
+          .status();
+  if (absl::IsNotFound(status)) return {};
+  RS_RETURN_IF_ERROR(status);
+  return make_storage_error(StatusCode::kAborted, directory_url_,
+                            "fenced by a takeover request for epoch={}", head_.epoch());
+}
+
+// A directory that reappears may hold this log, as after a remount, or a new one of a standby.
+Status StateLog::check_own_epoch_segment() {
+  RS_ASSIGN_OR_RETURN(const Listing listing, list_log());
+  if (listing.segment_numbers.empty()) {
+    return make_storage_error(StatusCode::kNotFound, directory_url_,
+                              "the state log is absent: restore the directory, or restart the "
+                              "coordinator to start an empty log");
+  }
+  const uint64_t number = *head_.epoch_segment_numbers().rbegin();
+  if (listing.segment_numbers.contains(number)) {
+    const std::string url = get_file_url(directory_url_, number, kSegmentSuffix);
+    RS_ASSIGN_OR_RETURN(const std::string content, storage_->read_file(url, kMaxFileBytes));
+    RS_ASSIGN_OR_RETURN(const proto::LogSegment segment, decode_log_segment(content, url));
+    if (segment.epoch_id() == head_.epoch_id()) return {};
+  }
+  return make_storage_error(StatusCode::kAborted, directory_url_, "fenced by another state log");
+}
+
+Status StateLog::write_queued_records() {
+  while (pending_segment_ || !queued_records_.empty()) {
+    if (!pending_segment_) {
+      proto::LogSegment segment = make_next_segment();
+      for (proto::LogRecord& record : queued_records_) *segment.add_records() = std::move(record);
+      queued_records_.clear();
+      pending_segment_.emplace(std::move(segment));
+    }
+    const PendingSegment& pending = *pending_segment_;
+    Status status = was_directory_absent_ ? check_own_epoch_segment() : Status();
+    if (status.ok() && pending.segment.number() % options_.takeover_check_interval == 0) {
+      status = check_takeover_request();
+    }
+    if (status.ok()) status = write_segment(pending);
+    if (is_fenced(status)) is_leader_ = false;
+    if (status.ok() || absl::IsNotFound(status)) was_directory_absent_ = !status.ok();
+    RS_RETURN_IF_ERROR(status);
+    apply_segment(pending.segment, pending.content);
+    pending_segment_.reset();
+  }
+  return {};
+}
+
+Status StateLog::check_leadership() const {
+  if (is_leader_) return {};
+  return make_storage_error(StatusCode::kAborted, directory_url_, "this coordinator is a standby");
+}
+
+}  // namespace rangesort

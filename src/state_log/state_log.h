@@ -1,0 +1,107 @@
+// The coordinator's state as a log of immutable, numbered segments in durable storage. Each is
+// written with create-if-absent, so storage decides which coordinator leads.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "proto/state_log.pb.h"
+#include "storage/storage.h"
+
+namespace rangesort {
+
+struct StateLogOptions {
+  // Segments between snapshots, which bounds what a restarted coordinator reads.
+  uint64_t snapshot_interval = 128;
+  // A leader looks for a takeover request before every segment with a multiple of this number.
+  uint64_t takeover_check_interval = 8;
+};
+
+// Returns whether `status` means that another coordinator leads. The caller becomes a standby;
+// its unconfirmed records may or may not be in the log.
+inline bool is_fenced(const Status& status) { return status.code() == StatusCode::kAborted; }
+
+// Writes one snapshot and deletes the files that it covers. Independent of its StateLog: it may
+// run on another thread, arbitrarily late or never, and a failure needs no handling.
+struct LogCompaction {
+  Status compact_log() const;
+
+  Storage* storage;
+  std::string directory_url;
+  uint64_t segment_number;
+  uint64_t epoch;
+  std::vector<uint64_t> epoch_segment_numbers;
+  std::string snapshot;
+};
+
+// Starts as a standby. Has no threads, clock or randomness; all calls block on `storage`. Not
+// thread-safe. kDataLoss, from any call, means that a segment is corrupt or missing, and
+// kFailedPrecondition that the log has an unsupported format version; both are fatal.
+class StateLog {
+ public:
+  StateLog(Storage* storage, std::string directory_url, StateLogOptions options = {});
+
+  // For a standby: replays new segments, and returns whether there were any (leases included).
+  // Costs one listing if there were none. Writes nothing.
+  Result<bool> read_new_segments();
+
+  // Creates the directory if needed, replays the log and appends an epoch that is above all
+  // earlier ones and at least `minimum_epoch`, which fences the previous leader, even a busy one.
+  // `epoch_id` is random (generate_random_id). On kUnavailable, call it again later.
+  Status take_over(const std::string& epoch_id, uint64_t minimum_epoch = 0);
+
+  // For the leader: makes `records` durable as one segment; without records, renews the lease.
+  //   OK          all records passed so far are durable.
+  //   is_fenced   this object is a standby again.
+  //   otherwise   the outcome is unknown. The log keeps the records and the next call retries
+  //               them first, so do not pass them again: call it later with new records or none.
+  Status append_records(std::vector<proto::LogRecord> records);
+
+  // For the leader: appends an epoch of at least `minimum_epoch` at the next segment number, after
+  // any unconfirmed records. Results are as for append_records; repeat it on an unknown outcome.
+  Status raise_epoch(const std::string& epoch_id, uint64_t minimum_epoch);
+
+  // For the leader, after each successful append: returns a compaction if one is due.
+  std::optional<LogCompaction> take_compaction();
+
+  // These describe the last segment that was replayed or confirmed.
+  const proto::PersistentState& get_state() const { return head_.state(); }
+  uint64_t get_epoch() const { return head_.epoch(); }
+  const std::string& get_epoch_id() const { return head_.epoch_id(); }
+  uint64_t get_segment_number() const { return head_.number(); }
+
+ private:
+  struct Listing;
+  struct PendingSegment {
+    explicit PendingSegment(proto::LogSegment next_segment);
+    proto::LogSegment segment;
+    std::string content;
+  };
+
+  Result<Listing> list_log();
+  Status replay_log(bool verify_head);
+  Status replay_listing(const Listing& listing, bool verify_head);
+  void apply_segment(const proto::LogSegment& segment, std::string_view content);
+  proto::LogSegment make_next_segment() const;
+  proto::LogSegment make_epoch_segment(const std::string& epoch_id, uint64_t minimum_epoch) const;
+  Status write_segment(const PendingSegment& pending);
+  Status check_takeover_request();
+  Status check_own_epoch_segment();
+  Status write_queued_records();
+  Status check_leadership() const;
+
+  Storage* storage_;
+  std::string directory_url_;
+  StateLogOptions options_;
+  proto::LogSegment head_;  // A snapshot at the last segment.
+  uint64_t snapshot_number_ = 0;
+  bool is_leader_ = false;
+  bool was_directory_absent_ = false;              // Since the last successful append.
+  std::optional<PendingSegment> pending_segment_;  // Its outcome is unknown.
+  std::vector<proto::LogRecord> queued_records_;   // They follow pending_segment_.
+};
+
+}  // namespace rangesort

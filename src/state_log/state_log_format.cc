@@ -1,0 +1,70 @@
+#include "state_log/state_log_format.h"
+
+#include <xxhash.h>
+
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "storage/storage_errors.h"
+
+namespace rangesort {
+namespace {
+
+constexpr std::array<char, 4> kMagic = {'R', 'S', 'L', 'G'};
+
+struct Header {
+  std::array<char, 4> magic;
+  uint32_t format_version;
+  uint64_t checksum;
+};
+static_assert(sizeof(Header) == 16 && std::endian::native == std::endian::little);
+
+Header read_header(std::string_view content) {
+  Header header{};
+  std::memcpy(&header, content.data(), sizeof(header));
+  return header;
+}
+
+uint64_t compute_checksum(std::string_view content) {
+  return XXH3_64bits(content.data() + sizeof(Header), content.size() - sizeof(Header));
+}
+
+}  // namespace
+
+std::string encode_log_segment(const proto::LogSegment& segment) {
+  std::string content(sizeof(Header), '\0');
+  RS_CHECK(segment.AppendToString(&content));
+  const Header header{kMagic, kStateLogFormatVersion, compute_checksum(content)};
+  std::memcpy(content.data(), &header, sizeof(header));
+  return content;
+}
+
+Result<proto::LogSegment> decode_log_segment(std::string_view content, std::string_view url) {
+  if (content.size() < sizeof(Header) || read_header(content).magic != kMagic) {
+    return make_storage_error(StatusCode::kDataLoss, url,
+                              "corrupt state log: no valid header in size_bytes={}",
+                              content.size());
+  }
+  const Header header = read_header(content);
+  if (header.format_version != kStateLogFormatVersion) {
+    return make_storage_error(StatusCode::kFailedPrecondition, url,
+                              "state log has format_version={}, expected {}", header.format_version,
+                              kStateLogFormatVersion);
+  }
+  const uint64_t checksum = compute_checksum(content);
+  if (checksum != header.checksum) {
+    return make_storage_error(StatusCode::kDataLoss, url,
+                              "corrupt state log: checksum={:016x}, expected {:016x}", checksum,
+                              header.checksum);
+  }
+  proto::LogSegment segment;
+  if (!segment.ParseFromArray(content.data() + sizeof(Header), content.size() - sizeof(Header))) {
+    return make_storage_error(StatusCode::kDataLoss, url, "corrupt state log: invalid payload");
+  }
+  return segment;
+}
+
+uint64_t get_segment_checksum(std::string_view content) { return read_header(content).checksum; }
+
+}  // namespace rangesort

@@ -1,0 +1,24 @@
+// A file of the state log: "RSLG", a 32-bit format version, the 64-bit XXH3 of the payload (both
+// little-endian), and the payload, a serialized proto::LogSegment.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "proto/state_log.pb.h"
+
+namespace rangesort {
+
+inline constexpr uint32_t kStateLogFormatVersion = 1;
+
+std::string encode_log_segment(const proto::LogSegment& segment);
+
+// Returns kDataLoss for corrupt `content`, and kFailedPrecondition for another format version.
+Result<proto::LogSegment> decode_log_segment(std::string_view content, std::string_view url);
+
+// Requires: `content` is a valid encoding.
+uint64_t get_segment_checksum(std::string_view content);
+
+}  // namespace rangesort

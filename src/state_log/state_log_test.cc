@@ -1,0 +1,209 @@
+#include "state_log/state_log.h"
+
+#include <gtest/gtest.h>
+
+#include "storage/memory_storage.h"
+
+namespace rangesort {
+namespace {
+
+using Names = std::vector<std::string>;
+
+Status append_name(StateLog& log, const std::string& name) {
+  proto::LogRecord record;
+  record.mutable_job()->set_job_id("job");
+  record.mutable_job()->add_rejected_attempt_ids(name);  // A repeated record would show twice.
+  return log.append_records({record});
+}
+
+Names get_names(const StateLog& log) {
+  if (log.get_state().jobs().empty()) return {};
+  const auto& names = log.get_state().jobs(0).rejected_attempt_ids();
+  return {names.begin(), names.end()};
+}
+
+struct LogDirectory {
+  StateLog open_log() { return {&storage, "/state", {.snapshot_interval = 4}}; }
+
+  StateLog start_leader(const std::string& epoch_id) {
+    StateLog log = open_log();
+    EXPECT_EQ(log.take_over(epoch_id), Status());
+    return log;
+  }
+
+  void append_and_compact(StateLog& log, int record_count) {
+    for (int index = 0; index < record_count; ++index) {
+      confirmed_names.push_back(std::to_string(confirmed_names.size()));
+      ASSERT_EQ(append_name(log, confirmed_names.back()), Status());
+      if (const std::optional<LogCompaction> compaction = log.take_compaction()) {
+        ASSERT_EQ(compaction->compact_log(), Status());
+      }
+    }
+  }
+
+  // Runs `action` at `step`. Each storage operation has a step before it and one after it.
+  void interrupt_at(int step, const std::function<Status()>& action) {
+    remaining_step_count = step;
+    storage.before_operation = storage.after_operation = [this, action](auto, const auto&) {
+      return remaining_step_count-- == 0 ? action() : Status();
+    };
+  }
+
+  // Returns whether the action of interrupt_at ran.
+  bool remove_interruption() {
+    storage.before_operation = storage.after_operation = nullptr;
+    return remaining_step_count < 0;
+  }
+
+  MemoryStorage storage;
+  Names confirmed_names;
+  int remaining_step_count = 0;
+};
+
+// Runs `scenario` once for each step that it reaches, on logs of several lengths.
+void run_at_every_step(
+    const std::function<bool(LogDirectory&, StateLog& leader, int step)>& scenario) {
+  for (int record_count = 0; record_count < 10; ++record_count) {
+    for (int step = 0;; ++step) {
+      SCOPED_TRACE(fmt::format("record_count={} step={}", record_count, step));
+      LogDirectory directory;
+      StateLog leader = directory.start_leader("first");
+      directory.append_and_compact(leader, record_count);
+      const bool was_interrupted = scenario(directory, leader, step);
+      ASSERT_EQ(get_names(directory.start_leader("last")), directory.confirmed_names);
+      ASSERT_TRUE(was_interrupted || step >= 2);
+      if (!was_interrupted) break;
+    }
+  }
+}
+
+Status make_outage_error() { return make_error(StatusCode::kUnavailable, "injected outage"); }
+
+TEST(StateLogTest, AppendWithUnknownOutcomeIsAppliedOnce) {
+  run_at_every_step([](LogDirectory& directory, StateLog& leader, int step) {
+    directory.interrupt_at(step, make_outage_error);
+    const Status status = append_name(leader, "unknown");
+    EXPECT_EQ(absl::IsUnavailable(status), directory.remove_interruption());
+    directory.confirmed_names.emplace_back("unknown");
+    directory.append_and_compact(leader, 1);
+    return !status.ok();
+  });
+}
+
+TEST(StateLogTest, TakeoverWithUnknownOutcomeCanBeRepeated) {
+  run_at_every_step([](LogDirectory& directory, StateLog& leader, int step) {
+    StateLog standby = directory.open_log();
+    directory.interrupt_at(step, make_outage_error);
+    const Status status = standby.take_over("second");
+    EXPECT_EQ(absl::IsUnavailable(status), directory.remove_interruption());
+    EXPECT_EQ(standby.take_over("second"), Status());
+    directory.append_and_compact(standby, 1);
+    EXPECT_TRUE(is_fenced(append_name(leader, "stale")));
+    return !status.ok();
+  });
+}
+
+TEST(StateLogTest, LeaderPausedDuringAppendIsFencedDespiteTruncation) {
+  run_at_every_step([](LogDirectory& directory, StateLog& leader, int step) {
+    const size_t index = directory.confirmed_names.size();
+    directory.interrupt_at(step, [&] {
+      StateLog successor = directory.start_leader("second");
+      directory.append_and_compact(successor, 10);
+      return Status();
+    });
+    Names& names = directory.confirmed_names;
+    if (append_name(leader, "paused").ok()) names.insert(names.begin() + index, "paused");
+    if (!directory.remove_interruption()) return false;
+    EXPECT_TRUE(is_fenced(append_name(leader, "stale")));
+    return true;
+  });
+}
+
+TEST(StateLogTest, StandbyPausedDuringTakeoverLosesNoRecord) {
+  run_at_every_step([](LogDirectory& directory, StateLog& leader, int step) {
+    directory.interrupt_at(step, [&] {
+      if (is_fenced(leader.append_records({}))) RS_RETURN_IF_ERROR(leader.take_over("third"));
+      directory.append_and_compact(leader, 10);
+      return Status();
+    });
+    StateLog standby = directory.start_leader("second");
+    const bool was_interrupted = directory.remove_interruption();
+    EXPECT_NE(append_name(standby, "winner").ok(), append_name(leader, "winner").ok());
+    directory.confirmed_names.emplace_back("winner");
+    return was_interrupted;
+  });
+}
+
+TEST(StateLogTest, FailedOrLateCompactionLosesNoRecord) {
+  for (const Status& result : {Status(), make_outage_error()}) {
+    run_at_every_step([&](LogDirectory& directory, StateLog& leader, int step) {
+      for (int index = 0; index < 4; ++index) EXPECT_EQ(leader.append_records({}), Status());
+      directory.interrupt_at(step, [&] {
+        StateLog successor = directory.start_leader("second");
+        directory.append_and_compact(successor, 6);
+        return result;
+      });
+      leader.take_compaction().value().compact_log().IgnoreError();
+      return directory.remove_interruption();
+    });
+  }
+}
+
+TEST(StateLogTest, TakeoverFencesLeaderThatWinsEveryRace) {
+  LogDirectory directory;
+  StateLog leader = directory.start_leader("first");
+  bool is_appending = false;
+  directory.storage.before_operation = [&](auto, const auto&) {
+    if (std::exchange(is_appending, true)) return Status();
+    if (append_name(leader, "busy").ok()) directory.confirmed_names.emplace_back("busy");
+    is_appending = false;
+    return Status();
+  };
+  const StateLog successor = directory.start_leader("second");
+  EXPECT_GT(directory.confirmed_names.size(), 2);
+  EXPECT_EQ(get_names(successor), directory.confirmed_names);
+}
+
+TEST(StateLogTest, StandbyFollowsBoundedLog) {
+  LogDirectory directory;
+  StateLog leader = directory.start_leader("first");
+  StateLog standby = directory.open_log();
+  for (const int record_count : {1, 2, 100}) {
+    directory.append_and_compact(leader, record_count);
+    EXPECT_TRUE(standby.read_new_segments().value());
+    EXPECT_FALSE(standby.read_new_segments().value());
+    EXPECT_EQ(get_names(standby), directory.confirmed_names);
+    EXPECT_LE(directory.storage.get_files().size(), 5);
+  }
+  EXPECT_TRUE(is_fenced(standby.append_records({})));
+  EXPECT_EQ(leader.raise_epoch("raised", 7), Status());
+  EXPECT_EQ(directory.start_leader("second").get_epoch(), 8);
+}
+
+TEST(StateLogTest, DetectsEveryCorruptByteTruncationAndGap) {
+  LogDirectory directory;
+  StateLog leader = directory.start_leader("first");
+  directory.append_and_compact(leader, 5);
+  const MemoryStorage::Files files = directory.storage.get_files();
+  const auto take_over = [&] { return directory.open_log().take_over("second"); };
+  for (const std::string_view name : {"4.snapshot", "5.segment", "6.segment"}) {
+    const std::string url = fmt::format("/state/{:019}{}", 0, name);
+    const std::string& content = *files.at(url).content;
+    for (size_t offset = 0; offset < content.size(); ++offset) {
+      std::string flipped_content = content;
+      flipped_content[offset] ^= 1;
+      for (const std::string& corrupt_content : {flipped_content, content.substr(0, offset)}) {
+        directory.storage.put_file(url, corrupt_content);
+        ASSERT_EQ(get_attached_path(take_over()), url) << offset;
+      }
+    }
+    if (url != files.rbegin()->first) {
+      ASSERT_EQ(directory.storage.delete_file(url), Status());
+      EXPECT_EQ(take_over().code(), StatusCode::kDataLoss) << url;
+    }
+    directory.storage.set_files(files);
+  }
+}
+
+}  // namespace
+}  // namespace rangesort

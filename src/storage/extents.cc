@@ -1,0 +1,81 @@
+#include "storage/extents.h"
+
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
+#include "base/aligned_buffer.h"
+#include "base/parallel.h"
+
+namespace rangesort {
+
+FileInfo make_file_info(const proto::InputFile& file) {
+  return {file.url(), file.size_bytes(), file.version()};
+}
+
+proto::InputFile make_input_file(const FileInfo& file) {
+  proto::InputFile input_file;
+  input_file.set_url(file.url);
+  input_file.set_size_bytes(file.size_bytes);
+  input_file.set_version(file.version);
+  return input_file;
+}
+
+proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes,
+                          uint64_t size_bytes) {
+  proto::Extent extent;
+  *extent.mutable_file() = file;
+  extent.set_offset_bytes(offset_bytes);
+  extent.set_size_bytes(size_bytes);
+  return extent;
+}
+
+Result<proto::InputFile> pin_file(const std::string& url) {
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(url));
+  RS_ASSIGN_OR_RETURN(const FileInfo file, storage->get_file_info(url));
+  return make_input_file(file);
+}
+
+Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
+                       std::span<std::byte> buffer) {
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(file.url()));
+  return storage->read_range(make_file_info(file), offset_bytes, buffer);
+}
+
+uint64_t get_read_size(uint64_t max_bytes, uint32_t record_size) {
+  const uint64_t aligned_unit = std::lcm<uint64_t>(record_size, 4096);
+  const uint64_t unit = aligned_unit <= max_bytes ? aligned_unit : record_size;
+  return max_bytes / unit * unit;
+}
+
+uint64_t get_total_bytes(const ExtentList& extents) {
+  uint64_t total_bytes = 0;
+  for (const proto::Extent& extent : extents) total_bytes += extent.size_bytes();
+  return total_bytes;
+}
+
+Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<std::byte> buffer) {
+  struct Read {
+    const proto::InputFile* file;
+    uint64_t offset_bytes;
+    std::span<std::byte> buffer;
+  };
+  std::vector<Read> reads;
+  for (const proto::Extent& extent : extents) {
+    if (buffer.empty()) break;
+    if (offset_bytes >= extent.size_bytes()) {
+      offset_bytes -= extent.size_bytes();
+      continue;
+    }
+    const size_t size_bytes = std::min(extent.size_bytes() - offset_bytes, buffer.size());
+    reads.push_back(
+        {&extent.file(), extent.offset_bytes() + offset_bytes, take_prefix(buffer, size_bytes)});
+    offset_bytes = 0;
+  }
+  RS_CHECK(buffer.empty());
+  return run_in_parallel(reads.size(), kStorageConcurrency, [&](size_t index, size_t) {
+    return read_file_range(*reads[index].file, reads[index].offset_bytes, reads[index].buffer);
+  });
+}
+
+}  // namespace rangesort

@@ -1,0 +1,40 @@
+// Reading of extents, the unit in which tasks name their input.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "base/status.h"
+#include "proto/job.pb.h"
+#include "storage/storage.h"
+
+namespace rangesort {
+
+using ExtentList = google::protobuf::RepeatedPtrField<proto::Extent>;
+
+FileInfo make_file_info(const proto::InputFile& file);
+proto::InputFile make_input_file(const FileInfo& file);
+
+proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes, uint64_t size_bytes);
+
+// Storage::get_file_info on the back end of `url`.
+Result<proto::InputFile> pin_file(const std::string& url);
+
+// Storage::read_range on the back end of `file`.
+Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
+                       std::span<std::byte> buffer);
+
+// Returns the largest multiple of `record_size` up to `max_bytes` that, if possible, is also a
+// multiple of the page size. Requires: record_size <= max_bytes.
+uint64_t get_read_size(uint64_t max_bytes, uint32_t record_size);
+
+uint64_t get_total_bytes(const ExtentList& extents);
+
+// Fills `buffer` with the concatenated extents, starting `offset_bytes` into the concatenation.
+// Reads several extents concurrently. Returns the errors of Storage::read_range.
+// Requires: offset_bytes + buffer.size() <= get_total_bytes(extents).
+Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<std::byte> buffer);
+
+}  // namespace rangesort

@@ -1,0 +1,45 @@
+// Writes synthetic datasets. File names and content depend only on GenerateOptions.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "tools/distributions.h"
+#include "tools/task_runner.h"
+#include "proto/worker.pb.h"
+
+namespace rangesort {
+
+struct GenerateOptions {
+  std::string output_url;   // Absolute.
+  uint64_t size_bytes = 0;  // Rounded down to whole records.
+  std::string distribution{kDefaultDistribution};
+  uint64_t seed = 0;
+  uint32_t record_size = 0;  // 0: the distribution's default.
+};
+
+struct GenerateSummary {
+  uint64_t file_count = 0;
+  uint64_t record_count = 0;
+  uint64_t size_bytes = 0;
+  uint32_t record_size = 0;
+  std::string key;  // The recommended key specification.
+};
+
+// Returns one GenerateTask for each file, without I/O, or kInvalidArgument.
+Result<std::vector<proto::Task>> plan_generate_tasks(const GenerateOptions& options);
+
+// Writes one file. `buffer` is page-aligned, at least 512 KiB, and the only data buffer used.
+Status execute_generate_task(const proto::GenerateTask& task, std::span<std::byte> buffer,
+                             const ProgressCallback& on_progress = {});
+
+// Creates the output directory and writes the dataset. Returns kInvalidArgument if the options
+// are invalid or the directory is not empty.
+Result<GenerateSummary> generate_dataset(const GenerateOptions& options,
+                                         const TaskRunner& run_tasks);
+
+}  // namespace rangesort

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "base/status.h"
+#include "tools/task_runner.h"
+#include "proto/worker.pb.h"
+#include "sort/checksum.h"
+
+namespace rangesort {
+
+// Reads the task's extents and appends one summary for each to `result.scans`. `buffer` is
+// page-aligned, at least 512 KiB, and the only data buffer used. Without a key, a summary has
+// only a record count and a checksum.
+Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffer,
+                         proto::TaskResult& result, const ProgressCallback& on_progress = {});
+
+CrcSum get_crc_sum(const proto::ScanSummary& summary);
+void set_crc_sum(CrcSum sum, proto::ScanSummary& summary);
+
+}  // namespace rangesort

@@ -1,0 +1,292 @@
+#include "tools/verifier.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "base/sizes.h"
+#include "base/parallel.h"
+#include "base/s3_url.h"
+#include "storage/extents.h"
+#include "input/input_listing.h"
+#include "output/manifest.h"
+#include "tools/scan_task.h"
+#include "input/url_expansion.h"
+#include "storage/url.h"
+
+namespace rangesort {
+namespace {
+
+// Tasks are small enough to spread over all threads, and few enough for one request.
+constexpr uint64_t kMinTaskBytes = 16 * kMiB;
+constexpr uint64_t kTargetTaskCount = 8192;
+constexpr int kMaxExtentsPerTask = 256;
+
+// Absent if the file cannot be read.
+using OptionalFile = std::optional<proto::InputFile>;
+
+// Adds the summary of the next extent of a file to that of its earlier extents.
+void append_summary(const proto::Extent& extent, const proto::ScanSummary& next,
+                    proto::ScanSummary& total) {
+  if (total.record_count() == 0) total.set_first_key(next.first_key());
+  if (!total.has_first_inversion_offset_bytes()) {
+    if (total.last_key() > next.first_key()) {
+      total.set_first_inversion_offset_bytes(extent.offset_bytes());
+    } else if (next.has_first_inversion_offset_bytes()) {
+      total.set_first_inversion_offset_bytes(next.first_inversion_offset_bytes());
+    }
+  }
+  total.set_last_key(next.last_key());
+  total.set_record_count(total.record_count() + next.record_count());
+  total.set_checksum(total.checksum() + next.checksum());
+  set_crc_sum(get_crc_sum(total) + get_crc_sum(next), total);
+}
+
+// Packs files into scan tasks, and combines the results into one summary for each file.
+class ScanPlan {
+ public:
+  ScanPlan(uint32_t record_size, uint64_t total_bytes)
+      : record_size_(record_size),
+        task_bytes_(
+            get_read_size(std::max(kMinTaskBytes, total_bytes / kTargetTaskCount), record_size)) {}
+
+  void add_files(const std::vector<OptionalFile>& files, const std::string& key) {
+    uint64_t free_bytes = 0;
+    for (const OptionalFile& file : files) {
+      for (uint64_t offset = 0; file && offset < file->size_bytes();) {
+        if (free_bytes == 0 || tasks_.back().scan().extents_size() == kMaxExtentsPerTask) {
+          proto::ScanTask& task = *tasks_.emplace_back().mutable_scan();
+          task.set_key(key);
+          task.set_record_size(record_size_);
+          free_bytes = task_bytes_;
+        }
+        const uint64_t size_bytes = std::min(free_bytes, file->size_bytes() - offset);
+        *tasks_.back().mutable_scan()->add_extents() = make_extent(*file, offset, size_bytes);
+        file_indexes_.push_back(file_count_);
+        offset += size_bytes;
+        free_bytes -= size_bytes;
+      }
+      ++file_count_;
+    }
+  }
+
+  // Returns the summaries in the order in which the files were added.
+  Result<std::vector<proto::ScanSummary>> execute(const TaskRunner& run_tasks) const {
+    std::vector<proto::ScanSummary> summaries(file_count_);
+    if (tasks_.empty()) return summaries;
+    RS_ASSIGN_OR_RETURN(const std::vector<proto::TaskResult> results, run_tasks(tasks_));
+    auto file_index = file_indexes_.begin();
+    for (size_t task_index = 0; task_index < tasks_.size(); ++task_index) {
+      const ExtentList& extents = tasks_[task_index].scan().extents();
+      if (task_index >= results.size() || results[task_index].scans_size() != extents.size()) {
+        return make_error(StatusCode::kInternal, "task_index={} has an incomplete result",
+                          task_index);
+      }
+      for (int index = 0; index < extents.size(); ++index) {
+        append_summary(extents[index], results[task_index].scans(index), summaries[*file_index++]);
+      }
+    }
+    return summaries;
+  }
+
+ private:
+  uint32_t record_size_;
+  uint64_t task_bytes_;
+  std::vector<proto::Task> tasks_;
+  std::vector<size_t> file_indexes_;  // For each extent.
+  size_t file_count_ = 0;
+};
+
+// Lists, by URL, the S3 directories that hold many of `files`. One listing replaces many requests.
+std::map<std::string, FileInfo> list_large_directories(const std::vector<proto::InputFile>& files) {
+  std::map<std::string, size_t> file_counts;
+  std::map<std::string, FileInfo> listed_files;
+  for (const proto::InputFile& file : files) {
+    const std::string directory_url(get_parent_url(file.url()));
+    if (!is_s3_url(directory_url) || ++file_counts[directory_url] != 2 * kStorageConcurrency)
+      continue;
+    const Result<Storage*> storage = get_storage(directory_url);
+    if (!storage.ok()) continue;
+    for (const FileInfo& listed :
+         (*storage)->list_files(directory_url).value_or(std::vector<FileInfo>())) {
+      listed_files[listed.url] = listed;
+    }
+  }
+  return listed_files;
+}
+
+// Calls `pin_one_file` for each file that no listing shows with the expected size. Its errors are
+// problems, unless they are transient.
+Result<std::vector<OptionalFile>> pin_files(
+    const std::vector<proto::InputFile>& expected_files,
+    const std::function<Result<proto::InputFile>(size_t)>& pin_one_file, VerifyReport& report) {
+  const size_t file_count = expected_files.size();
+  const std::map<std::string, FileInfo> listed_files = list_large_directories(expected_files);
+  std::vector<Result<proto::InputFile>> results(file_count);
+  RS_RETURN_IF_ERROR(run_in_parallel(file_count, kStorageConcurrency, [&](size_t index, size_t) {
+    const auto listed = listed_files.find(expected_files[index].url());
+    const bool is_listed = listed != listed_files.end() &&
+                           listed->second.size_bytes == expected_files[index].size_bytes();
+    results[index] = is_listed ? make_input_file(listed->second) : pin_one_file(index);
+    const Status& status = results[index].status();
+    return absl::IsUnavailable(status) ? status : absl::OkStatus();
+  }));
+  std::vector<OptionalFile> files(file_count);
+  for (size_t index = 0; index < file_count; ++index) {
+    if (results[index].ok()) {
+      files[index] = *std::move(results[index]);
+    } else {
+      report.problems.push_back(get_message(results[index].status()));
+    }
+  }
+  return files;
+}
+
+// The version is not compared: a copied or touched file is judged by its content.
+Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
+                                          uint32_t record_size) {
+  Result<proto::InputFile> file = pin_file(listed_file.url());
+  if (absl::IsNotFound(file.status())) {
+    return make_error(StatusCode::kDataLoss,
+                      "input file={} is missing; if the input was moved, name it with --input",
+                      listed_file.url());
+  }
+  if (file.ok() &&
+      (file->size_bytes() != listed_file.size_bytes() || file->size_bytes() % record_size != 0)) {
+    return make_error(StatusCode::kDataLoss, "input file={} changed: size_bytes={}, was {}",
+                      file->url(), file->size_bytes(), listed_file.size_bytes());
+  }
+  return file;
+}
+
+Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options, const Manifest& manifest,
+                                             VerifyReport& report) {
+  if (!options.input_urls.empty()) {
+    proto::JobRequest request;
+    for (const std::string& url : options.input_urls) request.add_input_urls(url);
+    request.set_record_size(manifest.record_size);
+    request.set_allow_empty(true);
+    RS_ASSIGN_OR_RETURN(InputListing listing, list_inputs(request));
+    report.notices = std::move(listing.notices);
+    return std::vector<OptionalFile>(listing.files.begin(), listing.files.end());
+  }
+  const Result<std::vector<proto::InputFile>> listed_files =
+      read_input_list(options.output_url, manifest);
+  if (absl::IsUnavailable(listed_files.status())) return listed_files.status();
+  if (!listed_files.ok()) {
+    report.problems.push_back(get_message(listed_files.status()));
+    return std::vector<OptionalFile>();
+  }
+  return pin_files(
+      *listed_files,
+      [&](size_t index) { return pin_listed_input((*listed_files)[index], manifest.record_size); },
+      report);
+}
+
+// A reader that concatenates OUTPUT/part-* would get the records of an unlisted file.
+Status check_unlisted_files(const std::string& output_url, const Manifest& manifest,
+                            VerifyReport& report) {
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
+  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> listing, storage->list_files(output_url));
+  for (const std::string& url : find_unlisted_urls(output_url, manifest, listing)) {
+    const bool is_range_name =
+        get_parent_url(url) == output_url && get_base_name(url).starts_with("part-");
+    (is_range_name ? report.problems : report.notices)
+        .push_back(fmt::format("file={} is not in the manifest", url));
+  }
+  return absl::OkStatus();
+}
+
+// validate_manifest has checked the order of the ranges and continues_previous against the
+// manifest's keys, so they hold for the files if each file has those keys.
+void check_range(const ManifestRange& range, const std::string& url,
+                 const proto::ScanSummary& summary, VerifyReport& report) {
+  if (const Status status = check_range_checksum(range, url, summary.checksum()); !status.ok()) {
+    report.problems.push_back(get_message(status));
+  }
+  if (summary.has_first_inversion_offset_bytes()) {
+    report.problems.push_back(fmt::format("file={}: the record at offset_bytes={} is out of order",
+                                          url, summary.first_inversion_offset_bytes()));
+  }
+  if (summary.first_key() != range.first_key || summary.last_key() != range.last_key) {
+    report.problems.push_back(fmt::format(
+        "file={}: its first or last key differs from the manifest's first_key or last_key", url));
+  }
+}
+
+void check_output(const Manifest& manifest, const std::vector<OptionalFile>& files,
+                  std::span<const proto::ScanSummary> summaries, VerifyReport& report) {
+  CrcSum crc_sum = 0;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const OptionalFile& file = files[index];
+    if (!file) continue;
+    const proto::ScanSummary& summary = summaries[index];
+    check_range(manifest.ranges[index], file->url(), summary, report);
+    report.record_count += summary.record_count();
+    report.checksum += summary.checksum();
+    crc_sum += get_crc_sum(summary);
+    report.max_range_to_mean_ratio =
+        std::max(report.max_range_to_mean_ratio, static_cast<double>(summary.record_count()) *
+                                                     files.size() / manifest.record_count);
+  }
+  report.size_bytes = report.record_count * manifest.record_size;
+  report.valsort_checksum = format_crc_sum(crc_sum);
+}
+
+void check_input(std::span<const proto::ScanSummary> summaries, const std::string& output_url,
+                 VerifyReport& report) {
+  report.input_file_count = summaries.size();
+  for (const proto::ScanSummary& summary : summaries) {
+    report.input_record_count += summary.record_count();
+    report.input_checksum += summary.checksum();
+  }
+  if (report.input_record_count != report.record_count ||
+      report.input_checksum != report.checksum) {
+    report.problems.push_back(fmt::format(
+        "output={} has record_count={} and checksum={:016x}, but the input has record_count={} and "
+        "checksum={:016x}",
+        output_url, report.record_count, report.checksum, report.input_record_count,
+        report.input_checksum));
+  }
+}
+
+}  // namespace
+
+Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunner& run_tasks) {
+  VerifyReport report;
+  const Result<Manifest> manifest = read_required_manifest(options.output_url);
+  if (absl::IsDataLoss(manifest.status())) {
+    report.problems.push_back(get_message(manifest.status()));
+    return report;
+  }
+  RS_RETURN_IF_ERROR(manifest.status());
+  report.job_id = manifest->job_id;
+  report.range_count = manifest->ranges.size();
+
+  std::vector<proto::InputFile> expected_files;
+  for (const ManifestRange& range : manifest->ranges) {
+    expected_files.push_back(
+        make_input_file({join_url(options.output_url, range.path), range.size_bytes}));
+  }
+  const auto pin_range = [&](size_t index) {
+    return pin_range_file(options.output_url, manifest->ranges[index]);
+  };
+  RS_ASSIGN_OR_RETURN(const auto range_files, pin_files(expected_files, pin_range, report));
+  RS_ASSIGN_OR_RETURN(const auto input_files, pin_inputs(options, *manifest, report));
+  RS_RETURN_IF_ERROR(check_unlisted_files(options.output_url, *manifest, report));
+
+  uint64_t total_bytes = 0;
+  for (const auto* files : {&range_files, &input_files}) {
+    for (const OptionalFile& file : *files) total_bytes += file ? file->size_bytes() : 0;
+  }
+  ScanPlan plan(manifest->record_size, total_bytes);
+  plan.add_files(range_files, manifest->key);
+  plan.add_files(input_files, "");
+  RS_ASSIGN_OR_RETURN(const std::vector<proto::ScanSummary> summaries, plan.execute(run_tasks));
+  check_output(*manifest, range_files, summaries, report);
+  check_input(std::span(summaries).subspan(range_files.size()), options.output_url, report);
+  return report;
+}
+
+}  // namespace rangesort

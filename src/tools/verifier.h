@@ -1,0 +1,39 @@
+// Rereads a job's output and input and compares both with the manifest.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "tools/task_runner.h"
+
+namespace rangesort {
+
+struct VerifyOptions {
+  std::string output_url;               // Absolute.
+  std::vector<std::string> input_urls;  // Absolute. Empty: the manifest's input list.
+};
+
+struct VerifyReport {
+  // Each names a file and a mismatch. The output is correct if and only if this is empty.
+  std::vector<std::string> problems;
+  std::vector<std::string> notices;  // Skipped input names.
+
+  std::string job_id;
+  uint64_t range_count = 0;
+  uint64_t record_count = 0;  // Counts and checksums are those read, not the manifest's.
+  uint64_t size_bytes = 0;
+  uint64_t checksum = 0;
+  std::string valsort_checksum;  // 128-bit sum of each record's CRC32, in hex without padding.
+  uint64_t input_file_count = 0;
+  uint64_t input_record_count = 0;
+  uint64_t input_checksum = 0;
+  double max_range_to_mean_ratio = 0;  // Reported, not judged.
+};
+
+// Mismatches, a damaged manifest, and missing or changed files are problems in the report. Errors:
+// kInvalidArgument if there is no manifest or `input_urls` are refused, and those of `run_tasks`.
+Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunner& run_tasks);
+
+}  // namespace rangesort
