@@ -10,8 +10,8 @@
 #include <random>
 #include <thread>
 
-#include "base/sizes.h"
 #include "base/parallel.h"
+#include "base/sizes.h"
 #include "storage/storage.h"
 
 namespace rangesort {
@@ -59,7 +59,7 @@ void measure_transfers(const Options& options,
              static_cast<double>(total_bytes) / 1e6 / elapsed.count());
 }
 
-void measure_put(const Options& options, Storage& storage) {
+void measure_put(const Options& options, storage::Storage& storage) {
   std::vector<std::byte> buffer(8 * kMiB);
   std::minstd_rand random(options.host_index + 1);
   for (std::byte& value : buffer) value = static_cast<std::byte>(random() >> 8);
@@ -75,9 +75,9 @@ void measure_put(const Options& options, Storage& storage) {
   });
 }
 
-void measure_get(const Options& options, Storage& storage) {
+void measure_get(const Options& options, storage::Storage& storage) {
   // Every host's first objects exist, whatever its PUT throughput was.
-  std::vector<FileInfo> files;
+  std::vector<storage::FileInfo> files;
   files.reserve(options.stream_count);
   for (size_t stream = 0; stream < options.stream_count; ++stream) {
     files.push_back(
@@ -122,8 +122,8 @@ void measure_exchange(const Options& options) {
   });
 }
 
-void delete_objects(const Options& options, Storage& storage) {
-  const std::vector<FileInfo> files = storage.list_files(options.url).value();
+void delete_objects(const Options& options, storage::Storage& storage) {
+  const std::vector<storage::FileInfo> files = storage.list_files(options.url).value();
   check_status(run_in_parallel(files.size(), 64, [&](size_t index, size_t) {
     return storage.delete_file(files[index].url);
   }));
@@ -147,9 +147,10 @@ int main(int argc, char** argv) try {
   app.add_option("--seconds", options.duration_seconds);
   CLI11_PARSE(app, argc, argv);
   if (options.action == "exchange") measure_exchange(options);
-  if (options.action == "put") measure_put(options, *get_storage(options.url).value());
-  if (options.action == "get") measure_get(options, *get_storage(options.url).value());
-  if (options.action == "delete") delete_objects(options, *get_storage(options.url).value());
+  if (options.action == "put") measure_put(options, *storage::get_storage(options.url).value());
+  if (options.action == "get") measure_get(options, *storage::get_storage(options.url).value());
+  if (options.action == "delete")
+    delete_objects(options, *storage::get_storage(options.url).value());
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

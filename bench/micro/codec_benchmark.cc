@@ -26,13 +26,13 @@ struct Codec {
 };
 
 Codec make_column_codec(uint32_t record_size) {
-  const auto workspace = std::make_shared<Bytes>(kCodecWorkspaceBytes);
+  const auto workspace = std::make_shared<Bytes>(run::kCodecWorkspaceBytes);
   return {"columns",
           [=](Input input, Output output) {
-            return compress_columns(input, record_size, output, *workspace);
+            return run::compress_columns(input, record_size, output, *workspace);
           },
           [=](Input input, Output output) {
-            decompress_columns(input, record_size, output, *workspace);
+            run::decompress_columns(input, record_size, output, *workspace);
           }};
 }
 
@@ -93,7 +93,7 @@ Codec make_delta_filter(size_t record_size) {
 
 // `filter` preserves the size.
 Codec compose_codecs(const Codec& filter, const Codec& codec) {
-  const auto buffer = std::make_shared<Bytes>(kMaxBlockRecordBytes);
+  const auto buffer = std::make_shared<Bytes>(run::kMaxBlockRecordBytes);
   return {filter.name + "+" + codec.name,
           [=](Input input, Output output) {
             return codec.encode({buffer->data(), filter.encode(input, *buffer)}, output);
@@ -110,7 +110,7 @@ void print_measurements(const Chunk& chunk, const Codec& codec, size_t block_byt
   Bytes decoded(record_count * chunk.record_size);
   std::vector<Input> blocks;
   std::vector<Bytes> payloads;
-  Bytes buffer(4 * kMaxBlockRecordBytes);
+  Bytes buffer(4 * run::kMaxBlockRecordBytes);
   double payload_bytes = 0;
   for (size_t index = 0; index < kBlockCount; ++index) {
     const Input block = chunk.sorted_records.get_span().subspan(
@@ -135,7 +135,7 @@ void print_measurements(const Chunk& chunk, const Codec& codec, size_t block_byt
              encode_time, decode_time);
 }
 
-void print_table(const Distribution& distribution) {
+void print_table(const tools::Distribution& distribution) {
   const Chunk chunk(distribution);
   const Codec columns = make_column_codec(chunk.record_size);
   const Codec lz4 = {"lz4", call_lz4<LZ4_compress_default>, call_lz4<LZ4_decompress_safe>};

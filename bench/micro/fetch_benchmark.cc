@@ -2,6 +2,7 @@
 // strategy. Runs are in the page cache.
 #include <ctime>
 
+#include "base/memory_layout.h"
 #include "fetch/fetch_client.h"
 #include "fetch/fetch_server.h"
 #include "fetch/test_runs.h"
@@ -20,31 +21,31 @@ struct Strategy {
 };
 
 void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Strategy& strategy) {
-  const ClusterSecret secret = ClusterSecret::create("0123456789abcdef").value();
+  const net::ClusterSecret secret = net::ClusterSecret::create("0123456789abcdef").value();
   const MemoryLayout layout = compute_memory_layout(256 * kMiB, 1);
   TestRunSource source(runs);
-  std::vector<std::unique_ptr<FetchServer>> servers;
+  std::vector<std::unique_ptr<fetch::FetchServer>> servers;
   proto::RunLocations update;
   update.set_plan_hash(runs.get_plan().plan_hash);
   for (uint32_t index = 0; index < kHolderCount; ++index) {
-    const FetchServerOptions options{
+    const fetch::FetchServerOptions options{
         {"127.0.0.1", 0}, std::to_string(index), layout.serving_bytes, 1, strategy.use_unix_socket};
-    servers.push_back(FetchServer::start(options, secret, source).value());
+    servers.push_back(fetch::FetchServer::start(options, secret, source).value());
     proto::RunLocations::Holder& holder = *update.add_holders();
     holder.set_holder_index(index);
     holder.set_worker_id(options.worker_id);
-    holder.set_address(format_address(servers.back()->get_address()));
+    holder.set_address(net::format_address(servers.back()->get_address()));
   }
   for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {
     proto::RunLocations::Location& location = *update.add_locations();
     location.set_run_id(run_id);
     location.add_holder_indexes(run_id % kHolderCount);
   }
-  RunLocationTable locations(update.plan_hash(), kRunCount);
+  fetch::RunLocationTable locations(update.plan_hash(), kRunCount);
   RS_CHECK(locations.apply_update(update).ok());
 
   // A client without serving memory keeps no connection.
-  const auto client = FetchClient::create(
+  const auto client = fetch::FetchClient::create(
       {"reducer", strategy.keep_connections ? layout.serving_bytes : 0, 1, [](const auto&) {}},
       secret, source);
   const proto::Interval interval = runs.make_interval(slice_record_count, 2 * slice_record_count);
@@ -52,7 +53,7 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
   const auto window = AlignedBuffer::allocate(record_count * TestRuns::kRecordSize).value();
   const auto staging = AlignedBuffer::allocate(get_staging_bytes(layout.slot_bytes)).value();
   const auto return_false = [] { return false; };
-  const WindowRequest request{
+  const fetch::WindowRequest request{
       &locations,        &interval,          record_count, TestRuns::kRecordSize,
       window.get_span(), staging.get_span(), return_false, return_false};
 
@@ -80,7 +81,7 @@ int main() {
   fmt::print("slice_bytes strategy            cpu_s/GB cpu_us/request\n");
   for (const size_t slice_record_count : {50, 300, 10'000}) {
     const TestRuns runs(kRunCount, slice_record_count * kPartitionCount, kPartitionCount,
-                        rangesort::BlockCodec::kNone);
+                        rangesort::run::BlockCodec::kNone);
     for (const Strategy& strategy : {Strategy{"unix, persistent", true, true},
                                      {"unix, per request", true, false},
                                      {"tls, persistent", false, true},

@@ -10,8 +10,8 @@
 
 #include "base/aligned_buffer.h"
 #include "base/memory_layout.h"
-#include "tools/distributions.h"
 #include "sort/record_sorter.h"
+#include "tools/distributions.h"
 
 namespace rangesort {
 
@@ -32,19 +32,20 @@ double measure_nanoseconds(size_t record_count, Function function) {
 }
 
 // Returns the distributions that the command line names, or all if it names none.
-inline std::vector<Distribution> select_distributions(int argument_count, char** arguments) {
-  if (argument_count == 1) return {get_distributions().begin(), get_distributions().end()};
-  std::vector<Distribution> distributions;
+inline std::vector<tools::Distribution> select_distributions(int argument_count, char** arguments) {
+  if (argument_count == 1)
+    return {tools::get_distributions().begin(), tools::get_distributions().end()};
+  std::vector<tools::Distribution> distributions;
   for (const char* name : std::span(arguments, argument_count).subspan(1)) {
-    distributions.push_back(*find_distribution(name).value());
+    distributions.push_back(*tools::find_distribution(name).value());
   }
   return distributions;
 }
 
 // The records of one map task, from the middle of a dataset of 100 GB.
 struct Chunk {
-  explicit Chunk(const Distribution& distribution)
-      : layout(RecordLayout::parse(distribution.key, distribution.record_size).value()),
+  explicit Chunk(const tools::Distribution& distribution)
+      : layout(sort::RecordLayout::parse(distribution.key, distribution.record_size).value()),
         record_size(distribution.record_size),
         record_count(get_chunk_capacity(kSlotBytes, record_size)),
         dataset{.seed = 1,
@@ -57,14 +58,14 @@ struct Chunk {
     RS_CHECK(make_sorter()->read_records(sorted_records.get_span()).value() == record_count);
   }
 
-  std::unique_ptr<RecordSource> make_sorter() const {
-    return make_record_sorter(layout, records.get_span(), workspace.get_span());
+  std::unique_ptr<sort::RecordSource> make_sorter() const {
+    return sort::make_record_sorter(layout, records.get_span(), workspace.get_span());
   }
 
-  RecordLayout layout;
+  sort::RecordLayout layout;
   uint32_t record_size;
   size_t record_count;
-  DatasetParameters dataset;
+  tools::DatasetParameters dataset;
   AlignedBuffer records;
   AlignedBuffer sorted_records;
   AlignedBuffer workspace;

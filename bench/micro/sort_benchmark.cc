@@ -18,8 +18,8 @@ using Slices = std::vector<std::span<const std::byte>>;
 
 // Reads `source` in blocks, as tasks do, and passes each to `consume`.
 template <typename Consume>
-void read_blocks(const Chunk& chunk, RecordSource& source, Consume consume) {
-  std::vector<std::byte> block(kMaxBlockRecordBytes);
+void read_blocks(const Chunk& chunk, sort::RecordSource& source, Consume consume) {
+  std::vector<std::byte> block(run::kMaxBlockRecordBytes);
   while (const size_t count = source.read_records(block).value()) {
     consume(std::span(block).first(count * chunk.record_size));
   }
@@ -32,22 +32,22 @@ double measure_source(const Chunk& chunk, std::span<const std::byte> records,
   uint64_t checksum = 0;
   std::string key(chunk.layout.get_key_size(), '\0');
   read_blocks(chunk, *make_source(), [&](std::span<const std::byte> block) {
-    checksum += compute_record_checksum(block, chunk.record_size);
+    checksum += sort::compute_record_checksum(block, chunk.record_size);
     for (size_t offset = 0; offset < block.size(); offset += chunk.record_size) {
       RS_CHECK(chunk.layout.compare_key(&block[offset], key) >= 0);
       chunk.layout.normalize_key(&block[offset], reinterpret_cast<std::byte*>(key.data()));
     }
   });
-  RS_CHECK(checksum == compute_record_checksum(records, chunk.record_size));
+  RS_CHECK(checksum == sort::compute_record_checksum(records, chunk.record_size));
   return measure_nanoseconds(records.size() / chunk.record_size,
                              [&] { read_blocks(chunk, *make_source(), [](auto) {}); });
 }
 
 // Overwrites chunk.records with the middle one of the 50 windows of a dataset, in input order.
-std::span<const std::byte> generate_window(const Distribution& distribution, Chunk& chunk) {
+std::span<const std::byte> generate_window(const tools::Distribution& distribution, Chunk& chunk) {
   constexpr size_t kWindowCount = 50;
   constexpr size_t kSamplesPerWindow = 400;
-  DatasetParameters dataset = chunk.dataset;
+  tools::DatasetParameters dataset = chunk.dataset;
   dataset.total_record_count = kWindowCount * chunk.record_count;
   std::mt19937_64 random(1);
   std::span<std::byte> free_bytes = chunk.records.get_span();
@@ -78,8 +78,8 @@ Slices make_slices(Chunk& chunk, std::span<const std::byte> window, size_t slice
   for (size_t offset = 0; offset < window.size(); offset += slice_bytes) {
     const auto slice = chunk.sorted_records.get_span().subspan(
         offset, std::min(slice_bytes, window.size() - offset));
-    const auto sorter = make_record_sorter(chunk.layout, window.subspan(offset, slice.size()),
-                                           chunk.workspace.get_span());
+    const auto sorter = sort::make_record_sorter(chunk.layout, window.subspan(offset, slice.size()),
+                                                 chunk.workspace.get_span());
     RS_CHECK(sorter->read_records(slice).ok());
     slices.push_back(slice);
   }
@@ -89,16 +89,16 @@ Slices make_slices(Chunk& chunk, std::span<const std::byte> window, size_t slice
 // Tasks compute checksums of blocks that are in the cache.
 double measure_checksum(const Chunk& chunk) {
   constexpr size_t kRepeatCount = 1000;
-  const size_t record_count = kMaxBlockRecordBytes / chunk.record_size;
+  const size_t record_count = run::kMaxBlockRecordBytes / chunk.record_size;
   const auto block = chunk.records.get_span().first(record_count * chunk.record_size);
   return measure_nanoseconds(record_count * kRepeatCount, [&] {
     for (size_t index = 0; index < kRepeatCount; ++index) {
-      compute_record_checksum(block, chunk.record_size);
+      sort::compute_record_checksum(block, chunk.record_size);
     }
   });
 }
 
-void print_row(const Distribution& distribution) {
+void print_row(const tools::Distribution& distribution) {
   Chunk chunk(distribution);
   fmt::print("{:<16}{:>10.1f}{:>10.1f}", distribution.name, measure_checksum(chunk),
              measure_source(chunk, chunk.records.get_span(), [&] { return chunk.make_sorter(); }));
@@ -107,10 +107,10 @@ void print_row(const Distribution& distribution) {
   for (const size_t slice_count : {100, 4000}) {
     const Slices slices = make_slices(chunk, window, slice_count);
     fmt::print("{:>12.1f}", measure_source(chunk, window, [&] {
-                 return make_record_merger(chunk.layout, slices);
+                 return sort::make_record_merger(chunk.layout, slices);
                }));
     fmt::print("{:>12.1f}", measure_source(chunk, window, [&] {
-                 return make_batch_merger(chunk.layout, slices, staging.get_span());
+                 return sort::make_batch_merger(chunk.layout, slices, staging.get_span());
                }));
   }
   fmt::print("\n");

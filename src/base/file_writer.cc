@@ -9,8 +9,8 @@
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
-#include "base/sizes.h"
 #include "base/page_cache.h"
+#include "base/sizes.h"
 
 namespace rangesort {
 namespace {

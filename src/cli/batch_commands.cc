@@ -8,7 +8,7 @@
 #include "console/progress_display.h"
 #include "tools/verifier.h"
 
-namespace rangesort {
+namespace rangesort::cli {
 namespace {
 
 using Tasks = std::vector<proto::Task>;
@@ -29,12 +29,13 @@ uint64_t sum_task_bytes(const Tasks& tasks) {
   return size_bytes;
 }
 
-Result<TaskResults> run_tasks_on_workers(const ClientOptions& options, const Tasks& tasks,
+Result<TaskResults> run_tasks_on_workers(const client::ClientOptions& options, const Tasks& tasks,
                                          std::function<void(double)> show_progress) {
-  StopSource stop;
-  RS_ASSIGN_OR_RETURN(CoordinatorClient client, CoordinatorClient::create(options, stop));
+  client::StopSource stop;
+  RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
+                      client::CoordinatorClient::create(options, stop));
   RS_ASSIGN_OR_RETURN(const uint32_t worker_count, client.count_alive_workers());
-  if (worker_count == 0) print_diagnostic_line("blocked: no worker is connected");
+  if (worker_count == 0) console::print_diagnostic_line("blocked: no worker is connected");
   client.set_progress_callback(std::move(show_progress));
   proto::ClientRequest request;
   request.mutable_batch()->mutable_tasks()->Add(tasks.begin(), tasks.end());
@@ -55,10 +56,10 @@ Result<TaskResults> run_tasks_on_workers(const ClientOptions& options, const Tas
   return TaskResults(batch.results().begin(), batch.results().end());
 }
 
-TaskRunner make_task_runner(const ClientOptions& options, const std::string& phase) {
+tools::TaskRunner make_task_runner(const client::ClientOptions& options, const std::string& phase) {
   return [options, phase](const Tasks& tasks) {
-    ProgressDisplay display;
-    Progress progress{.phase = phase, .total_bytes = sum_task_bytes(tasks)};
+    console::ProgressDisplay display;
+    console::Progress progress{.phase = phase, .total_bytes = sum_task_bytes(tasks)};
     const auto show_progress = [&, start_unix_ms = get_unix_ms()](double fraction) {
       progress.fraction = fraction;
       progress.elapsed_seconds = get_seconds_since(start_unix_ms);
@@ -68,32 +69,33 @@ TaskRunner make_task_runner(const ClientOptions& options, const std::string& pha
     if (!options.coordinator_addresses.empty()) {
       return run_tasks_on_workers(options, tasks, show_progress);
     }
-    return make_local_task_runner([&](double fraction) {
+    return tools::make_local_task_runner([&](double fraction) {
       show_progress(fraction);
       return Status();
     })(tasks);
   };
 }
 
-void print_verify_json(const std::string& output_url, const VerifyReport& report) {
-  print_json({{"ok", report.problems.empty()},
-              {"problems", report.problems},
-              {"output", output_url},
-              {"job_id", report.job_id},
-              {"range_count", report.range_count},
-              {"record_count", report.record_count},
-              {"size_bytes", report.size_bytes},
-              {"checksum", fmt::format("{:016x}", report.checksum)},
-              {"valsort_checksum", report.valsort_checksum},
-              {"input_file_count", report.input_file_count},
-              {"input_record_count", report.input_record_count},
-              {"input_checksum", fmt::format("{:016x}", report.input_checksum)},
-              {"max_range_to_mean_ratio", report.max_range_to_mean_ratio}});
+void print_verify_json(const std::string& output_url, const tools::VerifyReport& report) {
+  console::print_json({{"ok", report.problems.empty()},
+                       {"problems", report.problems},
+                       {"output", output_url},
+                       {"job_id", report.job_id},
+                       {"range_count", report.range_count},
+                       {"record_count", report.record_count},
+                       {"size_bytes", report.size_bytes},
+                       {"checksum", fmt::format("{:016x}", report.checksum)},
+                       {"valsort_checksum", report.valsort_checksum},
+                       {"input_file_count", report.input_file_count},
+                       {"input_record_count", report.input_record_count},
+                       {"input_checksum", fmt::format("{:016x}", report.input_checksum)},
+                       {"max_range_to_mean_ratio", report.max_range_to_mean_ratio}});
 }
 
-void print_verify_table(const std::string& output_url, const VerifyReport& report) {
-  print_output_line(fmt::format("verified {}: sorted, with the records of its input", output_url));
-  print_table(
+void print_verify_table(const std::string& output_url, const tools::VerifyReport& report) {
+  console::print_output_line(
+      fmt::format("verified {}: sorted, with the records of its input", output_url));
+  console::print_table(
       {{"  records", fmt::format("{} ({})", report.record_count, format_size(report.size_bytes))},
        {"  ranges", fmt::format("{}, largest {:.3f} times the mean", report.range_count,
                                 report.max_range_to_mean_ratio)},
@@ -104,47 +106,49 @@ void print_verify_table(const std::string& output_url, const VerifyReport& repor
 
 }  // namespace
 
-Result<ExitStatus> run_generate(const CommandOptions& options) {
+Result<console::ExitStatus> run_generate(const CommandOptions& options) {
   const int64_t start_unix_ms = get_unix_ms();
   RS_ASSIGN_OR_RETURN(
-      const GenerateSummary summary,
-      generate_dataset(options.generate, make_task_runner(options.client, "generate")));
+      const tools::GenerateSummary summary,
+      tools::generate_dataset(options.generate, make_task_runner(options.client, "generate")));
   if (options.client.json) {
-    print_json({{"output", options.generate.output_url},
-                {"file_count", summary.file_count},
-                {"record_count", summary.record_count},
-                {"size_bytes", summary.size_bytes},
-                {"record_size", summary.record_size},
-                {"key", summary.key},
-                {"elapsed_seconds", get_seconds_since(start_unix_ms)}});
+    console::print_json({{"output", options.generate.output_url},
+                         {"file_count", summary.file_count},
+                         {"record_count", summary.record_count},
+                         {"size_bytes", summary.size_bytes},
+                         {"record_size", summary.record_size},
+                         {"key", summary.key},
+                         {"elapsed_seconds", get_seconds_since(start_unix_ms)}});
   } else {
-    print_output_line(fmt::format("generated {}: {}, records {}, files {}, {}",
-                                  options.generate.output_url, format_size(summary.size_bytes),
-                                  summary.record_count, summary.file_count,
-                                  format_duration(get_seconds_since(start_unix_ms))));
-    print_output_line(
+    console::print_output_line(
+        fmt::format("generated {}: {}, records {}, files {}, {}", options.generate.output_url,
+                    format_size(summary.size_bytes), summary.record_count, summary.file_count,
+                    format_duration(get_seconds_since(start_unix_ms))));
+    console::print_output_line(
         fmt::format("sort it with: --key {} --record-size {}", summary.key, summary.record_size));
   }
-  return ExitStatus::kSuccess;
+  return console::ExitStatus::kSuccess;
 }
 
-Result<ExitStatus> run_verify(const CommandOptions& options) {
-  VerifyOptions verify{.output_url = options.job.output_url};
+Result<console::ExitStatus> run_verify(const CommandOptions& options) {
+  tools::VerifyOptions verify{.output_url = options.job.output_url};
   for (const std::string& url : options.job.input_urls) {
-    RS_ASSIGN_OR_RETURN(verify.input_urls.emplace_back(), resolve_url_option("--input", url));
+    RS_ASSIGN_OR_RETURN(verify.input_urls.emplace_back(),
+                        client::resolve_url_option("--input", url));
   }
-  RS_ASSIGN_OR_RETURN(const VerifyReport report,
-                      verify_output(verify, make_task_runner(options.client, "verify")));
-  for (const std::string& notice : report.notices) print_diagnostic_line("notice: " + notice);
+  RS_ASSIGN_OR_RETURN(const tools::VerifyReport report,
+                      tools::verify_output(verify, make_task_runner(options.client, "verify")));
+  for (const std::string& notice : report.notices)
+    console::print_diagnostic_line("notice: " + notice);
   for (const std::string& problem : report.problems) {
-    print_diagnostic_line("verification failed: " + problem);
+    console::print_diagnostic_line("verification failed: " + problem);
   }
   if (options.client.json) {
     print_verify_json(verify.output_url, report);
   } else if (report.problems.empty()) {
     print_verify_table(verify.output_url, report);
   }
-  return report.problems.empty() ? ExitStatus::kSuccess : ExitStatus::kFailure;
+  return report.problems.empty() ? console::ExitStatus::kSuccess : console::ExitStatus::kFailure;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

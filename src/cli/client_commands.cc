@@ -8,43 +8,47 @@
 #include "client/job_report.h"
 #include "monitoring/status_json.h"
 
-namespace rangesort {
+namespace rangesort::cli {
 namespace {
 
 using Row = std::vector<std::string>;
 
 constexpr std::string_view kDetachedMessage = "It is not cancelled: `rangesort wait` follows it.";
 
-Result<proto::ClientReply> send_one_request(const ClientOptions& options,
+Result<proto::ClientReply> send_one_request(const client::ClientOptions& options,
                                             const proto::ClientRequest& request) {
-  SignalStopSource stop;
-  RS_ASSIGN_OR_RETURN(CoordinatorClient client, CoordinatorClient::create(options, stop));
+  client::SignalStopSource stop;
+  RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
+                      client::CoordinatorClient::create(options, stop));
   return client.send_request(request);
 }
 
 // Sends a request whose reply holds one job, and prints that job.
-Result<ExitStatus> request_job(const ClientOptions& options, const proto::ClientRequest& request) {
+Result<console::ExitStatus> request_job(const client::ClientOptions& options,
+                                        const proto::ClientRequest& request) {
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options, request));
   for (const proto::JobStatus& job : reply.jobs()) {
     if (options.json) {
-      print_json(convert_to_json(job));
+      console::print_json(monitoring::convert_to_json(job));
       continue;
     }
-    for (const std::string& line : format_summary(job, get_unix_ms())) print_output_line(line);
-    for (const std::string& line : format_warnings(job)) print_output_line(line);
+    for (const std::string& line : client::format_summary(job, get_unix_ms()))
+      console::print_output_line(line);
+    for (const std::string& line : client::format_warnings(job)) console::print_output_line(line);
   }
   // A coordinator on restored state finds the job's published output only while cancelling it.
   if (request.has_cancel_job_id() && reply.jobs(0).state() == proto::SUCCEEDED) {
-    print_diagnostic_line("rangesort: the job cannot be cancelled: its output is committed");
-    return ExitStatus::kFailure;
+    console::print_diagnostic_line(
+        "rangesort: the job cannot be cancelled: its output is committed");
+    return console::ExitStatus::kFailure;
   }
-  return ExitStatus::kSuccess;
+  return console::ExitStatus::kSuccess;
 }
 
 Row format_row(const proto::JobStatus& job) {
   return {job.job_id(),
-          get_job_state_name(job.state()),
-          get_phase_name(job.phase()),
+          monitoring::get_job_state_name(job.state()),
+          monitoring::get_phase_name(job.phase()),
           fmt::format("{}%", static_cast<int>(job.progress() * 100)),
           format_size(job.input_bytes()),
           format_duration(job.elapsed_seconds()),
@@ -71,21 +75,21 @@ Row format_row(const proto::JobEvent& event) {
 
 // Prints `messages` as a table, or with `json` as an array under `json_key`.
 template <typename Messages>
-ExitStatus print_list(const Messages& messages, bool json, const char* json_key,
-                      const Row& header) {
+console::ExitStatus print_list(const Messages& messages, bool json, const char* json_key,
+                               const Row& header) {
   if (json) {
-    print_json({{json_key, convert_to_json_array(messages)}});
+    console::print_json({{json_key, monitoring::convert_to_json_array(messages)}});
   } else {
     std::vector<Row> rows = {header};
     for (const auto& message : messages) rows.push_back(format_row(message));
-    print_table(rows);
+    console::print_table(rows);
   }
-  return ExitStatus::kSuccess;
+  return console::ExitStatus::kSuccess;
 }
 
 // Sends a request whose reply holds workers, and prints them.
-Result<ExitStatus> request_workers(const ClientOptions& options,
-                                   const proto::ClientRequest& request) {
+Result<console::ExitStatus> request_workers(const client::ClientOptions& options,
+                                            const proto::ClientRequest& request) {
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options, request));
   return print_list(reply.workers(), options.json, "workers",
                     {"WORKER_ID", "STATE", "ADDRESS", "PID", "MEMORY", "TASKS", "RUNS", "SCRATCH",
@@ -94,37 +98,39 @@ Result<ExitStatus> request_workers(const ClientOptions& options,
 
 }  // namespace
 
-Result<ExitStatus> run_submit(const CommandOptions& options) {
-  RS_ASSIGN_OR_RETURN(const proto::JobRequest request, make_job_request(options.job));
-  SignalStopSource stop;
-  RS_ASSIGN_OR_RETURN(CoordinatorClient client, CoordinatorClient::create(options.client, stop));
-  if (options.dry_run) return run_dry_run(client, request, options.client.json);
-  JobMonitor monitor(client);
+Result<console::ExitStatus> run_submit(const CommandOptions& options) {
+  RS_ASSIGN_OR_RETURN(const proto::JobRequest request, client::make_job_request(options.job));
+  client::SignalStopSource stop;
+  RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
+                      client::CoordinatorClient::create(options.client, stop));
+  if (options.dry_run) return client::run_dry_run(client, request, options.client.json);
+  client::JobMonitor monitor(client);
   RS_RETURN_IF_ERROR(monitor.submit_job(request));
   if (!options.detach) {
     client.retry_without_limit();
     const Status status = monitor.wait_for_end();
-    return report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
+    return client::report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
   }
   if (options.client.json) {
-    print_json(convert_to_json(monitor.get_job()));
+    console::print_json(monitoring::convert_to_json(monitor.get_job()));
   } else {
-    print_output_line(monitor.get_job().job_id());
+    console::print_output_line(monitor.get_job().job_id());
   }
-  return ExitStatus::kSuccess;
+  return console::ExitStatus::kSuccess;
 }
 
-Result<ExitStatus> run_wait(const CommandOptions& options) {
-  SignalStopSource stop;
-  RS_ASSIGN_OR_RETURN(CoordinatorClient client, CoordinatorClient::create(options.client, stop));
-  JobMonitor monitor(client);
+Result<console::ExitStatus> run_wait(const CommandOptions& options) {
+  client::SignalStopSource stop;
+  RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
+                      client::CoordinatorClient::create(options.client, stop));
+  client::JobMonitor monitor(client);
   RS_RETURN_IF_ERROR(monitor.attach_to_job(options.job_id));
   client.retry_without_limit();
   const Status status = monitor.wait_for_end();
-  return report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
+  return client::report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
 }
 
-Result<ExitStatus> run_status(const CommandOptions& options) {
+Result<console::ExitStatus> run_status(const CommandOptions& options) {
   proto::ClientRequest request;
   if (!options.job_id.empty()) {
     request.set_status_job_id(options.job_id);
@@ -137,29 +143,29 @@ Result<ExitStatus> run_status(const CommandOptions& options) {
       {"JOB_ID", "STATE", "PHASE", "PROGRESS", "INPUT", "ELAPSED", "OUTPUT", "PROBLEM"});
 }
 
-Result<ExitStatus> run_events(const CommandOptions& options) {
+Result<console::ExitStatus> run_events(const CommandOptions& options) {
   proto::ClientRequest request;
   request.set_events_job_id(options.job_id);
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options.client, request));
   return print_list(reply.events(), options.client.json, "events", {"TIME", "TYPE", "MESSAGE"});
 }
 
-Result<ExitStatus> run_workers(const CommandOptions& options) {
+Result<console::ExitStatus> run_workers(const CommandOptions& options) {
   proto::ClientRequest request;
   request.set_list_workers(true);
   return request_workers(options.client, request);
 }
 
-Result<ExitStatus> run_drain(const CommandOptions& options) {
+Result<console::ExitStatus> run_drain(const CommandOptions& options) {
   proto::ClientRequest request;
   request.set_drain_worker_id(options.worker_id);
   return request_workers(options.client, request);
 }
 
-Result<ExitStatus> run_cancel(const CommandOptions& options) {
+Result<console::ExitStatus> run_cancel(const CommandOptions& options) {
   proto::ClientRequest request;
   request.set_cancel_job_id(options.job_id);
   return request_job(options.client, request);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

@@ -9,7 +9,7 @@
 #include "cli/command_table.h"
 #include "launcher/local_cluster.h"
 
-namespace rangesort {
+namespace rangesort::cli {
 namespace {
 
 constexpr size_t kHelpColumnWidth = 36;
@@ -54,23 +54,24 @@ void declare_commands(CLI::App& program, CommandOptions& options) {
 }
 
 void apply_defaults(CommandOptions& options) {
-  WorkerOptions& worker = options.worker;
+  worker::WorkerOptions& worker = options.worker;
   worker.coordinator_addresses = options.client.coordinator_addresses;
   worker.secret_file = options.coordinator.secret_file = options.client.secret_file;
   // Independent of --workers, so that a job resumed with another count has slots of the same size.
   if (worker.thread_count == 0) {
     worker.thread_count = std::clamp<uint64_t>(worker.memory_bytes / kDefaultMemoryBytesPerThread,
-                                               1, get_cpu_count());
+                                               1, launcher::get_cpu_count());
   }
   if (options.worker_count == 0) {
     const uint64_t physical_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
-    options.worker_count = std::max<uint64_t>(
-        1,
-        std::min(get_cpu_count() / worker.thread_count, physical_bytes / 2 / worker.memory_bytes));
+    options.worker_count =
+        std::max<uint64_t>(1, std::min(launcher::get_cpu_count() / worker.thread_count,
+                                       physical_bytes / 2 / worker.memory_bytes));
   }
 }
 
-Result<ExitStatus> run_command(std::vector<std::string> arguments, CommandOptions& options) {
+Result<console::ExitStatus> run_command(std::vector<std::string> arguments,
+                                        CommandOptions& options) {
   if (!arguments.empty() && arguments[0] == "help") {
     arguments.erase(arguments.begin());
     arguments.emplace_back("--help");
@@ -81,7 +82,7 @@ Result<ExitStatus> run_command(std::vector<std::string> arguments, CommandOption
     program.parse(std::vector<std::string>(arguments.rbegin(), arguments.rend()));
   } catch (const CLI::Success& request) {
     program.exit(request);
-    return ExitStatus::kSuccess;
+    return console::ExitStatus::kSuccess;
   } catch (const CLI::ParseError& error) {
     options.client.json = std::ranges::count(arguments, "--json") > 0;
     const std::vector<CLI::App*> parsed = program.get_subcommands();
@@ -92,7 +93,7 @@ Result<ExitStatus> run_command(std::vector<std::string> arguments, CommandOption
   }
   if (program.get_subcommands().empty()) {
     std::fputs(program.help().c_str(), stderr);
-    return ExitStatus::kInvalidUsage;
+    return console::ExitStatus::kInvalidUsage;
   }
   CLI::App& parser = *program.get_subcommands()[0];
   if (!options.config_file.empty()) {
@@ -104,12 +105,12 @@ Result<ExitStatus> run_command(std::vector<std::string> arguments, CommandOption
 
 }  // namespace
 
-ExitStatus run_command_line(const std::vector<std::string>& arguments) {
+console::ExitStatus run_command_line(const std::vector<std::string>& arguments) {
   CommandOptions options;
-  const Result<ExitStatus> result = run_command(arguments, options);
-  if (!result.ok()) return report_error(result.status(), options.client.json);
-  const Status flush_status = flush_output();
-  return flush_status.ok() ? *result : report_error(flush_status, /*json=*/false);
+  const Result<console::ExitStatus> result = run_command(arguments, options);
+  if (!result.ok()) return console::report_error(result.status(), options.client.json);
+  const Status flush_status = console::flush_output();
+  return flush_status.ok() ? *result : console::report_error(flush_status, /*json=*/false);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

@@ -5,9 +5,9 @@
 
 #include "console/console.h"
 
-namespace rangesort {
+namespace rangesort::cli {
 
 // Parses `arguments`, which exclude the program name, runs the command and reports any error.
-ExitStatus run_command_line(const std::vector<std::string>& arguments);
+console::ExitStatus run_command_line(const std::vector<std::string>& arguments);
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

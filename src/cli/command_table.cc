@@ -3,21 +3,22 @@
 #include <absl/strings/match.h>
 #include <CLI/Option.hpp>
 
+#include "base/memory_layout.h"
 #include "net/address.h"
 
-namespace rangesort {
+namespace rangesort::cli {
 namespace {
 
 constexpr uint32_t kMaxLocalWorkerCount = 4096;
 constexpr uint32_t kMaxThreadCount = 1024;
 
-Result<Shard> parse_shard(std::string_view text) {
+Result<output::Shard> parse_shard(std::string_view text) {
   const size_t separator = text.find('/');
   if (separator != std::string_view::npos) {
     const Result<uint64_t> index = parse_integer(text.substr(0, separator), 0, UINT32_MAX);
     const Result<uint64_t> count = parse_integer(text.substr(separator + 1), 1, UINT32_MAX);
     if (index.ok() && count.ok() && *index < *count) {
-      return Shard{static_cast<uint32_t>(*index), static_cast<uint32_t>(*count)};
+      return output::Shard{static_cast<uint32_t>(*index), static_cast<uint32_t>(*count)};
     }
   }
   return make_error(StatusCode::kInvalidArgument, "\"{}\" is not I/N with 0 <= I < N", text);
@@ -35,12 +36,12 @@ Result<std::string> validate_key(const std::string& text) {
 }
 
 Result<std::string> validate_address(const std::string& text) {
-  RS_RETURN_IF_ERROR(parse_address(text).status());
+  RS_RETURN_IF_ERROR(net::parse_address(text).status());
   return text;
 }
 
 Result<std::string> validate_address_list(const std::string& text) {
-  RS_RETURN_IF_ERROR(parse_address_list(text).status());
+  RS_RETURN_IF_ERROR(net::parse_address_list(text).status());
   return text;
 }
 
@@ -73,7 +74,7 @@ void declare_timeout(OptionSet& set, CommandOptions& options) {
 }
 
 void declare_job(OptionSet& set, CommandOptions& options) {
-  JobOptions& job = options.job;
+  client::JobOptions& job = options.job;
   set.add_strings({"--input", "URL", "File, directory or glob: a path or s3://bucket/prefix"},
                   job.input_urls);
   set.add_string({"--input-list", "FILE", "More input URLs, one on each line"},
@@ -85,7 +86,7 @@ void declare_job(OptionSet& set, CommandOptions& options) {
                   "TYPE is bytes (default), uint-be, uint-le, int-be or int-le"},
                  job.key);
   set.add_integer({"--record-size", "N", "Bytes in a record (default 100)"}, job.record_size, 1,
-                  kMaxRecordSize);
+                  sort::kMaxRecordSize);
   set.add_flag("--stable", "Keep records with equal keys in input order", job.stable);
   CLI::Option* ranges = set.add_integer(
       {"--ranges", "N", "Number of output files (default: by cluster and data size)"},
@@ -108,7 +109,7 @@ void declare_job(OptionSet& set, CommandOptions& options) {
 // Returns --scratch.
 CLI::Option* declare_worker_resources(OptionSet& set, CommandOptions& options,
                                       const std::string& scratch_default) {
-  WorkerOptions& worker = options.worker;
+  worker::WorkerOptions& worker = options.worker;
   set.add_size({"--memory", "SIZE", "Memory of a worker, at least 16MiB (default 256MiB)"},
                worker.memory_bytes, kMinWorkerMemoryBytes);
   set.add_integer({"--threads", "N", "Threads of a worker (default: one per 256MiB of --memory)"},
@@ -128,7 +129,7 @@ struct ServerOptionHandles {
   CLI::Option* retain_failed;
 };
 
-ServerOptionHandles declare_server(OptionSet& set, CoordinatorOptions& coordinator) {
+ServerOptionHandles declare_server(OptionSet& set, coordinator::CoordinatorOptions& coordinator) {
   const ServerOptionHandles handles{
       set.add_url({"--state", "URL", "Durable directory for the coordinator's state"},
                   coordinator.state_url),
@@ -240,7 +241,7 @@ void declare_ranges(OptionSet& set, CommandOptions& options) {
 }
 
 void declare_read(OptionSet& set, CommandOptions& options) {
-  RecordSelection& selection = options.selection;
+  output::RecordSelection& selection = options.selection;
   declare_output(set, options);
   set.add_value({"--from", "KEY",
                  "Lower bound, inclusive. KEY is comma-separated field values\n"
@@ -257,32 +258,33 @@ void declare_read(OptionSet& set, CommandOptions& options) {
 }
 
 void declare_generate(OptionSet& set, CommandOptions& options) {
-  GenerateOptions& generate = options.generate;
+  tools::GenerateOptions& generate = options.generate;
   set.add_url({"--output", "URL", "Directory to create"}, generate.output_url)->required();
   set.add_size({"--size", "SIZE", "Total size, rounded down to whole records"}, generate.size_bytes,
                0)
       ->required();
-  std::string help = fmt::format("One of these (default {}):", kDefaultDistribution);
-  for (const Distribution& distribution : get_distributions()) {
+  std::string help = fmt::format("One of these (default {}):", tools::kDefaultDistribution);
+  for (const tools::Distribution& distribution : tools::get_distributions()) {
     help += fmt::format("\n  {}: {}", distribution.name, distribution.description);
   }
   set.add_string({"--distribution", "NAME", help}, generate.distribution);
   set.add_integer({"--seed", "N", "Equal seeds give equal files (default 0)"}, generate.seed, 0,
                   UINT64_MAX);
   set.add_integer({"--record-size", "N", "Bytes in a record (default: by distribution)"},
-                  generate.record_size, 1, kMaxRecordSize);
+                  generate.record_size, 1, sort::kMaxRecordSize);
   declare_client(set, options);
 }
 
-Result<ExitStatus> run_coordinator_command(const CommandOptions& options) {
-  RS_RETURN_IF_ERROR(run_coordinator(options.coordinator));
-  return ExitStatus::kSuccess;
+Result<console::ExitStatus> run_coordinator_command(const CommandOptions& options) {
+  RS_RETURN_IF_ERROR(coordinator::run_coordinator(options.coordinator));
+  return console::ExitStatus::kSuccess;
 }
 
-Result<ExitStatus> run_worker_command(const CommandOptions& options) {
-  RS_ASSIGN_OR_RETURN(const WorkerExit cause, run_worker(options.worker));
-  return options.worker.is_supervised && cause == WorkerExit::kDrained ? ExitStatus::kDrained
-                                                                       : ExitStatus::kSuccess;
+Result<console::ExitStatus> run_worker_command(const CommandOptions& options) {
+  RS_ASSIGN_OR_RETURN(const worker::WorkerExit cause, worker::run_worker(options.worker));
+  return options.worker.is_supervised && cause == worker::WorkerExit::kDrained
+             ? console::ExitStatus::kDrained
+             : console::ExitStatus::kSuccess;
 }
 
 }  // namespace
@@ -322,4 +324,4 @@ std::span<const Command> get_commands() {
   return commands;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

@@ -5,15 +5,15 @@
 #include <string>
 
 #include "base/status.h"
-#include "console/console.h"
 #include "client/coordinator_client.h"
 #include "client/job_options.h"
+#include "console/console.h"
 #include "coordinator/coordinator.h"
-#include "tools/generator.h"
 #include "output/output_reader.h"
+#include "tools/generator.h"
 #include "worker/worker.h"
 
-namespace rangesort {
+namespace rangesort::cli {
 
 // The default of `cluster --listen`.
 inline constexpr std::string_view kClusterAddress = "127.0.0.1:7400";
@@ -22,12 +22,12 @@ enum class RecordFormat : uint8_t { kRaw, kCsv };
 
 // The parsed command line. Each command uses the fields for which it declares options.
 struct CommandOptions {
-  ClientOptions client;
-  JobOptions job;
-  CoordinatorOptions coordinator;
-  WorkerOptions worker{.thread_count = 0};  // 0 until the default is applied.
-  GenerateOptions generate;
-  RecordSelection selection;
+  client::ClientOptions client;
+  client::JobOptions job;
+  coordinator::CoordinatorOptions coordinator;
+  worker::WorkerOptions worker{.thread_count = 0};  // 0 until the default is applied.
+  tools::GenerateOptions generate;
+  output::RecordSelection selection;
   RecordFormat record_format = RecordFormat::kRaw;
   std::string config_file;
   std::string cluster_directory;
@@ -41,26 +41,26 @@ struct CommandOptions {
 };
 
 // sort_command.cc
-Result<ExitStatus> run_sort(const CommandOptions& options);
+Result<console::ExitStatus> run_sort(const CommandOptions& options);
 
 // cluster_command.cc
-Result<ExitStatus> run_cluster(const CommandOptions& options);
+Result<console::ExitStatus> run_cluster(const CommandOptions& options);
 
 // client_commands.cc
-Result<ExitStatus> run_submit(const CommandOptions& options);
-Result<ExitStatus> run_status(const CommandOptions& options);
-Result<ExitStatus> run_wait(const CommandOptions& options);
-Result<ExitStatus> run_events(const CommandOptions& options);
-Result<ExitStatus> run_workers(const CommandOptions& options);
-Result<ExitStatus> run_drain(const CommandOptions& options);
-Result<ExitStatus> run_cancel(const CommandOptions& options);
+Result<console::ExitStatus> run_submit(const CommandOptions& options);
+Result<console::ExitStatus> run_status(const CommandOptions& options);
+Result<console::ExitStatus> run_wait(const CommandOptions& options);
+Result<console::ExitStatus> run_events(const CommandOptions& options);
+Result<console::ExitStatus> run_workers(const CommandOptions& options);
+Result<console::ExitStatus> run_drain(const CommandOptions& options);
+Result<console::ExitStatus> run_cancel(const CommandOptions& options);
 
 // batch_commands.cc
-Result<ExitStatus> run_generate(const CommandOptions& options);
-Result<ExitStatus> run_verify(const CommandOptions& options);
+Result<console::ExitStatus> run_generate(const CommandOptions& options);
+Result<console::ExitStatus> run_verify(const CommandOptions& options);
 
 // output_commands.cc
-Result<ExitStatus> run_ranges(const CommandOptions& options);
-Result<ExitStatus> run_read(const CommandOptions& options);
+Result<console::ExitStatus> run_ranges(const CommandOptions& options);
+Result<console::ExitStatus> run_read(const CommandOptions& options);
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

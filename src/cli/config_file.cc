@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
-namespace rangesort {
+namespace rangesort::cli {
 namespace {
 
 Result<std::string> format_argument(const toml::node& value, std::string_view key,
@@ -49,4 +49,4 @@ Result<ConfigValues> parse_config(const std::string& text, const std::string& pa
   return values;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::cli {
 
 // For each option name without its dashes, the arguments as they would be on the command line.
 using ConfigValues = std::map<std::string, std::vector<std::string>>;
@@ -15,4 +15,4 @@ using ConfigValues = std::map<std::string, std::vector<std::string>>;
 // Underscores in keys become hyphens. Errors are kInvalidArgument and name `path`.
 Result<ConfigValues> parse_config(const std::string& text, const std::string& path);
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

@@ -13,5 +13,6 @@ int main(int argument_count, char** arguments) {
   // Failed writes return EPIPE and EFBIG instead.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  return static_cast<int>(rangesort::run_command_line({arguments + 1, arguments + argument_count}));
+  return static_cast<int>(
+      rangesort::cli::run_command_line({arguments + 1, arguments + argument_count}));
 }

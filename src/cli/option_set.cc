@@ -6,11 +6,11 @@
 
 #include <algorithm>
 
-#include "cli/config_file.h"
 #include "base/text_file.h"
+#include "cli/config_file.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::cli {
 namespace {
 
 constexpr int kMaxValueCount = 1 << 20;
@@ -64,7 +64,7 @@ CLI::Option* OptionSet::add_strings(const Description& description,
 }
 
 CLI::Option* OptionSet::add_url(const Description& description, std::string& target) {
-  return add_value(description, target, normalize_url)->transform(expand_home_directory);
+  return add_value(description, target, storage::normalize_url)->transform(expand_home_directory);
 }
 
 Status OptionSet::apply_config_file(const std::string& path) {
@@ -92,4 +92,4 @@ Status OptionSet::apply_config_file(const std::string& path) {
   return {};
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

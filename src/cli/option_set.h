@@ -15,7 +15,7 @@ class App;
 class Option;
 }  // namespace CLI
 
-namespace rangesort {
+namespace rangesort::cli {
 
 // Parses a decimal integer from `min_value` to `max_value`. Errors are kInvalidArgument.
 Result<uint64_t> parse_integer(std::string_view text, uint64_t min_value, uint64_t max_value);
@@ -79,4 +79,4 @@ class OptionSet {
   CLI::App& command_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

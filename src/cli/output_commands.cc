@@ -9,114 +9,118 @@
 #include "output/csv_format.h"
 #include "sort/key_text.h"
 
-namespace rangesort {
+namespace rangesort::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-void print_ranges_json(const OutputReader& reader) {
-  const Manifest& manifest = reader.get_manifest();
+void print_ranges_json(const output::OutputReader& reader) {
+  const output::Manifest& manifest = reader.get_manifest();
   Json ranges = Json::array();
   for (size_t index = 0; index < manifest.ranges.size(); ++index) {
-    const ManifestRange& range = manifest.ranges[index];
+    const output::ManifestRange& range = manifest.ranges[index];
     ranges.push_back({{"url", reader.get_range_url(index)},
                       {"record_count", range.record_count},
                       {"size_bytes", range.size_bytes},
                       {"checksum", fmt::format("{:016x}", range.checksum)},
-                      {"first_key", format_key(reader.get_layout(), range.first_key)},
-                      {"last_key", format_key(reader.get_layout(), range.last_key)},
+                      {"first_key", sort::format_key(reader.get_layout(), range.first_key)},
+                      {"last_key", sort::format_key(reader.get_layout(), range.last_key)},
                       {"continues_previous", range.continues_previous}});
   }
-  print_json({{"job_id", manifest.job_id},
-              {"record_size", manifest.record_size},
-              {"key", manifest.key},
-              {"record_count", manifest.record_count},
-              {"ranges", ranges}});
+  console::print_json({{"job_id", manifest.job_id},
+                       {"record_size", manifest.record_size},
+                       {"key", manifest.key},
+                       {"record_count", manifest.record_count},
+                       {"ranges", ranges}});
 }
 
-void print_ranges_table(const OutputReader& reader) {
-  const Manifest& manifest = reader.get_manifest();
+void print_ranges_table(const output::OutputReader& reader) {
+  const output::Manifest& manifest = reader.get_manifest();
   std::vector<std::vector<std::string>> rows = {
       {"URL", "RECORDS", "SIZE", "FIRST_KEY", "LAST_KEY", "CONTINUES_PREVIOUS"}};
   for (size_t index = 0; index < manifest.ranges.size(); ++index) {
-    const ManifestRange& range = manifest.ranges[index];
+    const output::ManifestRange& range = manifest.ranges[index];
     rows.push_back({reader.get_range_url(index), std::to_string(range.record_count),
-                    format_size(range.size_bytes), format_key(reader.get_layout(), range.first_key),
-                    format_key(reader.get_layout(), range.last_key),
+                    format_size(range.size_bytes),
+                    sort::format_key(reader.get_layout(), range.first_key),
+                    sort::format_key(reader.get_layout(), range.last_key),
                     range.continues_previous ? "yes" : "no"});
   }
-  print_table(rows);
+  console::print_table(rows);
 }
 
-Status write_raw_records(const OutputReader& reader, const RecordSelection& selection) {
+Status write_raw_records(const output::OutputReader& reader,
+                         const output::RecordSelection& selection) {
   if (::isatty(STDOUT_FILENO) == 1) {
     return make_error(StatusCode::kInvalidArgument,
                       "standard output is a terminal and raw records are binary: redirect it, or "
                       "add --format csv");
   }
   return reader.read_records(selection, [](std::span<const std::byte> records) {
-    return write_output({reinterpret_cast<const char*>(records.data()), records.size()});
+    return console::write_output({reinterpret_cast<const char*>(records.data()), records.size()});
   });
 }
 
-Status write_csv_records(const OutputReader& reader, const RecordSelection& selection) {
+Status write_csv_records(const output::OutputReader& reader,
+                         const output::RecordSelection& selection) {
   // The header is written with the first rows, so that a refused selection prints nothing.
-  std::string text = format_csv_header(reader.get_layout());
+  std::string text = output::format_csv_header(reader.get_layout());
   RS_RETURN_IF_ERROR(reader.read_records(selection, [&](std::span<const std::byte> records) {
-    append_csv_rows(reader.get_layout(), records, text);
-    Status status = write_output(text);
+    output::append_csv_rows(reader.get_layout(), records, text);
+    Status status = console::write_output(text);
     text.clear();
     return status;
   }));
-  return write_output(text);
+  return console::write_output(text);
 }
 
 // Streams one object. An error, which may follow some records, becomes its `error` member.
-Result<ExitStatus> write_json_records(const OutputReader& reader,
-                                      const RecordSelection& selection) {
-  const RecordLayout& layout = reader.get_layout();
+Result<console::ExitStatus> write_json_records(const output::OutputReader& reader,
+                                               const output::RecordSelection& selection) {
+  const sort::RecordLayout& layout = reader.get_layout();
   uint64_t record_count = 0;
-  RS_RETURN_IF_ERROR(write_output(R"({"records":[)"));
+  RS_RETURN_IF_ERROR(console::write_output(R"({"records":[)"));
   const Status status = reader.read_records(selection, [&](std::span<const std::byte> records) {
     std::string text;
     for (; !records.empty(); records = records.subspan(layout.get_record_size())) {
       if (record_count++ > 0) text += ',';
-      text += serialize_json(
-          {{"key", format_key(layout, layout.get_normalized_key(records.data()))},
+      text += monitoring::serialize_json(
+          {{"key", sort::format_key(layout, layout.get_normalized_key(records.data()))},
            {"hex", absl::BytesToHexString({reinterpret_cast<const char*>(records.data()),
                                            layout.get_record_size()})}});
     }
-    return write_output(text);
+    return console::write_output(text);
   });
-  const Json error = status.ok() ? Json() : convert_error_to_json(status);
-  RS_RETURN_IF_ERROR(write_output(
-      fmt::format("],\"record_count\":{},\"error\":{}}}\n", record_count, serialize_json(error))));
-  return status.ok() ? ExitStatus::kSuccess : report_error(status, /*json=*/false);
+  const Json error = status.ok() ? Json() : console::convert_error_to_json(status);
+  RS_RETURN_IF_ERROR(console::write_output(fmt::format(
+      "],\"record_count\":{},\"error\":{}}}\n", record_count, monitoring::serialize_json(error))));
+  return status.ok() ? console::ExitStatus::kSuccess
+                     : console::report_error(status, /*json=*/false);
 }
 
 }  // namespace
 
-Result<ExitStatus> run_ranges(const CommandOptions& options) {
-  RS_ASSIGN_OR_RETURN(const auto reader, OutputReader::open(options.job.output_url));
+Result<console::ExitStatus> run_ranges(const CommandOptions& options) {
+  RS_ASSIGN_OR_RETURN(const auto reader, output::OutputReader::open(options.job.output_url));
   RS_RETURN_IF_ERROR(reader->check_files());
   if (options.client.json) {
     print_ranges_json(*reader);
   } else {
     print_ranges_table(*reader);
   }
-  return ExitStatus::kSuccess;
+  return console::ExitStatus::kSuccess;
 }
 
-Result<ExitStatus> run_read(const CommandOptions& options) {
+Result<console::ExitStatus> run_read(const CommandOptions& options) {
   const bool is_csv = options.record_format == RecordFormat::kCsv;
   if (is_csv && options.client.json) {
     return make_error(StatusCode::kInvalidArgument, "--json excludes --format csv");
   }
-  RS_ASSIGN_OR_RETURN(const auto reader, OutputReader::open(options.job.output_url));
+  RS_ASSIGN_OR_RETURN(const auto reader, output::OutputReader::open(options.job.output_url));
   if (options.client.json) return write_json_records(*reader, options.selection);
   RS_RETURN_IF_ERROR(is_csv ? write_csv_records(*reader, options.selection)
                             : write_raw_records(*reader, options.selection));
-  return ExitStatus::kSuccess;
+  return console::ExitStatus::kSuccess;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

@@ -1,3 +1,4 @@
+#include "base/memory_layout.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "client/dry_run.h"
@@ -6,12 +7,12 @@
 #include "launcher/local_cluster.h"
 #include "launcher/sort_directories.h"
 
-namespace rangesort {
+namespace rangesort::cli {
 namespace {
 
 constexpr std::chrono::milliseconds kLockRetryDelay{20};
 
-Result<std::vector<std::string>> list_unfinished_jobs(CoordinatorClient& client) {
+Result<std::vector<std::string>> list_unfinished_jobs(client::CoordinatorClient& client) {
   proto::ClientRequest request;
   request.set_list_jobs(true);
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, client.send_request(request));
@@ -22,21 +23,21 @@ Result<std::vector<std::string>> list_unfinished_jobs(CoordinatorClient& client)
   return job_ids;
 }
 
-Status cancel_unfinished_jobs(CoordinatorClient& client) {
+Status cancel_unfinished_jobs(client::CoordinatorClient& client) {
   RS_ASSIGN_OR_RETURN(const std::vector<std::string> job_ids, list_unfinished_jobs(client));
   for (const std::string& job_id : job_ids) {
     proto::ClientRequest request;
     request.set_cancel_job_id(job_id);
     RS_RETURN_IF_ERROR(client.send_request(request).status());
-    print_diagnostic_line("notice: discarded unfinished job " + job_id);
+    console::print_diagnostic_line("notice: discarded unfinished job " + job_id);
   }
   return {};
 }
 
 // A resumed job keeps its plan. No larger worker will join, so it would otherwise wait forever.
-Status check_worker_memory(const WorkerOptions& worker, const proto::JobStatus& job) {
+Status check_worker_memory(const worker::WorkerOptions& worker, const proto::JobStatus& job) {
   const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
-  if (has_ended(job) || layout.slot_bytes >= job.slot_bytes()) return {};
+  if (client::has_ended(job) || layout.slot_bytes >= job.slot_bytes()) return {};
   return make_error(
       StatusCode::kInvalidArgument,
       "unfinished job {} was planned for --memory {}, and its tasks do not fit in --memory {} with "
@@ -48,56 +49,60 @@ Status check_worker_memory(const WorkerOptions& worker, const proto::JobStatus& 
 // One execution of `sort`.
 class LocalSort {
  public:
-  LocalSort(const CommandOptions& options, proto::JobRequest request, SortDirectories directories)
+  LocalSort(const CommandOptions& options, proto::JobRequest request,
+            launcher::SortDirectories directories)
       : options_(options), request_(std::move(request)), directories_(std::move(directories)) {}
 
-  Result<ExitStatus> run_to_end() {
+  Result<console::ExitStatus> run_to_end() {
     Status lock_status;
     while (absl::IsAlreadyExists(lock_status = directories_.create_and_lock())) {
-      Result<ExitStatus> result = follow_other_sort();
+      Result<console::ExitStatus> result = follow_other_sort();
       if (!absl::IsUnavailable(result.status())) return result;
       RS_RETURN_IF_ERROR(stop_.wait_for_stop(kLockRetryDelay));
     }
     is_resumable_ = directories_.has_earlier_state();
-    Result<ExitStatus> result = lock_status.ok() ? run_processes() : lock_status;
+    Result<console::ExitStatus> result = lock_status.ok() ? run_processes() : lock_status;
     if (!is_resumable_) {
       const Status status = directories_.delete_all();
-      if (!status.ok()) print_diagnostic_line("warning: " + get_message(status));
+      if (!status.ok()) console::print_diagnostic_line("warning: " + get_message(status));
     } else if (result.ok()) {
-      print_diagnostic_line("notice: state and logs are kept in " +
-                            directories_.get_work_directory());
+      console::print_diagnostic_line("notice: state and logs are kept in " +
+                                     directories_.get_work_directory());
     }
     return result;
   }
 
  private:
   // Follows the job of the `sort` that holds the lock. Returns kUnavailable if it does not respond.
-  Result<ExitStatus> follow_other_sort() {
-    const Result<std::string> address = read_coordinator_address(directories_.get_work_directory());
+  Result<console::ExitStatus> follow_other_sort() {
+    const Result<std::string> address =
+        launcher::read_coordinator_address(directories_.get_work_directory());
     if (!address.ok() || options_.dry_run) return absl::UnavailableError("no job to follow");
-    RS_ASSIGN_OR_RETURN(CoordinatorClient client, create_client(*address));
-    JobMonitor monitor(client);
+    RS_ASSIGN_OR_RETURN(client::CoordinatorClient client, create_client(*address));
+    client::JobMonitor monitor(client);
     RS_RETURN_IF_ERROR(monitor.submit_job(request_));
     if (options_.restart) {
       return make_error(StatusCode::kInvalidArgument,
                         "--restart: output={} is in use by a running `rangesort sort`",
                         request_.output_url());
     }
-    print_diagnostic_line("notice: attached to the job of a running `rangesort sort`");
+    console::print_diagnostic_line("notice: attached to the job of a running `rangesort sort`");
     const Status status = monitor.wait_for_end();
     if (absl::IsUnavailable(status)) return status;
-    return report_job(status, monitor.get_job(), options_.client.json, "It keeps running.");
+    return client::report_job(status, monitor.get_job(), options_.client.json, "It keeps running.");
   }
 
-  Result<ExitStatus> run_processes() {
-    LocalCluster cluster(directories_.get_work_directory(), LocalCluster::Lifetime::kOneJob, stop_);
-    CoordinatorOptions coordinator = options_.coordinator;
+  Result<console::ExitStatus> run_processes() {
+    launcher::LocalCluster cluster(directories_.get_work_directory(),
+                                   launcher::LocalCluster::Lifetime::kOneJob, stop_);
+    coordinator::CoordinatorOptions coordinator = options_.coordinator;
     coordinator.listen_address = "127.0.0.1:0";
-    WorkerOptions worker = options_.worker;
+    worker::WorkerOptions worker = options_.worker;
     worker.scratch_directories = directories_.get_scratch_directories();
     RS_ASSIGN_OR_RETURN(worker.coordinator_addresses,
                         cluster.start_coordinator(coordinator, options_.worker_count));
-    RS_ASSIGN_OR_RETURN(CoordinatorClient client, create_client(worker.coordinator_addresses));
+    RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
+                        create_client(worker.coordinator_addresses));
     client.retry_without_limit();
     if (options_.restart) {
       RS_RETURN_IF_ERROR(cancel_unfinished_jobs(client));
@@ -106,17 +111,17 @@ class LocalSort {
     RS_RETURN_IF_ERROR(cluster.start_workers(worker, options_.worker_count, /*first_port=*/0));
     if (!options_.dry_run) return run_job(client);
     RS_RETURN_IF_ERROR(client.wait_for_workers(options_.worker_count));
-    return run_dry_run(client, request_, options_.client.json);
+    return client::run_dry_run(client, request_, options_.client.json);
   }
 
-  Result<ExitStatus> run_job(CoordinatorClient& client) {
-    JobMonitor monitor(client);
+  Result<console::ExitStatus> run_job(client::CoordinatorClient& client) {
+    client::JobMonitor monitor(client);
     if (const Status status = monitor.submit_job(request_); !status.ok()) {
       // After an interruption, the job may have been accepted.
       const Result<std::vector<std::string>> job_ids = list_unfinished_jobs(client);
       is_resumable_ = !job_ids.ok() || !job_ids->empty();
       if (job_ids.ok() && is_resumable_) {
-        print_diagnostic_line(
+        console::print_diagnostic_line(
             "notice: an earlier sort to this output is unfinished: run its command to resume it, "
             "or add --restart to discard it");
       }
@@ -126,35 +131,36 @@ class LocalSort {
     RS_RETURN_IF_ERROR(check_worker_memory(options_.worker, monitor.get_job()));
     const Status status = monitor.wait_for_end();
     is_resumable_ = !monitor.get_job().cleaned_up();
-    return report_job(status, monitor.get_job(), options_.client.json,
-                      "Run the same command to resume it.");
+    return client::report_job(status, monitor.get_job(), options_.client.json,
+                              "Run the same command to resume it.");
   }
 
-  Result<CoordinatorClient> create_client(const std::string& address) {
-    return CoordinatorClient::create({.coordinator_addresses = address,
-                                      .secret_file = options_.client.secret_file,
-                                      .connect_timeout = {},
-                                      .fails_on_full_state_disk = true},
-                                     stop_);
+  Result<client::CoordinatorClient> create_client(const std::string& address) {
+    return client::CoordinatorClient::create({.coordinator_addresses = address,
+                                              .secret_file = options_.client.secret_file,
+                                              .connect_timeout = {},
+                                              .fails_on_full_state_disk = true},
+                                             stop_);
   }
 
   const CommandOptions& options_;
   const proto::JobRequest request_;
-  SortDirectories directories_;
-  SignalStopSource stop_;
+  launcher::SortDirectories directories_;
+  client::SignalStopSource stop_;
   bool is_resumable_ = false;  // Whether the directories may hold an unfinished job.
 };
 
 }  // namespace
 
-Result<ExitStatus> run_sort(const CommandOptions& options) {
-  RS_ASSIGN_OR_RETURN(proto::JobRequest request, make_job_request(options.job));
+Result<console::ExitStatus> run_sort(const CommandOptions& options) {
+  RS_ASSIGN_OR_RETURN(proto::JobRequest request, client::make_job_request(options.job));
   request.set_expected_worker_count(options.worker_count);
   request.set_stops_with_client(true);
-  RS_ASSIGN_OR_RETURN(SortDirectories directories,
-                      SortDirectories::locate(request.output_url(),
-                                              options.worker.scratch_directories, options.dry_run));
+  RS_ASSIGN_OR_RETURN(
+      launcher::SortDirectories directories,
+      launcher::SortDirectories::locate(request.output_url(), options.worker.scratch_directories,
+                                        options.dry_run));
   return LocalSort(options, std::move(request), std::move(directories)).run_to_end();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::cli

@@ -6,7 +6,7 @@
 
 #include "console/progress_display.h"
 
-namespace rangesort {
+namespace rangesort::client {
 namespace {
 
 using std::chrono::milliseconds;
@@ -28,14 +28,15 @@ Result<CoordinatorClient> CoordinatorClient::create(const ClientOptions& options
     return make_error(StatusCode::kInvalidArgument,
                       "--coordinator is required, or RANGESORT_COORDINATOR");
   }
-  RS_ASSIGN_OR_RETURN(std::vector<Address> addresses, parse_address_list(address_list));
-  RS_ASSIGN_OR_RETURN(ClusterSecret secret, ClusterSecret::load(options.secret_file));
-  for (const Address& address : addresses) RS_RETURN_IF_ERROR(secret.check_address(address));
+  RS_ASSIGN_OR_RETURN(std::vector<net::Address> addresses, net::parse_address_list(address_list));
+  RS_ASSIGN_OR_RETURN(net::ClusterSecret secret, net::ClusterSecret::load(options.secret_file));
+  for (const net::Address& address : addresses) RS_RETURN_IF_ERROR(secret.check_address(address));
   return CoordinatorClient(options, std::move(addresses), std::move(secret), stop);
 }
 
-CoordinatorClient::CoordinatorClient(const ClientOptions& options, std::vector<Address> addresses,
-                                     ClusterSecret secret, StopSource& stop)
+CoordinatorClient::CoordinatorClient(const ClientOptions& options,
+                                     std::vector<net::Address> addresses, net::ClusterSecret secret,
+                                     StopSource& stop)
     : addresses_(std::move(addresses)),
       secret_(std::move(secret)),
       stop_(&stop),
@@ -129,7 +130,7 @@ Result<proto::ClientReply> CoordinatorClient::exchange_messages(
     // A Wait request has its own, shorter timeout.
     if (request.has_wait() || !open_connection().ok()) {
       return make_error(StatusCode::kUnavailable, "coordinator={} does not respond",
-                        format_address(addresses_[address_index_]));
+                        net::format_address(addresses_[address_index_]));
     }
   }
   has_reply_ = true;
@@ -139,10 +140,10 @@ Result<proto::ClientReply> CoordinatorClient::exchange_messages(
 Status CoordinatorClient::handle_log_error(const proto::ClientReply& reply) {
   Status error(static_cast<StatusCode>(reply.log_error_code()), reply.log_error_message());
   if (!error.ok() && !std::exchange(has_warned_of_log_error_, true)) {
-    print_above_progress(
+    console::print_above_progress(
         fmt::format("warning: coordinator {} cannot write its state log, so jobs wait and replies "
                     "may be stale: {}",
-                    format_address(addresses_[address_index_]), get_message(error)));
+                    net::format_address(addresses_[address_index_]), get_message(error)));
   }
   if (!fails_on_full_state_disk_ || !absl::IsResourceExhausted(error)) {
     full_state_disk_time_.reset();
@@ -152,9 +153,9 @@ Status CoordinatorClient::handle_log_error(const proto::ClientReply& reply) {
   return Clock::now() - *full_state_disk_time_ < kFullStateDiskTimeout ? Status() : error;
 }
 
-Result<std::unique_ptr<MessageConnection>> CoordinatorClient::open_connection() const {
-  return MessageConnection::connect(addresses_[address_index_], secret_, PeerRole::kClient,
-                                    kResponseTimeout);
+Result<std::unique_ptr<rpc::MessageConnection>> CoordinatorClient::open_connection() const {
+  return rpc::MessageConnection::connect(addresses_[address_index_], secret_,
+                                         net::PeerRole::kClient, kResponseTimeout);
 }
 
 Status CoordinatorClient::check_deadline() const {
@@ -162,4 +163,4 @@ Status CoordinatorClient::check_deadline() const {
   return make_error(StatusCode::kDeadlineExceeded, "--timeout expired");
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::client

@@ -10,11 +10,11 @@
 #include "base/status.h"
 #include "client/stop_source.h"
 #include "net/address.h"
-#include "proto/client.pb.h"
 #include "net/cluster_secret.h"
+#include "proto/client.pb.h"
 #include "rpc/message_connection.h"
 
-namespace rangesort {
+namespace rangesort::client {
 
 struct ClientOptions {
   std::string coordinator_addresses;  // HOST:PORT[,HOST:PORT]...; empty: $RANGESORT_COORDINATOR.
@@ -62,17 +62,17 @@ class CoordinatorClient {
  private:
   using Clock = std::chrono::steady_clock;
 
-  CoordinatorClient(const ClientOptions& options, std::vector<Address> addresses,
-                    ClusterSecret secret, StopSource& stop);
+  CoordinatorClient(const ClientOptions& options, std::vector<net::Address> addresses,
+                    net::ClusterSecret secret, StopSource& stop);
 
   Result<proto::ClientReply> send_to_current_address(const proto::ClientRequest& request);
   Result<proto::ClientReply> exchange_messages(const proto::ClientRequest& request);
-  Result<std::unique_ptr<MessageConnection>> open_connection() const;
+  Result<std::unique_ptr<rpc::MessageConnection>> open_connection() const;
   Status check_deadline() const;
   Status handle_log_error(const proto::ClientReply& reply);
 
-  std::vector<Address> addresses_;
-  ClusterSecret secret_;
+  std::vector<net::Address> addresses_;
+  net::ClusterSecret secret_;
   StopSource* stop_;
   std::optional<std::chrono::milliseconds> connect_timeout_;
   bool fails_on_full_state_disk_;
@@ -83,7 +83,7 @@ class CoordinatorClient {
   size_t address_index_ = 0;
   bool has_reply_ = false;
   bool has_warned_of_log_error_ = false;
-  std::unique_ptr<MessageConnection> connection_;
+  std::unique_ptr<rpc::MessageConnection> connection_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::client

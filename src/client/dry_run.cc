@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "sort/key_text.h"
 
-namespace rangesort {
+namespace rangesort::client {
 namespace {
 
 constexpr size_t kMaxSampleKeyCount = 10;
@@ -18,7 +18,8 @@ struct StorageProblem {
 };
 
 // Returns evenly spaced keys of the sample, in order.
-std::vector<std::string> format_sample_keys(const RecordLayout& layout, std::string_view sample) {
+std::vector<std::string> format_sample_keys(const sort::RecordLayout& layout,
+                                            std::string_view sample) {
   std::vector<std::string_view> keys;
   for (; sample.size() >= layout.get_key_size(); sample.remove_prefix(layout.get_key_size())) {
     keys.push_back(sample.substr(0, layout.get_key_size()));
@@ -26,7 +27,7 @@ std::vector<std::string> format_sample_keys(const RecordLayout& layout, std::str
   std::ranges::sort(keys);
   std::vector<std::string> texts(std::min(keys.size(), kMaxSampleKeyCount));
   for (size_t index = 0; index < texts.size(); ++index) {
-    texts[index] = format_key(layout, keys[index * keys.size() / texts.size()]);
+    texts[index] = sort::format_key(layout, keys[index * keys.size() / texts.size()]);
   }
   return texts;
 }
@@ -50,19 +51,19 @@ void print_plan_json(const proto::JobRequest& job, const proto::DryRunReply& rep
   for (const StorageProblem& problem : problems) {
     problem_objects.push_back({{"worker", problem.worker_id}, {"message", problem.message}});
   }
-  print_json({{"input_file_count", reply.input_file_count()},
-              {"input_bytes", reply.input_bytes()},
-              {"record_count", reply.input_bytes() / job.record_size()},
-              {"output", job.output_url()},
-              {"key", job.key()},
-              {"worker_count", reply.worker_count()},
-              {"map_count", reply.plan().split_ends_size()},
-              {"reduce_count", reply.plan().range_count()},
-              {"pass_count", get_pass_count(reply.plan())},
-              {"scratch_needed_bytes", reply.scratch_needed_bytes()},
-              {"scratch_free_bytes", reply.scratch_free_bytes()},
-              {"sample_keys", sample_keys},
-              {"storage_problems", problem_objects}});
+  console::print_json({{"input_file_count", reply.input_file_count()},
+                       {"input_bytes", reply.input_bytes()},
+                       {"record_count", reply.input_bytes() / job.record_size()},
+                       {"output", job.output_url()},
+                       {"key", job.key()},
+                       {"worker_count", reply.worker_count()},
+                       {"map_count", reply.plan().split_ends_size()},
+                       {"reduce_count", reply.plan().range_count()},
+                       {"pass_count", get_pass_count(reply.plan())},
+                       {"scratch_needed_bytes", reply.scratch_needed_bytes()},
+                       {"scratch_free_bytes", reply.scratch_free_bytes()},
+                       {"sample_keys", sample_keys},
+                       {"storage_problems", problem_objects}});
 }
 
 void print_plan_table(const proto::JobRequest& job, const proto::DryRunReply& reply,
@@ -80,13 +81,15 @@ void print_plan_table(const proto::JobRequest& job, const proto::DryRunReply& re
                               format_size(reply.scratch_free_bytes()))},
       {"key", job.key()}};
   for (const std::string& key : sample_keys) rows.push_back({"sample key", key});
-  print_table(rows);
+  console::print_table(rows);
 }
 
 }  // namespace
 
-Result<ExitStatus> run_dry_run(CoordinatorClient& client, const proto::JobRequest& job, bool json) {
-  RS_ASSIGN_OR_RETURN(const RecordLayout layout, RecordLayout::parse(job.key(), job.record_size()));
+Result<console::ExitStatus> run_dry_run(CoordinatorClient& client, const proto::JobRequest& job,
+                                        bool json) {
+  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
+                      sort::RecordLayout::parse(job.key(), job.record_size()));
   proto::ClientRequest request;
   *request.mutable_dry_run() = job;
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, client.send_request(request));
@@ -98,15 +101,17 @@ Result<ExitStatus> run_dry_run(CoordinatorClient& client, const proto::JobReques
   } else {
     print_plan_table(job, dry_run, sample_keys);
   }
-  for (const std::string& notice : reply.notices()) print_diagnostic_line("notice: " + notice);
+  for (const std::string& notice : reply.notices())
+    console::print_diagnostic_line("notice: " + notice);
   if (dry_run.scratch_needed_bytes() > dry_run.scratch_free_bytes()) {
-    print_diagnostic_line("warning: the job needs more scratch space than is free, and would fail");
+    console::print_diagnostic_line(
+        "warning: the job needs more scratch space than is free, and would fail");
   }
   for (const StorageProblem& problem : problems) {
-    print_diagnostic_line(fmt::format("error: worker {} cannot reach storage: {}",
-                                      problem.worker_id, problem.message));
+    console::print_diagnostic_line(fmt::format("error: worker {} cannot reach storage: {}",
+                                               problem.worker_id, problem.message));
   }
-  return problems.empty() ? ExitStatus::kSuccess : ExitStatus::kFailure;
+  return problems.empty() ? console::ExitStatus::kSuccess : console::ExitStatus::kFailure;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::client

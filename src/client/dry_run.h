@@ -1,13 +1,14 @@
 #pragma once
 
 #include "base/status.h"
-#include "console/console.h"
 #include "client/coordinator_client.h"
+#include "console/console.h"
 
-namespace rangesort {
+namespace rangesort::client {
 
 // Prints the plan for `job`, sample keys, and the workers that cannot reach storage. The result is
 // kFailure if there is such a worker.
-Result<ExitStatus> run_dry_run(CoordinatorClient& client, const proto::JobRequest& job, bool json);
+Result<console::ExitStatus> run_dry_run(CoordinatorClient& client, const proto::JobRequest& job,
+                                        bool json);
 
-}  // namespace rangesort
+}  // namespace rangesort::client

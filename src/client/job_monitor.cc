@@ -6,7 +6,7 @@
 #include "client/job_report.h"
 #include "monitoring/status_json.h"
 
-namespace rangesort {
+namespace rangesort::client {
 namespace {
 
 constexpr uint32_t kProgressIntervalMs = 200;
@@ -18,7 +18,7 @@ constexpr auto kCleanupTimeout = std::chrono::seconds(60);
 
 JobMonitor::JobMonitor(CoordinatorClient& client) : client_(client) {
   client_.set_outage_callback([this](const Status& cause) {
-    if (has_job()) print_above_progress("warning: " + get_message(cause));
+    if (has_job()) console::print_above_progress("warning: " + get_message(cause));
   });
 }
 
@@ -45,7 +45,7 @@ Status JobMonitor::wait_for_end() {
       cleanup_deadline = now + kCleanupTimeout;
       display_.show_progress(get_progress(job_, get_unix_ms()));
     } else if (now > cleanup_deadline) {
-      print_above_progress("warning: the job's temporary files are not deleted yet");
+      console::print_above_progress("warning: the job's temporary files are not deleted yet");
       break;
     }
     proto::ClientRequest request;
@@ -53,7 +53,7 @@ Status JobMonitor::wait_for_end() {
     request.mutable_wait()->set_timeout_ms(kProgressIntervalMs);
     status = update_job(request);
     if (absl::IsNotFound(status) && submission_ && !has_ended(job_)) {
-      print_above_progress("warning: the coordinator lost the job; submitting it again");
+      console::print_above_progress("warning: the coordinator lost the job; submitting it again");
       status = update_job(*submission_);
     }
   }
@@ -81,33 +81,36 @@ void JobMonitor::print_blocked_reason(const std::string& reason) {
   const auto now = std::chrono::steady_clock::now();
   if (now < next_print_time) return;
   next_print_time = now + kBlockedReasonInterval;
-  print_above_progress("blocked: " + reason);
+  console::print_above_progress("blocked: " + reason);
 }
 
 void JobMonitor::print_once(const std::string& message) {
-  if (printed_messages_.insert(message).second) print_above_progress(message);
+  if (printed_messages_.insert(message).second) console::print_above_progress(message);
 }
 
-ExitStatus report_job(const Status& status, const proto::JobStatus& job, bool json,
-                      std::string_view next_step) {
+console::ExitStatus report_job(const Status& status, const proto::JobStatus& job, bool json,
+                               std::string_view next_step) {
   if (!status.ok()) {
-    print_diagnostic_line(fmt::format("rangesort: {}; job {} has not ended. {}",
-                                      get_message(status), job.job_id(), next_step));
+    console::print_diagnostic_line(fmt::format("rangesort: {}; job {} has not ended. {}",
+                                               get_message(status), job.job_id(), next_step));
     if (json) {
-      nlohmann::ordered_json object = convert_to_json(job);
-      object["error"] = convert_error_to_json(status);
-      print_json(object);
+      nlohmann::ordered_json object = monitoring::convert_to_json(job);
+      object["error"] = console::convert_error_to_json(status);
+      console::print_json(object);
     }
     // Work has started, so this is no longer a refusal.
-    return get_exit_status(status) == ExitStatus::kFailure ? ExitStatus::kFailure
-                                                           : ExitStatus::kUnknown;
+    return console::get_exit_status(status) == console::ExitStatus::kFailure
+               ? console::ExitStatus::kFailure
+               : console::ExitStatus::kUnknown;
   }
-  for (const std::string& line : format_summary(job, get_unix_ms())) print_diagnostic_line(line);
-  if (json) print_json(convert_to_json(job));
+  for (const std::string& line : format_summary(job, get_unix_ms()))
+    console::print_diagnostic_line(line);
+  if (json) console::print_json(monitoring::convert_to_json(job));
   if (job.state() == proto::FAILED && job.error().code() == "commit_unknown") {
-    return ExitStatus::kUnknown;
+    return console::ExitStatus::kUnknown;
   }
-  return job.state() == proto::SUCCEEDED ? ExitStatus::kSuccess : ExitStatus::kFailure;
+  return job.state() == proto::SUCCEEDED ? console::ExitStatus::kSuccess
+                                         : console::ExitStatus::kFailure;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::client

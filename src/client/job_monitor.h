@@ -7,12 +7,12 @@
 #include <string>
 
 #include "base/status.h"
-#include "console/console.h"
 #include "client/coordinator_client.h"
+#include "console/console.h"
 #include "console/progress_display.h"
 #include "proto/client.pb.h"
 
-namespace rangesort {
+namespace rangesort::client {
 
 // Follows one job and shows its progress, notices and warnings on standard error.
 class JobMonitor {
@@ -39,7 +39,7 @@ class JobMonitor {
   void print_blocked_reason(const std::string& reason);
 
   CoordinatorClient& client_;
-  ProgressDisplay display_;
+  console::ProgressDisplay display_;
   std::optional<proto::ClientRequest> submission_;
   proto::JobStatus job_;
   std::set<std::string> printed_messages_;
@@ -48,7 +48,7 @@ class JobMonitor {
 
 // Prints the outcome of following a job: `status` is the result of wait_for_end and `job`
 // the last status received. `next_step` is shown if the job has not ended.
-ExitStatus report_job(const Status& status, const proto::JobStatus& job, bool json,
-                      std::string_view next_step);
+console::ExitStatus report_job(const Status& status, const proto::JobStatus& job, bool json,
+                               std::string_view next_step);
 
-}  // namespace rangesort
+}  // namespace rangesort::client

@@ -4,7 +4,7 @@
 #include "sort/record_layout.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::client {
 
 Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
@@ -18,8 +18,8 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   if (options.range_count != 0 && options.range_size_bytes != 0) {
     return make_error(kInvalid, "--ranges excludes --range-size");
   }
-  RS_ASSIGN_OR_RETURN(const RecordLayout layout,
-                      RecordLayout::parse(options.key, options.record_size));
+  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
+                      sort::RecordLayout::parse(options.key, options.record_size));
 
   proto::JobRequest request;
   for (const std::string& url : options.input_urls) {
@@ -51,9 +51,9 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
 }
 
 Result<std::string> resolve_url_option(std::string_view option_name, std::string_view text) {
-  Result<std::string> url = normalize_url(text);
+  Result<std::string> url = storage::normalize_url(text);
   if (url.ok()) return url;
   return make_error(StatusCode::kInvalidArgument, "{}: {}", option_name, get_message(url.status()));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::client

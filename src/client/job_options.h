@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "proto/job.pb.h"
 
-namespace rangesort {
+namespace rangesort::client {
 
 struct JobOptions {
   std::vector<std::string> input_urls;
@@ -33,4 +33,4 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options);
 // Returns `text` as an absolute URL. Errors name `option_name`.
 Result<std::string> resolve_url_option(std::string_view option_name, std::string_view text);
 
-}  // namespace rangesort
+}  // namespace rangesort::client

@@ -8,14 +8,14 @@
 #include "base/units.h"
 #include "monitoring/status_json.h"
 
-namespace rangesort {
+namespace rangesort::client {
 namespace {
 
 constexpr int kMaxListedLateFiles = 10;
 
 std::string format_headline(const proto::JobStatus& job) {
   std::string line =
-      fmt::format("job {} {}: {}, {}", job.job_id(), get_job_state_name(job.state()),
+      fmt::format("job {} {}: {}, {}", job.job_id(), monitoring::get_job_state_name(job.state()),
                   format_size(job.input_bytes()), format_duration(job.elapsed_seconds()));
   // A job that is known only from its manifest has no tasks, and may have been stopped for long.
   if (job.state() == proto::SUCCEEDED && job.elapsed_seconds() > 0 && job.maps().total() > 0) {
@@ -28,7 +28,7 @@ std::string format_headline(const proto::JobStatus& job) {
 std::string format_phase_times(const proto::JobStatus& job) {
   std::vector<std::string> parts;
   for (int phase = proto::PLAN; phase < proto::DONE; ++phase) {
-    const std::string name = get_phase_name(static_cast<proto::Phase>(phase));
+    const std::string name = monitoring::get_phase_name(static_cast<proto::Phase>(phase));
     if (job.phase_seconds().contains(name)) {
       parts.push_back(name + " " + format_duration(job.phase_seconds().at(name)));
     }
@@ -75,11 +75,12 @@ bool has_ended(const proto::JobStatus& job) {
   return job.state() != proto::QUEUED && job.state() != proto::RUNNING;
 }
 
-Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms) {
-  Progress progress{.phase = job.state() == proto::QUEUED ? "queued" : get_phase_name(job.phase()),
-                    .fraction = job.progress(),
-                    .total_bytes = job.input_bytes(),
-                    .elapsed_seconds = job.elapsed_seconds()};
+console::Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms) {
+  console::Progress progress{
+      .phase = job.state() == proto::QUEUED ? "queued" : monitoring::get_phase_name(job.phase()),
+      .fraction = job.progress(),
+      .total_bytes = job.input_bytes(),
+      .elapsed_seconds = job.elapsed_seconds()};
   if (job.has_estimated_finish_unix_ms()) {
     progress.remaining_seconds =
         static_cast<double>(job.estimated_finish_unix_ms() - now_unix_ms) / 1000;
@@ -116,7 +117,8 @@ std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now
     if (!text.empty()) lines.push_back(fmt::format("  {:<11} {}", label, text));
   };
   add_line("output", job.output());
-  if (!has_ended(job)) add_line("progress", format_progress(get_progress(job, now_unix_ms), 0));
+  if (!has_ended(job))
+    add_line("progress", console::format_progress(get_progress(job, now_unix_ms), 0));
   add_line("blocked", job.blocked_reason());
   add_line("tasks", format_task_counts(job));
   add_line("phases", format_phase_times(job));
@@ -137,4 +139,4 @@ std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now
   return lines;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::client

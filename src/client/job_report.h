@@ -8,11 +8,11 @@
 #include "console/progress_display.h"
 #include "proto/client.pb.h"
 
-namespace rangesort {
+namespace rangesort::client {
 
 bool has_ended(const proto::JobStatus& job);
 
-Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms);
+console::Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms);
 
 // Returns lines for deadline_at_risk and late_files, where they apply.
 std::vector<std::string> format_warnings(const proto::JobStatus& job);
@@ -20,4 +20,4 @@ std::vector<std::string> format_warnings(const proto::JobStatus& job);
 // Returns the outcome or progress, the time per phase, the bottleneck and the cost of failures.
 std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now_unix_ms);
 
-}  // namespace rangesort
+}  // namespace rangesort::client

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-namespace rangesort {
+namespace rangesort::client {
 
 void StopSource::request_stop(Status reason) {
   const std::lock_guard lock(mutex_);
@@ -37,4 +37,4 @@ SignalStopSource::SignalStopSource() {
   });
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::client

@@ -9,7 +9,7 @@
 #include "base/signals.h"
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::client {
 
 // Tells a command's main thread to stop, and why. Thread-safe.
 class StopSource {
@@ -42,4 +42,4 @@ class SignalStopSource : public StopSource {
   std::optional<StopSignalHandler> signal_handler_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::client

@@ -13,7 +13,7 @@
 
 #include "monitoring/status_json.h"
 
-namespace rangesort {
+namespace rangesort::console {
 namespace {
 
 using Utf8 = boost::locale::utf::utf_traits<char>;
@@ -128,7 +128,7 @@ nlohmann::ordered_json convert_error_to_json(const Status& status) {
   error.set_message(get_message(status));
   error.set_path(get_attached_path(status));
   error.set_retryable(get_exit_status(status) == ExitStatus::kUnknown);
-  return convert_to_json(error);
+  return monitoring::convert_to_json(error);
 }
 
 ExitStatus report_error(const Status& status, bool json) {
@@ -137,4 +137,4 @@ ExitStatus report_error(const Status& status, bool json) {
   return get_exit_status(status);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::console

@@ -10,7 +10,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::console {
 
 enum class ExitStatus : uint8_t {
   kSuccess = 0,
@@ -52,4 +52,4 @@ nlohmann::ordered_json convert_error_to_json(const Status& status);
 // Writes `status` to standard error and, with `json`, {"error": ...} to standard output.
 ExitStatus report_error(const Status& status, bool json);
 
-}  // namespace rangesort
+}  // namespace rangesort::console

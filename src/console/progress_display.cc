@@ -11,7 +11,7 @@
 #include "base/units.h"
 #include "console/console.h"
 
-namespace rangesort {
+namespace rangesort::console {
 namespace {
 
 constexpr auto kPlainLineInterval = std::chrono::seconds(5);
@@ -75,4 +75,4 @@ void ProgressDisplay::erase_bar() {
   is_bar_visible_ = false;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::console

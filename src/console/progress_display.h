@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-namespace rangesort {
+namespace rangesort::console {
 
 struct Progress {
   std::string phase;
@@ -43,4 +43,4 @@ class ProgressDisplay {
   std::chrono::steady_clock::time_point last_output_time_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::console

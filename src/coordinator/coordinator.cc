@@ -13,12 +13,12 @@
 #include "base/logging.h"
 #include "base/signals.h"
 #include "base/units.h"
+#include "coordinator/leader.h"
 #include "monitoring/http_server.h"
 #include "monitoring/http_token.h"
-#include "coordinator/leader.h"
 #include "monitoring/status_api.h"
 
-namespace rangesort {
+namespace rangesort::coordinator {
 namespace {
 
 using namespace std::chrono_literals;
@@ -46,22 +46,24 @@ Status write_address_file(const std::string& path, const std::string& content) {
 // The scheduler thread's loop, and the sessions. A Leader exists while the log says so.
 class Server {
  public:
-  Server(const CoordinatorOptions& options, Storage* state_storage)
+  Server(const CoordinatorOptions& options, storage::Storage* state_storage)
       : options_(options),
-        log_(StateLog(state_storage, options.state_url), {.standby = options.standby}, threads_,
-             [this] { events_.post_event([] {}); }) {}
+        log_(state_log::StateLog(state_storage, options.state_url), {.standby = options.standby},
+             threads_, [this] { events_.post_event([] {}); }) {}
 
   // Binds the ports. Comes before the first epoch, so that a coordinator started twice by mistake
   // fails without fencing the running one.
   Status start_listeners() {
-    RS_ASSIGN_OR_RETURN(const Address address, parse_address(options_.listen_address));
-    RS_ASSIGN_OR_RETURN(const ClusterSecret secret, ClusterSecret::load(options_.secret_file));
-    RS_ASSIGN_OR_RETURN(message_server_, MessageServer::start(address, secret, make_callbacks()));
-    const std::string bound_address = format_address(message_server_->get_address());
+    RS_ASSIGN_OR_RETURN(const net::Address address, net::parse_address(options_.listen_address));
+    RS_ASSIGN_OR_RETURN(const net::ClusterSecret secret,
+                        net::ClusterSecret::load(options_.secret_file));
+    RS_ASSIGN_OR_RETURN(message_server_,
+                        rpc::MessageServer::start(address, secret, make_callbacks()));
+    const std::string bound_address = net::format_address(message_server_->get_address());
     std::string addresses = bound_address + "\n";
     if (!options_.http_address.empty()) {
       RS_RETURN_IF_ERROR(start_http_server(secret));
-      addresses += format_address(http_server_->get_address()) + "\n";
+      addresses += net::format_address(http_server_->get_address()) + "\n";
     }
     log_info("coordinator listening address={} state={} standby={}", bound_address,
              options_.state_url, options_.standby);
@@ -92,54 +94,58 @@ class Server {
   }
 
  private:
-  MessageServer::Callbacks make_callbacks() {
+  rpc::MessageServer::Callbacks make_callbacks() {
     return {
         .on_open =
-            [this](SessionId session_id, PeerRole role, const Address& /*peer*/) {
+            [this](scheduler::SessionId session_id, net::PeerRole role,
+                   const net::Address& /*peer*/) {
               events_.post_event([this, session_id, role] { open_session(session_id, role); });
             },
         .on_frame =
-            [this](SessionId session_id, std::string payload) {
+            [this](scheduler::SessionId session_id, std::string payload) {
               events_.post_event([this, session_id, payload = std::move(payload)] {
                 handle_frame(session_id, payload);
               });
             },
         .on_close =
-            [this](SessionId session_id, const Status& /*reason*/) {
+            [this](scheduler::SessionId session_id, const Status& /*reason*/) {
               events_.post_event([this, session_id] { remove_session(session_id); });
             },
     };
   }
 
-  Status start_http_server(const ClusterSecret& secret) {
-    RS_ASSIGN_OR_RETURN(const Address address, parse_address(options_.http_address));
-    RS_ASSIGN_OR_RETURN(const HttpToken token, load_http_token(options_.http_token_file, secret));
-    const SnapshotSource source = [this](const SnapshotQuery& query) {
+  Status start_http_server(const net::ClusterSecret& secret) {
+    RS_ASSIGN_OR_RETURN(const net::Address address, net::parse_address(options_.http_address));
+    RS_ASSIGN_OR_RETURN(const monitoring::HttpToken token,
+                        monitoring::load_http_token(options_.http_token_file, secret));
+    const monitoring::SnapshotSource source = [this](const monitoring::SnapshotQuery& query) {
       return request_snapshot(query);
     };
-    RS_ASSIGN_OR_RETURN(http_server_,
-                        HttpServer::start(address, [token, source](const HttpRequest& request) {
-                          return handle_status_request(request, token.value, source);
-                        }));
+    RS_ASSIGN_OR_RETURN(
+        http_server_, monitoring::HttpServer::start(
+                          address, [token, source](const monitoring::HttpRequest& request) {
+                            return monitoring::handle_status_request(request, token.value, source);
+                          }));
     log_info("status page url=http://{}/ token_file={}",
-             format_address(http_server_->get_address()), token.path);
+             net::format_address(http_server_->get_address()), token.path);
     return {};
   }
 
   // Called on the HTTP thread.
-  std::optional<ClusterSnapshot> request_snapshot(const SnapshotQuery& query) {
-    auto promise = std::make_shared<std::promise<ClusterSnapshot>>();
-    std::future<ClusterSnapshot> future = promise->get_future();
+  std::optional<monitoring::ClusterSnapshot> request_snapshot(
+      const monitoring::SnapshotQuery& query) {
+    auto promise = std::make_shared<std::promise<monitoring::ClusterSnapshot>>();
+    std::future<monitoring::ClusterSnapshot> future = promise->get_future();
     events_.post_event([this, query, promise] { promise->set_value(make_snapshot(query)); });
     if (future.wait_for(kSnapshotTimeout) != std::future_status::ready) return std::nullopt;
     return future.get();
   }
 
-  ClusterSnapshot make_snapshot(const SnapshotQuery& query) {
-    ClusterSnapshot snapshot{.unix_ms = get_scheduler_time_ms(Clock::now()),
-                             .log_error = log_error_};
+  monitoring::ClusterSnapshot make_snapshot(const monitoring::SnapshotQuery& query) {
+    monitoring::ClusterSnapshot snapshot{.unix_ms = get_scheduler_time_ms(Clock::now()),
+                                         .log_error = log_error_};
     if (!leader_) return snapshot;
-    const Scheduler& scheduler = leader_->get_scheduler();
+    const scheduler::Scheduler& scheduler = leader_->get_scheduler();
     snapshot.epoch = leader_->get_epoch();
     if (query.includes_jobs) snapshot.jobs = scheduler.get_job_statuses();
     if (query.includes_workers) snapshot.workers = scheduler.get_worker_statuses();
@@ -156,7 +162,7 @@ class Server {
     RS_RETURN_IF_ERROR(follow_log());
     for (const EventQueue::Event& event : events) event();
     if (iteration_time_ >= next_tick_time_) {
-      next_tick_time_ = iteration_time_ + std::chrono::milliseconds(kTickIntervalMs);
+      next_tick_time_ = iteration_time_ + std::chrono::milliseconds(scheduler::kTickIntervalMs);
       if (leader_) leader_->get_scheduler().handle_tick();
     }
     if (leader_) leader_->apply_effects();
@@ -169,7 +175,7 @@ class Server {
 
   // Adopts the role that the log gives this process, and passes on time and log progress.
   Status follow_log() {
-    LogProgress progress = log_.take_progress();
+    state_log::LogProgress progress = log_.take_progress();
     RS_RETURN_IF_ERROR(progress.fatal_error);
     log_error_ = progress.append_error;
     if (leader_ && leader_->get_epoch() != progress.epoch) {
@@ -179,7 +185,7 @@ class Server {
     }
     const int64_t now_ms = get_scheduler_time_ms(iteration_time_);
     if (progress.election) {
-      const SchedulerOptions options{
+      const scheduler::SchedulerOptions options{
           .epoch = progress.epoch,
           .epoch_id = progress.election->epoch_id,
           .retain_failed_ms = options_.retain_failed_ms,
@@ -201,18 +207,18 @@ class Server {
     return start_unix_ms_ + (time - start_time_) / 1ms;
   }
 
-  void open_session(SessionId session_id, PeerRole role) {
-    if (role == PeerRole::kClient || (role == PeerRole::kWorker && leader_)) {
+  void open_session(scheduler::SessionId session_id, net::PeerRole role) {
+    if (role == net::PeerRole::kClient || (role == net::PeerRole::kWorker && leader_)) {
       sessions_[session_id] = role;
     } else {
       message_server_->close_session(session_id);
     }
   }
 
-  void handle_frame(SessionId session_id, const std::string& payload) {
+  void handle_frame(scheduler::SessionId session_id, const std::string& payload) {
     const auto session = sessions_.find(session_id);
     if (session == sessions_.end()) return;
-    const bool is_valid = session->second == PeerRole::kWorker
+    const bool is_valid = session->second == net::PeerRole::kWorker
                               ? handle_worker_frame(session_id, payload)
                               : handle_client_frame(session_id, payload);
     if (is_valid) return;
@@ -221,31 +227,31 @@ class Server {
     remove_session(session_id);
   }
 
-  bool handle_worker_frame(SessionId session_id, const std::string& payload) {
+  bool handle_worker_frame(scheduler::SessionId session_id, const std::string& payload) {
     proto::WorkerMessage message;
     if (!message.ParseFromString(payload)) return false;
     leader_->get_scheduler().handle_worker_message(session_id, message);
     return true;
   }
 
-  bool handle_client_frame(SessionId session_id, const std::string& payload) {
+  bool handle_client_frame(scheduler::SessionId session_id, const std::string& payload) {
     proto::ClientRequest request;
     if (!request.ParseFromString(payload)) return false;
     if (leader_) {
       leader_->handle_request(session_id, request);
     } else {
       const Status error = make_error(StatusCode::kUnavailable, "coordinator {} is not the leader",
-                                      format_address(message_server_->get_address()));
+                                      net::format_address(message_server_->get_address()));
       message_server_->send_frame(session_id,
                                   make_reply_frame(make_error_reply(error), log_error_));
     }
     return true;
   }
 
-  void remove_session(SessionId session_id) {
+  void remove_session(scheduler::SessionId session_id) {
     const auto session = sessions_.extract(session_id);
     if (session.empty() || !leader_) return;
-    if (session.mapped() == PeerRole::kWorker) {
+    if (session.mapped() == net::PeerRole::kWorker) {
       leader_->get_scheduler().handle_session_closed(session_id);
     } else {
       leader_->handle_client_closed(session_id);
@@ -263,21 +269,22 @@ class Server {
 
   EventQueue events_;
   BackgroundThreads threads_;
-  LogDriver log_;
-  std::unique_ptr<MessageServer> message_server_;
-  std::unique_ptr<HttpServer> http_server_;
-  std::map<SessionId, PeerRole> sessions_;  // Worker sessions exist only while leader_ does.
+  state_log::LogDriver log_;
+  std::unique_ptr<rpc::MessageServer> message_server_;
+  std::unique_ptr<monitoring::HttpServer> http_server_;
+  std::map<scheduler::SessionId, net::PeerRole>
+      sessions_;  // Worker sessions exist only while leader_ does.
   std::shared_ptr<Leader> leader_;
 };
 
 }  // namespace
 
 Status run_coordinator(const CoordinatorOptions& options) {
-  RS_ASSIGN_OR_RETURN(Storage * state_storage, get_storage(options.state_url));
+  RS_ASSIGN_OR_RETURN(storage::Storage * state_storage, storage::get_storage(options.state_url));
   Server server(options, state_storage);
   const StopSignalHandler signal_handler([&](int /*signal_number*/) { server.request_stop(); });
   RS_RETURN_IF_ERROR(server.start_listeners());
   return server.run_until_stopped();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::coordinator

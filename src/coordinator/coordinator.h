@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::coordinator {
 
 struct CoordinatorOptions {
   std::string state_url;       // --state: an absolute path or s3://bucket/prefix.
@@ -27,4 +27,4 @@ struct CoordinatorOptions {
 // two signals. Ends the process itself if a storage call is still blocked 2 s after the signal.
 Status run_coordinator(const CoordinatorOptions& options);
 
-}  // namespace rangesort
+}  // namespace rangesort::coordinator

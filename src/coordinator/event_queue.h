@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-namespace rangesort {
+namespace rangesort::coordinator {
 
 // Passes work from any thread to the scheduler thread, in order.
 class EventQueue {
@@ -33,4 +33,4 @@ class EventQueue {
   std::vector<Event> events_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::coordinator

@@ -13,20 +13,20 @@
 #include "coordinator/submission.h"
 #include "input/input_listing.h"
 
-namespace rangesort {
+namespace rangesort::coordinator {
 namespace {
 
 // Late files are only reported, so unreachable input storage must not hold up a commit.
 constexpr std::chrono::seconds kLateFileTimeout{10};
 
-std::future<Result<InputChanges>> start_input_listing(const proto::JobRecord& job,
-                                                      BackgroundThreads& threads) {
-  auto task = std::make_shared<std::packaged_task<Result<InputChanges>()>>(
+std::future<Result<input::InputChanges>> start_input_listing(const proto::JobRecord& job,
+                                                             BackgroundThreads& threads) {
+  auto task = std::make_shared<std::packaged_task<Result<input::InputChanges>()>>(
       [request = job.request(),
-       inputs = std::vector<proto::InputFile>(job.inputs().begin(),
-                                              job.inputs().end())]() -> Result<InputChanges> {
+       inputs = std::vector<proto::InputFile>(
+           job.inputs().begin(), job.inputs().end())]() -> Result<input::InputChanges> {
         RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
-        return find_input_changes(request, inputs);
+        return input::find_input_changes(request, inputs);
       });
   auto future = task->get_future();
   threads.start_thread([task] { (*task)(); });
@@ -34,9 +34,10 @@ std::future<Result<InputChanges>> start_input_listing(const proto::JobRecord& jo
 }
 
 // Sets late_files and input_warning of `result`.
-void report_input_changes(const proto::JobRecord& job, std::future<Result<InputChanges>>& future,
-                          OutputResult& result) {
-  Result<InputChanges> changes = absl::DeadlineExceededError("the listing timed out");
+void report_input_changes(const proto::JobRecord& job,
+                          std::future<Result<input::InputChanges>>& future,
+                          scheduler::OutputResult& result) {
+  Result<input::InputChanges> changes = absl::DeadlineExceededError("the listing timed out");
   if (future.wait_for(kLateFileTimeout) == std::future_status::ready) changes = future.get();
   if (!changes.ok()) {
     result.late_files.assign(job.late_files().begin(), job.late_files().end());
@@ -51,22 +52,25 @@ void report_input_changes(const proto::JobRecord& job, std::future<Result<InputC
       changes->modified_urls.size(), changes->modified_urls[0]);
 }
 
-OutputResult run_output_operation(const OutputOperation& operation, const std::string& epoch_id,
-                                  BackgroundThreads& threads) {
-  const Result<Storage*> storage = get_storage(operation.job.request().output_url());
+scheduler::OutputResult run_output_operation(const scheduler::OutputOperation& operation,
+                                             const std::string& epoch_id,
+                                             BackgroundThreads& threads) {
+  const Result<storage::Storage*> storage =
+      storage::get_storage(operation.job.request().output_url());
   if (!storage.ok()) return {.status = storage.status()};
-  std::future<Result<InputChanges>> input_changes;
-  if (operation.kind == OutputOperation::Kind::kCheck) {
+  std::future<Result<input::InputChanges>> input_changes;
+  if (operation.kind == scheduler::OutputOperation::Kind::kCheck) {
     input_changes = start_input_listing(operation.job, threads);
   }
-  OutputResult result = execute_output_operation(**storage, operation, epoch_id, get_unix_ms());
+  scheduler::OutputResult result =
+      execute_output_operation(**storage, operation, epoch_id, get_unix_ms());
   if (input_changes.valid() && result.status.ok()) {
     report_input_changes(operation.job, input_changes, result);
   }
   return result;
 }
 
-proto::ClientRequest make_probe_request(const Submission& submission) {
+proto::ClientRequest make_probe_request(const scheduler::Submission& submission) {
   proto::ClientRequest request;
   request.mutable_batch()->set_on_every_worker(true);
   proto::ProbeTask& probe = *request.mutable_batch()->add_tasks()->mutable_probe();
@@ -86,20 +90,20 @@ proto::ClientReply make_error_reply(const Status& status) {
   return reply;
 }
 
-Frame make_reply_frame(proto::ClientReply reply, const Status& log_error) {
+rpc::Frame make_reply_frame(proto::ClientReply reply, const Status& log_error) {
   reply.set_log_error_code(static_cast<int32_t>(log_error.code()));
   reply.set_log_error_message(get_message(log_error));
-  return make_frame(reply);
+  return rpc::make_frame(reply);
 }
 
-Leader::Leader(Services services, const SchedulerOptions& options, proto::PersistentState state,
-               int64_t now_ms)
+Leader::Leader(Services services, const scheduler::SchedulerOptions& options,
+               proto::PersistentState state, int64_t now_ms)
     : services_(services),
       epoch_(options.epoch),
       epoch_id_(options.epoch_id),
       scheduler_(options, std::move(state), now_ms) {}
 
-void Leader::handle_log_progress(const LogProgress& progress) {
+void Leader::handle_log_progress(const state_log::LogProgress& progress) {
   const bool has_recovered = progress.append_error.ok() && !log_error_.ok();
   if (progress.durable_sequence != durable_sequence_ || has_recovered) {
     durable_sequence_ = progress.durable_sequence;
@@ -124,11 +128,11 @@ void Leader::handle_log_progress(const LogProgress& progress) {
 }
 
 void Leader::fail_over_blocked_requests() {
-  std::vector<RequestId> request_ids;
+  std::vector<scheduler::RequestId> request_ids;
   for (const auto& [request_id, pending] : pending_requests_) {
     if (pending.fails_over) request_ids.push_back(request_id);
   }
-  for (const RequestId request_id : request_ids) {
+  for (const scheduler::RequestId request_id : request_ids) {
     scheduler_.handle_request_abandoned(request_id);
     send_reply(request_id, make_error_reply(make_blocked_log_error()));
   }
@@ -139,15 +143,15 @@ Status Leader::make_blocked_log_error() const {
                     epoch_, get_message(log_error_));
 }
 
-void Leader::handle_request(SessionId session_id, const proto::ClientRequest& request) {
+void Leader::handle_request(scheduler::SessionId session_id, const proto::ClientRequest& request) {
   if (confirmed_sessions_.contains(session_id) || is_log_blocked()) {
     return start_request(session_id, request);
   }
   unconfirmed_requests_.push_back({session_id, services_.log.request_confirmation(), request});
 }
 
-void Leader::start_request(SessionId session_id, const proto::ClientRequest& request) {
-  const RequestId request_id = ++last_request_id_;
+void Leader::start_request(scheduler::SessionId session_id, const proto::ClientRequest& request) {
+  const scheduler::RequestId request_id = ++last_request_id_;
   const bool waits_for_log = request.has_submit() || request.has_cancel_job_id();
   pending_requests_[request_id] = {session_id, waits_for_log && request.has_other_coordinators()};
   if (is_log_blocked() && pending_requests_[request_id].fails_over) {
@@ -163,7 +167,7 @@ void Leader::start_request(SessionId session_id, const proto::ClientRequest& req
   }
 }
 
-void Leader::handle_client_closed(SessionId session_id) {
+void Leader::handle_client_closed(scheduler::SessionId session_id) {
   confirmed_sessions_.erase(session_id);
   std::erase_if(unconfirmed_requests_,
                 [&](const UnconfirmedRequest& entry) { return entry.session_id == session_id; });
@@ -175,7 +179,7 @@ void Leader::handle_client_closed(SessionId session_id) {
 }
 
 void Leader::apply_effects() {
-  for (Effect& effect : scheduler_.take_effects()) {
+  for (scheduler::Effect& effect : scheduler_.take_effects()) {
     std::visit([this](auto& alternative) { apply_effect(alternative); }, effect);
   }
   if (!record_batch_.empty()) {
@@ -192,11 +196,11 @@ void Leader::run_in_background(std::function<Continuation()> work) {
       });
 }
 
-void Leader::start_submission(RequestId request_id, const proto::JobRequest& request,
+void Leader::start_submission(scheduler::RequestId request_id, const proto::JobRequest& request,
                               bool is_dry_run) {
   const uint64_t start_publication_count = publication_count_;
   run_in_background([=]() -> Continuation {
-    Result<Submission> submission = inspect_submission(request);
+    Result<scheduler::Submission> submission = inspect_submission(request);
     Result<std::string> sampled_keys = std::string();
     if (submission.ok() && is_dry_run) sampled_keys = read_sample_keys(*submission);
     return [=, submission = std::move(submission)](Leader& leader) mutable {
@@ -215,7 +219,8 @@ void Leader::start_submission(RequestId request_id, const proto::JobRequest& req
   });
 }
 
-void Leader::finish_dry_run(RequestId request_id, const Submission& submission,
+void Leader::finish_dry_run(scheduler::RequestId request_id,
+                            const scheduler::Submission& submission,
                             const Result<std::string>& sampled_keys) {
   const auto pending = pending_requests_.find(request_id);
   if (pending == pending_requests_.end()) return;
@@ -231,7 +236,7 @@ void Leader::finish_dry_run(RequestId request_id, const Submission& submission,
   scheduler_.handle_request(request_id, make_probe_request(submission));
 }
 
-void Leader::send_reply(RequestId request_id, proto::ClientReply reply) {
+void Leader::send_reply(scheduler::RequestId request_id, proto::ClientReply reply) {
   auto node = pending_requests_.extract(request_id);
   if (node.empty()) return;
   proto::ClientReply& dry_run_reply = node.mapped().dry_run_reply;
@@ -239,7 +244,7 @@ void Leader::send_reply(RequestId request_id, proto::ClientReply reply) {
     dry_run_reply.mutable_dry_run()->mutable_probes()->Swap(reply.mutable_batch());
     reply = std::move(dry_run_reply);
   }
-  const SessionId session_id = node.mapped().session_id;
+  const scheduler::SessionId session_id = node.mapped().session_id;
   const bool may_be_stale = is_log_blocked() || !confirmed_sessions_.contains(session_id);
   if (may_be_stale && static_cast<StatusCode>(reply.error_code()) == StatusCode::kNotFound) {
     reply = make_error_reply(make_blocked_log_error());
@@ -257,41 +262,41 @@ void Leader::send_interim_replies() {
   }
 }
 
-void Leader::apply_effect(SendMessage& effect) {
+void Leader::apply_effect(scheduler::SendMessage& effect) {
   if (effect.message != last_message_) {
     last_message_ = std::move(effect.message);
-    last_frame_ = make_frame(*last_message_);
+    last_frame_ = rpc::make_frame(*last_message_);
   }
   services_.server.send_frame(effect.session_id, last_frame_);
 }
 
-void Leader::apply_effect(CloseSession& effect) {
+void Leader::apply_effect(scheduler::CloseSession& effect) {
   services_.server.close_session(effect.session_id);
 }
 
-void Leader::apply_effect(SendReply& effect) {
+void Leader::apply_effect(scheduler::SendReply& effect) {
   send_reply(effect.request_id, std::move(effect.reply));
 }
 
-void Leader::apply_effect(AppendRecord& effect) {
+void Leader::apply_effect(scheduler::AppendRecord& effect) {
   ++emitted_sequence_;
   RS_CHECK(effect.sequence == emitted_sequence_);
   record_batch_.push_back(std::move(effect.record));
 }
 
-void Leader::apply_effect(RaiseEpoch& effect) {
+void Leader::apply_effect(scheduler::RaiseEpoch& effect) {
   log_warning("worker has seen a higher epoch: epoch={} highest_epoch={}", epoch_,
               effect.highest_epoch);
   services_.log.raise_epoch(epoch_, effect.highest_epoch + 1);
 }
 
-void Leader::apply_effect(OutputOperation& effect) {
+void Leader::apply_effect(scheduler::OutputOperation& effect) {
   run_in_background([operation = std::move(effect), epoch_id = epoch_id_,
                      &threads = services_.threads]() -> Continuation {
     return [result = run_output_operation(operation, epoch_id, threads),
             job_id = operation.job.job_id(),
             output_url = operation.job.request().output_url()](Leader& leader) {
-      if (result.manifest == OutputResult::Manifest::kPublished) {
+      if (result.manifest == scheduler::OutputResult::Manifest::kPublished) {
         leader.last_publications_[output_url] = ++leader.publication_count_;
       }
       leader.scheduler_.handle_output_result(job_id, result);
@@ -299,6 +304,8 @@ void Leader::apply_effect(OutputOperation& effect) {
   });
 }
 
-void Leader::apply_effect(WriteLogLine& effect) { write_log_line(LogLevel::kInfo, effect.line); }
+void Leader::apply_effect(scheduler::WriteLogLine& effect) {
+  write_log_line(LogLevel::kInfo, effect.line);
+}
 
-}  // namespace rangesort
+}  // namespace rangesort::coordinator

@@ -12,36 +12,36 @@
 
 #include "base/background_threads.h"
 #include "coordinator/event_queue.h"
-#include "state_log/log_driver.h"
 #include "rpc/message_server.h"
 #include "scheduler/scheduler.h"
+#include "state_log/log_driver.h"
 
-namespace rangesort {
+namespace rangesort::coordinator {
 
 proto::ClientReply make_error_reply(const Status& status);
-Frame make_reply_frame(proto::ClientReply reply, const Status& log_error);
+rpc::Frame make_reply_frame(proto::ClientReply reply, const Status& log_error);
 
 // Used only on the scheduler thread. Storage work runs on background threads, and its results are
 // dropped if the Leader has been destroyed by then. Must be owned by a shared_ptr.
 class Leader : public std::enable_shared_from_this<Leader> {
  public:
   struct Services {
-    MessageServer& server;
-    LogDriver& log;
+    rpc::MessageServer& server;
+    state_log::LogDriver& log;
     EventQueue& events;
     BackgroundThreads& threads;
   };
 
-  Leader(Services services, const SchedulerOptions& options, proto::PersistentState state,
-         int64_t now_ms);
+  Leader(Services services, const scheduler::SchedulerOptions& options,
+         proto::PersistentState state, int64_t now_ms);
 
   uint64_t get_epoch() const { return epoch_; }
   bool is_log_blocked() const { return !log_error_.ok(); }
-  Scheduler& get_scheduler() { return scheduler_; }
+  scheduler::Scheduler& get_scheduler() { return scheduler_; }
 
-  void handle_log_progress(const LogProgress& progress);
-  void handle_request(SessionId session_id, const proto::ClientRequest& request);
-  void handle_client_closed(SessionId session_id);
+  void handle_log_progress(const state_log::LogProgress& progress);
+  void handle_request(scheduler::SessionId session_id, const proto::ClientRequest& request);
+  void handle_client_closed(scheduler::SessionId session_id);
 
   // Sends an interim reply for each request that has no final one yet.
   void send_interim_replies();
@@ -53,46 +53,47 @@ class Leader : public std::enable_shared_from_this<Leader> {
   using Continuation = std::function<void(Leader&)>;
 
   struct PendingRequest {
-    SessionId session_id;
+    scheduler::SessionId session_id;
     bool fails_over = false;           // Ends with kUnavailable if the state log is blocked.
     proto::ClientReply dry_run_reply;  // Of a dry run that waits for its probes.
   };
 
   // A leader learns of its successor only by writing, so a session's first request waits for that.
   struct UnconfirmedRequest {
-    SessionId session_id;
+    scheduler::SessionId session_id;
     uint64_t confirmation;
     proto::ClientRequest request;
   };
 
-  void start_request(SessionId session_id, const proto::ClientRequest& request);
+  void start_request(scheduler::SessionId session_id, const proto::ClientRequest& request);
   void fail_over_blocked_requests();
   Status make_blocked_log_error() const;
 
   // Runs `work` on a background thread, then its result on the scheduler thread.
   void run_in_background(std::function<Continuation()> work);
-  void start_submission(RequestId request_id, const proto::JobRequest& request, bool is_dry_run);
-  void finish_dry_run(RequestId request_id, const Submission& submission,
+  void start_submission(scheduler::RequestId request_id, const proto::JobRequest& request,
+                        bool is_dry_run);
+  void finish_dry_run(scheduler::RequestId request_id, const scheduler::Submission& submission,
                       const Result<std::string>& sampled_keys);
-  void send_reply(RequestId request_id, proto::ClientReply reply);
+  void send_reply(scheduler::RequestId request_id, proto::ClientReply reply);
 
-  void apply_effect(SendMessage& effect);
-  void apply_effect(CloseSession& effect);
-  void apply_effect(SendReply& effect);
-  void apply_effect(AppendRecord& effect);
-  void apply_effect(RaiseEpoch& effect);
-  void apply_effect(OutputOperation& effect);
-  void apply_effect(WriteLogLine& effect);
+  void apply_effect(scheduler::SendMessage& effect);
+  void apply_effect(scheduler::CloseSession& effect);
+  void apply_effect(scheduler::SendReply& effect);
+  void apply_effect(scheduler::AppendRecord& effect);
+  void apply_effect(scheduler::RaiseEpoch& effect);
+  void apply_effect(scheduler::OutputOperation& effect);
+  void apply_effect(scheduler::WriteLogLine& effect);
 
   const Services services_;
   const uint64_t epoch_;
   const std::string epoch_id_;
-  Scheduler scheduler_;
+  scheduler::Scheduler scheduler_;
 
-  std::map<RequestId, PendingRequest> pending_requests_;
+  std::map<scheduler::RequestId, PendingRequest> pending_requests_;
   std::deque<UnconfirmedRequest> unconfirmed_requests_;
-  std::set<SessionId> confirmed_sessions_;
-  RequestId last_request_id_ = 0;
+  std::set<scheduler::SessionId> confirmed_sessions_;
+  scheduler::RequestId last_request_id_ = 0;
   // Counts the output results that found a published manifest.
   uint64_t publication_count_ = 0;
   std::map<std::string, uint64_t> last_publications_;  // The count at each output URL's last one.
@@ -102,7 +103,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   Status log_error_;
   std::vector<proto::LogRecord> record_batch_;
   std::shared_ptr<const proto::CoordinatorMessage> last_message_;
-  Frame last_frame_;  // Of last_message_.
+  rpc::Frame last_frame_;  // Of last_message_.
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::coordinator

@@ -7,11 +7,12 @@
 #include "scheduler/effects.h"
 #include "storage/storage.h"
 
-namespace rangesort {
+namespace rangesort::coordinator {
 
 // Blocks on `storage`, the back end of the job's output, and uses no thread, clock or randomness.
 // Safe at any time, even in a fenced coordinator. Leaves OutputResult::late_files empty.
-OutputResult execute_output_operation(Storage& storage, const OutputOperation& operation,
-                                      const std::string& epoch_id, int64_t now_unix_ms);
+scheduler::OutputResult execute_output_operation(storage::Storage& storage,
+                                                 const scheduler::OutputOperation& operation,
+                                                 const std::string& epoch_id, int64_t now_unix_ms);
 
-}  // namespace rangesort
+}  // namespace rangesort::coordinator

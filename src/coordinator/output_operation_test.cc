@@ -7,12 +7,12 @@
 
 #include "storage/memory_storage.h"
 
-namespace rangesort {
+namespace rangesort::coordinator {
 namespace {
 
-using Kind = OutputOperation::Kind;
-using ManifestState = OutputResult::Manifest;
-using Operation = MemoryStorage::Operation;
+using Kind = scheduler::OutputOperation::Kind;
+using ManifestState = scheduler::OutputResult::Manifest;
+using Operation = storage::MemoryStorage::Operation;
 
 constexpr const char* kManifestUrl = "s3://bucket/output/_manifest.json";
 
@@ -40,7 +40,7 @@ class OutputOperationTest : public testing::Test {
     return job;
   }
 
-  OutputResult run_operation(Kind kind, const proto::JobRecord& job) {
+  scheduler::OutputResult run_operation(Kind kind, const proto::JobRecord& job) {
     return execute_output_operation(storage_, {kind, job}, "epoch", 1000);
   }
 
@@ -50,7 +50,7 @@ class OutputOperationTest : public testing::Test {
     return urls;
   }
 
-  MemoryStorage storage_;
+  storage::MemoryStorage storage_;
   const proto::JobRecord job_ = stage_job("a1");
 };
 
@@ -59,7 +59,7 @@ TEST_F(OutputOperationTest, EveryOperationRecognizesOwnManifestAndChangesNothing
   ASSERT_EQ(run_operation(Kind::kPublish, job_).manifest, ManifestState::kPublished);
   const std::set<std::string> expected_urls = list_urls();
   for (const Kind kind : {Kind::kPrepare, Kind::kCheck, Kind::kPublish, Kind::kCleanUp}) {
-    const OutputResult result = run_operation(kind, job_);
+    const scheduler::OutputResult result = run_operation(kind, job_);
     EXPECT_EQ(result.status, Status());
     EXPECT_EQ(result.manifest, ManifestState::kPublished);
     EXPECT_EQ(list_urls(), expected_urls);
@@ -70,7 +70,7 @@ TEST_F(OutputOperationTest, ReportsAbsentAndTruncatedFiles) {
   storage_.put_file(job_.accepted_files().at(1).url(), "ke");
   EXPECT_EQ(run_operation(Kind::kCheck, job_).missing_range_indexes, std::vector<uint32_t>{1});
   ASSERT_TRUE(storage_.delete_file(job_.accepted_files().at(0).url()).ok());
-  const OutputResult result = run_operation(Kind::kPublish, job_);
+  const scheduler::OutputResult result = run_operation(Kind::kPublish, job_);
   EXPECT_EQ(result.status, Status());
   EXPECT_EQ(result.missing_range_indexes, (std::vector<uint32_t>{0, 1}));
   EXPECT_FALSE(list_urls().contains(kManifestUrl));
@@ -95,7 +95,7 @@ TEST_F(OutputOperationTest, ReadsBackCommitThatWasAppliedDespiteError) {
     const bool is_commit = operation == Operation::kCreateIfAbsent && url == kManifestUrl;
     return is_commit ? absl::InternalError("reply lost") : Status();
   };
-  const OutputResult result = run_operation(Kind::kPublish, job_);
+  const scheduler::OutputResult result = run_operation(Kind::kPublish, job_);
   EXPECT_EQ(result.status, Status());
   EXPECT_EQ(result.manifest, ManifestState::kPublished);
 }
@@ -144,4 +144,4 @@ TEST_F(OutputOperationTest, CleanupDeletesNothingIfManifestIsUnreadable) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::coordinator

@@ -6,14 +6,14 @@
 #include "base/fault_injection.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
-#include "storage/extents.h"
 #include "input/input_listing.h"
 #include "output/output_reader.h"
 #include "output/publication.h"
 #include "sort/record_layout.h"
+#include "storage/extents.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::coordinator {
 namespace {
 
 constexpr uint64_t kSampleKeyCount = 5;
@@ -30,14 +30,14 @@ Status convert_to_refusal(const Status& status) {
   return attach_path({StatusCode::kInvalidArgument, status.message()}, get_attached_path(status));
 }
 
-Status inspect_output(Submission& submission) {
+Status inspect_output(scheduler::Submission& submission) {
   const std::string& output_url = submission.request.output_url();
-  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
   submission.staging_url = storage->get_staging_url(output_url, submission.job_id);
   Status status = storage->check_output_unused(output_url);
   submission.output_status = convert_to_refusal(status);
   if (!absl::IsAlreadyExists(status)) return status;
-  RS_ASSIGN_OR_RETURN(submission.published_job, read_published_job(*storage, output_url));
+  RS_ASSIGN_OR_RETURN(submission.published_job, output::read_published_job(*storage, output_url));
   if (submission.published_job) {
     const std::string& job_id = submission.published_job->job_id();
     // The id becomes part of a path that cleanup deletes.
@@ -48,7 +48,7 @@ Status inspect_output(Submission& submission) {
     }
     submission.published_staging_url = storage->get_staging_url(output_url, job_id);
     // A repeated submission must not report success for an output that has since lost a file.
-    RS_ASSIGN_OR_RETURN(const auto reader, OutputReader::open(output_url));
+    RS_ASSIGN_OR_RETURN(const auto reader, output::OutputReader::open(output_url));
     RS_RETURN_IF_ERROR(reader->check_files());
   }
   return {};
@@ -56,18 +56,18 @@ Status inspect_output(Submission& submission) {
 
 }  // namespace
 
-Result<Submission> inspect_submission(const proto::JobRequest& request) {
-  RS_ASSIGN_OR_RETURN(const RecordLayout layout,
-                      RecordLayout::parse(request.key(), request.record_size()));
+Result<scheduler::Submission> inspect_submission(const proto::JobRequest& request) {
+  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
+                      sort::RecordLayout::parse(request.key(), request.record_size()));
   for (const std::string& url : request.input_urls()) RS_RETURN_IF_ERROR(check_absolute_url(url));
   RS_RETURN_IF_ERROR(check_absolute_url(request.output_url()));
 
-  Submission submission{.request = request, .job_id = generate_random_id()};
+  scheduler::Submission submission{.request = request, .job_id = generate_random_id()};
   submission.request.set_key(layout.format_specification());
   // A client without the mount cannot resolve symbolic links, and an output must have one name.
   RS_ASSIGN_OR_RETURN(*submission.request.mutable_output_url(),
-                      normalize_url(request.output_url()));
-  if (Result<InputListing> listing = list_inputs(submission.request); listing.ok()) {
+                      storage::normalize_url(request.output_url()));
+  if (Result<input::InputListing> listing = input::list_inputs(submission.request); listing.ok()) {
     submission.inputs = std::move(listing->files);
     submission.notices = std::move(listing->notices);
   } else {
@@ -82,31 +82,32 @@ Result<Submission> inspect_submission(const proto::JobRequest& request) {
   return submission;
 }
 
-Result<std::string> read_sample_keys(const Submission& submission) {
+Result<std::string> read_sample_keys(const scheduler::Submission& submission) {
   RS_RETURN_IF_ERROR(submission.inputs.status());
   const uint32_t record_size = submission.request.record_size();
-  RS_ASSIGN_OR_RETURN(const RecordLayout layout,
-                      RecordLayout::parse(submission.request.key(), record_size));
-  ExtentList extents;
+  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
+                      sort::RecordLayout::parse(submission.request.key(), record_size));
+  storage::ExtentList extents;
   for (const proto::InputFile& file : *submission.inputs) {
-    if (file.size_bytes() > 0) *extents.Add() = make_extent(file, 0, file.size_bytes());
+    if (file.size_bytes() > 0) *extents.Add() = storage::make_extent(file, 0, file.size_bytes());
   }
   RS_RETURN_IF_ERROR(convert_to_refusal(
       run_in_parallel(extents.size(), kStorageConcurrency, [&](size_t index, size_t) {
         std::byte first_byte{};
-        return read_file_range(extents[static_cast<int>(index)].file(), 0, {&first_byte, 1});
+        return storage::read_file_range(extents[static_cast<int>(index)].file(), 0,
+                                        {&first_byte, 1});
       })));
-  const uint64_t record_count = get_total_bytes(extents) / record_size;
+  const uint64_t record_count = storage::get_total_bytes(extents) / record_size;
   const uint64_t key_count = std::min(kSampleKeyCount, record_count);
   std::vector<std::byte> record(record_size);
   std::string keys;
   for (uint64_t index = 0; index < key_count; ++index) {
     const uint64_t record_index = index * record_count / key_count;
     RS_RETURN_IF_ERROR(
-        convert_to_refusal(read_extents(extents, record_index * record_size, record)));
+        convert_to_refusal(storage::read_extents(extents, record_index * record_size, record)));
     keys += layout.get_normalized_key(record.data());
   }
   return keys;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::coordinator

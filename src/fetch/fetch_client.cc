@@ -4,12 +4,12 @@
 
 #include "base/aligned_buffer.h"
 #include "base/logging.h"
-#include "net/socket.h"
 #include "fetch/fetch_limits.h"
 #include "fetch/fetch_schedule.h"
 #include "fetch/fetch_transfer.h"
+#include "net/socket.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 namespace {
 
 using namespace std::chrono_literals;
@@ -46,11 +46,11 @@ class WindowFetch {
         window_(request),
         schedule_(window_, seed, Clock::now()) {
     std::span<std::byte> staging = request.staging;
-    workspace_ = take_prefix(staging, kRunWorkspaceBytes);
+    workspace_ = take_prefix(staging, run::kRunWorkspaceBytes);
     receive_buffer_ = take_prefix(staging, kReceiveBufferBytes);
     do {
-      free_block_buffers_.push_back(take_prefix(staging, kMaxBlockBytes));
-    } while (staging.size() >= kMaxBlockBytes &&
+      free_block_buffers_.push_back(take_prefix(staging, run::kMaxBlockBytes));
+    } while (staging.size() >= run::kMaxBlockBytes &&
              free_block_buffers_.size() < client.max_transfer_count);
     schedule_.set_locations(request.locations->get_snapshot());
   }
@@ -199,7 +199,7 @@ class WindowFetch {
     next_log_time_ = Clock::now() + kLogInterval;
     const RunHolder& holder = schedule_.get_locations().holders[running.holder_index];
     log_warning("fetch failed and will be retried holder={} address={} reason=\"{}\"",
-                holder.worker_id, format_address(holder.address), reason);
+                holder.worker_id, net::format_address(holder.address), reason);
   }
 
   ClientState& client_;
@@ -219,7 +219,7 @@ class WindowFetch {
 
 class PooledFetchClient final : public FetchClient {
  public:
-  PooledFetchClient(const FetchClientOptions& options, const ClusterSecret& secret,
+  PooledFetchClient(const FetchClientOptions& options, const net::ClusterSecret& secret,
                     RunSource& local_runs, const FetchLimits& limits)
       : state_{options,
                local_runs,
@@ -242,10 +242,11 @@ class PooledFetchClient final : public FetchClient {
 }  // namespace
 
 std::unique_ptr<FetchClient> FetchClient::create(const FetchClientOptions& options,
-                                                 const ClusterSecret& secret,
+                                                 const net::ClusterSecret& secret,
                                                  RunSource& local_runs) {
   return std::make_unique<PooledFetchClient>(
-      options, secret, local_runs, FetchLimits(options.serving_bytes, raise_open_file_limit()));
+      options, secret, local_runs,
+      FetchLimits(options.serving_bytes, net::raise_open_file_limit()));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

@@ -9,16 +9,16 @@
 #include <vector>
 
 #include "base/status.h"
-#include "net/cluster_secret.h"
 #include "fetch/run_location_table.h"
 #include "fetch/run_source.h"
+#include "net/cluster_secret.h"
 
-namespace rangesort {
-
-namespace proto {
+namespace rangesort::proto {
 class FetchProblem;
 class Interval;
-}  // namespace proto
+}  // namespace rangesort::proto
+
+namespace rangesort::fetch {
 
 struct FetchClientOptions {
   std::string worker_id;       // Runs that this worker holds are read without a socket.
@@ -46,7 +46,8 @@ class FetchClient {
  public:
   // `local_runs` must outlive the client.
   static std::unique_ptr<FetchClient> create(const FetchClientOptions& options,
-                                             const ClusterSecret& secret, RunSource& local_runs);
+                                             const net::ClusterSecret& secret,
+                                             RunSource& local_runs);
 
   virtual ~FetchClient() = default;
 
@@ -60,4 +61,4 @@ class FetchClient {
       const WindowRequest& request) = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

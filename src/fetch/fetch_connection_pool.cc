@@ -1,38 +1,42 @@
 #include "fetch/fetch_connection_pool.h"
 
+#include "fetch/fetch_protocol.h"
 #include "net/tls_stream.h"
 #include "net/unix_stream.h"
-#include "fetch/fetch_protocol.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 namespace {
 
 constexpr std::chrono::minutes kIdleTimeout(3);
 
 std::string format_pool_key(const RunHolder& holder) {
-  return holder.worker_id + '@' + format_address(holder.address);
+  return holder.worker_id + '@' + net::format_address(holder.address);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Stream>> FetchConnectionPool::open_stream(const RunHolder& holder) const {
-  const TlsContext& context = secret_.get_tls_context();
-  Result<std::unique_ptr<Stream>> unix_stream = connect_unix_stream(
-      make_unix_endpoint(context, format_endpoint_name(holder.worker_id, holder.address.port)));
+Result<std::unique_ptr<net::Stream>> FetchConnectionPool::open_stream(
+    const RunHolder& holder) const {
+  const net::TlsContext& context = secret_.get_tls_context();
+  Result<std::unique_ptr<net::Stream>> unix_stream =
+      net::connect_unix_stream(net::make_unix_endpoint(
+          context, format_endpoint_name(holder.worker_id, holder.address.port)));
   if (unix_stream.ok()) return unix_stream;
   RS_RETURN_IF_ERROR(secret_.check_address(holder.address));
-  RS_ASSIGN_OR_RETURN(const std::vector<SocketAddress> addresses, resolve_address(holder.address));
-  return connect_tls_stream(addresses.front(), context, {PeerRole::kFetch});
+  RS_ASSIGN_OR_RETURN(const std::vector<net::SocketAddress> addresses,
+                      net::resolve_address(holder.address));
+  return net::connect_tls_stream(addresses.front(), context, {net::PeerRole::kFetch});
 }
 
-std::unique_ptr<Stream> FetchConnectionPool::take_idle_stream(const RunHolder& holder) {
+std::unique_ptr<net::Stream> FetchConnectionPool::take_idle_stream(const RunHolder& holder) {
   const std::string key = format_pool_key(holder);
   const std::lock_guard lock(mutex_);
   const auto node = idle_streams_.extract(key);
   return node.empty() ? nullptr : std::move(node.mapped().stream);
 }
 
-void FetchConnectionPool::add_idle_stream(const RunHolder& holder, std::unique_ptr<Stream> stream) {
+void FetchConnectionPool::add_idle_stream(const RunHolder& holder,
+                                          std::unique_ptr<net::Stream> stream) {
   const std::lock_guard lock(mutex_);
   if (idle_streams_.size() >= max_idle_count_) return;
   idle_streams_.emplace(
@@ -51,4 +55,4 @@ void FetchConnectionPool::close_expired_streams() {
   std::erase_if(idle_streams_, [&](const auto& entry) { return entry.second.expiry_time < now; });
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

@@ -5,7 +5,7 @@
 #include "base/aligned_buffer.h"
 #include "fetch/fetch_protocol.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 
 WindowSlices::WindowSlices(const WindowRequest& request)
     : plan_hash_(request.locations->get_plan_hash()),
@@ -60,11 +60,11 @@ Result<std::span<const std::byte>> ResponseDecoder::decode_bytes(std::span<const
       bytes = bytes.subspan(sizeof(SliceHeader));
       continue;
     }
-    if (bytes.size() < kBlockHeaderBytes) return bytes;
-    RS_ASSIGN_OR_RETURN(const BlockHeader block, parse_block_header(bytes, record_size));
+    if (bytes.size() < run::kBlockHeaderBytes) return bytes;
+    RS_ASSIGN_OR_RETURN(const run::BlockHeader block, run::parse_block_header(bytes, record_size));
     if (bytes.size() < block.block_bytes) return bytes;
     RS_RETURN_IF_ERROR(
-        decode_block(bytes, record_size, next_block_, unfilled_, workspace).status());
+        run::decode_block(bytes, record_size, next_block_, unfilled_, workspace).status());
     bytes = bytes.subspan(block.block_bytes);
     next_block_.first_ordinal += block.record_count;
     unfilled_ = unfilled_.subspan(size_t{block.record_count} * record_size);
@@ -97,4 +97,4 @@ void ResponseDecoder::complete_slice_if_filled() {
   if (unfilled_.empty()) window_.complete_slice(run_ids_[answered_count_++]);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

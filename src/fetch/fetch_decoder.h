@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "base/status.h"
-#include "run/block_codec.h"
 #include "fetch/fetch_client.h"
+#include "run/block_codec.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 
 // Divides a window's memory among the slices of its runs, in order of arrival.
 class WindowSlices {
@@ -70,9 +70,9 @@ class ResponseDecoder {
   WindowSlices& window_;
   size_t answered_count_ = 0;
   std::span<std::byte> unfilled_;  // Of the current slice; empty if a header comes next.
-  BlockAddress next_block_;
+  run::BlockAddress next_block_;
   bool has_refused_run_ = false;
   bool is_keep_alive_ = false;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

@@ -8,10 +8,10 @@
 #include "base/sizes.h"
 #include "run/run_reader.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 
 inline constexpr uint64_t kSendBufferBytes = 128 * kKiB;
-inline constexpr uint64_t kServingThreadBytes = kSendBufferBytes + kRunWorkspaceBytes;
+inline constexpr uint64_t kServingThreadBytes = kSendBufferBytes + run::kRunWorkspaceBytes;
 
 class FetchLimits {
  public:
@@ -64,4 +64,4 @@ class FetchLimits {
   uint64_t descriptor_count_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

@@ -9,7 +9,7 @@
 
 #include "base/sizes.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 
 inline constexpr size_t kMaxRunsPerRequest = 4096;
 inline constexpr size_t kMaxFetchRequestBytes = kMiB;
@@ -35,4 +35,4 @@ inline std::string format_endpoint_name(const std::string& worker_id, uint16_t p
   return worker_id + '/' + std::to_string(port);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

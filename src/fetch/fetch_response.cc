@@ -8,11 +8,11 @@
 #include "base/page_cache.h"
 #include "sort/cut_message.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 namespace {
 
 // The size of an edge block until it has been encoded; larger than any real size.
-constexpr uint64_t kUnknownBlockBytes = kMaxBlockBytes + 1;
+constexpr uint64_t kUnknownBlockBytes = run::kMaxBlockBytes + 1;
 // Shorter ranges are copied, so that several slices share one write.
 constexpr uint64_t kMinFileRangeBytes = 64 * kKiB;
 constexpr size_t kMaxSlicesPerChunk = 64;
@@ -78,8 +78,9 @@ struct FetchResponse::ChunkBuilder {
                       source.reader->get_path());
   }
 
-  Status append_edge_block(const RunReader& reader, const EdgeBlock& edge, uint64_t& part_bytes) {
-    is_full = free_space.size() < kMaxBlockBytes;
+  Status append_edge_block(const run::RunReader& reader, const run::EdgeBlock& edge,
+                           uint64_t& part_bytes) {
+    is_full = free_space.size() < run::kMaxBlockBytes;
     if (is_full) return {};
     RS_ASSIGN_OR_RETURN(const size_t size, reader.read_edge_block(edge, free_space, workspace));
     if (part_bytes != kUnknownBlockBytes && part_bytes != size) {
@@ -93,24 +94,26 @@ struct FetchResponse::ChunkBuilder {
 
 FetchResponse::FetchResponse(proto::FetchRequest request, RunSource& runs)
     : request_(std::move(request)), runs_(runs) {
-  if (request_.interval().has_lower()) lower_cut_ = read_cut_message(request_.interval().lower());
-  if (request_.interval().has_upper()) upper_cut_ = read_cut_message(request_.interval().upper());
+  if (request_.interval().has_lower())
+    lower_cut_ = sort::read_cut_message(request_.interval().lower());
+  if (request_.interval().has_upper())
+    upper_cut_ = sort::read_cut_message(request_.interval().upper());
 }
 
 Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, bool verify_blocks,
                                                            std::span<std::byte> workspace) {
-  std::shared_ptr<const RunReader> reader;
+  std::shared_ptr<const run::RunReader> reader;
   const auto locate_slice = [&]() -> Result<OpenSlice> {
     RS_ASSIGN_OR_RETURN(reader, runs_.get_run_reader(request_.plan_hash(), run_id));
     RS_RETURN_IF_ERROR(inject_fault("fetch.serve", reader->get_path()));
-    RS_ASSIGN_OR_RETURN(const RunPosition lower, lower_cut_
-                                                     ? reader->locate_cut(*lower_cut_, workspace)
-                                                     : reader->get_begin_position());
-    RS_ASSIGN_OR_RETURN(const RunPosition upper, upper_cut_
-                                                     ? reader->locate_cut(*upper_cut_, workspace)
-                                                     : reader->get_end_position());
+    RS_ASSIGN_OR_RETURN(
+        const run::RunPosition lower,
+        lower_cut_ ? reader->locate_cut(*lower_cut_, workspace) : reader->get_begin_position());
+    RS_ASSIGN_OR_RETURN(
+        const run::RunPosition upper,
+        upper_cut_ ? reader->locate_cut(*upper_cut_, workspace) : reader->get_end_position());
     if (verify_blocks) RS_RETURN_IF_ERROR(reader->verify_blocks(lower, upper, workspace));
-    return OpenSlice{reader, get_run_slice(lower, upper)};
+    return OpenSlice{reader, run::get_run_slice(lower, upper)};
   };
   Result<OpenSlice> slice = locate_slice();
   if (slice.ok() || (reader == nullptr && absl::IsUnavailable(slice.status()))) return slice;
@@ -128,7 +131,7 @@ FetchResponse::OpenSlice FetchResponse::start_next_slice(std::span<std::byte> wo
     header.state = absl::IsUnavailable(source.status()) ? SliceState::kBusy : SliceState::kMissing;
     return {};
   }
-  const RunSlice& extent = source->extent;
+  const run::RunSlice& extent = source->extent;
   header.state = SliceState::kPresent;
   header.first_ordinal = extent.first_ordinal;
   header.record_count = extent.record_count;
@@ -155,7 +158,7 @@ Result<FetchResponse::OpenSlice> FetchResponse::reopen_slice(const PendingSlice&
 Result<ResponseChunk> FetchResponse::peek_chunk(std::span<std::byte> buffer,
                                                 std::span<std::byte> workspace,
                                                 bool allow_file_range) {
-  RS_CHECK(buffer.size() >= kMaxBlockBytes);
+  RS_CHECK(buffer.size() >= run::kMaxBlockBytes);
   ChunkBuilder builder{buffer, workspace, allow_file_range, consumed_bytes_};
   for (size_t index = 0; index < kMaxSlicesPerChunk && !builder.is_full; ++index) {
     OpenSlice source;
@@ -188,4 +191,4 @@ void FetchResponse::consume_bytes(uint64_t size_bytes) {
   slices_.erase(slices_.begin(), slice);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

@@ -8,17 +8,17 @@
 #include <span>
 #include <vector>
 
-#include "proto/fetch.pb.h"
 #include "fetch/fetch_protocol.h"
-#include "run/run_reader.h"
 #include "fetch/run_source.h"
+#include "proto/fetch.pb.h"
+#include "run/run_reader.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 
 // The next bytes of a response: the start of a buffer, then possibly a range of a run file.
 struct ResponseChunk {
   size_t buffered_bytes = 0;
-  std::shared_ptr<const RunReader> file_reader;
+  std::shared_ptr<const run::RunReader> file_reader;
   uint64_t file_offset = 0;
   uint64_t file_bytes = 0;
 };
@@ -48,8 +48,8 @@ class FetchResponse {
     std::array<uint64_t, kPartCount> part_bytes{sizeof(SliceHeader)};
   };
   struct OpenSlice {
-    std::shared_ptr<const RunReader> reader;
-    RunSlice extent;
+    std::shared_ptr<const run::RunReader> reader;
+    run::RunSlice extent;
   };
   struct ChunkBuilder;
 
@@ -59,11 +59,11 @@ class FetchResponse {
 
   const proto::FetchRequest request_;
   RunSource& runs_;
-  std::optional<Cut> lower_cut_;
-  std::optional<Cut> upper_cut_;
+  std::optional<sort::Cut> lower_cut_;
+  std::optional<sort::Cut> upper_cut_;
   int next_run_index_ = 0;
   std::vector<PendingSlice> slices_;
   uint64_t consumed_bytes_ = 0;  // Of the first of `slices_`.
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

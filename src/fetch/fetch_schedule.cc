@@ -4,7 +4,7 @@
 
 #include "fetch/fetch_protocol.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 namespace {
 
 using namespace std::chrono_literals;
@@ -144,4 +144,4 @@ proto::FetchProblem FetchSchedule::get_problem(Time now) const {
   return problem;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

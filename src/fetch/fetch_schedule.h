@@ -9,11 +9,11 @@
 #include <span>
 #include <vector>
 
-#include "proto/worker.pb.h"
 #include "fetch/fetch_decoder.h"
 #include "fetch/run_location_table.h"
+#include "proto/worker.pb.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 
 // Decides, for one window, which holder is asked for which runs and when, and which holders are
 // reported. A holder has at most one request at a time. Does no I/O and reads no clock.
@@ -89,4 +89,4 @@ class FetchSchedule {
   bool has_unassigned_run_ = false;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

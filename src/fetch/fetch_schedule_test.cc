@@ -6,7 +6,7 @@
 
 #include "fetch/fetch_protocol.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 namespace {
 
 using namespace std::chrono_literals;
@@ -100,4 +100,4 @@ TEST(FetchScheduleTest, ReportsSlowHoldersOnlyIfTheyAreFew) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::fetch

@@ -1,10 +1,10 @@
 #include "fetch/fetch_server.h"
 
-#include "net/acceptor.h"
 #include "fetch/fetch_limits.h"
 #include "fetch/fetch_serving_thread.h"
+#include "net/acceptor.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 namespace {
 
 constexpr std::chrono::milliseconds kPollTimeout(500);
@@ -12,12 +12,12 @@ constexpr std::chrono::milliseconds kPollTimeout(500);
 // Authenticates connections on its own thread, so that no handshake waits for a disk read.
 class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
  public:
-  ThreadedFetchServer(const FetchServerOptions& options, const ClusterSecret& secret)
-      : limits_(options.serving_bytes, raise_open_file_limit()),
+  ThreadedFetchServer(const FetchServerOptions& options, const net::ClusterSecret& secret)
+      : limits_(options.serving_bytes, net::raise_open_file_limit()),
         acceptor_(
             poller_, secret,
             [this] { return limits_.get_transient_connection_count() - transient_count_; },
-            [this](std::unique_ptr<Stream> stream) { dispatch_stream(std::move(stream)); }) {}
+            [this](std::unique_ptr<net::Stream> stream) { dispatch_stream(std::move(stream)); }) {}
 
   ~ThreadedFetchServer() override {
     is_stopping_ = true;
@@ -41,7 +41,7 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
     return {};
   }
 
-  Address get_address() const override { return address_; }
+  net::Address get_address() const override { return address_; }
 
  private:
   void accept_connections() {
@@ -53,8 +53,8 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
     }
   }
 
-  void dispatch_stream(std::unique_ptr<Stream> stream) {
-    if (stream->get_role() != PeerRole::kFetch) return;
+  void dispatch_stream(std::unique_ptr<net::Stream> stream) {
+    if (stream->get_role() != net::PeerRole::kFetch) return;
     poller_.remove_socket(stream->get_socket());
     ++transient_count_;
     serving_threads_[accepted_count_++ % serving_threads_.size()]->add_stream(std::move(stream));
@@ -77,9 +77,9 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
   std::atomic<uint64_t> transient_count_ = 0;
   std::atomic<uint64_t> persistent_count_ = 0;
   uint64_t accepted_count_ = 0;
-  Address address_;
-  Poller poller_;
-  Acceptor acceptor_;
+  net::Address address_;
+  net::Poller poller_;
+  net::Acceptor acceptor_;
   std::vector<std::unique_ptr<FetchServingThread>> serving_threads_;
   std::atomic<bool> is_stopping_ = false;
   std::thread accepting_thread_;
@@ -88,7 +88,7 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
 }  // namespace
 
 Result<std::unique_ptr<FetchServer>> FetchServer::start(const FetchServerOptions& options,
-                                                        const ClusterSecret& secret,
+                                                        const net::ClusterSecret& secret,
                                                         RunSource& runs) {
   auto server = std::make_unique<ThreadedFetchServer>(options, secret);
   if (const Status status = server->start_threads(options, runs); !status.ok()) {
@@ -97,4 +97,4 @@ Result<std::unique_ptr<FetchServer>> FetchServer::start(const FetchServerOptions
   return server;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

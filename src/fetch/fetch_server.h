@@ -5,15 +5,15 @@
 #include <string>
 
 #include "base/status.h"
+#include "fetch/run_source.h"
 #include "net/address.h"
 #include "net/cluster_secret.h"
-#include "fetch/run_source.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 
 struct FetchServerOptions {
-  Address listen_address;  // Port 0 picks a free port.
-  std::string worker_id;   // Requests that name another worker are refused.
+  net::Address listen_address;  // Port 0 picks a free port.
+  std::string worker_id;        // Requests that name another worker are refused.
   // MemoryLayout.serving_bytes. The server and the worker's FetchClient together use at most this
   // much memory, and half of the open-file limit.
   uint64_t serving_bytes = 0;
@@ -28,13 +28,14 @@ class FetchServer {
   // Binds the address and raises the soft open-file limit to the hard one. `runs` must outlive
   // the server. Errors are kInvalidArgument.
   static Result<std::unique_ptr<FetchServer>> start(const FetchServerOptions& options,
-                                                    const ClusterSecret& secret, RunSource& runs);
+                                                    const net::ClusterSecret& secret,
+                                                    RunSource& runs);
 
   // Closes all connections and joins the threads.
   virtual ~FetchServer() = default;
 
   // Returns the listening address with its real port.
-  virtual Address get_address() const = 0;
+  virtual net::Address get_address() const = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

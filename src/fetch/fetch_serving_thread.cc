@@ -8,7 +8,7 @@
 #include "base/signals.h"
 #include "fetch/fetch_limits.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 namespace {
 
 using namespace std::chrono_literals;
@@ -36,7 +36,7 @@ FetchServingThread::~FetchServingThread() {
   thread_.join();
 }
 
-void FetchServingThread::add_stream(std::unique_ptr<Stream> stream) {
+void FetchServingThread::add_stream(std::unique_ptr<net::Stream> stream) {
   {
     const std::lock_guard lock(mutex_);
     new_streams_.push_back(std::move(stream));
@@ -49,7 +49,7 @@ void FetchServingThread::run_event_loop() {
   Clock::time_point maintenance_time;
   while (!is_stopping_) {
     for (const epoll_event& event : poller_.wait_for_events(kMaintenanceInterval)) {
-      if (event.data.u64 == Poller::kWakeToken) {
+      if (event.data.u64 == net::Poller::kWakeToken) {
         adopt_new_streams();
       } else {
         serve_connection(event.data.u64);
@@ -64,9 +64,9 @@ void FetchServingThread::run_event_loop() {
 
 void FetchServingThread::adopt_new_streams() {
   std::unique_lock lock(mutex_);
-  std::vector<std::unique_ptr<Stream>> streams = std::exchange(new_streams_, {});
+  std::vector<std::unique_ptr<net::Stream>> streams = std::exchange(new_streams_, {});
   lock.unlock();
-  for (std::unique_ptr<Stream>& stream : streams) {
+  for (std::unique_ptr<net::Stream>& stream : streams) {
     const uint64_t token = next_token_++;
     const int socket = stream->get_socket();
     connections_.emplace(token, Connection{std::move(stream), Clock::now()});
@@ -172,4 +172,4 @@ Result<bool> FetchServingThread::write_chunk(Connection& connection) {
   return true;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

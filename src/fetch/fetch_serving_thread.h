@@ -11,12 +11,12 @@
 #include <vector>
 
 #include "base/aligned_buffer.h"
-#include "rpc/frame_reader.h"
+#include "fetch/fetch_response.h"
 #include "net/poller.h"
 #include "net/stream.h"
-#include "fetch/fetch_response.h"
+#include "rpc/frame_reader.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 
 // Counts the connections of a fetch server. Each starts as transient. Thread-safe.
 class ConnectionQuota {
@@ -39,15 +39,15 @@ class FetchServingThread {
   ~FetchServingThread();
 
   // Takes a stream that the quota counts as transient. Thread-safe.
-  void add_stream(std::unique_ptr<Stream> stream);
+  void add_stream(std::unique_ptr<net::Stream> stream);
 
  private:
   using Clock = std::chrono::steady_clock;
 
   struct Connection {
-    std::unique_ptr<Stream> stream;
+    std::unique_ptr<net::Stream> stream;
     Clock::time_point progress_time;
-    FrameReader request_reader{kMaxFetchRequestBytes};
+    rpc::FrameReader request_reader{kMaxFetchRequestBytes};
     std::unique_ptr<FetchResponse> response;
     uint32_t awaited_events = EPOLLIN;
     bool is_persistent = false;
@@ -66,14 +66,14 @@ class FetchServingThread {
   RunSource& runs_;
   ConnectionQuota& quota_;
   const AlignedBuffer buffer_;
-  Poller poller_;
+  net::Poller poller_;
   std::map<uint64_t, Connection> connections_;  // By token.
-  uint64_t next_token_ = Poller::kWakeToken + 1;
+  uint64_t next_token_ = net::Poller::kWakeToken + 1;
 
   std::mutex mutex_;
-  std::vector<std::unique_ptr<Stream>> new_streams_;
+  std::vector<std::unique_ptr<net::Stream>> new_streams_;
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

@@ -3,15 +3,17 @@
 
 #include <fstream>
 
-#include "proto/fetch.pb.h"
-#include "net/test_proxy.h"
-#include "net/unix_stream.h"
+#include "base/memory_layout.h"
 #include "fetch/fetch_client.h"
 #include "fetch/fetch_limits.h"
 #include "fetch/fetch_protocol.h"
 #include "fetch/fetch_response.h"
 #include "fetch/fetch_server.h"
 #include "fetch/test_runs.h"
+#include "net/test_proxy.h"
+#include "net/unix_stream.h"
+#include "proto/fetch.pb.h"
+#include "rpc/frame.h"
 
 namespace rangesort::test_records {
 namespace {
@@ -27,51 +29,52 @@ class FetchTest : public testing::Test {
  protected:
   struct Server {
     std::unique_ptr<TestRunSource> source;
-    std::unique_ptr<FetchServer> server;
-    RunHolder holder;
+    std::unique_ptr<fetch::FetchServer> server;
+    fetch::RunHolder holder;
   };
 
-  void create_runs(uint32_t run_count, size_t record_count, BlockCodec codec = BlockCodec::kNone) {
+  void create_runs(uint32_t run_count, size_t record_count,
+                   run::BlockCodec codec = run::BlockCodec::kNone) {
     runs_ = std::make_unique<TestRuns>(run_count, record_count, 4, codec);
     local_source_ = std::make_unique<TestRunSource>(*runs_);
-    locations_ = std::make_unique<RunLocationTable>(runs_->get_plan().plan_hash, run_count);
+    locations_ = std::make_unique<fetch::RunLocationTable>(runs_->get_plan().plan_hash, run_count);
     create_client(secret_);
   }
 
-  void create_client(const ClusterSecret& secret) {
+  void create_client(const net::ClusterSecret& secret) {
     const auto record_problem = [this](const proto::FetchProblem& problem) {
       const std::lock_guard lock(mutex_);
       unreachable_ids_.insert(problem.unreachable_worker_ids().begin(),
                               problem.unreachable_worker_ids().end());
     };
-    client_ =
-        FetchClient::create({"reducer", serving_bytes_, 4, record_problem}, secret, *local_source_);
+    client_ = fetch::FetchClient::create({"reducer", serving_bytes_, 4, record_problem}, secret,
+                                         *local_source_);
   }
 
   Server& start_server(const std::string& worker_id, uint16_t port = 0) {
     Server& server = servers_.emplace_back(Server{std::make_unique<TestRunSource>(*runs_)});
-    server.server = FetchServer::start({{"127.0.0.1", port}, worker_id, serving_bytes_}, secret_,
-                                       *server.source)
+    server.server = fetch::FetchServer::start({{"127.0.0.1", port}, worker_id, serving_bytes_},
+                                              secret_, *server.source)
                         .value();
     server.holder = {worker_id, server.server->get_address()};
     return server;
   }
 
   // A holder behind a proxy is reached over TLS.
-  RunHolder start_proxy(const Server& server, size_t corrupt_offset = SIZE_MAX) {
+  fetch::RunHolder start_proxy(const Server& server, size_t corrupt_offset = SIZE_MAX) {
     return {server.holder.worker_id,
             proxies_.emplace_back(server.holder.address, corrupt_offset).get_address()};
   }
 
   // Gives each run all of `holders`, rotated by its run id if `rotate_by_run`.
-  void set_holders(const std::vector<RunHolder>& holders, bool rotate_by_run = false) {
+  void set_holders(const std::vector<fetch::RunHolder>& holders, bool rotate_by_run = false) {
     proto::RunLocations update;
     update.set_plan_hash(locations_->get_plan_hash());
-    for (const RunHolder& holder : holders) {
+    for (const fetch::RunHolder& holder : holders) {
       proto::RunLocations::Holder& entry = *update.add_holders();
       entry.set_holder_index(update.holders_size() - 1);
       entry.set_worker_id(holder.worker_id);
-      entry.set_address(format_address(holder.address));
+      entry.set_address(net::format_address(holder.address));
     }
     for (uint32_t run_id = 0; run_id < runs_->get_run_count(); ++run_id) {
       proto::RunLocations::Location& location = *update.add_locations();
@@ -100,14 +103,15 @@ class FetchTest : public testing::Test {
     return slices.status().code();
   }
 
-  void expect_unreachable(const RunHolder& holder) {
+  void expect_unreachable(const fetch::RunHolder& holder) {
     set_holders({holder});
     should_yield_ = [&] { return !unreachable_ids_.empty(); };
     EXPECT_EQ(fetch_window(), StatusCode::kAborted);
     EXPECT_EQ(unreachable_ids_, std::set{holder.worker_id});
   }
 
-  void expect_lost_run(const RunHolder& holder, const TestRunSource& source, uint32_t run_id) {
+  void expect_lost_run(const fetch::RunHolder& holder, const TestRunSource& source,
+                       uint32_t run_id) {
     set_holders({holder});
     should_yield_ = [&] { return !source.get_lost_run_ids().empty(); };
     EXPECT_EQ(fetch_window(), StatusCode::kAborted);
@@ -133,39 +137,40 @@ class FetchTest : public testing::Test {
     return request;
   }
 
-  UnixEndpoint get_endpoint(const RunHolder& holder) const {
-    return make_unix_endpoint(secret_.get_tls_context(),
-                              format_endpoint_name(holder.worker_id, holder.address.port));
+  net::UnixEndpoint get_endpoint(const fetch::RunHolder& holder) const {
+    return net::make_unix_endpoint(
+        secret_.get_tls_context(),
+        fetch::format_endpoint_name(holder.worker_id, holder.address.port));
   }
 
   // Sends `prefix` and a request for all runs, without a handshake.
-  FileDescriptor send_plain_request(const SocketAddress& address, std::string prefix) const {
-    FileDescriptor socket = open_connecting_socket(address).value();
-    const std::string bytes = std::move(prefix) + *make_frame(make_request("holder"));
-    EXPECT_TRUE(wait_for_socket(socket.get(), POLLOUT, Clock::now() + kTimeout));
+  FileDescriptor send_plain_request(const net::SocketAddress& address, std::string prefix) const {
+    FileDescriptor socket = net::open_connecting_socket(address).value();
+    const std::string bytes = std::move(prefix) + *rpc::make_frame(make_request("holder"));
+    EXPECT_TRUE(net::wait_for_socket(socket.get(), POLLOUT, Clock::now() + kTimeout));
     EXPECT_EQ(::send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
     return socket;
   }
 
-  const ClusterSecret secret_ = *ClusterSecret::create("0123456789abcdef");
-  const RunHolder local_holder_{"reducer", {"127.0.0.1", 0}};
+  const net::ClusterSecret secret_ = *net::ClusterSecret::create("0123456789abcdef");
+  const fetch::RunHolder local_holder_{"reducer", {"127.0.0.1", 0}};
   uint64_t serving_bytes_ = kServingBytes;
   std::unique_ptr<TestRuns> runs_;
   std::unique_ptr<TestRunSource> local_source_;
-  std::unique_ptr<RunLocationTable> locations_;
+  std::unique_ptr<fetch::RunLocationTable> locations_;
   std::list<Server> servers_;
-  std::list<TestProxy> proxies_;
-  std::unique_ptr<FetchClient> client_;
+  std::list<net::TestProxy> proxies_;
+  std::unique_ptr<fetch::FetchClient> client_;
   std::function<bool()> should_yield_ = [] { return false; };
   bool is_cancelled_ = false;
   std::mutex mutex_;
   std::set<std::string> unreachable_ids_;
 };
 
-class FetchCodecTest : public FetchTest, public testing::WithParamInterface<BlockCodec> {};
+class FetchCodecTest : public FetchTest, public testing::WithParamInterface<run::BlockCodec> {};
 INSTANTIATE_TEST_SUITE_P(Codecs, FetchCodecTest,
-                         testing::Values(BlockCodec::kNone, BlockCodec::kFast,
-                                         BlockCodec::kStrong));
+                         testing::Values(run::BlockCodec::kNone, run::BlockCodec::kFast,
+                                         run::BlockCodec::kStrong));
 
 TEST_P(FetchCodecTest, FetchesRandomIntervalsConcurrentlyOnEveryTransport) {
   constexpr size_t kRecordCount = 8000;
@@ -193,11 +198,11 @@ TEST_P(FetchCodecTest, FetchesRandomIntervalsConcurrentlyOnEveryTransport) {
 
 TEST_P(FetchCodecTest, ResponseIsIndependentOfHowItIsConsumed) {
   create_runs(70, 1500, GetParam());
-  const AlignedBuffer workspace = AlignedBuffer::allocate(kRunWorkspaceBytes).value();
-  Bytes buffer(kSendBufferBytes);
+  const AlignedBuffer workspace = AlignedBuffer::allocate(run::kRunWorkspaceBytes).value();
+  Bytes buffer(fetch::kSendBufferBytes);
   Random random(1);
   const auto read_response = [&](const proto::FetchRequest& request, size_t max_step) {
-    FetchResponse response(request, *local_source_);
+    fetch::FetchResponse response(request, *local_source_);
     Bytes bytes;
     for (size_t unconsumed_bytes = 0; !response.is_complete();) {
       const size_t size = response.peek_chunk(buffer, workspace.get_span(), false)->buffered_bytes;
@@ -302,11 +307,11 @@ TEST_F(FetchTest, ReconnectsToRestartedHolder) {
 TEST_F(FetchTest, AvoidsAndReportsSilentHolder) {
   create_runs(4, 100);
   const FileDescriptor listener =
-      open_listening_socket(resolve_address({"127.0.0.1", 0})->front()).value();
-  const RunHolder silent{"silent", get_socket_address(listener.get())};
+      net::open_listening_socket(net::resolve_address({"127.0.0.1", 0})->front()).value();
+  const fetch::RunHolder silent{"silent", net::get_socket_address(listener.get())};
   set_holders({silent, start_server("holder").holder});
   EXPECT_EQ(fetch_window(), StatusCode::kOk);
-  EXPECT_TRUE(wait_for_socket(listener.get(), POLLIN, Clock::now()));
+  EXPECT_TRUE(net::wait_for_socket(listener.get(), POLLIN, Clock::now()));
   expect_unreachable(silent);
 }
 
@@ -328,7 +333,7 @@ TEST_F(FetchTest, RefusesWindowWithOtherRecordCount) {
 TEST_F(FetchTest, RefusesWrongSecret) {
   create_runs(1, 100);
   const Server& server = start_server("holder");
-  create_client(*ClusterSecret::create("fedcba9876543210"));
+  create_client(*net::ClusterSecret::create("fedcba9876543210"));
   expect_unreachable(server.holder);
   EXPECT_EQ(server.source->access_count, 0U);
 }
@@ -343,11 +348,11 @@ TEST_F(FetchTest, RefusesRequestForAnotherWorker) {
 TEST_F(FetchTest, RefusesRequestWithoutAuthentication) {
   create_runs(1, 100);
   const Server& server = start_server("holder");
-  for (const SocketAddress& address :
-       {resolve_address(server.holder.address)->front(), get_endpoint(server.holder).address}) {
-    for (const size_t token_size : {size_t{0}, sizeof(TlsContext::Key)}) {
+  for (const net::SocketAddress& address : {net::resolve_address(server.holder.address)->front(),
+                                            get_endpoint(server.holder).address}) {
+    for (const size_t token_size : {size_t{0}, sizeof(net::TlsContext::Key)}) {
       const FileDescriptor socket = send_plain_request(address, std::string(token_size, 'x'));
-      EXPECT_TRUE(wait_for_socket(socket.get(), POLLRDHUP, Clock::now() + kTimeout));
+      EXPECT_TRUE(net::wait_for_socket(socket.get(), POLLRDHUP, Clock::now() + kTimeout));
     }
   }
   EXPECT_EQ(server.source->access_count, 0U);
@@ -356,22 +361,23 @@ TEST_F(FetchTest, RefusesRequestWithoutAuthentication) {
 TEST_F(FetchTest, ClosesStalledConnectionsAtTheLimit) {
   create_runs(1, 100'000);
   const Server& server = start_server("holder");
-  const UnixEndpoint endpoint = get_endpoint(server.holder);
+  const net::UnixEndpoint endpoint = get_endpoint(server.holder);
   std::vector<FileDescriptor> stalled(
-      FetchLimits(kServingBytes, raise_open_file_limit()).get_transient_connection_count());
+      fetch::FetchLimits(kServingBytes, net::raise_open_file_limit())
+          .get_transient_connection_count());
   for (FileDescriptor& socket : stalled) {
     socket = send_plain_request(endpoint.address, {endpoint.token.begin(), endpoint.token.end()});
-    ASSERT_TRUE(wait_for_socket(socket.get(), POLLIN, Clock::now() + kTimeout));
+    ASSERT_TRUE(net::wait_for_socket(socket.get(), POLLIN, Clock::now() + kTimeout));
   }
   set_holders({server.holder});
   EXPECT_EQ(fetch_window(), StatusCode::kOk);
   EXPECT_TRUE(std::ranges::any_of(stalled, [](const FileDescriptor& socket) {
-    return wait_for_socket(socket.get(), POLLRDHUP, Clock::now());
+    return net::wait_for_socket(socket.get(), POLLRDHUP, Clock::now());
   }));
 }
 
 TEST(FetchLimitsTest, DefaultMemoryKeepsConnectionsOfOneThousandWorkers) {
-  const FetchLimits limits(compute_memory_layout(256 * kMiB, 1).serving_bytes, 8192);
+  const fetch::FetchLimits limits(compute_memory_layout(256 * kMiB, 1).serving_bytes, 8192);
   EXPECT_GE(limits.get_persistent_connection_count(), 1000U);
 }
 
@@ -386,7 +392,7 @@ TEST_F(FetchDeathTest, ServesMoreReducersThanTheOpenFileLimit) {
     set_holders({start_server("holder").holder});
     should_yield_ = [&] { return !unreachable_ids_.empty(); };
     int failure_count = 0;
-    for (auto& idle_client : std::vector<std::unique_ptr<FetchClient>>(1000)) {
+    for (auto& idle_client : std::vector<std::unique_ptr<fetch::FetchClient>>(1000)) {
       failure_count += fetch_window() != StatusCode::kOk;
       idle_client = std::move(client_);
       create_client(secret_);

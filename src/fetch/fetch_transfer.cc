@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-namespace rangesort {
+namespace rangesort::fetch {
 namespace {
 
 constexpr int kMaxReadsPerTurn = 16;
@@ -62,7 +62,7 @@ Status FetchTransfer::acquire_stream() {
     RS_ASSIGN_OR_RETURN(stream_, pool_.open_stream(holder_));
   }
   request_.set_keep_alive(pool_.has_capacity());
-  request_frame_ = make_frame(request_);
+  request_frame_ = rpc::make_frame(request_);
   sent_bytes_ = 0;
   enter_stage(may_be_stale_ ? Stage::kSend : Stage::kHandshake);
   return {};
@@ -101,4 +101,4 @@ Status FetchTransfer::receive_response() {
   return {};
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

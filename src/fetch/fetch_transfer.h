@@ -10,8 +10,9 @@
 #include "fetch/fetch_connection_pool.h"
 #include "fetch/fetch_decoder.h"
 #include "fetch/fetch_response.h"
+#include "rpc/frame.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 
 // The transfers of one window share the first two buffers, which therefore stay in the CPU cache.
 struct TransferBuffers {
@@ -59,12 +60,12 @@ class FetchTransfer {
   Stage stage_ = Stage::kConnect;
   Clock::time_point progress_time_ = Clock::now();
   std::unique_ptr<FetchResponse> local_response_;
-  std::unique_ptr<Stream> stream_;
+  std::unique_ptr<net::Stream> stream_;
   bool may_be_stale_ = false;  // The stream was idle, and has delivered no byte since.
   short awaited_events_ = 0;
-  Frame request_frame_;
+  rpc::Frame request_frame_;
   size_t sent_bytes_ = 0;
   size_t partial_block_bytes_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

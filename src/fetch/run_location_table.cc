@@ -4,7 +4,7 @@
 
 #include "proto/worker.pb.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 namespace {
 
 constexpr uint32_t kMaxHolderCount = 1 << 20;
@@ -20,7 +20,7 @@ Status RunLocationTable::apply_update(const proto::RunLocations& update) {
   if (update.plan_hash() != plan_hash_) return {};
   absl::flat_hash_map<uint32_t, RunHolder> new_holders;
   for (const proto::RunLocations::Holder& holder : update.holders()) {
-    const Result<Address> address = parse_address(holder.address());
+    const Result<net::Address> address = net::parse_address(holder.address());
     if (!address.ok() || holder.worker_id().empty() || holder.holder_index() >= kMaxHolderCount) {
       return make_error(StatusCode::kDataLoss,
                         "invalid holder: holder_index={} worker_id='{}' address='{}'",
@@ -63,4 +63,4 @@ std::shared_ptr<const RunLocationSnapshot> RunLocationTable::get_snapshot() cons
   return snapshot_;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

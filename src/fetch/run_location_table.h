@@ -10,15 +10,15 @@
 #include "base/status.h"
 #include "net/address.h"
 
-namespace rangesort {
-
-namespace proto {
+namespace rangesort::proto {
 class RunLocations;
 }
 
+namespace rangesort::fetch {
+
 struct RunHolder {
   std::string worker_id;
-  Address address;
+  net::Address address;
 
   bool operator==(const RunHolder&) const = default;
 };
@@ -57,4 +57,4 @@ class RunLocationTable {
   mutable std::shared_ptr<const RunLocationSnapshot> snapshot_;  // A copy made on demand.
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::fetch

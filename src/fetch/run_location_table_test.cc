@@ -5,7 +5,7 @@
 
 #include "proto/worker.pb.h"
 
-namespace rangesort {
+namespace rangesort::fetch {
 namespace {
 
 Status apply_text(RunLocationTable& table, const std::string& text) {
@@ -49,4 +49,4 @@ TEST(RunLocationTableTest, InvalidUpdateChangesNothing) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::fetch

@@ -9,9 +9,9 @@
 
 #include "base/aligned_buffer.h"
 #include "base/random_id.h"
+#include "fetch/run_source.h"
 #include "proto/worker.pb.h"
 #include "run/run_reader.h"
-#include "fetch/run_source.h"
 #include "run/run_writer.h"
 #include "sort/record_merger.h"
 #include "sort/test_records.h"
@@ -23,10 +23,11 @@ class TestRuns {
  public:
   static constexpr uint32_t kRecordSize = 100;
 
-  TestRuns(uint32_t run_count, size_t record_count, size_t partition_count, BlockCodec codec) {
+  TestRuns(uint32_t run_count, size_t record_count, size_t partition_count, run::BlockCodec codec) {
     std::filesystem::create_directory(directory_);
     Random random(1);
-    const size_t random_byte_count = codec == BlockCodec::kNone ? kRecordSize : kRecordSize / 4;
+    const size_t random_byte_count =
+        codec == run::BlockCodec::kNone ? kRecordSize : kRecordSize / 4;
     for (uint32_t run_id = 0; run_id < run_count; ++run_id) {
       Bytes records(record_count * kRecordSize);
       for (size_t index = 0; index < records.size(); ++index) {
@@ -40,26 +41,28 @@ class TestRuns {
     const AlignedBuffer staging = AlignedBuffer::allocate(kMiB).value();
     for (uint32_t run_id = 0; run_id < run_count; ++run_id) {
       const std::span<const std::byte> records = records_[run_id];
-      RS_CHECK(write_run(*plan_,
-                         {.path = get_path(run_id),
-                          .run_id = run_id,
-                          .record_count = record_count,
-                          .codec = codec,
-                          .staging = staging.get_span()},
-                         *make_record_merger(plan_->layout, {&records, 1}))
+      RS_CHECK(run::write_run(*plan_,
+                              {.path = get_path(run_id),
+                               .run_id = run_id,
+                               .record_count = record_count,
+                               .codec = codec,
+                               .staging = staging.get_span()},
+                              *sort::make_record_merger(plan_->layout, {&records, 1}))
                    .ok());
-      readers_.push_back(RunReader::open(get_path(run_id), plan_, run_id, cache_).value());
+      readers_.push_back(run::RunReader::open(get_path(run_id), plan_, run_id, cache_).value());
     }
   }
   ~TestRuns() { std::filesystem::remove_all(directory_); }
 
-  const RunPlan& get_plan() const { return *plan_; }
+  const run::RunPlan& get_plan() const { return *plan_; }
   uint32_t get_run_count() const { return records_.size(); }
   std::string get_path(uint32_t run_id) const { return directory_ / std::to_string(run_id); }
-  std::shared_ptr<const RunReader> get_reader(uint32_t run_id) const { return readers_[run_id]; }
+  std::shared_ptr<const run::RunReader> get_reader(uint32_t run_id) const {
+    return readers_[run_id];
+  }
 
   // Returns the cut before record `ordinal` of run 0.
-  Cut make_cut(uint64_t ordinal) const {
+  sort::Cut make_cut(uint64_t ordinal) const {
     return {plan_->layout.get_normalized_key(&records_[0][ordinal * kRecordSize]), 0, ordinal};
   }
 
@@ -76,7 +79,8 @@ class TestRuns {
   std::span<const std::byte> get_slice(uint32_t run_id, const proto::Interval& interval) const {
     const std::span<const std::byte> records = records_[run_id];
     const auto find_offset = [&](const proto::Cut& cut) {
-      return kRecordSize * count_records_left_of_cut(plan_->layout, records, 0, 0, {cut.key()});
+      return kRecordSize *
+             sort::count_records_left_of_cut(plan_->layout, records, 0, 0, {cut.key()});
     };
     return records.first(interval.has_upper() ? find_offset(interval.upper()) : records.size())
         .subspan(interval.has_lower() ? find_offset(interval.lower()) : 0);
@@ -93,25 +97,25 @@ class TestRuns {
  private:
   const std::filesystem::path directory_ =
       std::filesystem::temp_directory_path() / ("rangesort-runs-" + generate_random_id());
-  const std::shared_ptr<RunPlan> plan_ =
-      std::make_shared<RunPlan>(RunPlan{RecordLayout::parse("0:10", kRecordSize).value(), 42, {}});
-  RunIndexCache cache_{64 * kMiB};
+  const std::shared_ptr<run::RunPlan> plan_ = std::make_shared<run::RunPlan>(
+      run::RunPlan{sort::RecordLayout::parse("0:10", kRecordSize).value(), 42, {}});
+  run::RunIndexCache cache_{64 * kMiB};
   std::vector<Bytes> records_;
-  std::vector<std::shared_ptr<const RunReader>> readers_;
+  std::vector<std::shared_ptr<const run::RunReader>> readers_;
 };
 
 // Holds each run of a TestRuns until it is reported lost.
-class TestRunSource final : public RunSource {
+class TestRunSource final : public fetch::RunSource {
  public:
   explicit TestRunSource(const TestRuns& runs) : runs_(runs) {}
 
-  Result<std::shared_ptr<const RunReader>> get_run_reader(uint64_t, uint32_t run_id) override {
+  Result<std::shared_ptr<const run::RunReader>> get_run_reader(uint64_t, uint32_t run_id) override {
     if (++access_count <= busy_access_count) return Status(StatusCode::kUnavailable, "busy");
     if (get_lost_run_ids().contains(run_id)) return Status(StatusCode::kNotFound, "lost");
     return runs_.get_reader(run_id);
   }
 
-  void report_lost_run(uint64_t, uint32_t run_id, const RunReader*, const Status&) override {
+  void report_lost_run(uint64_t, uint32_t run_id, const run::RunReader*, const Status&) override {
     const std::lock_guard lock(mutex_);
     lost_run_ids_.insert(run_id);
   }

@@ -13,11 +13,11 @@
 #include <tuple>
 
 #include "base/parallel.h"
-#include "output/manifest.h"
 #include "input/url_expansion.h"
+#include "output/manifest.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::input {
 namespace {
 
 constexpr size_t kMaxNoticeCount = 20;
@@ -50,10 +50,11 @@ Result<std::vector<UrlExpansion>> expand_input_urls(const proto::JobRequest& req
 Status check_output_outside(const std::string& output_url, const std::string& input_url,
                             const UrlExpansion& expansion) {
   if (output_url.empty()) return absl::OkStatus();
-  const std::string range_url = join_url(output_url, format_range_name(0, 1));
+  const std::string range_url = storage::join_url(output_url, output::format_range_name(0, 1));
   const auto holds_output = [&](const std::string& directory_url) {
     // A symbolic link in the input may lead to the output's parent.
-    return is_below_url(range_url, normalize_url(directory_url).value_or(directory_url));
+    return storage::is_below_url(range_url,
+                                 storage::normalize_url(directory_url).value_or(directory_url));
   };
   if ((expansion.is_glob && is_matched_by_glob(input_url, range_url)) ||
       std::ranges::any_of(expansion.directory_urls, holds_output)) {
@@ -85,7 +86,7 @@ Status check_expansion(const proto::JobRequest& request, const std::string& url,
 }
 
 Status check_file(const proto::InputFile& file, uint32_t record_size) {
-  const std::string name = get_base_name(file.url());
+  const std::string name = storage::get_base_name(file.url());
   const std::string extension = name.substr(std::min(name.rfind('.'), name.size()));
   const std::string lower_extension = absl::AsciiStrToLower(extension);
   if (std::ranges::count(kCompressedExtensions, lower_extension) > 0) {
@@ -212,4 +213,4 @@ Result<InputChanges> find_input_changes(const proto::JobRequest& request,
   return changes;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::input

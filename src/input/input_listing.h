@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "proto/job.pb.h"
 
-namespace rangesort {
+namespace rangesort::input {
 
 struct InputListing {
   // In input order: order of the URLs, then bytewise path order (manifest order for the output of
@@ -33,4 +33,4 @@ struct InputChanges {
 Result<InputChanges> find_input_changes(const proto::JobRequest& request,
                                         const std::vector<proto::InputFile>& pinned_files);
 
-}  // namespace rangesort
+}  // namespace rangesort::input

@@ -2,23 +2,23 @@
 
 #include "output/test_output.h"
 
-namespace rangesort {
+namespace rangesort::input {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-class InputListingTest : public DatasetTest {
+class InputListingTest : public output::DatasetTest {
  protected:
   proto::JobRequest make_request(const std::vector<std::string>& paths) const {
     proto::JobRequest request;
     for (const std::string& path : paths) request.add_input_urls(get_url(path));
-    request.set_record_size(kTestRecordSize);
+    request.set_record_size(output::kTestRecordSize);
     return request;
   }
 
   void write_files(const std::vector<std::string>& paths) const {
-    for (const std::string& path : paths) write_file(path, make_record(1));
+    for (const std::string& path : paths) write_file(path, output::make_record(1));
   }
 
   std::vector<std::string> list_paths(const std::vector<std::string>& input_paths) const {
@@ -32,7 +32,7 @@ class InputListingTest : public DatasetTest {
   void expect_refusal(const proto::JobRequest& request, const std::string& path,
                       const std::string& cause) const {
     const Status status = list_inputs(request).status();
-    expect_error(status, StatusCode::kInvalidArgument, cause);
+    output::expect_error(status, StatusCode::kInvalidArgument, cause);
     EXPECT_THAT(get_message(status), HasSubstr(get_url(path)));
   }
 };
@@ -98,11 +98,11 @@ TEST_F(InputListingTest, ChecksRecordCount) {
   request.set_expected_record_count(1);
   expect_refusal(request, "in", "--expect-records=1");
   write_files({"in/a"});
-  EXPECT_EQ(list_inputs(request).value().total_bytes, kTestRecordSize);
+  EXPECT_EQ(list_inputs(request).value().total_bytes, output::kTestRecordSize);
 }
 
 TEST_F(InputListingTest, ReadsOutputThroughItsManifest) {
-  write_output({make_records(0, 5), make_records(5, 9)});
+  write_output({output::make_records(0, 5), output::make_records(5, 9)});
   write_files({"output/unlisted"});
   EXPECT_THAT(list_paths({"output"}),
               ElementsAre("output/part-00000.dat", "output/part-00001.dat"));
@@ -122,4 +122,4 @@ TEST_F(InputListingTest, FindsLateFiles) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::input

@@ -12,13 +12,13 @@
 #include "storage/extents.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::input {
 namespace {
 
 constexpr const char* kGlobCharacters = "*?[";
 
 using Components = std::vector<std::string>;
-using FileSpan = std::span<const FileInfo>;
+using FileSpan = std::span<const storage::FileInfo>;
 
 bool is_hidden_name(std::string_view name) {
   return name.starts_with('.') || name.starts_with('_');
@@ -36,7 +36,7 @@ NameMatch match_name(const std::string& pattern, const std::string& name) {
 // `files` is the entry itself or the files below it.
 template <typename Visitor>
 Status visit_entries(const std::string& directory_url, FileSpan listing, const Visitor& visit) {
-  const size_t name_offset = join_url(directory_url, "").size();
+  const size_t name_offset = storage::join_url(directory_url, "").size();
   while (!listing.empty()) {
     const std::string& first_url = listing.front().url;
     const size_t slash = first_url.find('/', name_offset);
@@ -44,10 +44,11 @@ Status visit_entries(const std::string& directory_url, FileSpan listing, const V
     size_t file_count = 1;
     if (is_directory) {
       const std::string_view prefix(first_url.data(), slash + 1);
-      file_count =
-          std::ranges::partition_point(
-              listing, [&](const FileInfo& file) { return file.url.starts_with(prefix); }) -
-          listing.begin();
+      file_count = std::ranges::partition_point(listing,
+                                                [&](const storage::FileInfo& file) {
+                                                  return file.url.starts_with(prefix);
+                                                }) -
+                   listing.begin();
     }
     RS_RETURN_IF_ERROR(visit(first_url.substr(0, slash), is_directory, listing.first(file_count)));
     listing = listing.subspan(file_count);
@@ -57,18 +58,18 @@ Status visit_entries(const std::string& directory_url, FileSpan listing, const V
 
 class UrlExpander {
  public:
-  UrlExpander(Storage& storage, UrlExpansion& expansion)
+  UrlExpander(storage::Storage& storage, UrlExpansion& expansion)
       : storage_(storage), expansion_(expansion) {}
 
   // Returns whether `url` names a file, or a directory that holds files.
   Result<bool> add_literal(const std::string& url) {
-    const Result<FileInfo> file = storage_.get_file_info(url);
+    const Result<storage::FileInfo> file = storage_.get_file_info(url);
     if (file.ok()) {
-      expansion_.files.push_back(make_input_file(*file));
+      expansion_.files.push_back(storage::make_input_file(*file));
       return true;
     }
     if (!absl::IsNotFound(file.status())) return file.status();
-    RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> listing, storage_.list_files(url));
+    RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> listing, storage_.list_files(url));
     RS_RETURN_IF_ERROR(add_directory(url, listing));
     return !listing.empty();
   }
@@ -86,14 +87,15 @@ class UrlExpander {
                          glob);
     }
     if (!is_s3_url(glob)) return add_path_matches(directory_url, patterns);
-    RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> listing, storage_.list_files(directory_url));
+    RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> listing,
+                        storage_.list_files(directory_url));
     return add_listed_matches(directory_url, listing, patterns);
   }
 
  private:
   // Returns whether the entry at `url` is selected, and notes it if it is skipped as hidden.
   bool select_entry(const std::string& pattern, const std::string& url) {
-    const NameMatch match = match_name(pattern, get_base_name(url));
+    const NameMatch match = match_name(pattern, storage::get_base_name(url));
     if (match == NameMatch::kHidden) expansion_.hidden_urls.push_back(url);
     return match == NameMatch::kMatch;
   }
@@ -103,7 +105,7 @@ class UrlExpander {
     namespace fs = std::filesystem;
     if (patterns.empty()) return add_literal(path).status();
     std::error_code error;
-    const std::string literal_path = join_url(path, patterns.front());
+    const std::string literal_path = storage::join_url(path, patterns.front());
     if (fs::exists(fs::symlink_status(literal_path, error))) {
       return add_path_matches(literal_path, patterns.subspan(1));
     }
@@ -135,16 +137,16 @@ class UrlExpander {
                            if (is_directory)
                              return add_listed_matches(url, files, patterns.subspan(1));
                            if (patterns.size() == 1)
-                             expansion_.files.push_back(make_input_file(files.front()));
+                             expansion_.files.push_back(storage::make_input_file(files.front()));
                            return absl::OkStatus();
                          });
   }
 
   Status add_directory(const std::string& directory_url, FileSpan listing) {
     expansion_.directory_urls.push_back(directory_url);
-    if (std::ranges::binary_search(listing, join_url(directory_url, kManifestName), {},
-                                   &FileInfo::url)) {
-      const Result<Manifest> manifest = read_manifest(directory_url);
+    if (std::ranges::binary_search(listing, storage::join_url(directory_url, output::kManifestName),
+                                   {}, &storage::FileInfo::url)) {
+      const Result<output::Manifest> manifest = output::read_manifest(directory_url);
       if (manifest.ok()) return add_sorted_output(directory_url, *manifest, listing);
       if (!absl::IsNotFound(manifest.status())) return manifest.status();
     }
@@ -152,12 +154,12 @@ class UrlExpander {
     return add_listed_matches(directory_url, listing, {&any_name, 1});
   }
 
-  Status add_sorted_output(const std::string& output_url, const Manifest& manifest,
+  Status add_sorted_output(const std::string& output_url, const output::Manifest& manifest,
                            FileSpan listing) {
     expansion_.sorted_outputs.push_back({output_url, manifest.record_size});
     expansion_.files.resize(expansion_.files.size() + manifest.ranges.size());
     const auto files = std::span(expansion_.files).last(manifest.ranges.size());
-    RS_RETURN_IF_ERROR(pin_range_files(output_url, manifest.ranges, files));
+    RS_RETURN_IF_ERROR(output::pin_range_files(output_url, manifest.ranges, files));
     for (size_t index = 0; index < files.size(); ++index) {
       files[index].set_sorted_output_url(output_url);
       files[index].set_checksum(manifest.ranges[index].checksum);
@@ -167,14 +169,14 @@ class UrlExpander {
     return absl::OkStatus();
   }
 
-  Storage& storage_;
+  storage::Storage& storage_;
   UrlExpansion& expansion_;
 };
 
 }  // namespace
 
 Result<UrlExpansion> expand_url(const std::string& url) {
-  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(url));
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
   UrlExpansion expansion;
   UrlExpander expander(*storage, expansion);
   RS_ASSIGN_OR_RETURN(const bool is_literal, expander.add_literal(url));
@@ -183,13 +185,14 @@ Result<UrlExpansion> expand_url(const std::string& url) {
   return expansion;
 }
 
-std::vector<std::string> find_unlisted_urls(const std::string& output_url, const Manifest& manifest,
-                                            std::span<const FileInfo> listing) {
+std::vector<std::string> find_unlisted_urls(const std::string& output_url,
+                                            const output::Manifest& manifest,
+                                            std::span<const storage::FileInfo> listing) {
   absl::flat_hash_set<std::string_view> listed_paths;
-  for (const ManifestRange& range : manifest.ranges) listed_paths.insert(range.path);
-  const size_t path_offset = join_url(output_url, "").size();
+  for (const output::ManifestRange& range : manifest.ranges) listed_paths.insert(range.path);
+  const size_t path_offset = storage::join_url(output_url, "").size();
   std::vector<std::string> urls;
-  for (const FileInfo& file : listing) {
+  for (const storage::FileInfo& file : listing) {
     const std::string_view path = std::string_view(file.url).substr(path_offset);
     if (!is_hidden_name(path) && !listed_paths.contains(path)) urls.push_back(file.url);
   }
@@ -206,4 +209,4 @@ bool is_matched_by_glob(const std::string& glob, const std::string& url) {
                     });
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::input

@@ -11,7 +11,7 @@
 #include "proto/job.pb.h"
 #include "storage/storage.h"
 
-namespace rangesort {
+namespace rangesort::input {
 
 struct UrlExpansion {
   struct SortedOutput {
@@ -30,10 +30,11 @@ struct UrlExpansion {
 Result<UrlExpansion> expand_url(const std::string& url);
 
 // Returns the files in the listing of an output that are neither hidden nor in its manifest.
-std::vector<std::string> find_unlisted_urls(const std::string& output_url, const Manifest& manifest,
-                                            std::span<const FileInfo> listing);
+std::vector<std::string> find_unlisted_urls(const std::string& output_url,
+                                            const output::Manifest& manifest,
+                                            std::span<const storage::FileInfo> listing);
 
 // Returns whether `url`, or a directory that holds it, matches `glob`.
 bool is_matched_by_glob(const std::string& glob, const std::string& url);
 
-}  // namespace rangesort
+}  // namespace rangesort::input

@@ -13,16 +13,16 @@
 #include <cmath>
 #include <filesystem>
 
-#include "console/console.h"
-#include "client/job_options.h"
-#include "console/progress_display.h"
 #include "base/text_file.h"
+#include "client/job_options.h"
+#include "console/console.h"
+#include "console/progress_display.h"
 #include "net/cluster_secret.h"
 #include "rpc/message_server.h"
 #include "storage/url.h"
 #include "worker/process_info.h"
 
-namespace rangesort {
+namespace rangesort::launcher {
 namespace {
 
 using namespace std::chrono_literals;
@@ -67,7 +67,7 @@ uint64_t get_cpu_count() {
 }
 
 Result<std::string> resolve_directory_option(std::string_view option_name, std::string_view text) {
-  RS_ASSIGN_OR_RETURN(std::string path, resolve_url_option(option_name, text));
+  RS_ASSIGN_OR_RETURN(std::string path, client::resolve_url_option(option_name, text));
   if (!is_s3_url(path)) return path;
   return make_error(StatusCode::kInvalidArgument, "{}: {} is not a local path", option_name, path);
 }
@@ -75,18 +75,19 @@ Result<std::string> resolve_directory_option(std::string_view option_name, std::
 Status create_local_directory(const std::string& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
-  return error ? convert_to_usage_error(make_errno_error(error.value(), "mkdir", path)) : Status();
+  return error ? console::convert_to_usage_error(make_errno_error(error.value(), "mkdir", path))
+               : Status();
 }
 
 Result<FileDescriptor> lock_cluster_directory(const std::string& directory) {
-  const std::string path = join_url(directory, kLockFileName);
+  const std::string path = storage::join_url(directory, kLockFileName);
   FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT, 0600));
   struct stat attributes {};
   if (file.is_open() && ::flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
       ::fstat(file.get(), &attributes) == 0) {
     if (attributes.st_nlink > 0) return file;
   } else if (errno != EWOULDBLOCK && errno != ENOENT) {
-    return convert_to_usage_error(make_errno_error(errno, "lock", path));
+    return console::convert_to_usage_error(make_errno_error(errno, "lock", path));
   }
   return make_error(StatusCode::kAlreadyExists,
                     "directory={} is in use by another rangesort process", directory);
@@ -94,79 +95,81 @@ Result<FileDescriptor> lock_cluster_directory(const std::string& directory) {
 
 Result<std::string> read_coordinator_address(const std::string& directory) {
   RS_ASSIGN_OR_RETURN(const std::string text,
-                      read_text_file(join_url(directory, kAddressFileName)));
+                      read_text_file(storage::join_url(directory, kAddressFileName)));
   return text.substr(0, text.find('\n'));
 }
 
 Result<std::string> read_http_address(const std::string& directory) {
   RS_ASSIGN_OR_RETURN(const std::string text,
-                      read_text_file(join_url(directory, kAddressFileName)));
+                      read_text_file(storage::join_url(directory, kAddressFileName)));
   return split_nonblank_lines(text).at(1);
 }
 
-LocalCluster::LocalCluster(std::string directory, Lifetime lifetime, SignalStopSource& stop)
+LocalCluster::LocalCluster(std::string directory, Lifetime lifetime, client::SignalStopSource& stop)
     : directory_(std::move(directory)),
       stop_(stop),
       supervisor_({
           .on_exit =
               [&stop](const std::string& message) {
-                if (stop.get_stop_reason().ok()) print_above_progress("warning: " + message);
+                if (stop.get_stop_reason().ok())
+                  console::print_above_progress("warning: " + message);
               },
           .on_group_failure = [&stop](Status error) { stop.request_stop(std::move(error)); },
           .fail_after_start_up = lifetime == Lifetime::kOneJob,
           .stop_signal = lifetime == Lifetime::kOneJob ? SIGKILL : SIGTERM,
       }) {}
 
-Result<std::string> LocalCluster::start_coordinator(const CoordinatorOptions& options,
+Result<std::string> LocalCluster::start_coordinator(const coordinator::CoordinatorOptions& options,
                                                     uint32_t worker_count) {
-  if (const size_t limit = MessageServer::compute_max_session_count(); worker_count >= limit) {
+  if (const size_t limit = rpc::MessageServer::compute_max_session_count(); worker_count >= limit) {
     return make_error(
         StatusCode::kInvalidArgument,
         "--workers: {} is more than the {} that the hard open-file limit (ulimit -Hn) allows",
         worker_count, limit - 1);
   }
-  RS_ASSIGN_OR_RETURN(Address address, parse_address(options.listen_address));
-  RS_ASSIGN_OR_RETURN(const ClusterSecret secret, ClusterSecret::load(options.secret_file));
+  RS_ASSIGN_OR_RETURN(net::Address address, net::parse_address(options.listen_address));
+  RS_ASSIGN_OR_RETURN(const net::ClusterSecret secret,
+                      net::ClusterSecret::load(options.secret_file));
   RS_RETURN_IF_ERROR(secret.check_address(address));
   if (address.port == 0) {
     RS_ASSIGN_OR_RETURN(port_reservation_, reserve_port(address.port));
   }
-  const std::string address_file = join_url(directory_, kAddressFileName);
+  const std::string address_file = storage::join_url(directory_, kAddressFileName);
   ::unlink(address_file.c_str());
 
   RS_ASSIGN_OR_RETURN(ChildOptions child,
                       make_child("coordinator", "coordinator", options.secret_file));
-  add_argument(
-      child, "--state",
-      options.state_url.empty() ? join_url(directory_, kStateDirectoryName) : options.state_url);
-  add_argument(child, "--listen", format_address(address));
+  add_argument(child, "--state",
+               options.state_url.empty() ? storage::join_url(directory_, kStateDirectoryName)
+                                         : options.state_url);
+  add_argument(child, "--listen", net::format_address(address));
   add_argument(child, "--address-file", address_file);
   add_argument(child, "--http", options.http_address);
   add_argument(child, "--http-token-file", options.http_token_file);
   add_argument(child, "--retain-failed", fmt::format("{}ms", options.retain_failed_ms));
   supervisor_.add_children({std::move(child)});
   while (!read_coordinator_address(directory_).ok()) RS_RETURN_IF_ERROR(stop_.wait_for_stop(1ms));
-  if (is_wildcard_host(address.host)) {
+  if (net::is_wildcard_host(address.host)) {
     // The workers would otherwise advertise loopback, which workers on other hosts cannot reach.
-    worker_listen_address_ = format_address({address.host, 0});
-    address.host = get_host_name();
-    worker_advertise_address_ = format_address({address.host, 0});
+    worker_listen_address_ = net::format_address({address.host, 0});
+    address.host = worker::get_host_name();
+    worker_advertise_address_ = net::format_address({address.host, 0});
   }
-  return format_address(address);
+  return net::format_address(address);
 }
 
-Status LocalCluster::start_workers(const WorkerOptions& options, uint32_t worker_count,
+Status LocalCluster::start_workers(const worker::WorkerOptions& options, uint32_t worker_count,
                                    uint32_t first_port) {
   std::vector<std::string> scratch_directories = options.scratch_directories;
   if (scratch_directories.empty())
-    scratch_directories = {join_url(directory_, kScratchDirectoryName)};
+    scratch_directories = {storage::join_url(directory_, kScratchDirectoryName)};
   std::vector<ChildOptions> children;
   for (uint32_t index = 0; index < worker_count; ++index) {
     RS_ASSIGN_OR_RETURN(ChildOptions child,
                         make_child("worker", fmt::format("worker-{}", index), options.secret_file));
     add_argument(child, "--coordinator", options.coordinator_addresses);
     for (const std::string& directory : scratch_directories) {
-      add_argument(child, "--scratch", join_url(directory, child.name));
+      add_argument(child, "--scratch", storage::join_url(directory, child.name));
     }
     if (options.scratch_limit_bytes) {
       add_argument(child, "--scratch-limit", std::to_string(*options.scratch_limit_bytes));
@@ -190,14 +193,14 @@ Result<ChildOptions> LocalCluster::make_child(const std::string& command, const 
   std::error_code error;
   const std::string program = std::filesystem::read_symlink("/proc/self/exe", error);
   if (error) return make_errno_error(error.value(), "readlink", "/proc/self/exe");
-  const std::string log_directory = join_url(directory_, "logs");
+  const std::string log_directory = storage::join_url(directory_, "logs");
   RS_RETURN_IF_ERROR(create_local_directory(log_directory));
   ChildOptions child{.name = name,
                      .group = command,
                      .arguments = {program, command},
-                     .log_path = join_url(log_directory, name + ".log")};
+                     .log_path = storage::join_url(log_directory, name + ".log")};
   add_argument(child, "--secret-file", secret_file);
   return child;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::launcher

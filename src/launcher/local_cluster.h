@@ -10,11 +10,11 @@
 #include "base/file_descriptor.h"
 #include "base/status.h"
 #include "client/stop_source.h"
-#include "launcher/supervisor.h"
 #include "coordinator/coordinator.h"
+#include "launcher/supervisor.h"
 #include "worker/worker.h"
 
-namespace rangesort {
+namespace rangesort::launcher {
 
 // Entries of a cluster's directory.
 inline constexpr std::string_view kLockFileName = "lock";
@@ -50,27 +50,29 @@ class LocalCluster {
   };
 
   // `directory` exists and is locked. Failures are reported to `stop`.
-  LocalCluster(std::string directory, Lifetime lifetime, SignalStopSource& stop);
+  LocalCluster(std::string directory, Lifetime lifetime, client::SignalStopSource& stop);
 
   // Returns the address for workers and clients once the coordinator listens. An empty state_url
   // means DIRECTORY/state. Port 0 selects a port that is kept across restarts. Refuses a
   // `worker_count` whose sessions the open-file limit does not allow.
-  Result<std::string> start_coordinator(const CoordinatorOptions& options, uint32_t worker_count);
+  Result<std::string> start_coordinator(const coordinator::CoordinatorOptions& options,
+                                        uint32_t worker_count);
 
   // Worker N uses the subdirectory worker-N of each scratch directory, or of DIRECTORY/scratch if
   // there is none. Does not wait for the workers.
-  Status start_workers(const WorkerOptions& options, uint32_t worker_count, uint32_t first_port);
+  Status start_workers(const worker::WorkerOptions& options, uint32_t worker_count,
+                       uint32_t first_port);
 
  private:
   Result<ChildOptions> make_child(const std::string& command, const std::string& name,
                                   const std::string& secret_file) const;
 
   std::string directory_;
-  StopSource& stop_;
+  client::StopSource& stop_;
   std::string worker_listen_address_;  // Both empty unless the coordinator is on all interfaces.
   std::string worker_advertise_address_;
   FileDescriptor port_reservation_;
   Supervisor supervisor_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::launcher

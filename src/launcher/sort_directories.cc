@@ -14,7 +14,7 @@
 #include "launcher/local_cluster.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::launcher {
 namespace {
 
 namespace fs = std::filesystem;
@@ -36,8 +36,9 @@ std::string get_temporary_directory() {
 bool is_own_directory(const std::string& path) {
   struct stat parent {};
   struct stat entry {};
-  return ::stat(get_parent_url(path).c_str(), &parent) == 0 && ::lstat(path.c_str(), &entry) == 0 &&
-         S_ISDIR(entry.st_mode) && ((parent.st_mode & S_ISVTX) == 0 || entry.st_uid == ::geteuid());
+  return ::stat(storage::get_parent_url(path).c_str(), &parent) == 0 &&
+         ::lstat(path.c_str(), &entry) == 0 && S_ISDIR(entry.st_mode) &&
+         ((parent.st_mode & S_ISVTX) == 0 || entry.st_uid == ::geteuid());
 }
 
 // Returns an empty list if `path` is absent.
@@ -69,18 +70,19 @@ Result<SortDirectories> SortDirectories::locate(const std::string& output_url,
   SortDirectories directories;
   directories.name_ =
       fmt::format(".rangesort-{}-{}", is_dry_run ? "dry-run" : "sort", format_hash(output_url));
-  std::string parent = get_parent_url(output_url);
+  std::string parent = storage::get_parent_url(output_url);
   if (is_s3_url(output_url)) {
     RS_ASSIGN_OR_RETURN(parent, resolve_directory_option("TMPDIR", get_temporary_directory()));
   }
-  directories.work_directory_ = join_url(parent, directories.name_);
+  directories.work_directory_ = storage::join_url(parent, directories.name_);
   for (const std::string& option : scratch_options) {
     RS_ASSIGN_OR_RETURN(const std::string path, resolve_directory_option("--scratch", option));
-    if (path == output_url || is_below_url(path, output_url)) {
+    if (path == output_url || storage::is_below_url(path, output_url)) {
       return make_error(StatusCode::kInvalidArgument, "--scratch {} is inside --output {}", path,
                         output_url);
     }
-    directories.scratch_directories_.push_back(join_url(path, directories.get_scratch_name()));
+    directories.scratch_directories_.push_back(
+        storage::join_url(path, directories.get_scratch_name()));
   }
   return directories;
 }
@@ -88,10 +90,12 @@ Result<SortDirectories> SortDirectories::locate(const std::string& output_url,
 Status SortDirectories::create_and_lock() {
   RS_RETURN_IF_ERROR(create_private_directory(work_directory_));
   RS_ASSIGN_OR_RETURN(lock_, lock_cluster_directory(work_directory_));
-  has_earlier_state_ = !list_directory(join_url(work_directory_, kStateDirectoryName)).empty();
+  has_earlier_state_ =
+      !list_directory(storage::join_url(work_directory_, kStateDirectoryName)).empty();
   for (const std::string& path : scratch_directories_) {
     // The link lets a later run with another --scratch delete this directory.
-    const std::string link_path = join_url(work_directory_, "scratch-" + format_hash(path));
+    const std::string link_path =
+        storage::join_url(work_directory_, "scratch-" + format_hash(path));
     if (::symlink(path.c_str(), link_path.c_str()) != 0 && errno != EEXIST) {
       return make_errno_error(errno, "symlink", link_path);
     }
@@ -103,12 +107,13 @@ Status SortDirectories::create_and_lock() {
 Status SortDirectories::delete_all() {
   if (!lock_.is_open()) return {};
   // A partly deleted state log would be reported as corrupt, so it is first renamed.
-  const std::string state_path = join_url(work_directory_, kStateDirectoryName);
+  const std::string state_path = storage::join_url(work_directory_, kStateDirectoryName);
   const std::string discarded_path = state_path + "-" + generate_random_id();
   if (std::rename(state_path.c_str(), discarded_path.c_str()) != 0 && errno != ENOENT) {
     return make_errno_error(errno, "rename", state_path);
   }
-  RS_RETURN_IF_ERROR(delete_scratch_directory(join_url(work_directory_, kScratchDirectoryName)));
+  RS_RETURN_IF_ERROR(
+      delete_scratch_directory(storage::join_url(work_directory_, kScratchDirectoryName)));
   for (const fs::path& entry : list_directory(work_directory_)) {
     std::error_code ignored;
     const fs::path target = fs::read_symlink(entry, ignored);
@@ -117,7 +122,7 @@ Status SortDirectories::delete_all() {
     if (entry.filename() != kLockFileName) RS_RETURN_IF_ERROR(delete_tree(entry));
   }
   // From here on another `sort` may use the directory, in which case rmdir fails.
-  RS_RETURN_IF_ERROR(delete_tree(join_url(work_directory_, kLockFileName)));
+  RS_RETURN_IF_ERROR(delete_tree(storage::join_url(work_directory_, kLockFileName)));
   lock_ = FileDescriptor();
   ::rmdir(work_directory_.c_str());
   std::ranges::sort(created_parents_, std::greater());
@@ -126,16 +131,17 @@ Status SortDirectories::delete_all() {
 }
 
 Status SortDirectories::create_private_directory(const std::string& path) {
-  for (std::string parent = get_parent_url(path); ::access(parent.c_str(), F_OK) != 0;
-       parent = get_parent_url(parent)) {
+  for (std::string parent = storage::get_parent_url(path); ::access(parent.c_str(), F_OK) != 0;
+       parent = storage::get_parent_url(parent)) {
     created_parents_.push_back(parent);
   }
-  RS_RETURN_IF_ERROR(create_local_directory(get_parent_url(path)));
+  RS_RETURN_IF_ERROR(create_local_directory(storage::get_parent_url(path)));
   if (::mkdir(path.c_str(), S_IRWXU) == 0) return {};
-  if (errno != EEXIST) return convert_to_usage_error(make_errno_error(errno, "mkdir", path));
+  if (errno != EEXIST)
+    return console::convert_to_usage_error(make_errno_error(errno, "mkdir", path));
   if (is_own_directory(path)) return {};
   return make_error(StatusCode::kInvalidArgument, "path={} is not a directory of uid={}", path,
                     ::geteuid());
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::launcher

@@ -6,7 +6,7 @@
 #include "base/file_descriptor.h"
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::launcher {
 
 // The private directories of one `sort`. Their names depend only on the output URL, so the same
 // command finds them again. Not thread-safe.
@@ -49,4 +49,4 @@ class SortDirectories {
   bool has_earlier_state_ = false;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::launcher

@@ -13,10 +13,10 @@
 #include <filesystem>
 
 #include "base/file_descriptor.h"
-#include "console/console.h"
 #include "base/text_file.h"
+#include "console/console.h"
 
-namespace rangesort {
+namespace rangesort::launcher {
 namespace {
 
 using std::chrono::milliseconds;
@@ -168,7 +168,7 @@ void Supervisor::reap_children() {
 }
 
 void Supervisor::handle_exit(Child& child, int wait_status, const std::string& description) {
-  if (wait_status == W_EXITCODE(static_cast<int>(ExitStatus::kDrained), 0)) {
+  if (wait_status == W_EXITCODE(static_cast<int>(console::ExitStatus::kDrained), 0)) {
     return options_.on_exit(child.options.name + " is drained and is not restarted");
   }
   const Clock::time_point now = Clock::now();
@@ -181,7 +181,7 @@ void Supervisor::handle_exit(Child& child, int wait_status, const std::string& d
       now + kMinRestartDelay * (1 << std::min(child.exit_count++, kMaxDelayDoublings));
   if (!has_group_failed(child.options.group)) return options_.on_exit(description + "; restarting");
   const bool is_usage_error =
-      wait_status == W_EXITCODE(static_cast<int>(ExitStatus::kInvalidUsage), 0);
+      wait_status == W_EXITCODE(static_cast<int>(console::ExitStatus::kInvalidUsage), 0);
   options_.on_group_failure(
       Status(is_usage_error ? StatusCode::kInvalidArgument : StatusCode::kInternal, description));
 }
@@ -211,4 +211,4 @@ void Supervisor::terminate_children() {
   }
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::launcher

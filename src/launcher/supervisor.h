@@ -13,7 +13,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::launcher {
 
 struct ChildOptions {
   std::string name;                    // For messages, such as "worker-3".
@@ -78,4 +78,4 @@ class Supervisor {
   std::thread thread_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::launcher

@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "proto/client.pb.h"
 
-namespace rangesort {
+namespace rangesort::monitoring {
 
 struct SnapshotQuery {
   bool includes_jobs = false;
@@ -30,4 +30,4 @@ struct ClusterSnapshot {
 // Returns nullopt if the scheduler thread does not answer in time.
 using SnapshotSource = std::function<std::optional<ClusterSnapshot>(const SnapshotQuery& query)>;
 
-}  // namespace rangesort
+}  // namespace rangesort::monitoring

@@ -15,7 +15,7 @@
 
 #include "net/socket.h"
 
-namespace rangesort {
+namespace rangesort::monitoring {
 namespace {
 
 namespace asio = boost::asio;
@@ -39,9 +39,10 @@ class BeastHttpServer final : public HttpServer {
     if (thread_.joinable()) thread_.join();
   }
 
-  Status start_listening(const Address& address) {
-    RS_ASSIGN_OR_RETURN(const std::vector<SocketAddress> resolved, resolve_address(address));
-    RS_ASSIGN_OR_RETURN(FileDescriptor socket, open_listening_socket(resolved.front()));
+  Status start_listening(const net::Address& address) {
+    RS_ASSIGN_OR_RETURN(const std::vector<net::SocketAddress> resolved,
+                        net::resolve_address(address));
+    RS_ASSIGN_OR_RETURN(FileDescriptor socket, net::open_listening_socket(resolved.front()));
     const bool is_ipv4 = resolved.front().storage.ss_family == AF_INET;
     acceptor_.assign(is_ipv4 ? Tcp::v4() : Tcp::v6(), socket.release());
     address_ = {address.host, acceptor_.local_endpoint().port()};
@@ -50,7 +51,7 @@ class BeastHttpServer final : public HttpServer {
     return {};
   }
 
-  Address get_address() const override { return address_; }
+  net::Address get_address() const override { return address_; }
 
  private:
   using Connection = std::shared_ptr<beast::tcp_stream>;
@@ -113,19 +114,20 @@ class BeastHttpServer final : public HttpServer {
   const Handler handler_;
   asio::io_context context_{1};
   Tcp::acceptor acceptor_{context_};
-  Address address_;
+  net::Address address_;
   std::thread thread_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<HttpServer>> HttpServer::start(const Address& address, Handler handler) {
+Result<std::unique_ptr<HttpServer>> HttpServer::start(const net::Address& address,
+                                                      Handler handler) {
   auto server = std::make_unique<BeastHttpServer>(std::move(handler));
   if (const Status status = server->start_listening(address); !status.ok()) {
     return make_error(StatusCode::kInvalidArgument, "cannot listen on --http {}: {}",
-                      format_address(address), get_message(status));
+                      net::format_address(address), get_message(status));
   }
   return server;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::monitoring

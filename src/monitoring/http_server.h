@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "net/address.h"
 
-namespace rangesort {
+namespace rangesort::monitoring {
 
 struct HttpRequest {
   std::string method;  // HEAD is passed as GET.
@@ -31,13 +31,13 @@ class HttpServer {
   using Handler = std::function<HttpResponse(const HttpRequest& request)>;
 
   // Binds `address` and starts the thread that calls `handler`. Errors are kInvalidArgument.
-  static Result<std::unique_ptr<HttpServer>> start(const Address& address, Handler handler);
+  static Result<std::unique_ptr<HttpServer>> start(const net::Address& address, Handler handler);
 
   // Closes all connections and joins the thread.
   virtual ~HttpServer() = default;
 
   // Returns the listening address with its real port.
-  virtual Address get_address() const = 0;
+  virtual net::Address get_address() const = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::monitoring

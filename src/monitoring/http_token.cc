@@ -11,7 +11,7 @@
 
 #include "net/secret_file.h"
 
-namespace rangesort {
+namespace rangesort::monitoring {
 namespace {
 
 constexpr size_t kMinTokenBytes = 16;
@@ -31,8 +31,8 @@ std::string extract_token(const std::string& authorization) {
 
 }  // namespace
 
-Result<HttpToken> load_http_token(const std::string& path, const ClusterSecret& secret) {
-  RS_ASSIGN_OR_RETURN(const SecretFile file, load_secret_file(path, "http-token"));
+Result<HttpToken> load_http_token(const std::string& path, const net::ClusterSecret& secret) {
+  RS_ASSIGN_OR_RETURN(const net::SecretFile file, net::load_secret_file(path, "http-token"));
   const std::string value(
       absl::StripAsciiWhitespace(absl::StripPrefix(file.content, kByteOrderMark)));
   if (value.size() >= kMinTokenBytes && secret.contains_text(value)) {
@@ -56,4 +56,4 @@ bool is_authorized(std::string_view authorization, std::string_view token) {
          CRYPTO_memcmp(received.data(), token.data(), token.size()) == 0;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::monitoring

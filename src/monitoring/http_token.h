@@ -7,7 +7,7 @@
 #include "base/status.h"
 #include "net/cluster_secret.h"
 
-namespace rangesort {
+namespace rangesort::monitoring {
 
 struct HttpToken {
   std::string value;
@@ -16,10 +16,10 @@ struct HttpToken {
 
 // Reads the file `path`, or the per-user default if `path` is empty. Returns kInvalidArgument
 // unless it holds at least 16 printable ASCII characters that are not part of `secret`.
-Result<HttpToken> load_http_token(const std::string& path, const ClusterSecret& secret);
+Result<HttpToken> load_http_token(const std::string& path, const net::ClusterSecret& secret);
 
 // Returns whether an Authorization header has `token` as a bearer token or as the password of
 // basic authentication, with any user name.
 bool is_authorized(std::string_view authorization, std::string_view token);
 
-}  // namespace rangesort
+}  // namespace rangesort::monitoring

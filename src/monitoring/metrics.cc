@@ -11,7 +11,7 @@
 #include "monitoring/status_json.h"
 #include "proto/persistent_state.h"
 
-namespace rangesort {
+namespace rangesort::monitoring {
 namespace {
 
 using Job = proto::JobStatus;
@@ -93,7 +93,8 @@ std::vector<const Job*> select_reported_jobs(const std::vector<Job>& jobs) {
   std::vector<const Job*> selected;
   for (const Job& job : jobs) {
     const bool is_retained = job.state() == proto::FAILED && !job.cleaned_up();
-    if (is_unfinished(job.state()) || is_retained || &job == &jobs.back()) selected.push_back(&job);
+    if (proto::is_unfinished(job.state()) || is_retained || &job == &jobs.back())
+      selected.push_back(&job);
   }
   return selected;
 }
@@ -116,8 +117,9 @@ void write_job_metrics(MetricWriter& writer, const std::vector<const Job*>& jobs
   add_metric(
       "job_blocked", "1 if the job is running and has a blocked_reason.",
       [](const Job& job) { return job.state() == proto::RUNNING && job.has_blocked_reason(); });
-  add_metric("job_deadline_at_risk", "1 if the job is unfinished and expected to end late.",
-             [](const Job& job) { return is_unfinished(job.state()) && job.deadline_at_risk(); });
+  add_metric(
+      "job_deadline_at_risk", "1 if the job is unfinished and expected to end late.",
+      [](const Job& job) { return proto::is_unfinished(job.state()) && job.deadline_at_risk(); });
   add_metric("job_late_files", "Input files that appeared after the listing.",
              &Job::late_files_size);
   add_metric("job_lost_workers_total", "Workers lost during the job.",
@@ -167,4 +169,4 @@ std::string format_metrics(const ClusterSnapshot& snapshot) {
   return writer.take_text();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::monitoring

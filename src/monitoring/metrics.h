@@ -4,9 +4,9 @@
 
 #include "monitoring/cluster_snapshot.h"
 
-namespace rangesort {
+namespace rangesort::monitoring {
 
 // Returns `snapshot` in the Prometheus text format. See docs/monitoring.md.
 std::string format_metrics(const ClusterSnapshot& snapshot);
 
-}  // namespace rangesort
+}  // namespace rangesort::monitoring

@@ -10,7 +10,7 @@
 #include "monitoring/metrics.h"
 #include "monitoring/status_json.h"
 
-namespace rangesort {
+namespace rangesort::monitoring {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -154,4 +154,4 @@ HttpResponse handle_status_request(const HttpRequest& request, std::string_view 
   return response;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::monitoring

@@ -6,9 +6,9 @@
 #include "monitoring/cluster_snapshot.h"
 #include "monitoring/http_server.h"
 
-namespace rangesort {
+namespace rangesort::monitoring {
 
 HttpResponse handle_status_request(const HttpRequest& request, std::string_view token,
                                    const SnapshotSource& get_snapshot);
 
-}  // namespace rangesort
+}  // namespace rangesort::monitoring

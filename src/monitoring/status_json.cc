@@ -7,7 +7,7 @@
 
 #include "base/units.h"
 
-namespace rangesort {
+namespace rangesort::monitoring {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -125,4 +125,4 @@ std::string serialize_json(const Json& value) {
   return value.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::monitoring

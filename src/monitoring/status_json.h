@@ -7,7 +7,7 @@
 
 #include "proto/client.pb.h"
 
-namespace rangesort {
+namespace rangesort::monitoring {
 
 // Returns "queued", "running", "succeeded", "failed" or "cancelled".
 std::string get_job_state_name(proto::JobState state);
@@ -34,4 +34,4 @@ Json convert_to_json_array(const Messages& messages) {
 // Returns `value` as one line of valid UTF-8. Invalid sequences in strings become U+FFFD.
 std::string serialize_json(const nlohmann::ordered_json& value);
 
-}  // namespace rangesort
+}  // namespace rangesort::monitoring

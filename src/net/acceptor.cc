@@ -5,7 +5,7 @@
 #include "base/logging.h"
 #include "net/tls_stream.h"
 
-namespace rangesort {
+namespace rangesort::net {
 namespace {
 
 using namespace std::chrono_literals;
@@ -137,4 +137,4 @@ void Acceptor::log_failure(std::string_view event, const Status& status) {
   log_warning("{} reason=\"{}\"", event, get_message(status));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::net

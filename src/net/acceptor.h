@@ -15,7 +15,7 @@
 #include "net/stream.h"
 #include "net/unix_stream.h"
 
-namespace rangesort {
+namespace rangesort::net {
 
 // Accepts connections and authenticates them on the thread that waits on a server's Poller. A peer
 // that does not finish its handshake is dropped after 10 s, or after 2 s if others wait for room.
@@ -75,4 +75,4 @@ class Acceptor {
   Clock::time_point next_log_time_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::net

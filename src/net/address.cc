@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <charconv>
 
-namespace rangesort {
+namespace rangesort::net {
 namespace {
 
 constexpr size_t kMaxHostSize = 253;
@@ -65,4 +65,4 @@ bool is_loopback_address(const Address& address) {
   return absl::EqualsIgnoreCase(address.host, "localhost");
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::net {
 
 struct Address {
   std::string host;  // A name, or an IPv4 or IPv6 literal without brackets.
@@ -30,4 +30,4 @@ bool is_loopback_address(const Address& address);
 
 inline bool is_wildcard_host(const std::string& host) { return host == "0.0.0.0" || host == "::"; }
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace rangesort {
+namespace rangesort::net {
 namespace {
 
 TEST(AddressTest, ParsesAndFormatsAddresses) {
@@ -25,4 +25,4 @@ TEST(AddressTest, RecognizesLoopbackWithoutResolving) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::net

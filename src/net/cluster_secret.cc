@@ -5,7 +5,7 @@
 #include "net/secret_file.h"
 #include "net/tls_context.h"
 
-namespace rangesort {
+namespace rangesort::net {
 namespace {
 
 constexpr size_t kMinSecretBytes = 16;
@@ -51,4 +51,4 @@ Status ClusterSecret::check_address(const Address& address) const {
                     format_address(address));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -7,7 +7,7 @@
 #include "base/status.h"
 #include "net/address.h"
 
-namespace rangesort {
+namespace rangesort::net {
 
 class TlsContext;
 
@@ -43,4 +43,4 @@ class ClusterSecret {
   bool is_default_ = false;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::net

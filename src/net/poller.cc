@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::net {
 
 Poller::Poller()
     : epoll_(::epoll_create1(EPOLL_CLOEXEC)),
@@ -38,4 +38,4 @@ std::span<const epoll_event> Poller::wait_for_events(std::chrono::milliseconds t
 
 void Poller::wake() { RS_CHECK(::eventfd_write(wake_event_.get(), 1) == 0); }
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -9,7 +9,7 @@
 
 #include "base/file_descriptor.h"
 
-namespace rangesort {
+namespace rangesort::net {
 
 // An epoll instance. One thread waits; the other methods are thread-safe. Closing a socket
 // removes it.
@@ -37,4 +37,4 @@ class Poller {
   std::array<epoll_event, 128> events_{};
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -10,7 +10,7 @@
 #include "base/file_descriptor.h"
 #include "base/random_id.h"
 
-namespace rangesort {
+namespace rangesort::net {
 namespace {
 
 constexpr size_t kMaxSecretBytes = 1 << 20;
@@ -86,4 +86,4 @@ Result<SecretFile> load_secret_file(const std::string& path, std::string_view de
   return SecretFile{file_path, *std::move(content)};
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::net

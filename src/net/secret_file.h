@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::net {
 
 struct SecretFile {
   std::string path;
@@ -16,4 +16,4 @@ struct SecretFile {
 // created with random text and mode 0600 on first use. Errors are kInvalidArgument.
 Result<SecretFile> load_secret_file(const std::string& path, std::string_view default_name);
 
-}  // namespace rangesort
+}  // namespace rangesort::net

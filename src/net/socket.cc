@@ -11,7 +11,7 @@
 #include <cerrno>
 #include <cstring>
 
-namespace rangesort {
+namespace rangesort::net {
 namespace {
 
 constexpr int kBacklog = 8192;
@@ -147,4 +147,4 @@ uint64_t raise_open_file_limit() {
   return ::setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -13,7 +13,7 @@
 #include "base/status.h"
 #include "net/address.h"
 
-namespace rangesort {
+namespace rangesort::net {
 
 struct SocketAddress {
   sockaddr_storage storage{};
@@ -50,4 +50,4 @@ Status make_socket_error(int error_number, std::string_view operation);
 // Raises the soft limit on open files to the hard limit, and returns it.
 uint64_t raise_open_file_limit();
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -9,7 +9,7 @@
 #include "base/status.h"
 #include "net/peer_role.h"
 
-namespace rangesort {
+namespace rangesort::net {
 
 // A non-blocking, authenticated byte stream. It owns no buffer while it is idle. Every error is
 // final, and is kUnavailable unless stated otherwise. Not thread-safe.
@@ -48,4 +48,4 @@ class Stream {
   FileDescriptor socket_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -11,7 +11,7 @@
 
 #include "net/socket.h"
 
-namespace rangesort {
+namespace rangesort::net {
 
 // A TCP proxy on loopback that records what the server sends and can flip one bit of it.
 class TestProxy {
@@ -85,4 +85,4 @@ class TestProxy {
   std::jthread thread_{[this](const std::stop_token& stop) { accept_connections(stop); }};
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::net

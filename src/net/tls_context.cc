@@ -10,7 +10,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::net {
 namespace {
 
 constexpr char kKeyIdentity[] = "rangesort";
@@ -130,4 +130,4 @@ TlsContext::Key TlsContext::derive_key(std::string_view label) const {
   return key;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -12,7 +12,7 @@
 struct ssl_st;
 struct ssl_ctx_st;
 
-namespace rangesort {
+namespace rangesort::net {
 
 // What a client declares in its first handshake message, which the pre-shared key authenticates.
 struct Preamble {
@@ -54,4 +54,4 @@ class TlsContext {
   ssl_ctx_st* context_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -6,7 +6,7 @@
 
 #include <cerrno>
 
-namespace rangesort {
+namespace rangesort::net {
 namespace {
 
 class TlsStream final : public Stream {
@@ -160,4 +160,4 @@ std::unique_ptr<Stream> accept_tls_stream(FileDescriptor socket, const TlsContex
   return std::make_unique<TlsStream>(std::move(socket), context.create_server_session(), false);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::net

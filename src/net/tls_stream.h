@@ -7,7 +7,7 @@
 #include "net/stream.h"
 #include "net/tls_context.h"
 
-namespace rangesort {
+namespace rangesort::net {
 
 // A stream of role kFetch must be written to right after its handshake, whose last message waits
 // to share a packet with that write.
@@ -17,4 +17,4 @@ Result<std::unique_ptr<Stream>> connect_tls_stream(const SocketAddress& address,
 
 std::unique_ptr<Stream> accept_tls_stream(FileDescriptor socket, const TlsContext& context);
 
-}  // namespace rangesort
+}  // namespace rangesort::net

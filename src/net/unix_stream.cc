@@ -6,7 +6,7 @@
 
 #include <cerrno>
 
-namespace rangesort {
+namespace rangesort::net {
 namespace {
 
 constexpr size_t kSocketNameDigestBytes = 16;
@@ -84,4 +84,4 @@ std::unique_ptr<Stream> accept_unix_stream(FileDescriptor socket, const UnixEndp
   return std::make_unique<UnixStream>(std::move(socket), endpoint.token);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -10,7 +10,7 @@
 #include "net/stream.h"
 #include "net/tls_context.h"
 
-namespace rangesort {
+namespace rangesort::net {
 
 struct UnixEndpoint {
   SocketAddress address;
@@ -25,4 +25,4 @@ Result<std::unique_ptr<Stream>> connect_unix_stream(const UnixEndpoint& endpoint
 
 std::unique_ptr<Stream> accept_unix_stream(FileDescriptor socket, const UnixEndpoint& endpoint);
 
-}  // namespace rangesort
+}  // namespace rangesort::net

@@ -6,12 +6,12 @@
 #include <thread>
 #include <vector>
 
-#include "base/sizes.h"
 #include "base/parallel.h"
+#include "base/sizes.h"
 #include "base/utf8.h"
 #include "sort/key_text.h"
 
-namespace rangesort {
+namespace rangesort::output {
 namespace {
 
 // Formatting is several times slower than reading, so threads format batches of this size.
@@ -81,20 +81,20 @@ struct ByteInterval {
 };
 
 // Returns the parts of a record that are in no key field.
-std::vector<ByteInterval> find_payload_intervals(const RecordLayout& layout) {
-  std::vector<KeyField> fields = layout.get_fields();
-  std::ranges::sort(fields, {}, &KeyField::offset);
+std::vector<ByteInterval> find_payload_intervals(const sort::RecordLayout& layout) {
+  std::vector<sort::KeyField> fields = layout.get_fields();
+  std::ranges::sort(fields, {}, &sort::KeyField::offset);
   fields.push_back({.offset = layout.get_record_size()});
   std::vector<ByteInterval> intervals;
   size_t offset = 0;
-  for (const KeyField& field : fields) {
+  for (const sort::KeyField& field : fields) {
     if (field.offset > offset) intervals.push_back({offset, field.offset - offset});
     offset = std::max<size_t>(offset, field.offset + field.length);
   }
   return intervals;
 }
 
-std::string format_rows(const RecordLayout& layout, std::span<const std::byte> records) {
+std::string format_rows(const sort::RecordLayout& layout, std::span<const std::byte> records) {
   const std::vector<ByteInterval> payload_intervals = find_payload_intervals(layout);
   std::string rows;
   rows.reserve(records.size() + records.size() / 4);
@@ -102,11 +102,11 @@ std::string format_rows(const RecordLayout& layout, std::span<const std::byte> r
   std::string escaped;
   for (size_t offset = 0; offset < records.size(); offset += layout.get_record_size()) {
     const std::byte* record = &records[offset];
-    for (const KeyField& field : layout.get_fields()) {
-      if (field.type == FieldType::kBytes) {
-        append_text_cell(format_field(field, record), rows);
+    for (const sort::KeyField& field : layout.get_fields()) {
+      if (field.type == sort::FieldType::kBytes) {
+        append_text_cell(sort::format_field(field, record), rows);
       } else {
-        rows += format_field(field, record);
+        rows += sort::format_field(field, record);
       }
       rows += ',';
     }
@@ -122,7 +122,7 @@ std::string format_rows(const RecordLayout& layout, std::span<const std::byte> r
 
 }  // namespace
 
-std::string format_csv_header(const RecordLayout& layout) {
+std::string format_csv_header(const sort::RecordLayout& layout) {
   std::string header;
   std::string escaped;
   for (size_t index = 0; index < layout.get_fields().size(); ++index) {
@@ -134,7 +134,7 @@ std::string format_csv_header(const RecordLayout& layout) {
   return header + "payload\n";
 }
 
-void append_csv_rows(const RecordLayout& layout, std::span<const std::byte> records,
+void append_csv_rows(const sort::RecordLayout& layout, std::span<const std::byte> records,
                      std::string& output) {
   const size_t batch_bytes = kBatchBytes / layout.get_record_size() * layout.get_record_size();
   std::vector<std::string> batches(divide_rounding_up(records.size(), batch_bytes));
@@ -147,4 +147,4 @@ void append_csv_rows(const RecordLayout& layout, std::span<const std::byte> reco
   for (const std::string& batch : batches) output += batch;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::output

@@ -8,13 +8,13 @@
 
 #include "sort/record_layout.h"
 
-namespace rangesort {
+namespace rangesort::output {
 
 // Returns the header line, with its line end.
-std::string format_csv_header(const RecordLayout& layout);
+std::string format_csv_header(const sort::RecordLayout& layout);
 
 // Appends one line for each record. Requires: `records` holds whole records.
-void append_csv_rows(const RecordLayout& layout, std::span<const std::byte> records,
+void append_csv_rows(const sort::RecordLayout& layout, std::span<const std::byte> records,
                      std::string& output);
 
-}  // namespace rangesort
+}  // namespace rangesort::output

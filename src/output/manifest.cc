@@ -5,13 +5,13 @@
 
 #include <algorithm>
 
-#include "base/sizes.h"
 #include "base/parallel.h"
+#include "base/sizes.h"
 #include "storage/extents.h"
 #include "storage/storage.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::output {
 namespace {
 
 constexpr uint64_t kMaxDocumentBytes = kGiB;
@@ -31,7 +31,7 @@ Status validate_path(const std::string& path) {
   return absl::OkStatus();
 }
 
-Status validate_range(const RecordLayout& layout, const ManifestRange* previous,
+Status validate_range(const sort::RecordLayout& layout, const ManifestRange* previous,
                       const ManifestRange& range) {
   RS_RETURN_IF_ERROR(validate_path(range.path));
   if (range.record_count == 0 || range.size_bytes % layout.get_record_size() != 0 ||
@@ -59,7 +59,7 @@ Status validate_range(const RecordLayout& layout, const ManifestRange* previous,
 }
 
 template <typename Document>
-Result<Document> read_document(Storage& storage, const std::string& url,
+Result<Document> read_document(storage::Storage& storage, const std::string& url,
                                Result<Document> (*parse_document)(std::string_view)) {
   RS_ASSIGN_OR_RETURN(const std::string content, storage.read_file(url, kMaxDocumentBytes));
   Result<Document> document = parse_document(content);
@@ -76,14 +76,14 @@ std::string format_range_name(size_t range_index, size_t range_count) {
   return fmt::format("part-{:0{}}.dat", range_index, digit_count);
 }
 
-bool continues_first_field(const RecordLayout& layout, std::string_view previous_key,
+bool continues_first_field(const sort::RecordLayout& layout, std::string_view previous_key,
                            std::string_view next_key) {
   return next_key.starts_with(previous_key.substr(0, layout.get_first_field_size()));
 }
 
 Result<proto::InputFile> pin_range_file(const std::string& output_url, const ManifestRange& range) {
-  const std::string url = join_url(output_url, range.path);
-  Result<proto::InputFile> file = pin_file(url);
+  const std::string url = storage::join_url(output_url, range.path);
+  Result<proto::InputFile> file = storage::pin_file(url);
   if (absl::IsNotFound(file.status())) {
     return attach_path(make_data_loss_error("file={} is in the manifest but is missing", url), url);
   }
@@ -115,7 +115,8 @@ Status check_range_checksum(const ManifestRange& range, const std::string& url, 
 }
 
 Status validate_manifest(const Manifest& manifest) {
-  const Result<RecordLayout> layout = RecordLayout::parse(manifest.key, manifest.record_size);
+  const Result<sort::RecordLayout> layout =
+      sort::RecordLayout::parse(manifest.key, manifest.record_size);
   if (!layout.ok()) return make_data_loss_error("{}", get_message(layout.status()));
   RS_RETURN_IF_ERROR(validate_path(manifest.input_list_path));
   absl::flat_hash_set<std::string_view> paths;
@@ -142,12 +143,12 @@ Status validate_manifest(const Manifest& manifest) {
   return absl::OkStatus();
 }
 
-Result<Manifest> read_manifest(Storage& storage, const std::string& output_url) {
-  return read_document(storage, join_url(output_url, kManifestName), parse_manifest);
+Result<Manifest> read_manifest(storage::Storage& storage, const std::string& output_url) {
+  return read_document(storage, storage::join_url(output_url, kManifestName), parse_manifest);
 }
 
 Result<Manifest> read_manifest(const std::string& output_url) {
-  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
   return read_manifest(*storage, output_url);
 }
 
@@ -161,16 +162,17 @@ Result<Manifest> read_required_manifest(const std::string& output_url) {
                      output_url);
 }
 
-Result<std::vector<proto::InputFile>> read_input_list(Storage& storage,
+Result<std::vector<proto::InputFile>> read_input_list(storage::Storage& storage,
                                                       const std::string& output_url,
                                                       const Manifest& manifest) {
-  return read_document(storage, join_url(output_url, manifest.input_list_path), parse_input_list);
+  return read_document(storage, storage::join_url(output_url, manifest.input_list_path),
+                       parse_input_list);
 }
 
 Result<std::vector<proto::InputFile>> read_input_list(const std::string& output_url,
                                                       const Manifest& manifest) {
-  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
   return read_input_list(*storage, output_url, manifest);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::output

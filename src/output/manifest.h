@@ -12,7 +12,7 @@
 #include "sort/record_layout.h"
 #include "storage/storage.h"
 
-namespace rangesort {
+namespace rangesort::output {
 
 inline constexpr uint32_t kManifestFormatVersion = 1;
 inline constexpr std::string_view kManifestName = "_manifest.json";
@@ -50,7 +50,7 @@ struct Manifest {
 std::string format_range_name(size_t range_index, size_t range_count);
 
 // Returns whether `next_key` has the value of the first key field that `previous_key` has.
-bool continues_first_field(const RecordLayout& layout, std::string_view previous_key,
+bool continues_first_field(const sort::RecordLayout& layout, std::string_view previous_key,
                            std::string_view next_key);
 
 // Returns the current version of a range's file, or kDataLoss if it is absent or of the wrong size.
@@ -81,16 +81,16 @@ std::string serialize_input_list(const std::vector<proto::InputFile>& files);
 Result<std::vector<proto::InputFile>> parse_input_list(std::string_view content);
 
 // Returns kNotFound if `output_url` holds no manifest. Errors name the file.
-Result<Manifest> read_manifest(Storage& storage, const std::string& output_url);
+Result<Manifest> read_manifest(storage::Storage& storage, const std::string& output_url);
 Result<Manifest> read_manifest(const std::string& output_url);
 
 // As read_manifest, for a URL that a user gave as an output: absence is kInvalidArgument.
 Result<Manifest> read_required_manifest(const std::string& output_url);
 
-Result<std::vector<proto::InputFile>> read_input_list(Storage& storage,
+Result<std::vector<proto::InputFile>> read_input_list(storage::Storage& storage,
                                                       const std::string& output_url,
                                                       const Manifest& manifest);
 Result<std::vector<proto::InputFile>> read_input_list(const std::string& output_url,
                                                       const Manifest& manifest);
 
-}  // namespace rangesort
+}  // namespace rangesort::output

@@ -6,10 +6,10 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "output/manifest.h"
 #include "base/utf8.h"
+#include "output/manifest.h"
 
-namespace rangesort {
+namespace rangesort::output {
 namespace {
 
 using OutputJson = nlohmann::ordered_json;
@@ -177,7 +177,7 @@ Result<Manifest> parse_manifest(std::string_view content) {
   const Field root(document, "", error);
   Manifest manifest{
       .job_id = root["job_id"].get_string(),
-      .record_size = static_cast<uint32_t>(root["record_size"].get_unsigned(kMaxRecordSize)),
+      .record_size = static_cast<uint32_t>(root["record_size"].get_unsigned(sort::kMaxRecordSize)),
       .key = root["key"].get_string(),
       .stable = root["stable"].get_boolean(),
       .record_count = root["record_count"].get_unsigned(),
@@ -231,4 +231,4 @@ Result<std::vector<proto::InputFile>> parse_input_list(std::string_view content)
   return files;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::output

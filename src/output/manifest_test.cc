@@ -4,7 +4,7 @@
 
 #include "output/test_output.h"
 
-namespace rangesort {
+namespace rangesort::output {
 namespace {
 
 Manifest make_valid_manifest() { return make_manifest({make_records(0, 5), make_records(4, 9)}); }
@@ -16,7 +16,7 @@ TEST(ManifestTest, RoundTripsWithPathsThatAreNotUtf8) {
   manifest.input_urls = {"/dépôt \"1\"", "/latin-\xe9"};
   EXPECT_EQ(parse_manifest(serialize_manifest(manifest)).value(), manifest);
 
-  const proto::InputFile file = make_input_file({"/latin-\xe9", 20, "etag"});
+  const proto::InputFile file = storage::make_input_file({"/latin-\xe9", 20, "etag"});
   EXPECT_EQ(parse_input_list(serialize_input_list({file})).value().at(0).SerializeAsString(),
             file.SerializeAsString());
 }
@@ -73,4 +73,4 @@ TEST(ManifestTest, RangeNamesSortInRangeOrder) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::output

@@ -8,13 +8,13 @@
 
 #include "base/aligned_buffer.h"
 #include "base/sizes.h"
-#include "storage/extents.h"
 #include "output/record_locator.h"
 #include "sort/checksum.h"
 #include "sort/key_text.h"
+#include "storage/extents.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::output {
 namespace {
 
 constexpr uint64_t kChunkBytes = 4 * kMiB;
@@ -43,7 +43,7 @@ class ReadAheadPipeline {
       if (chunks_.size() == kReadAheadChunkCount) RS_RETURN_IF_ERROR(consume_next_chunk());
       const bool is_selected = offset_bytes < end_bytes;
       const uint64_t size_bytes =
-          std::min(get_read_size(kChunkBytes, record_size_),
+          std::min(storage::get_read_size(kChunkBytes, record_size_),
                    (is_selected ? end_bytes : range.size_bytes) - offset_bytes);
       if (spare_buffer_.size() < size_bytes) {
         RS_ASSIGN_OR_RETURN(spare_buffer_, AlignedBuffer::allocate(size_bytes));
@@ -51,7 +51,7 @@ class ReadAheadPipeline {
       Chunk& chunk = chunks_.emplace_back(Chunk{
           .range = is_whole_file ? &range : nullptr,
           .is_selected = is_selected,
-          .extent = make_extent(file, offset_bytes, size_bytes),
+          .extent = storage::make_extent(file, offset_bytes, size_bytes),
           .buffer = std::move(spare_buffer_),
       });
       chunk.checksum = std::async(std::launch::async, [this, &chunk] { return read_chunk(chunk); });
@@ -79,9 +79,9 @@ class ReadAheadPipeline {
   };
 
   Result<uint64_t> read_chunk(const Chunk& chunk) const {
-    RS_RETURN_IF_ERROR(
-        read_file_range(chunk.extent.file(), chunk.extent.offset_bytes(), chunk.get_records()));
-    return chunk.range ? compute_record_checksum(chunk.get_records(), record_size_) : 0;
+    RS_RETURN_IF_ERROR(storage::read_file_range(chunk.extent.file(), chunk.extent.offset_bytes(),
+                                                chunk.get_records()));
+    return chunk.range ? sort::compute_record_checksum(chunk.get_records(), record_size_) : 0;
   }
 
   Status consume_next_chunk() {
@@ -108,16 +108,16 @@ class ReadAheadPipeline {
 
 class ManifestOutputReader final : public OutputReader {
  public:
-  ManifestOutputReader(std::string output_url, Manifest manifest, RecordLayout layout)
+  ManifestOutputReader(std::string output_url, Manifest manifest, sort::RecordLayout layout)
       : output_url_(std::move(output_url)),
         manifest_(std::move(manifest)),
         layout_(std::move(layout)) {}
 
   const Manifest& get_manifest() const override { return manifest_; }
-  const RecordLayout& get_layout() const override { return layout_; }
+  const sort::RecordLayout& get_layout() const override { return layout_; }
 
   std::string get_range_url(size_t range_index) const override {
-    return join_url(output_url_, manifest_.ranges.at(range_index).path);
+    return storage::join_url(output_url_, manifest_.ranges.at(range_index).path);
   }
 
   Status check_files() const override {
@@ -142,17 +142,20 @@ class ManifestOutputReader final : public OutputReader {
                                      RecordLocator& locator) const {
     RecordInterval interval = {0, manifest_.record_count};
     if (selection.prefix_key) {
-      RS_ASSIGN_OR_RETURN(const std::string key, parse_key_prefix(layout_, *selection.prefix_key));
+      RS_ASSIGN_OR_RETURN(const std::string key,
+                          sort::parse_key_prefix(layout_, *selection.prefix_key));
       RS_ASSIGN_OR_RETURN(interval.begin, locator.find_lower_bound(key));
       RS_ASSIGN_OR_RETURN(interval.end, locator.find_upper_bound(key));
     }
     if (selection.from_key) {
-      RS_ASSIGN_OR_RETURN(const std::string key, parse_key_prefix(layout_, *selection.from_key));
+      RS_ASSIGN_OR_RETURN(const std::string key,
+                          sort::parse_key_prefix(layout_, *selection.from_key));
       RS_ASSIGN_OR_RETURN(const uint64_t begin, locator.find_lower_bound(key));
       interval.begin = std::max(interval.begin, begin);
     }
     if (selection.to_key) {
-      RS_ASSIGN_OR_RETURN(const std::string key, parse_key_prefix(layout_, *selection.to_key));
+      RS_ASSIGN_OR_RETURN(const std::string key,
+                          sort::parse_key_prefix(layout_, *selection.to_key));
       RS_ASSIGN_OR_RETURN(const uint64_t end, locator.find_lower_bound(key));
       interval.end = std::min(interval.end, end);
     }
@@ -196,15 +199,16 @@ class ManifestOutputReader final : public OutputReader {
 
   std::string output_url_;
   Manifest manifest_;
-  RecordLayout layout_;
+  sort::RecordLayout layout_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<OutputReader>> OutputReader::open(const std::string& output_url) {
   RS_ASSIGN_OR_RETURN(Manifest manifest, read_required_manifest(output_url));
-  RS_ASSIGN_OR_RETURN(RecordLayout layout, RecordLayout::parse(manifest.key, manifest.record_size));
+  RS_ASSIGN_OR_RETURN(sort::RecordLayout layout,
+                      sort::RecordLayout::parse(manifest.key, manifest.record_size));
   return std::make_unique<ManifestOutputReader>(output_url, std::move(manifest), std::move(layout));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::output

@@ -13,7 +13,7 @@
 #include "output/manifest.h"
 #include "sort/record_layout.h"
 
-namespace rangesort {
+namespace rangesort::output {
 
 struct Shard {
   uint32_t index = 0;  // From 0.
@@ -42,7 +42,7 @@ class OutputReader {
   virtual ~OutputReader() = default;
 
   virtual const Manifest& get_manifest() const = 0;
-  virtual const RecordLayout& get_layout() const = 0;
+  virtual const sort::RecordLayout& get_layout() const = 0;
   virtual std::string get_range_url(size_t range_index) const = 0;
 
   // Checks that every range file exists and has its size.
@@ -56,4 +56,4 @@ class OutputReader {
                               const RecordConsumer& consume) const = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::output

@@ -5,7 +5,7 @@
 
 #include "output/test_output.h"
 
-namespace rangesort {
+namespace rangesort::output {
 namespace {
 
 class OutputReaderTest : public DatasetTest {
@@ -111,4 +111,4 @@ TEST_F(OutputReaderTest, ChecksChecksumOfFileWithSeveralChunks) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::output

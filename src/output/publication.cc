@@ -4,33 +4,34 @@
 #include "output/manifest.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::output {
 namespace {
 
 constexpr const char* kInputListName = "_inputs.json";
 
 }  // namespace
 
-Result<PublishRequest> make_publish_request(Storage& storage, const proto::JobRecord& job,
-                                            const std::string& publisher_id,
-                                            int64_t commit_unix_ms) {
+Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
+                                                     const proto::JobRecord& job,
+                                                     const std::string& publisher_id,
+                                                     int64_t commit_unix_ms) {
   const proto::JobRequest& request = job.request();
-  RS_ASSIGN_OR_RETURN(const RecordLayout layout,
-                      RecordLayout::parse(request.key(), request.record_size()));
-  PublishRequest publication{.output_url = request.output_url(),
-                             .staging_url = job.staging_url(),
-                             .publisher_id = publisher_id};
-  Manifest manifest{
-      .job_id = job.job_id(),
-      .record_size = request.record_size(),
-      .key = request.key(),
-      .stable = request.stable(),
-      .program_version = std::string(get_program_version()),
-      .submit_unix_ms = job.submit_unix_ms(),
-      .commit_unix_ms = commit_unix_ms,
-      .input_urls = {request.input_urls().begin(), request.input_urls().end()},
-      .input_list_path = storage.get_published_path(
-          request.output_url(), join_url(job.staging_url(), kInputListName), kInputListName)};
+  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
+                      sort::RecordLayout::parse(request.key(), request.record_size()));
+  storage::PublishRequest publication{.output_url = request.output_url(),
+                                      .staging_url = job.staging_url(),
+                                      .publisher_id = publisher_id};
+  Manifest manifest{.job_id = job.job_id(),
+                    .record_size = request.record_size(),
+                    .key = request.key(),
+                    .stable = request.stable(),
+                    .program_version = std::string(get_program_version()),
+                    .submit_unix_ms = job.submit_unix_ms(),
+                    .commit_unix_ms = commit_unix_ms,
+                    .input_urls = {request.input_urls().begin(), request.input_urls().end()},
+                    .input_list_path = storage.get_published_path(
+                        request.output_url(), storage::join_url(job.staging_url(), kInputListName),
+                        kInputListName)};
 
   const size_t range_count = job.accepted_files().size();
   for (uint32_t index = 0; index < range_count; ++index) {
@@ -64,7 +65,7 @@ Result<PublishRequest> make_publish_request(Storage& storage, const proto::JobRe
   return publication;
 }
 
-Result<std::optional<proto::JobRecord>> read_published_job(Storage& storage,
+Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& storage,
                                                            const std::string& output_url) {
   const Result<Manifest> manifest = read_manifest(storage, output_url);
   if (absl::IsNotFound(manifest.status())) return std::nullopt;
@@ -88,7 +89,7 @@ Result<std::optional<proto::JobRecord>> read_published_job(Storage& storage,
   for (uint32_t index = 0; index < manifest->ranges.size(); ++index) {
     const ManifestRange& range = manifest->ranges[index];
     proto::RangeFile& file = (*job.mutable_accepted_files())[index];
-    file.set_url(join_url(output_url, range.path));
+    file.set_url(storage::join_url(output_url, range.path));
     file.set_record_count(range.record_count);
     file.set_checksum(range.checksum);
     file.set_first_key(range.first_key);
@@ -97,4 +98,4 @@ Result<std::optional<proto::JobRecord>> read_published_job(Storage& storage,
   return job;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::output

@@ -9,19 +9,20 @@
 #include "proto/state.pb.h"
 #include "storage/storage.h"
 
-namespace rangesort {
+namespace rangesort::output {
 
 // Returns the request that publishes `job`: its range files, input list and manifest. Uses job_id,
 // request, inputs, staging_url, submit_unix_ms and accepted_files (in index order).
 // Returns kDataLoss if the files would not form a valid manifest.
-Result<PublishRequest> make_publish_request(Storage& storage, const proto::JobRecord& job,
-                                            const std::string& publisher_id,
-                                            int64_t commit_unix_ms);
+Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
+                                                     const proto::JobRecord& job,
+                                                     const std::string& publisher_id,
+                                                     int64_t commit_unix_ms);
 
 // Returns nullopt if `output_url` holds no manifest. Otherwise sets job_id, request (input_urls,
 // output_url, key, record_size, stable), inputs, input_bytes, state, submit_unix_ms, end_unix_ms
 // and accepted_files (with published URLs).
-Result<std::optional<proto::JobRecord>> read_published_job(Storage& storage,
+Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& storage,
                                                            const std::string& output_url);
 
-}  // namespace rangesort
+}  // namespace rangesort::output

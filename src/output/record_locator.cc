@@ -6,7 +6,7 @@
 #include "base/sizes.h"
 #include "storage/extents.h"
 
-namespace rangesort {
+namespace rangesort::output {
 namespace {
 
 // Each round of a search reads kSearchFanOut - 1 records concurrently, because on an object store
@@ -19,7 +19,7 @@ constexpr uint64_t kMaxFinalRecordCount = 2048;
 }  // namespace
 
 RecordLocator::RecordLocator(std::string output_url, const Manifest& manifest,
-                             const RecordLayout& layout)
+                             const sort::RecordLayout& layout)
     : output_url_(std::move(output_url)),
       manifest_(manifest),
       layout_(layout),
@@ -106,14 +106,14 @@ Status RecordLocator::read_keys(const std::vector<uint64_t>& positions, uint64_t
   const size_t range_index = find_range_index(positions.front());
   const uint64_t record_size = manifest_.record_size;
   RS_ASSIGN_OR_RETURN(const auto files, pin_files(range_index, range_index));
-  ExtentList extents;
+  storage::ExtentList extents;
   for (const uint64_t position : positions) {
     *extents.Add() =
-        make_extent(files.front(), (position - range_starts_[range_index]) * record_size,
-                    record_count * record_size);
+        storage::make_extent(files.front(), (position - range_starts_[range_index]) * record_size,
+                             record_count * record_size);
   }
-  std::vector<std::byte> records(get_total_bytes(extents));
-  RS_RETURN_IF_ERROR(read_extents(extents, 0, records));
+  std::vector<std::byte> records(storage::get_total_bytes(extents));
+  RS_RETURN_IF_ERROR(storage::read_extents(extents, 0, records));
   const std::byte* record = records.data();
   for (const uint64_t position : positions) {
     for (uint64_t index = 0; index < record_count; ++index, record += record_size) {
@@ -123,4 +123,4 @@ Status RecordLocator::read_keys(const std::vector<uint64_t>& positions, uint64_t
   return absl::OkStatus();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::output

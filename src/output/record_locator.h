@@ -15,13 +15,13 @@
 #include "proto/job.pb.h"
 #include "sort/record_layout.h"
 
-namespace rangesort {
+namespace rangesort::output {
 
 // Remembers the keys and file versions that it has read, so that nearby searches are cheap and a
 // file that changes is detected. `layout` and `manifest` must outlive it. Not thread-safe.
 class RecordLocator {
  public:
-  RecordLocator(std::string output_url, const Manifest& manifest, const RecordLayout& layout);
+  RecordLocator(std::string output_url, const Manifest& manifest, const sort::RecordLayout& layout);
 
   // Returns the position of a range's first record; for the range count, the record count.
   uint64_t get_range_start(size_t range_index) const { return range_starts_[range_index]; }
@@ -50,10 +50,10 @@ class RecordLocator {
 
   std::string output_url_;
   const Manifest& manifest_;
-  const RecordLayout& layout_;
+  const sort::RecordLayout& layout_;
   std::vector<uint64_t> range_starts_;
   std::vector<proto::InputFile> files_;         // By range; the URL is empty until it is pinned.
   std::map<uint64_t, std::string> known_keys_;  // By position.
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::output

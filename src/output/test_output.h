@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "base/random_id.h"
-#include "storage/extents.h"
 #include "output/manifest.h"
 #include "sort/checksum.h"
+#include "storage/extents.h"
 
-namespace rangesort {
+namespace rangesort::output {
 
 // A test record is text: an id (6 digits), a time (2 digits) and a payload (2 digits).
 inline constexpr uint32_t kTestRecordSize = 10;
@@ -39,13 +39,13 @@ inline Manifest make_manifest(const std::vector<std::string>& contents) {
                     .key = "id=0:6,time=6:2",
                     .input_list_path = "_inputs.json"};
   for (const std::string& content : contents) {
-    ManifestRange range{
-        .path = format_range_name(manifest.ranges.size(), contents.size()),
-        .record_count = content.size() / kTestRecordSize,
-        .size_bytes = content.size(),
-        .checksum = compute_record_checksum(std::as_bytes(std::span(content)), kTestRecordSize),
-        .first_key = content.substr(0, kTestKeySize),
-        .last_key = content.substr(content.size() - kTestRecordSize, kTestKeySize)};
+    ManifestRange range{.path = format_range_name(manifest.ranges.size(), contents.size()),
+                        .record_count = content.size() / kTestRecordSize,
+                        .size_bytes = content.size(),
+                        .checksum = sort::compute_record_checksum(std::as_bytes(std::span(content)),
+                                                                  kTestRecordSize),
+                        .first_key = content.substr(0, kTestKeySize),
+                        .last_key = content.substr(content.size() - kTestRecordSize, kTestKeySize)};
     range.continues_previous =
         !manifest.ranges.empty() &&
         manifest.ranges.back().last_key.starts_with(content.substr(0, kTestIdSize));
@@ -84,7 +84,7 @@ class DatasetTest : public testing::Test {
     }
     write_file("input.dat", input);
     write_file("output/_inputs.json",
-               serialize_input_list({pin_file(get_url("input.dat")).value()}));
+               serialize_input_list({storage::pin_file(get_url("input.dat")).value()}));
     write_file("output/_manifest.json", serialize_manifest(manifest));
   }
 
@@ -93,4 +93,4 @@ class DatasetTest : public testing::Test {
       std::filesystem::canonical(testing::TempDir()) / ("dataset-test-" + generate_random_id());
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::output

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-namespace rangesort {
+namespace rangesort::partition {
 namespace {
 
 uint64_t get_value_size(const ValueRanks& value) { return value.end - value.start; }
@@ -88,4 +88,4 @@ std::vector<uint64_t> move_boundaries_out_of_values(std::span<const uint64_t> bo
   return {boundaries.begin(), boundaries.end()};
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::partition

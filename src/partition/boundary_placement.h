@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-namespace rangesort {
+namespace rangesort::partition {
 
 // The ranks at which one value of the first key field starts and ends.
 struct ValueRanks {
@@ -24,4 +24,4 @@ std::vector<uint64_t> move_boundaries_out_of_values(std::span<const uint64_t> bo
                                                     std::span<const ValueRanks> values,
                                                     std::span<const uint64_t> size_limits);
 
-}  // namespace rangesort
+}  // namespace rangesort::partition

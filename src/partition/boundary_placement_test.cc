@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-namespace rangesort {
+namespace rangesort::partition {
 namespace {
 
 TEST(BoundaryPlacementTest, MovesBoundariesOutOfValues) {
@@ -40,4 +40,4 @@ TEST(BoundaryPlacementTest, DividesAValueRatherThanLeaveARangeEmpty) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::partition

@@ -6,7 +6,7 @@
 
 #include "proto/job_error.h"
 
-namespace rangesort {
+namespace rangesort::partition {
 namespace {
 
 // Records [begin_index, end_index) of the concatenated input.
@@ -56,7 +56,7 @@ std::optional<proto::JobError> find_corrupt_input(const proto::JobRecord& job) {
       checksum += job.runs().at(run_id).checksum();
     }
     if (checksum == output.checksum) continue;
-    proto::JobError error = create_job_error(
+    proto::JobError error = proto::create_job_error(
         "input_corrupt",
         fmt::format("input={}: checksum={:016x} differs from the manifest's checksum={:016x}; "
                     "`rangesort verify` on it names the damaged file",
@@ -68,4 +68,4 @@ std::optional<proto::JobError> find_corrupt_input(const proto::JobRecord& job) {
   return std::nullopt;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::partition

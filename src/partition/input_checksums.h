@@ -8,7 +8,7 @@
 
 #include "proto/state.pb.h"
 
-namespace rangesort {
+namespace rangesort::partition {
 
 // Returns the record indexes, above 0, at which an earlier output starts or ends in the input.
 std::set<uint64_t> find_required_split_ends(const proto::JobRecord& job);
@@ -16,4 +16,4 @@ std::set<uint64_t> find_required_split_ends(const proto::JobRecord& job);
 // Requires: every run of `job` is recorded.
 std::optional<proto::JobError> find_corrupt_input(const proto::JobRecord& job);
 
-}  // namespace rangesort
+}  // namespace rangesort::partition

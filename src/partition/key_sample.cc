@@ -13,7 +13,7 @@
 #include "sort/cut_message.h"
 #include "sort/record_sorter.h"
 
-namespace rangesort {
+namespace rangesort::partition {
 namespace {
 
 // Predicted range sizes, relative to the mean, that may be used to keep values whole. They leave
@@ -23,7 +23,7 @@ constexpr std::array kRangeSizeRatios = {1.025, 1.05};
 // The sample in key order, equal keys in input order.
 class SortedSample {
  public:
-  SortedSample(std::string_view keys, const RecordLayout& layout,
+  SortedSample(std::string_view keys, const sort::RecordLayout& layout,
                const std::vector<uint32_t>& split_starts, const InputIndex& input)
       : key_size_(layout.get_key_size()),
         entry_size_(key_size_ + sizeof(uint32_t)),
@@ -38,10 +38,11 @@ class SortedSample {
         std::memcpy(&unsorted[index * entry_size_ + key_size_], &split, sizeof split);
       }
     }
-    const RecordLayout entry_layout =
-        RecordLayout::parse(fmt::format("0:{}", key_size_), entry_size_).value();
+    const sort::RecordLayout entry_layout =
+        sort::RecordLayout::parse(fmt::format("0:{}", key_size_), entry_size_).value();
     std::vector<std::byte> workspace(get_size() * kSortBytesPerRecord);
-    RS_CHECK(make_record_sorter(entry_layout, unsorted, workspace)->read_records(entries_).ok());
+    RS_CHECK(
+        sort::make_record_sorter(entry_layout, unsorted, workspace)->read_records(entries_).ok());
     std::vector<uint32_t> seen_counts(split_starts.size());
     for (size_t rank = 0; rank < get_size(); ++rank) {
       ranks_in_split_[rank] = seen_counts[get_split(rank)]++;
@@ -54,7 +55,7 @@ class SortedSample {
   }
 
   // Returns the estimated position of the sampled record in its sorted run.
-  Cut get_position(size_t rank) const {
+  sort::Cut get_position(size_t rank) const {
     const uint32_t split = get_split(rank);
     return {std::string(get_key(rank)), split,
             ranks_in_split_[rank] * input_.get_split_record_count(split) /
@@ -111,7 +112,7 @@ uint64_t hash_message(const google::protobuf::MessageLite& message, uint64_t see
 
 }  // namespace
 
-KeySample::KeySample(const proto::JobRecord& job, const RecordLayout& layout,
+KeySample::KeySample(const proto::JobRecord& job, const sort::RecordLayout& layout,
                      const InputIndex& input)
     : job_(job), layout_(layout), input_(input), split_starts_{0} {
   for (int split = 0; split < job.plan().split_ends_size(); ++split) {
@@ -143,8 +144,8 @@ proto::Partitioning KeySample::choose_partitioning() const {
   if (keys_.empty()) return partitioning;
   const SortedSample sample(keys_, layout_, split_starts_, input_);
   const size_t value_size = layout_.get_first_field_size();
-  std::vector<Cut> cuts;
-  std::vector<Cut> boundaries;
+  std::vector<sort::Cut> cuts;
+  std::vector<sort::Cut> boundaries;
   const auto add_cut = [&](size_t rank) {
     const bool starts_value = sample.is_value_start(rank);
     cuts.push_back(starts_value ? get_value_start(sample.get_key(rank), value_size)
@@ -177,8 +178,8 @@ proto::Partitioning KeySample::choose_partitioning() const {
 
   std::ranges::sort(cuts);
   cuts.erase(std::unique(cuts.begin(), cuts.end()), cuts.end());
-  for (const Cut& cut : cuts) *partitioning.add_cuts() = make_cut_message(cut);
-  for (const Cut& boundary : boundaries) {
+  for (const sort::Cut& cut : cuts) *partitioning.add_cuts() = sort::make_cut_message(cut);
+  for (const sort::Cut& boundary : boundaries) {
     partitioning.add_boundary_cut_indexes(std::ranges::lower_bound(cuts, boundary) - cuts.begin());
   }
   return partitioning;
@@ -200,4 +201,4 @@ uint64_t compute_range_hash(const proto::JobRecord& job, uint32_t range_index) {
   return hash_message(job.ranges(range_index), job.partitioning().plan_hash());
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::partition

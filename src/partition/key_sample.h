@@ -5,17 +5,17 @@
 #include <string_view>
 #include <vector>
 
-#include "proto/state.pb.h"
 #include "partition/planner.h"
+#include "proto/state.pb.h"
 #include "sort/record_layout.h"
 
-namespace rangesort {
+namespace rangesort::partition {
 
 // Collects the keys that sample tasks return, and chooses the cuts at which maps partition.
 // All constructor arguments must outlive this object; `job` has a plan.
 class KeySample {
  public:
-  KeySample(const proto::JobRecord& job, const RecordLayout& layout, const InputIndex& input);
+  KeySample(const proto::JobRecord& job, const sort::RecordLayout& layout, const InputIndex& input);
 
   void append_task_extents(uint32_t task_index, InputIndex::Extents& extents) const;
 
@@ -30,7 +30,7 @@ class KeySample {
   uint32_t get_first_split(uint32_t task_index) const;
 
   const proto::JobRecord& job_;
-  const RecordLayout& layout_;
+  const sort::RecordLayout& layout_;
   const InputIndex& input_;
   std::vector<uint32_t> split_starts_;  // Index of each split's first sample, then the total.
   std::string keys_;
@@ -42,4 +42,4 @@ uint64_t compute_plan_hash(const proto::JobRecord& job, const proto::Partitionin
 // Returns a hash of all that determines the content of one range file.
 uint64_t compute_range_hash(const proto::JobRecord& job, uint32_t range_index);
 
-}  // namespace rangesort
+}  // namespace rangesort::partition

@@ -16,11 +16,11 @@ constexpr uint32_t kRangeCount = 8;
 std::vector<uint64_t> predict_boundaries(const ModelJob& job) {
   const proto::Partitioning partitioning = job.choose_partitioning(SampleKind::kReal);
   for (int index = 1; index < partitioning.cuts_size(); ++index) {
-    EXPECT_LT(read_cut_message(partitioning.cuts(index - 1)),
-              read_cut_message(partitioning.cuts(index)));
+    EXPECT_LT(sort::read_cut_message(partitioning.cuts(index - 1)),
+              sort::read_cut_message(partitioning.cuts(index)));
   }
   const uint64_t record_count = job.get_sorted_input().get_size();
-  const uint64_t limit = get_balance_limit(record_count, kRangeCount);
+  const uint64_t limit = partition::get_balance_limit(record_count, kRangeCount);
   std::vector<uint64_t> ranks;
   uint64_t start = 0;
   for (const uint32_t index : partitioning.boundary_cut_indexes()) {
@@ -62,12 +62,12 @@ TEST(KeySampleTest, PredictsBoundariesBetweenValuesOfUpToAQuarterRange) {
 
 TEST(KeySampleTest, IgnoresKeysOfTheWrongSize) {
   proto::JobRecord job = make_job({100'000});
-  const RecordLayout layout = make_layout();
-  *job.mutable_plan() = create_plan(job, layout, {{16 * kMiB, 1}}).value();
-  const InputIndex input(job);
-  KeySample sample(job, layout, input);
+  const sort::RecordLayout layout = make_layout();
+  *job.mutable_plan() = partition::create_plan(job, layout, {{16 * kMiB, 1}}).value();
+  const partition::InputIndex input(job);
+  partition::KeySample sample(job, layout, input);
   const std::string without_keys = sample.choose_partitioning().SerializeAsString();
-  InputIndex::Extents extents;
+  partition::InputIndex::Extents extents;
   sample.append_task_extents(0, extents);
   std::string keys;
   for (const proto::Extent& extent : extents) {
@@ -82,9 +82,9 @@ TEST(KeySampleTest, IgnoresKeysOfTheWrongSize) {
 TEST(KeySampleTest, PlanHashCoversAllThatDeterminesARun) {
   proto::JobRecord job = make_job({1000, 1000});
   proto::Partitioning partitioning;
-  std::set<uint64_t> hashes = {compute_plan_hash(job, partitioning)};
+  std::set<uint64_t> hashes = {partition::compute_plan_hash(job, partitioning)};
   const auto is_hash_new = [&] {
-    return hashes.insert(compute_plan_hash(job, partitioning)).second;
+    return hashes.insert(partition::compute_plan_hash(job, partitioning)).second;
   };
   job.mutable_inputs(1)->set_version("2");
   EXPECT_TRUE(is_hash_new());

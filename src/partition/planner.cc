@@ -10,7 +10,7 @@
 #include "partition/input_checksums.h"
 #include "partition/rebalancer.h"
 
-namespace rangesort {
+namespace rangesort::partition {
 namespace {
 
 // A slice is the part of one run in one window.
@@ -69,7 +69,7 @@ uint64_t choose_task_count(uint64_t required_count, uint64_t input_bytes,
 }
 
 uint64_t choose_sample_count(uint64_t part_count, uint64_t record_count,
-                             const RecordLayout& layout) {
+                             const sort::RecordLayout& layout) {
   // Sort entries dominate the memory of a shorter key.
   const uint64_t key_size = std::max<uint64_t>(layout.get_key_size(), kSortBytesPerRecord);
   const uint64_t affordable_count =
@@ -82,7 +82,7 @@ uint64_t choose_sample_count(uint64_t part_count, uint64_t record_count,
 
 // Returns a count that leaves each window four standard errors of the sample below its capacity.
 uint64_t choose_window_count(uint64_t record_count, uint64_t window_capacity,
-                             const RecordLayout& layout) {
+                             const sort::RecordLayout& layout) {
   const uint64_t min_count = divide_rounding_up(record_count, window_capacity);
   if (min_count <= 1) return 1;
   const double samples_per_window =
@@ -91,7 +91,7 @@ uint64_t choose_window_count(uint64_t record_count, uint64_t window_capacity,
   return static_cast<uint64_t>(std::ceil((1 + margin) * record_count / window_capacity));
 }
 
-uint64_t choose_split_count(uint64_t record_count, const RecordLayout& layout,
+uint64_t choose_split_count(uint64_t record_count, const sort::RecordLayout& layout,
                             const ClusterCapacity& cluster, bool force_map_merge) {
   const uint32_t record_size = layout.get_record_size();
   const uint64_t input_bytes = record_count * record_size;
@@ -145,8 +145,8 @@ Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window
   return range_count;
 }
 
-void plan_sample(uint64_t record_count, const RecordLayout& layout, const ClusterCapacity& cluster,
-                 proto::Plan& plan) {
+void plan_sample(uint64_t record_count, const sort::RecordLayout& layout,
+                 const ClusterCapacity& cluster, proto::Plan& plan) {
   const uint64_t partition_count = uint64_t{plan.range_count()} * plan.partitions_per_range();
   if (partition_count == 1) return;
   const uint64_t split_count = plan.split_ends_size();
@@ -163,7 +163,7 @@ void plan_sample(uint64_t record_count, const RecordLayout& layout, const Cluste
 
 }  // namespace
 
-Result<proto::Plan> create_plan(const proto::JobRecord& job, const RecordLayout& layout,
+Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordLayout& layout,
                                 const std::vector<WorkerCapacity>& workers, bool force_map_merge) {
   proto::Plan plan;
   const uint32_t record_size = layout.get_record_size();
@@ -257,4 +257,4 @@ void InputIndex::append_extents(uint64_t first_record, uint64_t record_count,
   }
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::partition

@@ -8,7 +8,7 @@
 #include "proto/state.pb.h"
 #include "sort/record_layout.h"
 
-namespace rangesort {
+namespace rangesort::partition {
 
 struct WorkerCapacity {
   uint64_t memory_bytes;
@@ -17,7 +17,7 @@ struct WorkerCapacity {
 
 // Returns kInvalidArgument if the job cannot run in the workers' memory. Workers with less than
 // half of the median slot size are left out. Requires: `workers` or the input is nonempty.
-Result<proto::Plan> create_plan(const proto::JobRecord& job, const RecordLayout& layout,
+Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordLayout& layout,
                                 const std::vector<WorkerCapacity>& workers,
                                 bool force_map_merge = false);
 
@@ -45,4 +45,4 @@ class InputIndex {
   std::vector<uint64_t> file_ends_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::partition

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/memory_layout.h"
 #include "partition/test_partitioning.h"
 
 namespace rangesort::test_partitioning {
@@ -11,8 +12,8 @@ namespace {
 
 using testing::HasSubstr;
 
-void check_plan_fits(const proto::Plan& plan, uint64_t record_count, const RecordLayout& layout,
-                     uint64_t slot_bytes) {
+void check_plan_fits(const proto::Plan& plan, uint64_t record_count,
+                     const sort::RecordLayout& layout, uint64_t slot_bytes) {
   const uint32_t record_size = layout.get_record_size();
   ASSERT_LE(plan.merge_fan_in(), get_max_merge_fan_in(slot_bytes));
   uint64_t start = 0;
@@ -41,13 +42,13 @@ TEST(PlannerTest, EveryTaskFitsInASlot) {
     std::mt19937_64 random(seed);
     const uint32_t record_size = kRecordSizes[random() % std::size(kRecordSizes)];
     const std::string key = fmt::format("0:{}", 1 + random() % std::min(record_size, 256U));
-    const RecordLayout layout = RecordLayout::parse(key, record_size).value();
-    const WorkerCapacity worker = {kMemorySizes[random() % std::size(kMemorySizes)],
-                                   1U << random() % 5};
+    const sort::RecordLayout layout = sort::RecordLayout::parse(key, record_size).value();
+    const partition::WorkerCapacity worker = {kMemorySizes[random() % std::size(kMemorySizes)],
+                                              1U << random() % 5};
     const auto record_count = static_cast<uint64_t>(std::pow(
         1000.0 * worker.memory_bytes / record_size, std::uniform_real_distribution()(random)));
-    const Result<proto::Plan> plan = create_plan(make_job({record_count}, record_size), layout,
-                                                 {size_t{1} << random() % 11, worker});
+    const Result<proto::Plan> plan = partition::create_plan(
+        make_job({record_count}, record_size), layout, {size_t{1} << random() % 11, worker});
     ASSERT_TRUE(plan.ok()) << plan.status();
     ASSERT_NO_FATAL_FAILURE(check_plan_fits(
         *plan, record_count, layout,
@@ -63,7 +64,7 @@ TEST(PlannerTest, AddsAThirdPassOnlyForSmallSlices) {
   struct TestCase {
     uint64_t record_count;
     size_t worker_count;
-    WorkerCapacity worker;
+    partition::WorkerCapacity worker;
     bool expects_third_pass;
   };
   const TestCase test_cases[] = {
@@ -73,33 +74,35 @@ TEST(PlannerTest, AddsAThirdPassOnlyForSmallSlices) {
       {500 * (16 * kMiB) / kRecordSize, 1, {16 * kMiB, 1}, true},
   };
   for (const TestCase& test_case : test_cases) {
-    const proto::Plan plan = create_plan(make_job({test_case.record_count}), make_layout(),
-                                         {test_case.worker_count, test_case.worker})
-                                 .value();
+    const proto::Plan plan =
+        partition::create_plan(make_job({test_case.record_count}), make_layout(),
+                               {test_case.worker_count, test_case.worker})
+            .value();
     EXPECT_EQ(plan.merge_fan_in() > 1, test_case.expects_third_pass) << test_case.record_count;
   }
 }
 
 TEST(PlannerTest, DefaultRangesOfLargeRecordsAreSubjectToTheBalanceLimit) {
   const proto::Plan plan =
-      create_plan(make_job({500'000}, 4096), RecordLayout::parse("0:8", 4096).value(),
-                  {8, {16 * kMiB, 1}})
+      partition::create_plan(make_job({500'000}, 4096),
+                             sort::RecordLayout::parse("0:8", 4096).value(), {8, {16 * kMiB, 1}})
           .value();
-  EXPECT_GE(500'000 / plan.range_count(), kMinBalancedRecordCount);
+  EXPECT_GE(500'000 / plan.range_count(), partition::kMinBalancedRecordCount);
   EXPECT_GE(plan.range_count(), 16);
 }
 
 TEST(PlannerTest, LeavesOutAMuchSmallerWorker) {
-  const proto::Plan plan = create_plan(make_job({10'000'000}), make_layout(),
-                                       {{16 * kMiB, 1}, {200 * kMiB, 1}, {256 * kMiB, 1}})
-                               .value();
+  const proto::Plan plan =
+      partition::create_plan(make_job({10'000'000}), make_layout(),
+                             {{16 * kMiB, 1}, {200 * kMiB, 1}, {256 * kMiB, 1}})
+          .value();
   EXPECT_EQ(plan.min_worker_memory_bytes(), 200 * kMiB);
 }
 
 TEST(PlannerTest, RefusesJobsBeyondALimit) {
   const auto get_refusal = [](proto::JobRecord job, uint32_t range_count) {
     job.mutable_request()->set_range_count(range_count);
-    const Status status = create_plan(job, make_layout(), {{16 * kMiB, 1}}).status();
+    const Status status = partition::create_plan(job, make_layout(), {{16 * kMiB, 1}}).status();
     EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
     return std::string(status.message());
   };
@@ -109,7 +112,7 @@ TEST(PlannerTest, RefusesJobsBeyondALimit) {
 
 // Returns the index in the concatenated input of each record of `extents`.
 std::vector<uint64_t> list_record_indexes(const proto::JobRecord& job,
-                                          const InputIndex::Extents& extents) {
+                                          const partition::InputIndex::Extents& extents) {
   std::map<std::string, uint64_t> file_offsets;
   uint64_t file_offset = 0;
   for (const proto::InputFile& file : job.inputs()) {
@@ -136,11 +139,11 @@ TEST(InputIndexTest, SplitsCoverTheInputAndSamplesAreDistinctRecordsOfTheirSplit
     for (uint64_t& count : record_counts) count = random() % (uint64_t{1} << random() % 16);
     ++record_counts[random() % record_counts.size()];
     proto::JobRecord job = make_job(record_counts, kRecordSize, seed % 2 == 0 ? "/data" : "s3://b");
-    *job.mutable_plan() = create_plan(job, make_layout(), {4, {16 * kMiB, 1}}).value();
-    const InputIndex input(job);
+    *job.mutable_plan() = partition::create_plan(job, make_layout(), {4, {16 * kMiB, 1}}).value();
+    const partition::InputIndex input(job);
     uint64_t next_index = 0;
     for (int split = 0; split < job.plan().split_ends_size(); ++split) {
-      InputIndex::Extents extents;
+      partition::InputIndex::Extents extents;
       input.append_split_extents(split, extents);
       const std::vector<uint64_t> indexes = list_record_indexes(job, extents);
       for (const uint64_t index : indexes) ASSERT_EQ(index, next_index++);

@@ -9,7 +9,7 @@
 #include "base/status.h"
 #include "sort/cut_message.h"
 
-namespace rangesort {
+namespace rangesort::partition {
 namespace {
 
 constexpr uint64_t kMinSamplesPerGap = 64;
@@ -42,10 +42,10 @@ Rebalancer::Rebalancer(const Parameters& parameters, const proto::Partitioning& 
       end_position_{std::string(parameters.key_size + 1, '\xff')},
       predicted_boundary_indexes_(partitioning.boundary_cut_indexes().begin(),
                                   partitioning.boundary_cut_indexes().end()),
-      ranks_{{Cut{}, 0}, {end_position_, parameters.record_count}},
+      ranks_{{sort::Cut{}, 0}, {end_position_, parameters.record_count}},
       proposed_ranks_(partitioning.cuts_size()) {
   for (const proto::Cut& cut : partitioning.cuts()) {
-    proposed_cuts_.push_back(read_cut_message(cut));
+    proposed_cuts_.push_back(sort::read_cut_message(cut));
   }
   query_.mutable_count_query();
   if (proposed_cuts_.empty()) finish_round();
@@ -66,7 +66,7 @@ bool Rebalancer::add_answer(const proto::TaskResult& answer) {
   for (int index = 0; index < answer.samples_size(); ++index) {
     for (const proto::Cut& cut : answer.samples(index).cuts()) {
       if (cut.key().size() != parameters_.key_size) continue;
-      gaps_[index].samples.push_back(read_cut_message(cut));
+      gaps_[index].samples.push_back(sort::read_cut_message(cut));
     }
   }
   return true;
@@ -279,12 +279,12 @@ void Rebalancer::start_sample_round() {
 }
 
 void Rebalancer::propose_cuts(Gap& gap) {
-  std::vector<Cut>& samples = gap.samples;
+  std::vector<sort::Cut>& samples = gap.samples;
   if (samples.empty()) return;
   std::ranges::sort(samples);
   const uint64_t size = gap.upper->second - gap.lower->second;
   const double stride = static_cast<double>(size) / samples.size();
-  const auto get_value = [&](const Cut& position) {
+  const auto get_value = [&](const sort::Cut& position) {
     return std::string_view(position.key).substr(0, parameters_.value_size);
   };
   // With the exact size of every large value, one placement can avoid them all.
@@ -295,10 +295,11 @@ void Rebalancer::propose_cuts(Gap& gap) {
     start = end;
   }
   const auto propose_sample = [&](double index, uint64_t tolerance) {
-    const Cut& sample = samples[static_cast<size_t>(std::clamp(index, 0.0, samples.size() - 1.0))];
+    const sort::Cut& sample =
+        samples[static_cast<size_t>(std::clamp(index, 0.0, samples.size() - 1.0))];
     const size_t match_count = std::ranges::upper_bound(samples, get_value(sample), {}, get_value) -
                                std::ranges::lower_bound(samples, get_value(sample), {}, get_value);
-    Cut value_start = get_value_start(sample.key, parameters_.value_size);
+    sort::Cut value_start = get_value_start(sample.key, parameters_.value_size);
     if (match_count * stride <= tolerance && !ranks_.contains(value_start)) {
       proposed_cuts_.push_back(std::move(value_start));
       return;
@@ -318,9 +319,9 @@ void Rebalancer::propose_cuts(Gap& gap) {
   }
 }
 
-void Rebalancer::propose_value_edges(const Cut& position) {
-  for (const Cut& edge : {get_value_start(position.key, parameters_.value_size),
-                          get_position_after_value(position)}) {
+void Rebalancer::propose_value_edges(const sort::Cut& position) {
+  for (const sort::Cut& edge : {get_value_start(position.key, parameters_.value_size),
+                                get_position_after_value(position)}) {
     if (!ranks_.contains(edge)) proposed_cuts_.push_back(edge);
   }
 }
@@ -331,8 +332,8 @@ void Rebalancer::start_count_round() {
                        proposed_cuts_.end());
   proposed_ranks_.assign(proposed_cuts_.size(), 0);
   query_.Clear();
-  for (const Cut& cut : proposed_cuts_) {
-    *query_.mutable_count_query()->add_cuts() = make_cut_message(cut);
+  for (const sort::Cut& cut : proposed_cuts_) {
+    *query_.mutable_count_query()->add_cuts() = sort::make_cut_message(cut);
   }
 }
 
@@ -378,20 +379,21 @@ void Rebalancer::build_ranges(const std::vector<RankedCut>& boundaries) {
   }
 }
 
-bool Rebalancer::is_inside_value(const Cut& position) const {
+bool Rebalancer::is_inside_value(const sort::Cut& position) const {
   return position.key.size() == parameters_.key_size &&
          position != get_value_start(position.key, parameters_.value_size);
 }
 
-Cut Rebalancer::get_position_after_value(const Cut& position) const {
+sort::Cut Rebalancer::get_position_after_value(const sort::Cut& position) const {
   return get_value_end(position.key, parameters_.value_size).value_or(end_position_);
 }
 
 proto::Interval Rebalancer::create_interval(RankedCut lower, RankedCut upper) const {
   proto::Interval interval;
-  if (!lower->first.key.empty()) *interval.mutable_lower() = make_cut_message(lower->first);
-  if (upper->first != end_position_) *interval.mutable_upper() = make_cut_message(upper->first);
+  if (!lower->first.key.empty()) *interval.mutable_lower() = sort::make_cut_message(lower->first);
+  if (upper->first != end_position_)
+    *interval.mutable_upper() = sort::make_cut_message(upper->first);
   return interval;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::partition

@@ -5,12 +5,12 @@
 #include <span>
 #include <vector>
 
-#include "proto/job.pb.h"
-#include "proto/worker.pb.h"
 #include "partition/boundary_placement.h"
 #include "partition/value_bounds.h"
+#include "proto/job.pb.h"
+#include "proto/worker.pb.h"
 
-namespace rangesort {
+namespace rangesort::partition {
 
 // The balance limit is 1.1 times the mean for a mean of at least this many records per range.
 inline constexpr uint64_t kMinBalancedRecordCount = 10'000;
@@ -54,7 +54,7 @@ class Rebalancer {
   void finish_round();
 
  private:
-  using RankTable = std::map<Cut, uint64_t>;
+  using RankTable = std::map<sort::Cut, uint64_t>;
   using RankedCut = const RankTable::value_type*;
 
   struct Target {
@@ -67,7 +67,7 @@ class Rebalancer {
     RankedCut lower;
     RankedCut upper;
     std::vector<Target> targets;
-    std::vector<Cut> samples;
+    std::vector<sort::Cut> samples;
   };
 
   void choose_boundary_targets();
@@ -80,18 +80,18 @@ class Rebalancer {
   RankedCut find_nearest_cut(const std::vector<RankedCut>& cuts, const Target& target) const;
   void start_sample_round();
   void propose_cuts(Gap& gap);
-  void propose_value_edges(const Cut& position);
+  void propose_value_edges(const sort::Cut& position);
   void start_count_round();
   void move_boundaries_to_value_edges(std::vector<RankedCut>& boundaries) const;
   void build_ranges(const std::vector<RankedCut>& boundaries);
-  bool is_inside_value(const Cut& position) const;
-  Cut get_position_after_value(const Cut& position) const;
+  bool is_inside_value(const sort::Cut& position) const;
+  sort::Cut get_position_after_value(const sort::Cut& position) const;
   proto::Interval create_interval(RankedCut lower, RankedCut upper) const;
 
   Parameters parameters_;
   uint64_t balance_limit_;
-  uint64_t slack_;    // The balance limit minus the mean range size.
-  Cut end_position_;  // After every record; Cut{} is before every record.
+  uint64_t slack_;          // The balance limit minus the mean range size.
+  sort::Cut end_position_;  // After every record; Cut{} is before every record.
   std::vector<uint32_t> predicted_boundary_indexes_;
   RankTable ranks_;
   std::vector<Target> boundary_targets_;
@@ -101,10 +101,10 @@ class Rebalancer {
   size_t placed_value_count_ = 0;  // The number of counted values at the last placement.
 
   proto::Task query_;
-  std::vector<Cut> proposed_cuts_;
+  std::vector<sort::Cut> proposed_cuts_;
   std::vector<uint64_t> proposed_ranks_;
   std::vector<Gap> gaps_;
   std::vector<proto::Range> ranges_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::partition

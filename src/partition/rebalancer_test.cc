@@ -62,9 +62,9 @@ struct Outcome {
 
 // Checks that the windows fit, and that together they hold each record once.
 Outcome run_rebalancer(const ModelJob& job, SampleKind sample_kind,
-                       const Rebalancer::Parameters& parameters, Random& random) {
+                       const partition::Rebalancer::Parameters& parameters, Random& random) {
   const proto::Partitioning partitioning = job.choose_partitioning(sample_kind);
-  Rebalancer rebalancer(parameters, partitioning);
+  partition::Rebalancer rebalancer(parameters, partitioning);
   Outcome outcome;
   for (; !rebalancer.is_finished() && outcome.round_count < 1000; ++outcome.round_count) {
     job.run_query_round(rebalancer, partitioning, random);
@@ -81,7 +81,7 @@ Outcome run_rebalancer(const ModelJob& job, SampleKind sample_kind,
     }
     EXPECT_GT(rank, outcome.boundaries.back());
     EXPECT_LE(rank - outcome.boundaries.back(),
-              get_balance_limit(parameters.record_count, parameters.range_count));
+              partition::get_balance_limit(parameters.record_count, parameters.range_count));
     outcome.boundaries.push_back(rank);
   }
   EXPECT_EQ(rebalancer.get_ranges().size(), parameters.range_count);
@@ -115,7 +115,7 @@ bool can_keep_values_whole(const KeySequence& sorted, uint64_t range_count, uint
 
 void check_divided_values(const KeySequence& sorted, const std::vector<uint64_t>& boundaries) {
   const uint64_t range_count = boundaries.size() - 1;
-  const uint64_t limit = get_balance_limit(sorted.get_size(), range_count);
+  const uint64_t limit = partition::get_balance_limit(sorted.get_size(), range_count);
   for (size_t index = 1; index < range_count; ++index) {
     const auto [start, end] = find_value(sorted, boundaries[index]);
     if (start == boundaries[index]) continue;
@@ -135,7 +135,8 @@ class RebalancerPropertyTest : public testing::TestWithParam<Distribution> {
  protected:
   // Each generated key stands for `copy_count` records.
   static ModelJob create_job(Random& random, uint64_t key_count, uint64_t copy_count,
-                             uint32_t range_count, const std::vector<WorkerCapacity>& workers) {
+                             uint32_t range_count,
+                             const std::vector<partition::WorkerCapacity>& workers) {
     KeySequence input;
     for (uint64_t index = 0; index < key_count; ++index) {
       input.append_key(GetParam().generate_key(random, index, range_count), copy_count);
@@ -143,7 +144,7 @@ class RebalancerPropertyTest : public testing::TestWithParam<Distribution> {
     return {std::move(input), range_count, workers};
   }
 
-  static void check_job(const ModelJob& job, const Rebalancer::Parameters& parameters,
+  static void check_job(const ModelJob& job, const partition::Rebalancer::Parameters& parameters,
                         int max_round_count, Random& random) {
     for (const SampleKind kind :
          {SampleKind::kReal, SampleKind::kUseless, SampleKind::kMisleading}) {
@@ -161,7 +162,7 @@ TEST_P(RebalancerPropertyTest, BalancesRangesAndKeepsValuesWhole) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     Random random(seed);
-    const std::vector<WorkerCapacity> workers(1 + random() % 8, {16 * kMiB, 1});
+    const std::vector<partition::WorkerCapacity> workers(1 + random() % 8, {16 * kMiB, 1});
     const ModelJob job = create_job(random, 30'000, 20, 1 + random() % 60, workers);
     check_job(job, job.get_rebalancer_parameters(), 40, random);
   }
@@ -187,7 +188,7 @@ TEST_P(RebalancerPropertyTest, HandlesRangesOfMoreThan32BitRecordCounts) {
 TEST_P(RebalancerPropertyTest, FinishesWithFewSamplesPerRound) {
   Random random(1);
   const ModelJob job = create_job(random, 30'000, 40, 10, {3, {16 * kMiB, 1}});
-  Rebalancer::Parameters parameters = job.get_rebalancer_parameters();
+  partition::Rebalancer::Parameters parameters = job.get_rebalancer_parameters();
   parameters.max_samples_per_round = 1;
   check_job(job, parameters, 200, random);
 }
@@ -220,7 +221,7 @@ TEST(RebalancerTest, RejectsAnswersThatDoNotFitTheQuery) {
   Random random(1);
   const ModelJob job = create_uniform_job(random);
   const proto::Partitioning partitioning = job.choose_partitioning(SampleKind::kUseless);
-  Rebalancer rebalancer(job.get_rebalancer_parameters(), partitioning);
+  partition::Rebalancer rebalancer(job.get_rebalancer_parameters(), partitioning);
   proto::TaskResult answer;
   answer.add_counts(1);
   EXPECT_FALSE(rebalancer.add_answer(answer)) << "too few counts";
@@ -232,11 +233,11 @@ TEST(RebalancerTest, RejectsAnswersThatDoNotFitTheQuery) {
 }
 
 TEST(RebalancerTest, BalanceLimitIsBelow110PercentFrom10000RecordsPerRange) {
-  EXPECT_EQ(get_balance_limit(100'000, 10), 10'999);
-  EXPECT_EQ(get_balance_limit(4'000'000'000'000, 40), 109'999'999'999);
-  EXPECT_EQ(get_balance_limit(50'000, 10), 6000);
-  EXPECT_EQ(get_balance_limit(500, 10), 100);
-  EXPECT_EQ(get_balance_limit(19, 10), 2);
+  EXPECT_EQ(partition::get_balance_limit(100'000, 10), 10'999);
+  EXPECT_EQ(partition::get_balance_limit(4'000'000'000'000, 40), 109'999'999'999);
+  EXPECT_EQ(partition::get_balance_limit(50'000, 10), 6000);
+  EXPECT_EQ(partition::get_balance_limit(500, 10), 100);
+  EXPECT_EQ(partition::get_balance_limit(19, 10), 2);
 }
 
 }  // namespace

@@ -36,7 +36,9 @@ inline uint64_t decode_key(const std::string& key) {
   return be64toh(bytes);
 }
 
-inline RecordLayout make_layout() { return RecordLayout::parse("0:4,4:4", kRecordSize).value(); }
+inline sort::RecordLayout make_layout() {
+  return sort::RecordLayout::parse("0:4,4:4", kRecordSize).value();
+}
 
 inline proto::JobRecord make_job(const std::vector<uint64_t>& file_record_counts,
                                  uint32_t record_size = kRecordSize,
@@ -98,13 +100,14 @@ enum class SampleKind {
 class ModelJob {
  public:
   // Requires: no key has the largest value.
-  ModelJob(KeySequence input, uint32_t range_count, const std::vector<WorkerCapacity>& workers)
+  ModelJob(KeySequence input, uint32_t range_count,
+           const std::vector<partition::WorkerCapacity>& workers)
       : input_(std::move(input)),
         sorted_input_(input_.sort_interval(0, input_.get_size())),
         job_(make_job({input_.get_size()})),
         holder_count_(workers.size()) {
     job_.mutable_request()->set_range_count(range_count);
-    *job_.mutable_plan() = create_plan(job_, layout_, workers).value();
+    *job_.mutable_plan() = partition::create_plan(job_, layout_, workers).value();
     uint64_t split_start = 0;
     for (const uint64_t split_end : job_.plan().split_ends()) {
       runs_.push_back(input_.sort_interval(std::exchange(split_start, split_end), split_end));
@@ -115,10 +118,10 @@ class ModelJob {
   const KeySequence& get_sorted_input() const { return sorted_input_; }
 
   proto::Partitioning choose_partitioning(SampleKind kind) const {
-    const InputIndex index(job_);
-    KeySample sample(job_, layout_, index);
+    const partition::InputIndex index(job_);
+    partition::KeySample sample(job_, layout_, index);
     for (uint32_t task = 0; task < job_.plan().sample_task_count(); ++task) {
-      InputIndex::Extents extents;
+      partition::InputIndex::Extents extents;
       sample.append_task_extents(task, extents);
       std::string keys;
       for (const proto::Extent& extent : extents) {
@@ -131,7 +134,7 @@ class ModelJob {
     return sample.choose_partitioning();
   }
 
-  Rebalancer::Parameters get_rebalancer_parameters() const {
+  partition::Rebalancer::Parameters get_rebalancer_parameters() const {
     return {.record_count = input_.get_size(),
             .range_count = job_.plan().range_count(),
             .window_capacity = job_.plan().window_capacity(),
@@ -142,7 +145,7 @@ class ModelJob {
   }
 
   // Adds every holder's answer to the current query, and finishes the round.
-  void run_query_round(Rebalancer& rebalancer, const proto::Partitioning& partitioning,
+  void run_query_round(partition::Rebalancer& rebalancer, const proto::Partitioning& partitioning,
                        std::mt19937_64& random) const {
     const proto::Task& query = rebalancer.get_query();
     const auto& cuts = query.count_query().cuts();
@@ -192,13 +195,14 @@ class ModelJob {
       const uint64_t end =
           interval.has_upper() ? locate_cut(interval.upper(), id) : runs_[id].get_size();
       for (; ordinal < end; ordinal += item.stride()) {
-        *samples.Add() = make_cut_message({encode_key(runs_[id].get_key(ordinal)), id, ordinal});
+        *samples.Add() =
+            sort::make_cut_message({encode_key(runs_[id].get_key(ordinal)), id, ordinal});
       }
       offset = ordinal - end;
     }
   }
 
-  const RecordLayout layout_ = make_layout();
+  const sort::RecordLayout layout_ = make_layout();
   const KeySequence input_;
   const KeySequence sorted_input_;
   proto::JobRecord job_;

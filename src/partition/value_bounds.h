@@ -7,19 +7,19 @@
 
 #include "sort/cut.h"
 
-namespace rangesort {
+namespace rangesort::partition {
 
 // A *value* is the first field of a normalized key: a parcel id. Returns the position before all
 // records with the value of `key`.
-inline Cut get_value_start(std::string_view key, size_t value_size) {
-  Cut position{std::string(key.substr(0, value_size))};
+inline sort::Cut get_value_start(std::string_view key, size_t value_size) {
+  sort::Cut position{std::string(key.substr(0, value_size))};
   position.key.resize(key.size(), '\0');
   return position;
 }
 
 // Returns the position after all records with the value of `key`, unless it is the largest value.
-inline std::optional<Cut> get_value_end(std::string_view key, size_t value_size) {
-  Cut position = get_value_start(key, value_size);
+inline std::optional<sort::Cut> get_value_end(std::string_view key, size_t value_size) {
+  sort::Cut position = get_value_start(key, value_size);
   for (size_t index = value_size; index-- > 0;) {
     position.key[index] = static_cast<char>(static_cast<unsigned char>(position.key[index]) + 1);
     if (position.key[index] != '\0') return position;
@@ -27,4 +27,4 @@ inline std::optional<Cut> get_value_end(std::string_view key, size_t value_size)
   return std::nullopt;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::partition

@@ -1,29 +1,29 @@
 #include "proto/job_error.h"
 
-namespace rangesort {
+namespace rangesort::proto {
 namespace {
 
-const char* get_error_code(proto::TaskFailure::Cause cause) {
+const char* get_error_code(TaskFailure::Cause cause) {
   switch (cause) {
-    case proto::TaskFailure::STORAGE_UNAVAILABLE:
+    case TaskFailure::STORAGE_UNAVAILABLE:
       return "storage_unavailable";
-    case proto::TaskFailure::INPUT_CHANGED:
+    case TaskFailure::INPUT_CHANGED:
       return "input_changed";
-    case proto::TaskFailure::INPUT_UNREADABLE:
+    case TaskFailure::INPUT_UNREADABLE:
       return "input_unreadable";
-    case proto::TaskFailure::OUTPUT_UNWRITABLE:
+    case TaskFailure::OUTPUT_UNWRITABLE:
       return "output_unwritable";
-    case proto::TaskFailure::SCRATCH_FULL:
+    case TaskFailure::SCRATCH_FULL:
       return "scratch_exhausted";
-    case proto::TaskFailure::SCRATCH_FAILED:
+    case TaskFailure::SCRATCH_FAILED:
       return "scratch_failed";
     default:
       return "task_failed";
   }
 }
 
-proto::JobError create_verification_error(const proto::JobRecord& job, std::string message) {
-  proto::JobError error =
+JobError create_verification_error(const JobRecord& job, std::string message) {
+  JobError error =
       create_job_error("verification_failed", std::move(message), job.request().output_url());
   error.set_retryable(false);
   return error;
@@ -31,8 +31,8 @@ proto::JobError create_verification_error(const proto::JobRecord& job, std::stri
 
 }  // namespace
 
-proto::JobError create_job_error(std::string code, std::string message, std::string path) {
-  proto::JobError error;
+JobError create_job_error(std::string code, std::string message, std::string path) {
+  JobError error;
   error.set_code(std::move(code));
   error.set_message(std::move(message));
   error.set_path(std::move(path));
@@ -40,25 +40,25 @@ proto::JobError create_job_error(std::string code, std::string message, std::str
   return error;
 }
 
-proto::JobError convert_to_job_error(std::string code, const Status& status) {
+JobError convert_to_job_error(std::string code, const Status& status) {
   return create_job_error(std::move(code), get_message(status), get_attached_path(status));
 }
 
-proto::JobError convert_to_job_error(const proto::TaskFailure& failure, std::string worker_id) {
-  proto::JobError error =
+JobError convert_to_job_error(const TaskFailure& failure, std::string worker_id) {
+  JobError error =
       create_job_error(get_error_code(failure.cause()), failure.message(), failure.path());
   error.set_worker(std::move(worker_id));
   return error;
 }
 
-std::optional<proto::JobError> find_commit_error(const proto::JobRecord& job) {
+std::optional<JobError> find_commit_error(const JobRecord& job) {
   uint64_t input_checksum = 0;
   for (const auto& [run_id, run] : job.runs()) input_checksum += run.checksum();
   uint64_t record_count = 0;
   uint64_t checksum = 0;
   const std::string* previous_key = nullptr;
   for (uint32_t index = 0; index < job.plan().range_count(); ++index) {
-    const proto::RangeFile& file = job.accepted_files().at(index);
+    const RangeFile& file = job.accepted_files().at(index);
     if (file.last_key() < file.first_key() ||
         (previous_key != nullptr && file.first_key() < *previous_key)) {
       return create_verification_error(job, fmt::format("range_index={} is out of order", index));
@@ -75,4 +75,4 @@ std::optional<proto::JobError> find_commit_error(const proto::JobRecord& job) {
                        record_count, checksum, input_count, input_checksum));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::proto

@@ -8,14 +8,14 @@
 #include "proto/state.pb.h"
 #include "proto/worker.pb.h"
 
-namespace rangesort {
+namespace rangesort::proto {
 
-proto::JobError create_job_error(std::string code, std::string message, std::string path = {});
-proto::JobError convert_to_job_error(std::string code, const Status& status);
-proto::JobError convert_to_job_error(const proto::TaskFailure& failure, std::string worker_id);
+JobError create_job_error(std::string code, std::string message, std::string path = {});
+JobError convert_to_job_error(std::string code, const Status& status);
+JobError convert_to_job_error(const TaskFailure& failure, std::string worker_id);
 
 // Compares the accepted files with the runs: counts, checksums and order. Requires: every range
 // has an accepted file.
-std::optional<proto::JobError> find_commit_error(const proto::JobRecord& job);
+std::optional<JobError> find_commit_error(const JobRecord& job);
 
-}  // namespace rangesort
+}  // namespace rangesort::proto

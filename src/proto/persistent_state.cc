@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-namespace rangesort {
+namespace rangesort::proto {
 namespace {
 
 constexpr int kMaxRetainedJobs = 1000;
 
 // Keeps only what status, events and cleanup need.
-void compact_released_job(proto::JobRecord& job) {
+void compact_released_job(JobRecord& job) {
   job.mutable_maps()->set_completed(job.maps().completed() + job.runs_size());
   job.mutable_reduces()->set_completed(job.reduces().completed() + job.accepted_files_size());
   job.clear_inputs();
@@ -20,13 +20,13 @@ void compact_released_job(proto::JobRecord& job) {
     job.mutable_partitioning()->clear_cuts();
     job.mutable_partitioning()->clear_boundary_cut_indexes();
   }
-  job = proto::JobRecord(job);  // Cleared fields keep their memory; a copy does not.
+  job = JobRecord(job);  // Cleared fields keep their memory; a copy does not.
 }
 
-void apply_job_update(const proto::LogRecord& record, proto::PersistentState& state) {
-  const proto::JobRecord& update = record.job();
+void apply_job_update(const LogRecord& record, PersistentState& state) {
+  const JobRecord& update = record.job();
   auto& jobs = *state.mutable_jobs();
-  auto* job = const_cast<proto::JobRecord*>(find_job(state, update.job_id()));
+  auto* job = const_cast<JobRecord*>(find_job(state, update.job_id()));
   if (job == nullptr) {
     const auto oldest = std::ranges::find_if(jobs, &proto::JobRecord::cleaned_up);
     if (jobs.size() >= kMaxRetainedJobs && oldest != jobs.end()) jobs.erase(oldest);
@@ -43,7 +43,7 @@ void apply_job_update(const proto::LogRecord& record, proto::PersistentState& st
 
 }  // namespace
 
-void apply_log_record(const proto::LogRecord& record, proto::PersistentState& state) {
+void apply_log_record(const LogRecord& record, PersistentState& state) {
   if (record.has_job()) apply_job_update(record, state);
   if (!record.joined_worker_id().empty()) state.add_worker_ids(record.joined_worker_id());
   for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
@@ -55,19 +55,19 @@ void apply_log_record(const proto::LogRecord& record, proto::PersistentState& st
   }
 }
 
-const proto::JobRecord* find_job(const proto::PersistentState& state, std::string_view job_id) {
+const JobRecord* find_job(const PersistentState& state, std::string_view job_id) {
   const auto match = std::find_if(state.jobs().rbegin(), state.jobs().rend(),
                                   [&](const auto& job) { return job.job_id() == job_id; });
   return match == state.jobs().rend() ? nullptr : &*match;
 }
 
-proto::Phase get_phase(const proto::JobRecord& job) {
-  if (job.released()) return proto::DONE;
-  if (!job.has_plan()) return proto::PLAN;
-  if (!job.has_partitioning()) return proto::SAMPLE;
+Phase get_phase(const JobRecord& job) {
+  if (job.released()) return DONE;
+  if (!job.has_plan()) return PLAN;
+  if (!job.has_partitioning()) return SAMPLE;
   const auto range_count = static_cast<int>(job.plan().range_count());
-  if (job.ranges_size() < range_count) return proto::MAP;
-  return job.accepted_files_size() < range_count ? proto::REDUCE : proto::COMMIT;
+  if (job.ranges_size() < range_count) return MAP;
+  return job.accepted_files_size() < range_count ? REDUCE : COMMIT;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::proto

@@ -7,7 +7,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::rpc {
 
 Frame make_frame(const google::protobuf::MessageLite& message) {
   const size_t payload_size = message.ByteSizeLong();
@@ -20,4 +20,4 @@ Frame make_frame(const google::protobuf::MessageLite& message) {
   return std::make_shared<const std::string>(std::move(frame));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::rpc

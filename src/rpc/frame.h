@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-namespace rangesort {
+namespace rangesort::rpc {
 
 inline constexpr size_t kFrameHeaderBytes = 4;
 inline constexpr size_t kMaxFramePayloadBytes = size_t{1} << 30;
@@ -17,4 +17,4 @@ using Frame = std::shared_ptr<const std::string>;
 
 Frame make_frame(const google::protobuf::MessageLite& message);
 
-}  // namespace rangesort
+}  // namespace rangesort::rpc

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-namespace rangesort {
+namespace rangesort::rpc {
 namespace {
 
 constexpr size_t kInitialPayloadCapacity = 65536;
 
 }  // namespace
 
-Result<std::optional<std::string>> FrameReader::read_frame(Stream& stream) {
+Result<std::optional<std::string>> FrameReader::read_frame(net::Stream& stream) {
   while (header_offset_ < kFrameHeaderBytes) {
     const auto remainder = std::as_writable_bytes(std::span(&header_, 1)).subspan(header_offset_);
     RS_ASSIGN_OR_RETURN(const size_t size, stream.read_some(remainder));
@@ -38,4 +38,4 @@ Result<std::optional<std::string>> FrameReader::read_frame(Stream& stream) {
   return std::exchange(payload_, {});
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::rpc

@@ -7,8 +7,9 @@
 
 #include "base/status.h"
 #include "net/stream.h"
+#include "rpc/frame.h"
 
-namespace rangesort {
+namespace rangesort::rpc {
 
 // Assembles frames from a stream. Reads no byte beyond a frame, and owns no buffer between frames.
 class FrameReader {
@@ -18,7 +19,7 @@ class FrameReader {
 
   // Returns the next payload, or nothing if the caller must wait for POLLIN. A size above
   // `max_payload_bytes` is kDataLoss. Errors are final.
-  Result<std::optional<std::string>> read_frame(Stream& stream);
+  Result<std::optional<std::string>> read_frame(net::Stream& stream);
 
  private:
   size_t max_payload_bytes_ = kMaxFramePayloadBytes;
@@ -28,4 +29,4 @@ class FrameReader {
   size_t payload_offset_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::rpc

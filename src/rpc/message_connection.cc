@@ -5,10 +5,10 @@
 
 #include <mutex>
 
-#include "rpc/frame_reader.h"
 #include "net/tls_stream.h"
+#include "rpc/frame_reader.h"
 
-namespace rangesort {
+namespace rangesort::rpc {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -17,7 +17,7 @@ constexpr std::chrono::seconds kSendTimeout(30);
 
 class TlsMessageConnection final : public MessageConnection {
  public:
-  TlsMessageConnection(ClusterSecret secret, std::unique_ptr<Stream> stream)
+  TlsMessageConnection(net::ClusterSecret secret, std::unique_ptr<net::Stream> stream)
       : secret_(std::move(secret)), stream_(std::move(stream)) {}
 
   Status send_message(const google::protobuf::MessageLite& message) override {
@@ -32,7 +32,7 @@ class TlsMessageConnection final : public MessageConnection {
       if (!size.ok()) return close_with_error(size.status());
       remainder = remainder.subspan(*size);
       if (remainder.empty()) return {};
-      if (!wait_for_socket(stream_->get_socket(), POLLOUT, Clock::now() + kSendTimeout)) {
+      if (!net::wait_for_socket(stream_->get_socket(), POLLOUT, Clock::now() + kSendTimeout)) {
         return close_with_error(make_error(StatusCode::kUnavailable,
                                            "the peer accepted no byte for timeout_seconds={}",
                                            kSendTimeout.count()));
@@ -54,7 +54,7 @@ class TlsMessageConnection final : public MessageConnection {
                                            "a frame of payload_bytes={} is not a valid {}",
                                            payload->size(), message.GetTypeName()));
       }
-    } while (wait_for_socket(stream_->get_socket(), POLLIN, Clock::now() + timeout));
+    } while (net::wait_for_socket(stream_->get_socket(), POLLIN, Clock::now() + timeout));
     return make_error(StatusCode::kDeadlineExceeded, "no byte arrived for timeout_ms={}",
                       timeout.count());
   }
@@ -64,7 +64,9 @@ class TlsMessageConnection final : public MessageConnection {
         .IgnoreError();
   }
 
-  Address get_local_address() const override { return get_socket_address(stream_->get_socket()); }
+  net::Address get_local_address() const override {
+    return net::get_socket_address(stream_->get_socket());
+  }
 
  private:
   // Wakes the threads that wait on the socket, and returns the connection's first error.
@@ -75,23 +77,25 @@ class TlsMessageConnection final : public MessageConnection {
     return final_error_;
   }
 
-  const ClusterSecret secret_;
+  const net::ClusterSecret secret_;
   std::mutex send_mutex_;    // Held for a whole frame.
   std::mutex stream_mutex_;  // Guards the members below; never held while waiting.
-  const std::unique_ptr<Stream> stream_;
+  const std::unique_ptr<net::Stream> stream_;
   FrameReader reader_;
   Status final_error_;
 };
 
-Result<std::unique_ptr<Stream>> connect_and_authenticate(const SocketAddress& address,
-                                                         const TlsContext& context, PeerRole role,
-                                                         std::chrono::milliseconds timeout) {
+Result<std::unique_ptr<net::Stream>> connect_and_authenticate(const net::SocketAddress& address,
+                                                              const net::TlsContext& context,
+                                                              net::PeerRole role,
+                                                              std::chrono::milliseconds timeout) {
   const Clock::time_point deadline = Clock::now() + timeout;
-  RS_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, connect_tls_stream(address, context, {role}));
+  RS_ASSIGN_OR_RETURN(std::unique_ptr<net::Stream> stream,
+                      net::connect_tls_stream(address, context, {role}));
   while (true) {
     RS_ASSIGN_OR_RETURN(const short events, stream->advance_handshake());
     if (events == 0) return stream;
-    if (!wait_for_socket(stream->get_socket(), events, deadline)) {
+    if (!net::wait_for_socket(stream->get_socket(), events, deadline)) {
       return make_error(StatusCode::kUnavailable, "no handshake within timeout_ms={}",
                         timeout.count());
     }
@@ -101,20 +105,21 @@ Result<std::unique_ptr<Stream>> connect_and_authenticate(const SocketAddress& ad
 }  // namespace
 
 Result<std::unique_ptr<MessageConnection>> MessageConnection::connect(
-    const Address& address, const ClusterSecret& secret, PeerRole role,
+    const net::Address& address, const net::ClusterSecret& secret, net::PeerRole role,
     std::chrono::milliseconds timeout) {
   RS_RETURN_IF_ERROR(secret.check_address(address));
-  RS_ASSIGN_OR_RETURN(const std::vector<SocketAddress> candidates, resolve_address(address));
+  RS_ASSIGN_OR_RETURN(const std::vector<net::SocketAddress> candidates,
+                      net::resolve_address(address));
   Status error;
-  for (const SocketAddress& candidate : candidates) {
-    Result<std::unique_ptr<Stream>> stream = connect_and_authenticate(
+  for (const net::SocketAddress& candidate : candidates) {
+    Result<std::unique_ptr<net::Stream>> stream = connect_and_authenticate(
         candidate, secret.get_tls_context(), role, timeout / std::ssize(candidates));
     if (stream.ok()) return std::make_unique<TlsMessageConnection>(secret, *std::move(stream));
     if (error.ok() || !absl::IsUnavailable(stream.status())) error = stream.status();
   }
   return make_error(absl::IsDataLoss(error) ? StatusCode::kUnavailable : error.code(),
-                    "cannot connect to address={}: {}", format_address(address),
+                    "cannot connect to address={}: {}", net::format_address(address),
                     get_message(error));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::rpc

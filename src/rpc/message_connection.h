@@ -9,7 +9,7 @@
 #include "net/peer_role.h"
 #include "rpc/frame.h"
 
-namespace rangesort {
+namespace rangesort::rpc {
 
 // A blocking, authenticated connection to a MessageServer. Any thread may send or close; one
 // thread at a time may receive.
@@ -19,9 +19,9 @@ class MessageConnection {
   //   kUnauthenticated  the server has a different secret
   //   kUnimplemented    the server has a different kProtocolVersion
   //   kInvalidArgument  ClusterSecret::check_address failed
-  static Result<std::unique_ptr<MessageConnection>> connect(const Address& address,
-                                                            const ClusterSecret& secret,
-                                                            PeerRole role,
+  static Result<std::unique_ptr<MessageConnection>> connect(const net::Address& address,
+                                                            const net::ClusterSecret& secret,
+                                                            net::PeerRole role,
                                                             std::chrono::milliseconds timeout);
 
   virtual ~MessageConnection() = default;
@@ -40,7 +40,7 @@ class MessageConnection {
   virtual void close() = 0;
 
   // Returns the numeric address through which this host reaches the server.
-  virtual Address get_local_address() const = 0;
+  virtual net::Address get_local_address() const = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::rpc

@@ -11,7 +11,7 @@
 #include "net/acceptor.h"
 #include "rpc/frame_reader.h"
 
-namespace rangesort {
+namespace rangesort::rpc {
 namespace {
 
 using namespace std::chrono_literals;
@@ -27,12 +27,12 @@ constexpr int kMaxFramesPerBatch = 64;
 
 class EpollMessageServer final : public MessageServer {
  public:
-  EpollMessageServer(const ClusterSecret& secret, Callbacks callbacks)
+  EpollMessageServer(const net::ClusterSecret& secret, Callbacks callbacks)
       : callbacks_(std::move(callbacks)),
         max_session_count_(compute_max_session_count()),
         acceptor_(
             poller_, secret, [this] { return max_session_count_ - sessions_.size(); },
-            [this](std::unique_ptr<Stream> stream) { open_session(std::move(stream)); }) {}
+            [this](std::unique_ptr<net::Stream> stream) { open_session(std::move(stream)); }) {}
 
   ~EpollMessageServer() override {
     is_stopping_ = true;
@@ -40,13 +40,13 @@ class EpollMessageServer final : public MessageServer {
     if (thread_.joinable()) thread_.join();
   }
 
-  Status start_listening(const Address& address) {
+  Status start_listening(const net::Address& address) {
     RS_ASSIGN_OR_RETURN(address_, acceptor_.listen_on_tcp(address));
     thread_ = std::thread([this] { run_event_loop(); });
     return {};
   }
 
-  Address get_address() const override { return address_; }
+  net::Address get_address() const override { return address_; }
 
   void send_frame(SessionId session_id, Frame frame) override {
     RS_CHECK(frame != nullptr);
@@ -62,7 +62,7 @@ class EpollMessageServer final : public MessageServer {
   };
 
   struct Session {
-    std::unique_ptr<Stream> stream;
+    std::unique_ptr<net::Stream> stream;
     FrameReader reader;
     std::deque<Frame> queue;
     size_t queued_bytes = 0;
@@ -109,15 +109,15 @@ class EpollMessageServer final : public MessageServer {
         max_session_count_);
   }
 
-  void open_session(std::unique_ptr<Stream> stream) {
-    const PeerRole role = stream->get_role();
-    if (role == PeerRole::kFetch) return;
+  void open_session(std::unique_ptr<net::Stream> stream) {
+    const net::PeerRole role = stream->get_role();
+    if (role == net::PeerRole::kFetch) return;
     const SessionId session_id = next_session_id_++;
     const int socket = stream->get_socket();
     poller_.modify_socket(socket, session_id, EPOLLIN | EPOLLOUT | EPOLLET);
     sessions_[session_id] = std::make_unique<Session>(Session{std::move(stream)});
     readable_sessions_.push_back(session_id);  // The handshake may have buffered a frame.
-    callbacks_.on_open(session_id, role, get_peer_address(socket));
+    callbacks_.on_open(session_id, role, net::get_peer_address(socket));
   }
 
   Session* find_session(SessionId session_id) {
@@ -198,8 +198,8 @@ class EpollMessageServer final : public MessageServer {
 
   const Callbacks callbacks_;
   const size_t max_session_count_;
-  Poller poller_;
-  Address address_;
+  net::Poller poller_;
+  net::Address address_;
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
 
@@ -208,7 +208,7 @@ class EpollMessageServer final : public MessageServer {
   std::atomic<bool> has_commands_ = false;
 
   // Used only by the event thread.
-  Acceptor acceptor_;
+  net::Acceptor acceptor_;
   absl::flat_hash_map<SessionId, std::unique_ptr<Session>> sessions_;
   SessionId next_session_id_ = 1;
   Clock::time_point next_limit_log_time_;
@@ -219,16 +219,16 @@ class EpollMessageServer final : public MessageServer {
 }  // namespace
 
 size_t MessageServer::compute_max_session_count() {
-  const uint64_t limit = raise_open_file_limit();
+  const uint64_t limit = net::raise_open_file_limit();
   return limit - std::min(kReservedDescriptorCount, limit / 2);
 }
 
-Result<std::unique_ptr<MessageServer>> MessageServer::start(const Address& address,
-                                                            const ClusterSecret& secret,
+Result<std::unique_ptr<MessageServer>> MessageServer::start(const net::Address& address,
+                                                            const net::ClusterSecret& secret,
                                                             Callbacks callbacks) {
   auto server = std::make_unique<EpollMessageServer>(secret, std::move(callbacks));
   RS_RETURN_IF_ERROR(server->start_listening(address));
   return server;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::rpc

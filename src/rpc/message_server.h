@@ -11,7 +11,7 @@
 #include "net/peer_role.h"
 #include "rpc/frame.h"
 
-namespace rangesort {
+namespace rangesort::rpc {
 
 // Accepts authenticated sessions and exchanges frames with them on one event thread. All methods
 // are thread-safe, never block, and may be called from a callback.
@@ -24,7 +24,7 @@ class MessageServer {
   // Each authenticated session gets on_open, its frames in order, then exactly one on_close,
   // unless the server is destroyed first.
   struct Callbacks {
-    std::function<void(SessionId session_id, PeerRole role, const Address& peer)> on_open;
+    std::function<void(SessionId session_id, net::PeerRole role, const net::Address& peer)> on_open;
     std::function<void(SessionId session_id, std::string payload)> on_frame;
     // `reason` is OK after close_session.
     std::function<void(SessionId session_id, const Status& reason)> on_close;
@@ -32,8 +32,8 @@ class MessageServer {
 
   // Binds `address`, raises the soft open-file limit to the hard one and starts the event thread.
   // Callbacks can run before this function returns. Errors are kInvalidArgument.
-  static Result<std::unique_ptr<MessageServer>> start(const Address& address,
-                                                      const ClusterSecret& secret,
+  static Result<std::unique_ptr<MessageServer>> start(const net::Address& address,
+                                                      const net::ClusterSecret& secret,
                                                       Callbacks callbacks);
 
   // Raises the soft open-file limit to the hard one, and returns how many sessions it allows.
@@ -45,7 +45,7 @@ class MessageServer {
   virtual ~MessageServer() = default;
 
   // Returns the listening address with its real port.
-  virtual Address get_address() const = 0;
+  virtual net::Address get_address() const = 0;
 
   // Queues `frame`, or drops it if the session is closed. A session whose queue exceeds
   // kMaxQueuedBytes is closed.
@@ -57,4 +57,4 @@ class MessageServer {
   static constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::rpc

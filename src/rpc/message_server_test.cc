@@ -8,11 +8,11 @@
 #include <mutex>
 #include <thread>
 
+#include "net/tls_stream.h"
 #include "proto/job.pb.h"
 #include "rpc/message_connection.h"
-#include "net/tls_stream.h"
 
-namespace rangesort {
+namespace rangesort::rpc {
 namespace {
 
 using namespace std::chrono_literals;
@@ -27,7 +27,7 @@ proto::JobEvent make_message(std::string text) {
 }
 
 void wait_for_events(int socket, short events) {
-  ASSERT_TRUE(wait_for_socket(socket, events, std::chrono::steady_clock::now() + kTimeout));
+  ASSERT_TRUE(net::wait_for_socket(socket, events, std::chrono::steady_clock::now() + kTimeout));
 }
 
 // Runs a server that echoes each frame, and closes the session after echoing "close".
@@ -35,7 +35,7 @@ class MessageServerTest : public testing::Test {
  protected:
   void SetUp() override {
     MessageServer::Callbacks callbacks;
-    callbacks.on_open = [this](SessionId session_id, PeerRole role, const Address&) {
+    callbacks.on_open = [this](SessionId session_id, net::PeerRole role, const net::Address&) {
       const std::lock_guard lock(mutex_);
       roles_[session_id] = role;
     };
@@ -53,13 +53,13 @@ class MessageServerTest : public testing::Test {
     server_ = MessageServer::start({"127.0.0.1", 0}, secret_, callbacks).value();
   }
 
-  std::unique_ptr<MessageConnection> connect(PeerRole role = PeerRole::kClient) {
+  std::unique_ptr<MessageConnection> connect(net::PeerRole role = net::PeerRole::kClient) {
     return MessageConnection::connect(server_->get_address(), secret_, role, kTimeout).value();
   }
 
-  Result<std::unique_ptr<Stream>> connect_stream(const Preamble& preamble) {
-    auto stream = connect_tls_stream(resolve_address(server_->get_address())->front(),
-                                     secret_.get_tls_context(), preamble);
+  Result<std::unique_ptr<net::Stream>> connect_stream(const net::Preamble& preamble) {
+    auto stream = net::connect_tls_stream(net::resolve_address(server_->get_address())->front(),
+                                          secret_.get_tls_context(), preamble);
     while (true) {
       RS_ASSIGN_OR_RETURN(const short events, stream.value()->advance_handshake());
       if (events == 0) return stream;
@@ -80,25 +80,25 @@ class MessageServerTest : public testing::Test {
     return close_reasons_[session_id];
   }
 
-  std::map<SessionId, PeerRole> get_roles() {
+  std::map<SessionId, net::PeerRole> get_roles() {
     const std::lock_guard lock(mutex_);
     return roles_;
   }
 
-  const ClusterSecret secret_ = *ClusterSecret::create("0123456789abcdef");
+  const net::ClusterSecret secret_ = *net::ClusterSecret::create("0123456789abcdef");
   std::mutex mutex_;
   std::condition_variable closed_;
-  std::map<SessionId, PeerRole> roles_;
+  std::map<SessionId, net::PeerRole> roles_;
   std::map<SessionId, Status> close_reasons_;
   std::unique_ptr<MessageServer> server_;
 };
 
 TEST_F(MessageServerTest, EchoesFramesOfAnySize) {
-  const auto connection = connect(PeerRole::kWorker);
+  const auto connection = connect(net::PeerRole::kWorker);
   for (const size_t size : {0, 1, 16376, 16377, 16378, 100'000, 20'000'000}) {
     expect_echo(*connection, std::string(size, 'x'));
   }
-  EXPECT_EQ(get_roles().at(1), PeerRole::kWorker);
+  EXPECT_EQ(get_roles().at(1), net::PeerRole::kWorker);
   EXPECT_EQ(connection->get_local_address().host, "127.0.0.1");
 }
 
@@ -126,7 +126,7 @@ TEST_F(MessageServerTest, KeepsOrderOfConcurrentSenders) {
 
 TEST_F(MessageServerTest, HoldsManySessions) {
   std::vector<std::unique_ptr<MessageConnection>> connections(
-      std::min<size_t>(1200, raise_open_file_limit() / 3));
+      std::min<size_t>(1200, net::raise_open_file_limit() / 3));
   for (auto& connection : connections) connection = connect();
   for (auto& connection : connections) expect_echo(*connection, "hello");
   EXPECT_EQ(get_roles().size(), connections.size());
@@ -161,29 +161,29 @@ TEST_F(MessageServerTest, ReceiveTimeoutKeepsConnectionAndCloseEndsIt) {
 }
 
 TEST_F(MessageServerTest, RefusesWrongSecret) {
-  const auto connection =
-      MessageConnection::connect(server_->get_address(), *ClusterSecret::create("fedcba9876543210"),
-                                 PeerRole::kClient, kTimeout);
+  const auto connection = MessageConnection::connect(
+      server_->get_address(), *net::ClusterSecret::create("fedcba9876543210"),
+      net::PeerRole::kClient, kTimeout);
   EXPECT_EQ(connection.status().code(), StatusCode::kUnauthenticated) << connection.status();
   EXPECT_TRUE(get_roles().empty());
 }
 
 TEST_F(MessageServerTest, IgnoresFinalLineEndingOfSecret) {
-  const auto connection = MessageConnection::connect(server_->get_address(),
-                                                     *ClusterSecret::create("0123456789abcdef\r\n"),
-                                                     PeerRole::kClient, kTimeout);
+  const auto connection = MessageConnection::connect(
+      server_->get_address(), *net::ClusterSecret::create("0123456789abcdef\r\n"),
+      net::PeerRole::kClient, kTimeout);
   EXPECT_EQ(connection.status(), Status());
 }
 
 TEST_F(MessageServerTest, RefusesOtherProtocolVersion) {
-  const auto stream = connect_stream({PeerRole::kClient, kProtocolVersion + 1});
+  const auto stream = connect_stream({net::PeerRole::kClient, kProtocolVersion + 1});
   EXPECT_EQ(stream.status().code(), StatusCode::kUnimplemented) << stream.status();
   EXPECT_TRUE(get_roles().empty());
 }
 
 TEST_F(MessageServerTest, RefusesFrameWithoutHandshake) {
   const FileDescriptor socket =
-      open_connecting_socket(resolve_address(server_->get_address())->front()).value();
+      net::open_connecting_socket(net::resolve_address(server_->get_address())->front()).value();
   wait_for_events(socket.get(), POLLOUT);
   const Frame frame = make_frame(make_message("hello"));
   ASSERT_EQ(::send(socket.get(), frame->data(), frame->size(), 0), std::ssize(*frame));
@@ -192,20 +192,21 @@ TEST_F(MessageServerTest, RefusesFrameWithoutHandshake) {
 }
 
 TEST_F(MessageServerTest, ClosesSessionAfterOversizedFrameHeader) {
-  const auto stream = connect_stream({PeerRole::kClient}).value();
+  const auto stream = connect_stream({net::PeerRole::kClient}).value();
   const uint32_t header = UINT32_MAX;
   ASSERT_EQ(stream->write_some(std::as_bytes(std::span(&header, 1)), false).value(), 4U);
   EXPECT_EQ(wait_for_close(1).code(), StatusCode::kDataLoss);
 }
 
 TEST_F(MessageServerTest, ReportsAddressInUseAndRebindsAfterStop) {
-  const Address address = server_->get_address();
+  const net::Address address = server_->get_address();
   const auto connection = connect();
   expect_echo(*connection, "hello");
   EXPECT_EQ(MessageServer::start(address, secret_, {}).status().code(),
             StatusCode::kInvalidArgument);
   server_.reset();
-  const auto refused = MessageConnection::connect(address, secret_, PeerRole::kClient, kTimeout);
+  const auto refused =
+      MessageConnection::connect(address, secret_, net::PeerRole::kClient, kTimeout);
   EXPECT_EQ(refused.status().code(), StatusCode::kUnavailable);
   EXPECT_TRUE(get_message(refused.status()).ends_with("connect failed: Connection refused"))
       << refused.status();
@@ -214,12 +215,12 @@ TEST_F(MessageServerTest, ReportsAddressInUseAndRebindsAfterStop) {
 
 TEST(MessageConnectionTest, TimesOutWhenServerDoesNotAnswer) {
   const FileDescriptor listener =
-      open_listening_socket(resolve_address({"127.0.0.1", 0})->front()).value();
-  const auto connection = MessageConnection::connect(get_socket_address(listener.get()),
-                                                     *ClusterSecret::create("0123456789abcdef"),
-                                                     PeerRole::kClient, 20ms);
+      net::open_listening_socket(net::resolve_address({"127.0.0.1", 0})->front()).value();
+  const auto connection = MessageConnection::connect(
+      net::get_socket_address(listener.get()), *net::ClusterSecret::create("0123456789abcdef"),
+      net::PeerRole::kClient, 20ms);
   EXPECT_EQ(connection.status().code(), StatusCode::kUnavailable);
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::rpc

@@ -7,7 +7,7 @@
 #include "run/block_hash.h"
 #include "run/column_codec.h"
 
-namespace rangesort {
+namespace rangesort::run {
 namespace {
 
 struct StoredHeader {
@@ -118,4 +118,4 @@ Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t reco
   return header;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::run

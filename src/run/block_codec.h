@@ -9,7 +9,7 @@
 #include "base/sizes.h"
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::run {
 
 inline constexpr size_t kBlockHeaderBytes = 16;
 inline constexpr size_t kMaxBlockRecordBytes = 64 * kKiB;  // Before compression.
@@ -56,4 +56,4 @@ Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t reco
                                  const BlockAddress& address, std::span<std::byte> output,
                                  std::span<std::byte> workspace);
 
-}  // namespace rangesort
+}  // namespace rangesort::run

@@ -29,60 +29,64 @@ Bytes make_field_records(size_t record_size, size_t record_count, size_t max_fie
 }
 
 TEST(BlockCodecTest, DecodesWhatEveryCodecEncodes) {
-  std::map<BlockCodec, int> block_counts;
+  std::map<run::BlockCodec, int> block_counts;
   for (uint64_t seed = 0; seed < 1500; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     Random random(seed);
     const auto record_size = choose_value<size_t>(random, {1, 7, 8, 9, 15, 16, 100, 4096, 65536});
-    const size_t capacity = kMaxBlockRecordBytes / record_size;
+    const size_t capacity = run::kMaxBlockRecordBytes / record_size;
     const auto count = choose_value<size_t>(random, {1, capacity, 1 + random() % capacity});
     const Bytes records =
         make_field_records(record_size, count, 50, 1 + (count >> random() % 14),
                            choose_value<uint8_t>(random, {0xff, 0x7f, 0x0f, 0x81}), random);
-    const BlockAddress address = {random(), 1, random()};
-    for (const BlockCodec codec : {BlockCodec::kNone, BlockCodec::kFast, BlockCodec::kStrong}) {
+    const run::BlockAddress address = {random(), 1, random()};
+    for (const run::BlockCodec codec :
+         {run::BlockCodec::kNone, run::BlockCodec::kFast, run::BlockCodec::kStrong}) {
       const auto encode_records = [&](std::byte initial_value) {
-        Bytes workspace(kCodecWorkspaceBytes, initial_value);
-        Bytes block(kBlockHeaderBytes + records.size(), initial_value);
+        Bytes workspace(run::kCodecWorkspaceBytes, initial_value);
+        Bytes block(run::kBlockHeaderBytes + records.size(), initial_value);
         block.resize(
-            encode_block(records, record_size, address, codec, block, workspace).block_bytes);
+            run::encode_block(records, record_size, address, codec, block, workspace).block_bytes);
         return block;
       };
       const Bytes block = encode_records(std::byte{0});
       EXPECT_TRUE(block == encode_records(std::byte{0xff}));
-      Bytes workspace(kCodecWorkspaceBytes);
+      Bytes workspace(run::kCodecWorkspaceBytes);
       Bytes expected = records;
       expected.resize(records.size() + 16, std::byte{0x33});
       Bytes decoded(expected.size(), std::byte{0x33});
-      ++block_counts[decode_block(block, record_size, address, decoded, workspace).value().codec];
+      ++block_counts
+          [run::decode_block(block, record_size, address, decoded, workspace).value().codec];
       EXPECT_TRUE(decoded == expected);
     }
   }
-  EXPECT_GT(block_counts[BlockCodec::kFast], 300);
-  EXPECT_GT(block_counts[BlockCodec::kStrong], 300);
+  EXPECT_GT(block_counts[run::BlockCodec::kFast], 300);
+  EXPECT_GT(block_counts[run::BlockCodec::kStrong], 300);
 }
 
 TEST(BlockCodecTest, RefusesOtherAddressAndSmallOutput) {
   Bytes records(1000);
-  Bytes block(kMaxBlockBytes);
-  Bytes workspace(kCodecWorkspaceBytes);
-  encode_block(records, 100, {1, 2, 3}, BlockCodec::kFast, block, workspace);
-  for (const BlockAddress address : {BlockAddress{0, 2, 3}, {1, 0, 3}, {1, 2, 0}}) {
-    EXPECT_TRUE(absl::IsDataLoss(decode_block(block, 100, address, records, workspace).status()));
+  Bytes block(run::kMaxBlockBytes);
+  Bytes workspace(run::kCodecWorkspaceBytes);
+  run::encode_block(records, 100, {1, 2, 3}, run::BlockCodec::kFast, block, workspace);
+  for (const run::BlockAddress address : {run::BlockAddress{0, 2, 3}, {1, 0, 3}, {1, 2, 0}}) {
+    EXPECT_TRUE(
+        absl::IsDataLoss(run::decode_block(block, 100, address, records, workspace).status()));
   }
-  EXPECT_TRUE(decode_block(block, 100, {1, 2, 3}, records, workspace).ok());
+  EXPECT_TRUE(run::decode_block(block, 100, {1, 2, 3}, records, workspace).ok());
   records.pop_back();
-  EXPECT_TRUE(absl::IsDataLoss(decode_block(block, 100, {1, 2, 3}, records, workspace).status()));
+  EXPECT_TRUE(
+      absl::IsDataLoss(run::decode_block(block, 100, {1, 2, 3}, records, workspace).status()));
 }
 
 TEST(ColumnCodecTest, RefusesPayloadOfAnyOtherSize) {
   Random random(1);
   Bytes records = make_field_records(20, 100, 10, 5, 0xff, random);
   Bytes payload(records.size());
-  Bytes workspace(kCodecWorkspaceBytes);
-  const size_t payload_bytes = compress_columns(records, 20, payload, workspace);
+  Bytes workspace(run::kCodecWorkspaceBytes);
+  const size_t payload_bytes = run::compress_columns(records, 20, payload, workspace);
   for (size_t size = 0; size <= payload.size(); ++size) {
-    EXPECT_EQ(decompress_columns(std::span(payload).first(size), 20, records, workspace),
+    EXPECT_EQ(run::decompress_columns(std::span(payload).first(size), 20, records, workspace),
               size == payload_bytes)
         << "size=" << size;
   }
@@ -92,20 +96,21 @@ TEST(BlockEncoderTest, FollowsChangesOfContentUpToMaxCodec) {
   Random random(1);
   // The text repeats at a period that no column shares.
   const Bytes text = make_field_records(601, 100, 1, 1, 0xff, random);
-  const std::pair<Bytes, BlockCodec> phases[] = {
-      {make_field_records(100, 600, 1, 600, 0xff, random), BlockCodec::kNone},
-      {make_field_records(100, 600, 30, 8, 0xff, random), BlockCodec::kFast},
-      {text, BlockCodec::kStrong},
-      {make_field_records(100, 600, 1, 600, 0x0f, random), BlockCodec::kFast},
+  const std::pair<Bytes, run::BlockCodec> phases[] = {
+      {make_field_records(100, 600, 1, 600, 0xff, random), run::BlockCodec::kNone},
+      {make_field_records(100, 600, 30, 8, 0xff, random), run::BlockCodec::kFast},
+      {text, run::BlockCodec::kStrong},
+      {make_field_records(100, 600, 1, 600, 0x0f, random), run::BlockCodec::kFast},
   };
-  Bytes block(kMaxBlockBytes);
-  Bytes workspace(kCodecWorkspaceBytes);
-  for (const BlockCodec max_codec : {BlockCodec::kNone, BlockCodec::kFast, BlockCodec::kStrong}) {
-    BlockEncoder encoder(100, max_codec, workspace);
+  Bytes block(run::kMaxBlockBytes);
+  Bytes workspace(run::kCodecWorkspaceBytes);
+  for (const run::BlockCodec max_codec :
+       {run::BlockCodec::kNone, run::BlockCodec::kFast, run::BlockCodec::kStrong}) {
+    run::BlockEncoder encoder(100, max_codec, workspace);
     for (const auto& [records, best_codec] : phases) {
       for (int index = 0; index < 100; ++index) encoder.encode_records(records, {}, block);
       EXPECT_EQ(encoder.encode_records(records, {}, block).codec,
-                best_codec <= max_codec ? best_codec : BlockCodec::kNone);
+                best_codec <= max_codec ? best_codec : run::BlockCodec::kNone);
     }
   }
 }

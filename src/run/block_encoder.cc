@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-namespace rangesort {
+namespace rangesort::run {
 namespace {
 
 constexpr uint64_t kMaxProbeIntervalBytes = 4 * kMiB;
@@ -40,4 +40,4 @@ BlockHeader BlockEncoder::encode_records(std::span<const std::byte> records,
   return encode_with(codec_);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::run

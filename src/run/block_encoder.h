@@ -6,7 +6,7 @@
 
 #include "run/block_codec.h"
 
-namespace rangesort {
+namespace rangesort::run {
 
 // Nanoseconds to write, read and transfer one byte of a block. See journal/block-compression.md.
 inline constexpr double kDefaultStoredByteCost = 4.0;
@@ -38,4 +38,4 @@ class BlockEncoder {
   uint64_t next_probe_offset_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::run

@@ -2,7 +2,7 @@
 
 #include <xxhash.h>
 
-namespace rangesort {
+namespace rangesort::run {
 
 uint64_t hash_with_context(std::span<const std::byte> bytes,
                            std::initializer_list<uint64_t> context) {
@@ -11,4 +11,4 @@ uint64_t hash_with_context(std::span<const std::byte> bytes,
                                         : XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::run

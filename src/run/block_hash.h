@@ -5,7 +5,7 @@
 #include <initializer_list>
 #include <span>
 
-namespace rangesort {
+namespace rangesort::run {
 
 // Returns XXH3-64 of `bytes`, seeded with XXH3-64 of the little-endian `context` values.
 uint64_t hash_with_context(std::span<const std::byte> bytes,
@@ -14,4 +14,4 @@ uint64_t hash_with_context(std::span<const std::byte> bytes,
 // XXH3_64bits_withSeed, compiled for AVX2.
 uint64_t hash_with_avx2(const void* data, size_t size_bytes, uint64_t seed);
 
-}  // namespace rangesort
+}  // namespace rangesort::run

@@ -3,10 +3,10 @@
 
 #include "run/block_hash.h"
 
-namespace rangesort {
+namespace rangesort::run {
 
 uint64_t hash_with_avx2(const void* data, size_t size_bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(data, size_bytes, seed);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::run

@@ -8,7 +8,7 @@
 #include "run/block_codec.h"
 #include "sort/extract_bits.h"
 
-namespace rangesort {
+namespace rangesort::run {
 namespace {
 
 constexpr size_t kWordBytes = sizeof(uint64_t);
@@ -74,7 +74,8 @@ void pack_words(const void* words, size_t count, uint64_t mask, std::byte* outpu
   uint64_t pending_bits = 0;
   unsigned pending_count = 0;
   for (size_t index = 0; index < count; ++index) {
-    pending_bits |= extract_bits(load_word(input + index * kWordBytes), mask) << pending_count;
+    pending_bits |= sort::extract_bits(load_word(input + index * kWordBytes), mask)
+                    << pending_count;
     store_word(output, pending_bits);
     pending_count += width;
     output += pending_count / 8;
@@ -211,7 +212,7 @@ bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size
     }
     const auto restore_value = [constant_bits = header.constant_bits,
                                 mask = header.varying_mask](uint64_t field) {
-      return deposit_bits(field, mask) | constant_bits;
+      return sort::deposit_bits(field, mask) | constant_bits;
     };
     const std::byte* values = &payload[sizeof header];
     std::byte* output = decoded + get_word_offset(column, record_size);
@@ -233,4 +234,4 @@ bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size
   return payload.size() == kWordBytes;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::run

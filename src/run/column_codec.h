@@ -8,7 +8,7 @@
 #include <cstdint>
 #include <span>
 
-namespace rangesort {
+namespace rangesort::run {
 
 // Returns the size of the payload, or 0 if it exceeds `output` or `record_size` is below 8.
 size_t compress_columns(std::span<const std::byte> records, uint32_t record_size,
@@ -18,4 +18,4 @@ size_t compress_columns(std::span<const std::byte> records, uint32_t record_size
 bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size,
                         std::span<std::byte> records, std::span<std::byte> workspace);
 
-}  // namespace rangesort
+}  // namespace rangesort::run

@@ -23,9 +23,9 @@ class RunFileTest : public testing::Test {
   size_t get_record_size() const { return plan_->layout.get_record_size(); }
   size_t get_record_count() const { return records_.size() / get_record_size(); }
 
-  std::vector<Cut> make_random_cuts(size_t cut_count) {
-    std::vector<Cut> cuts(records_.empty() ? std::min<size_t>(cut_count, 1) : cut_count);
-    for (Cut& cut : cuts) {
+  std::vector<sort::Cut> make_random_cuts(size_t cut_count) {
+    std::vector<sort::Cut> cuts(records_.empty() ? std::min<size_t>(cut_count, 1) : cut_count);
+    for (sort::Cut& cut : cuts) {
       if (records_.empty()) break;
       const size_t ordinal = random_() % get_record_count();
       cut = {plan_->layout.get_normalized_key(&records_[ordinal * get_record_size()]),
@@ -36,22 +36,22 @@ class RunFileTest : public testing::Test {
     return cuts;
   }
 
-  Result<RunSummary> write_file(BlockCodec codec, size_t declared_count) {
+  Result<run::RunSummary> write_file(run::BlockCodec codec, size_t declared_count) {
     std::filesystem::remove(path_);
     const std::span<const std::byte> slice = records_;
-    return write_run(*plan_,
-                     {.path = path_,
-                      .run_id = kRunId,
-                      .record_count = declared_count,
-                      .codec = codec,
-                      .use_direct_io = random_() % 8 == 0,
-                      .staging = staging_.get_span()},
-                     *make_record_merger(plan_->layout, {&slice, 1}));
+    return run::write_run(*plan_,
+                          {.path = path_,
+                           .run_id = kRunId,
+                           .record_count = declared_count,
+                           .codec = codec,
+                           .use_direct_io = random_() % 8 == 0,
+                           .staging = staging_.get_span()},
+                          *sort::make_record_merger(plan_->layout, {&slice, 1}));
   }
 
-  void create_run(const RecordLayout& layout, size_t record_count, size_t cut_count,
-                  BlockCodec codec) {
-    plan_ = std::make_shared<RunPlan>(RunPlan{layout, random_(), {}});
+  void create_run(const sort::RecordLayout& layout, size_t record_count, size_t cut_count,
+                  run::BlockCodec codec) {
+    plan_ = std::make_shared<run::RunPlan>(run::RunPlan{layout, random_(), {}});
     records_ = make_random_records(layout, record_count, random_);
     if (random_() % 2 == 0)
       std::ranges::transform(records_, records_.begin(), [](std::byte value) {
@@ -64,21 +64,22 @@ class RunFileTest : public testing::Test {
 
   void create_random_run(uint64_t seed) {
     random_.seed(seed);
-    const RecordLayout layout = make_random_layout(random_);
+    const sort::RecordLayout layout = make_random_layout(random_);
     create_run(layout, choose_record_count(layout, 10000, random_),
                choose_value<size_t>(random_, {0, 1, 10, 300}),
-               choose_value(random_, {BlockCodec::kNone, BlockCodec::kFast, BlockCodec::kStrong}));
+               choose_value(random_, {run::BlockCodec::kNone, run::BlockCodec::kFast,
+                                      run::BlockCodec::kStrong}));
   }
 
-  Result<std::unique_ptr<RunReader>> open_run() {
-    return RunReader::open(path_, plan_, kRunId, cache_);
+  Result<std::unique_ptr<run::RunReader>> open_run() {
+    return run::RunReader::open(path_, plan_, kRunId, cache_);
   }
 
   // Does what a holder and a reducer do together.
-  Bytes transfer_slice(const RunReader& reader, const RunSlice& slice) {
+  Bytes transfer_slice(const run::RunReader& reader, const run::RunSlice& slice) {
     Bytes blocks;
-    const auto append_edge = [&](const EdgeBlock& edge) {
-      Bytes block(kMaxBlockBytes);
+    const auto append_edge = [&](const run::EdgeBlock& edge) {
+      Bytes block(run::kMaxBlockBytes);
       block.resize(reader.read_edge_block(edge, block, workspace_).value());
       blocks.insert(blocks.end(), block.begin(), block.end());
     };
@@ -92,10 +93,10 @@ class RunFileTest : public testing::Test {
     Bytes records(slice.record_count * get_record_size());
     size_t count = 0;
     for (size_t offset = 0; offset < blocks.size();) {
-      const BlockHeader header =
-          decode_block(std::span(blocks).subspan(offset), get_record_size(),
-                       {plan_->plan_hash, kRunId, slice.first_ordinal + count},
-                       std::span(records).subspan(count * get_record_size()), workspace_)
+      const run::BlockHeader header =
+          run::decode_block(std::span(blocks).subspan(offset), get_record_size(),
+                            {plan_->plan_hash, kRunId, slice.first_ordinal + count},
+                            std::span(records).subspan(count * get_record_size()), workspace_)
               .value();
       offset += header.block_bytes;
       count += header.record_count;
@@ -107,7 +108,7 @@ class RunFileTest : public testing::Test {
   // Reads the footer, every index page and every block.
   Status read_whole_file() {
     RS_ASSIGN_OR_RETURN(const auto reader, open_run());
-    std::vector<Cut> samples;
+    std::vector<sort::Cut> samples;
     RS_RETURN_IF_ERROR(reader->locate_cuts(plan_->partition_cuts, workspace_).status());
     return reader->sample_records(0, get_record_count(), 1, samples, workspace_).status();
   }
@@ -119,14 +120,14 @@ class RunFileTest : public testing::Test {
   }
 
   const std::string path_ = testing::TempDir() + "run-" + generate_random_id();
-  const RecordLayout small_layout_ = RecordLayout::parse("0:4", 10).value();
+  const sort::RecordLayout small_layout_ = sort::RecordLayout::parse("0:4", 10).value();
   Random random_{1};
   AlignedBuffer staging_ = AlignedBuffer::allocate(kMiB).value();
-  Bytes workspace_ = Bytes(kRunWorkspaceBytes);
-  RunIndexCache cache_{16 * kKiB};
-  std::shared_ptr<RunPlan> plan_;
+  Bytes workspace_ = Bytes(run::kRunWorkspaceBytes);
+  run::RunIndexCache cache_{16 * kKiB};
+  std::shared_ptr<run::RunPlan> plan_;
   Bytes records_;
-  RunSummary summary_;
+  run::RunSummary summary_;
 };
 
 TEST_F(RunFileTest, ScanAndSamplesMatchWrittenRecords) {
@@ -134,16 +135,16 @@ TEST_F(RunFileTest, ScanAndSamplesMatchWrittenRecords) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     create_random_run(seed);
     const auto reader = open_run().value();
-    const RunSummary expected = {kRunId, get_record_count(),
-                                 compute_record_checksum(records_, get_record_size()),
-                                 std::filesystem::file_size(path_)};
+    const run::RunSummary expected = {kRunId, get_record_count(),
+                                      sort::compute_record_checksum(records_, get_record_size()),
+                                      std::filesystem::file_size(path_)};
     EXPECT_EQ(summary_, expected);
     EXPECT_EQ(reader->get_summary(), expected);
-    EXPECT_LE(summary_.stored_bytes, get_max_run_file_bytes(*plan_, get_record_count()));
+    EXPECT_LE(summary_.stored_bytes, run::get_max_run_file_bytes(*plan_, get_record_count()));
 
     Bytes scanned;
-    Bytes buffer(kMaxBlockRecordBytes);
-    for (BlockBoundary cursor;;) {
+    Bytes buffer(run::kMaxBlockRecordBytes);
+    for (run::BlockBoundary cursor;;) {
       const auto records = reader->read_next_block(cursor, buffer, workspace_).value();
       if (records.empty()) break;
       scanned.insert(scanned.end(), records.begin(), records.end());
@@ -153,9 +154,9 @@ TEST_F(RunFileTest, ScanAndSamplesMatchWrittenRecords) {
     const auto stride = choose_value<uint64_t>(random_, {1, 7, 1000});
     const uint64_t end_ordinal = random_() % (get_record_count() + 1);
     uint64_t ordinal = random_() % (get_record_count() + 1);
-    std::vector<Cut> samples;
+    std::vector<sort::Cut> samples;
     const auto distance = reader->sample_records(ordinal, end_ordinal, stride, samples, workspace_);
-    std::vector<Cut> expected_samples;
+    std::vector<sort::Cut> expected_samples;
     for (; ordinal < end_ordinal; ordinal += stride) {
       expected_samples.push_back(
           {plan_->layout.get_normalized_key(&records_[ordinal * get_record_size()]), kRunId,
@@ -171,26 +172,26 @@ TEST_F(RunFileTest, SlicesBetweenAnyCutsHoldExactlyTheirRecords) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     create_random_run(seed);
     const auto reader = open_run().value();
-    std::vector<Cut> cuts = make_random_cuts(choose_value<size_t>(random_, {1, 5, 60}));
+    std::vector<sort::Cut> cuts = make_random_cuts(choose_value<size_t>(random_, {1, 5, 60}));
     std::ranges::sample(plan_->partition_cuts, std::back_inserter(cuts), 5, random_);
     std::ranges::sort(cuts);
-    std::vector<RunPosition> positions = reader->locate_cuts(cuts, workspace_).value();
+    std::vector<run::RunPosition> positions = reader->locate_cuts(cuts, workspace_).value();
     for (size_t index = 0; index < cuts.size(); ++index) {
       const size_t expected =
-          count_records_left_of_cut(plan_->layout, records_, kRunId, 0, cuts[index]);
+          sort::count_records_left_of_cut(plan_->layout, records_, kRunId, 0, cuts[index]);
       EXPECT_EQ(positions[index].ordinal, expected);
       EXPECT_EQ(reader->locate_cut(cuts[index], workspace_).value().ordinal, expected);
     }
     for (size_t index = 0; index < plan_->partition_cuts.size(); ++index) {
       EXPECT_EQ(reader->locate_partition_cut(index).value().ordinal,
-                count_records_left_of_cut(plan_->layout, records_, kRunId, 0,
-                                          plan_->partition_cuts[index]));
+                sort::count_records_left_of_cut(plan_->layout, records_, kRunId, 0,
+                                                plan_->partition_cuts[index]));
     }
     positions.push_back(reader->get_end_position());
     Bytes transferred;
-    RunPosition lower = reader->get_begin_position();
-    for (const RunPosition& upper : positions) {
-      const Bytes records = transfer_slice(*reader, get_run_slice(lower, upper));
+    run::RunPosition lower = reader->get_begin_position();
+    for (const run::RunPosition& upper : positions) {
+      const Bytes records = transfer_slice(*reader, run::get_run_slice(lower, upper));
       transferred.insert(transferred.end(), records.begin(), records.end());
       EXPECT_TRUE(reader->verify_blocks(lower, upper, workspace_).ok());
       lower = upper;
@@ -201,14 +202,14 @@ TEST_F(RunFileTest, SlicesBetweenAnyCutsHoldExactlyTheirRecords) {
 }
 
 TEST_F(RunFileTest, WritesIndexLargerThanStaging) {
-  create_run(small_layout_, 30000, 40000, BlockCodec::kNone);
+  create_run(small_layout_, 30000, 40000, run::BlockCodec::kNone);
   EXPECT_TRUE(read_whole_file().ok());
 }
 
 TEST_F(RunFileTest, LocatesKnownCutsWithoutReadingFile) {
-  create_run(small_layout_, 20000, 20, BlockCodec::kNone);
+  create_run(small_layout_, 20000, 20, run::BlockCodec::kNone);
   const auto reader = open_run().value();
-  const Cut cut = make_random_cuts(1).front();
+  const sort::Cut cut = make_random_cuts(1).front();
   const uint64_t ordinal = reader->locate_cut(cut, workspace_).value().ordinal;
   std::filesystem::resize_file(path_, 0);
   EXPECT_EQ(reader->locate_cut(cut, workspace_).value().ordinal, ordinal);
@@ -218,7 +219,8 @@ TEST_F(RunFileTest, LocatesKnownCutsWithoutReadingFile) {
 }
 
 TEST_F(RunFileTest, DetectsCorruptionOfEveryByte) {
-  for (const BlockCodec codec : {BlockCodec::kNone, BlockCodec::kFast, BlockCodec::kStrong}) {
+  for (const run::BlockCodec codec :
+       {run::BlockCodec::kNone, run::BlockCodec::kFast, run::BlockCodec::kStrong}) {
     create_run(small_layout_, 200, 3, codec);
     for (size_t offset = 0; offset < summary_.stored_bytes; ++offset) {
       flip_bit(offset);
@@ -232,7 +234,7 @@ TEST_F(RunFileTest, DetectsCorruptionOfEveryByte) {
 }
 
 TEST_F(RunFileTest, RefusesEveryTruncationAndAbsentFile) {
-  create_run(small_layout_, 100, 3, BlockCodec::kNone);
+  create_run(small_layout_, 100, 3, run::BlockCodec::kNone);
   for (size_t size = summary_.stored_bytes; size-- > 0;) {
     std::filesystem::resize_file(path_, size);
     ASSERT_EQ(open_run().status().code(), StatusCode::kDataLoss) << "size=" << size;
@@ -242,17 +244,18 @@ TEST_F(RunFileTest, RefusesEveryTruncationAndAbsentFile) {
 }
 
 TEST_F(RunFileTest, RefusesFileOfOtherRunOrPlan) {
-  create_run(small_layout_, 100, 3, BlockCodec::kNone);
-  EXPECT_EQ(RunReader::open(path_, plan_, kRunId + 1, cache_).status().code(),
+  create_run(small_layout_, 100, 3, run::BlockCodec::kNone);
+  EXPECT_EQ(run::RunReader::open(path_, plan_, kRunId + 1, cache_).status().code(),
             StatusCode::kDataLoss);
   ++plan_->plan_hash;
   EXPECT_EQ(open_run().status().code(), StatusCode::kDataLoss);
 }
 
 TEST_F(RunFileTest, FailsIfSourceHasOtherRecordCount) {
-  create_run(small_layout_, 20000, 3, BlockCodec::kNone);
+  create_run(small_layout_, 20000, 3, run::BlockCodec::kNone);
   for (const size_t declared_count : {0, 19999, 20001}) {
-    EXPECT_EQ(write_file(BlockCodec::kNone, declared_count).status().code(), StatusCode::kInternal);
+    EXPECT_EQ(write_file(run::BlockCodec::kNone, declared_count).status().code(),
+              StatusCode::kInternal);
     EXPECT_EQ(open_run().status().code(), StatusCode::kDataLoss);
   }
 }

@@ -10,7 +10,7 @@
 #include "base/sizes.h"
 #include "run/block_hash.h"
 
-namespace rangesort {
+namespace rangesort::run {
 
 static_assert(std::endian::native == std::endian::little);
 
@@ -65,4 +65,4 @@ constexpr uint64_t get_trailer_bytes(uint64_t index_entry_count) {
          sizeof(RunFooter);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::run

@@ -4,7 +4,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::run {
 namespace {
 
 // A list node, two allocation headers and a share of the hash table at its lowest load.
@@ -42,4 +42,4 @@ size_t RunIndexCache::get_used_bytes() const {
   return used_bytes_;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::run

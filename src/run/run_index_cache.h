@@ -10,7 +10,7 @@
 #include <span>
 #include <vector>
 
-namespace rangesort {
+namespace rangesort::run {
 
 // Index pages and located cuts of a worker's runs, with least-recently-used eviction. Thread-safe.
 class RunIndexCache {
@@ -41,4 +41,4 @@ class RunIndexCache {
   absl::flat_hash_map<Key, std::list<Entry>::iterator> entries_by_key_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::run

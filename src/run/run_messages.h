@@ -3,7 +3,7 @@
 #include "proto/job.pb.h"
 #include "run/run_plan.h"
 
-namespace rangesort {
+namespace rangesort::run {
 
 inline proto::RunSummary make_run_message(const RunSummary& summary) {
   proto::RunSummary message;
@@ -14,4 +14,4 @@ inline proto::RunSummary make_run_message(const RunSummary& summary) {
   return message;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::run

@@ -6,13 +6,13 @@
 #include "sort/cut.h"
 #include "sort/record_layout.h"
 
-namespace rangesort {
+namespace rangesort::run {
 
 // The properties that all runs of one plan share.
 struct RunPlan {
-  RecordLayout layout;
+  sort::RecordLayout layout;
   uint64_t plan_hash = 0;
-  std::vector<Cut> partition_cuts;  // Increasing. No block crosses one.
+  std::vector<sort::Cut> partition_cuts;  // Increasing. No block crosses one.
 };
 
 struct RunSummary {
@@ -24,4 +24,4 @@ struct RunSummary {
   bool operator==(const RunSummary&) const = default;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::run

@@ -11,7 +11,7 @@
 
 #include "base/aligned_buffer.h"
 
-namespace rangesort {
+namespace rangesort::run {
 namespace {
 
 std::atomic<uint64_t> next_cache_id = 0;
@@ -25,7 +25,7 @@ RunIndexCache::Key make_page_key(uint64_t cache_id, uint64_t page_index) {
   return {2 * cache_id, page_index, 0};
 }
 
-RunIndexCache::Key make_cut_key(uint64_t cache_id, const Cut& cut) {
+RunIndexCache::Key make_cut_key(uint64_t cache_id, const sort::Cut& cut) {
   const std::string bytes = fmt::format("{} {} {}", cut.run_id, cut.ordinal, cut.key);
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {2 * cache_id + 1, hash.low64, hash.high64};
@@ -45,7 +45,7 @@ struct RunReader::DecodedBlock {
 };
 
 struct RunReader::CutSearch {
-  const Cut* cut;
+  const sort::Cut* cut;
   size_t partition_index;
   RunPosition* position;
 };
@@ -217,22 +217,23 @@ Result<RunPosition> RunReader::locate_partition_cut(size_t cut_index) const {
   return make_position(boundary);
 }
 
-Result<RunPosition> RunReader::locate_cut(const Cut& cut, std::span<std::byte> workspace) const {
+Result<RunPosition> RunReader::locate_cut(const sort::Cut& cut,
+                                          std::span<std::byte> workspace) const {
   RS_ASSIGN_OR_RETURN(const std::vector<RunPosition> positions, locate_cuts({&cut, 1}, workspace));
   return positions.front();
 }
 
-Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const Cut> cuts,
+Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const sort::Cut> cuts,
                                                         std::span<std::byte> workspace) const {
   if (!std::ranges::is_sorted(cuts)) {
     return make_error(StatusCode::kInvalidArgument, "cuts are not increasing: cut_count={}",
                       cuts.size());
   }
-  const std::vector<Cut>& partition_cuts = plan_->partition_cuts;
+  const std::vector<sort::Cut>& partition_cuts = plan_->partition_cuts;
   std::vector<RunPosition> positions(cuts.size());
   std::vector<CutSearch> searches;
   for (size_t index = 0; index < cuts.size(); ++index) {
-    const Cut& cut = cuts[index];
+    const sort::Cut& cut = cuts[index];
     const auto next_cut = std::ranges::lower_bound(partition_cuts, cut);
     const size_t partition_index = next_cut - partition_cuts.begin();
     if (next_cut != partition_cuts.end() && *next_cut == cut) {
@@ -278,9 +279,9 @@ Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary&
   RS_ASSIGN_OR_RETURN(const DecodedBlock block,
                       read_block_with_record(std::midpoint(begin.ordinal, end.ordinal), workspace));
   const auto find_ordinal = [&](const CutSearch& search) {
-    return block.begin.ordinal + count_records_left_of_cut(plan_->layout, block.records,
-                                                           footer_.run_id, block.begin.ordinal,
-                                                           *search.cut);
+    return block.begin.ordinal + sort::count_records_left_of_cut(plan_->layout, block.records,
+                                                                 footer_.run_id,
+                                                                 block.begin.ordinal, *search.cut);
   };
   const auto inner_begin =
       std::ranges::upper_bound(searches, block.begin.ordinal, {}, find_ordinal);
@@ -307,7 +308,7 @@ Result<size_t> RunReader::read_edge_block(const EdgeBlock& edge, std::span<std::
 }
 
 Result<uint64_t> RunReader::sample_records(uint64_t first_ordinal, uint64_t end_ordinal,
-                                           uint64_t stride, std::vector<Cut>& samples,
+                                           uint64_t stride, std::vector<sort::Cut>& samples,
                                            std::span<std::byte> workspace) const {
   RS_CHECK(stride >= 1 && end_ordinal <= end_.ordinal);
   DecodedBlock block{};
@@ -343,4 +344,4 @@ Result<std::span<const std::byte>> RunReader::read_next_block(
   return block.records;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::run

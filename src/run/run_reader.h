@@ -15,7 +15,7 @@
 #include "run/run_index_cache.h"
 #include "run/run_plan.h"
 
-namespace rangesort {
+namespace rangesort::run {
 
 // Size of the `workspace` arguments below, which must be 8-byte aligned. A workspace serves one
 // call at a time, and its content need not be preserved between calls.
@@ -76,10 +76,10 @@ class RunReader {
 
   // Returns the position of any cut: from the index for a partition cut, otherwise from the cache
   // or by binary search among the blocks of one partition.
-  Result<RunPosition> locate_cut(const Cut& cut, std::span<std::byte> workspace) const;
+  Result<RunPosition> locate_cut(const sort::Cut& cut, std::span<std::byte> workspace) const;
 
   // As locate_cut for each of the increasing `cuts`, at a total cost of about one pass at most.
-  Result<std::vector<RunPosition>> locate_cuts(std::span<const Cut> cuts,
+  Result<std::vector<RunPosition>> locate_cuts(std::span<const sort::Cut> cuts,
                                                std::span<std::byte> workspace) const;
 
   // Encodes the records of `edge` as one block in `output`, which holds kMaxBlockBytes, and returns
@@ -91,7 +91,8 @@ class RunReader {
   // `end_ordinal`. Returns the distance from `end_ordinal` to the next ordinal of that sequence,
   // which is the offset of the first sample in the next run's slice. Requires: stride >= 1.
   Result<uint64_t> sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
-                                  std::vector<Cut>& samples, std::span<std::byte> workspace) const;
+                                  std::vector<sort::Cut>& samples,
+                                  std::span<std::byte> workspace) const;
 
   // Verifies every block that holds a record between the positions.
   Status verify_blocks(const RunPosition& lower, const RunPosition& upper,
@@ -136,4 +137,4 @@ class RunReader {
   RunFooter footer_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::run

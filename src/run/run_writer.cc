@@ -9,7 +9,7 @@
 #include "run/run_format.h"
 #include "sort/checksum.h"
 
-namespace rangesort {
+namespace rangesort::run {
 namespace {
 
 uint64_t get_max_block_count(const RunPlan& plan, uint64_t record_count) {
@@ -29,7 +29,7 @@ class RunWriter {
         encoder_(plan.layout.get_record_size(), options.codec,
                  options.staging.first(kCodecWorkspaceBytes), options.stored_byte_cost) {}
 
-  Result<RunSummary> write_file(RecordSource& source) {
+  Result<RunSummary> write_file(sort::RecordSource& source) {
     std::span<std::byte> staging = options_.staging.subspan(kCodecWorkspaceBytes);
     const std::span<std::byte> record_buffer = take_prefix(staging, kMaxBlockRecordBytes);
     allocate_index(staging);
@@ -60,7 +60,7 @@ class RunWriter {
     }
   }
 
-  Status write_blocks(RecordSource& source, std::span<std::byte> buffer) {
+  Status write_blocks(sort::RecordSource& source, std::span<std::byte> buffer) {
     const size_t record_size = plan_.layout.get_record_size();
     const size_t capacity_bytes = buffer.size() / record_size * record_size;
     size_t kept_bytes = 0;
@@ -92,8 +92,8 @@ class RunWriter {
     while (cut_index_ < plan_.partition_cuts.size()) {
       const size_t left_bytes =
           plan_.layout.get_record_size() *
-          count_records_left_of_cut(plan_.layout, records, options_.run_id, end_.ordinal,
-                                    plan_.partition_cuts[cut_index_]);
+          sort::count_records_left_of_cut(plan_.layout, records, options_.run_id, end_.ordinal,
+                                          plan_.partition_cuts[cut_index_]);
       if (left_bytes == records.size()) break;
       RS_RETURN_IF_ERROR(write_block(take_prefix(records, left_bytes)));
       index_[cut_index_++] = end_;
@@ -104,7 +104,7 @@ class RunWriter {
   Status write_block(std::span<const std::byte> records) {
     if (records.empty()) return absl::OkStatus();
     const uint32_t record_size = plan_.layout.get_record_size();
-    record_checksum_ += compute_record_checksum(records, record_size);
+    record_checksum_ += sort::compute_record_checksum(records, record_size);
     RS_ASSIGN_OR_RETURN(const std::span<std::byte> output, file_->get_stream().acquire_buffer());
     const BlockHeader header =
         encoder_.encode_records(records, {plan_.plan_hash, options_.run_id, end_.ordinal}, output);
@@ -158,9 +158,9 @@ uint64_t get_max_run_file_bytes(const RunPlan& plan, uint64_t record_count) {
 }
 
 Result<RunSummary> write_run(const RunPlan& plan, const RunWriteOptions& options,
-                             RecordSource& source) {
+                             sort::RecordSource& source) {
   RS_CHECK(options.staging.size() >= kCodecWorkspaceBytes);
   return RunWriter(plan, options).write_file(source);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::run

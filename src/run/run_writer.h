@@ -10,7 +10,7 @@
 #include "run/run_plan.h"
 #include "sort/record_source.h"
 
-namespace rangesort {
+namespace rangesort::run {
 
 struct RunWriteOptions {
   std::string path;
@@ -30,6 +30,6 @@ uint64_t get_max_run_file_bytes(const RunPlan& plan, uint64_t record_count);
 // progress, wrap `source`: it is read in parts of at most kMaxBlockRecordBytes, and its errors are
 // returned unchanged. After an error, the caller deletes the file, which no reader accepts.
 Result<RunSummary> write_run(const RunPlan& plan, const RunWriteOptions& options,
-                             RecordSource& source);
+                             sort::RecordSource& source);
 
-}  // namespace rangesort
+}  // namespace rangesort::run

@@ -2,7 +2,7 @@
 
 #include "proto/persistent_state.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 constexpr int kMaxEventsPerJob = 2000;
@@ -24,7 +24,7 @@ void Context::send_error(RequestId request_id, const Status& status) {
 }
 
 uint64_t Context::append_record(proto::LogRecord record) {
-  apply_log_record(record, state_);
+  proto::apply_log_record(record, state_);
   add_effect(AppendRecord{++last_sequence_, std::move(record)});
   return last_sequence_;
 }
@@ -101,4 +101,4 @@ Status Context::get_storage_error(const std::string& job_id) const {
   return log_error_.ok() && state != output_states_.end() ? state->second.last_error : log_error_;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

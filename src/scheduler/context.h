@@ -12,7 +12,7 @@
 #include "scheduler/effects.h"
 #include "scheduler/scheduler_options.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // What all parts of the scheduler share: the time, the persistent state and the pending effects.
 // The state changes only through append_record, so it always equals a replay of the log.
@@ -75,4 +75,4 @@ class Context {
   Status log_error_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 constexpr size_t kJobsWithDetails = 8;
@@ -236,4 +236,4 @@ proto::JobDetails& Dispatcher::get_or_add_details(const std::string& job_id) {
   return recent_details_.emplace_back(job_id, proto::JobDetails()).second;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

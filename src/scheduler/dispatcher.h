@@ -5,11 +5,11 @@
 #include <optional>
 #include <string>
 
-#include "scheduler/tasks/batch.h"
 #include "scheduler/jobs/job_execution.h"
 #include "scheduler/jobs/job_registry.h"
+#include "scheduler/tasks/batch.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // Routes worker sessions and their messages to the running job, the batches and the registry, and
 // starts and ends job executions.
@@ -61,4 +61,4 @@ class Dispatcher {
   int64_t reconnections_end_ms_ = 0;  // Until then, sessions close because of a long pause.
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

@@ -12,7 +12,7 @@
 #include "proto/state.pb.h"
 #include "proto/worker.pb.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // Chosen by the host, nonzero and never reused within an epoch.
 using SessionId = uint64_t;
@@ -79,4 +79,4 @@ struct WriteLogLine {
 using Effect = std::variant<SendMessage, CloseSession, SendReply, AppendRecord, RaiseEpoch,
                             OutputOperation, WriteLogLine>;
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "scheduler/dispatcher.h"
 #include "proto/persistent_state.h"
+#include "scheduler/dispatcher.h"
 #include "scheduler/jobs/status_builder.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 class Scheduler::Implementation {
  public:
@@ -20,7 +20,7 @@ class Scheduler::Implementation {
 
   // Returns an error unless the job exists durably.
   Result<const proto::JobRecord*> find_durable_job(const std::string& job_id) const {
-    const proto::JobRecord* job = find_job(context.get_state(), job_id);
+    const proto::JobRecord* job = proto::find_job(context.get_state(), job_id);
     if (job != nullptr && registry.get_durable_state(*job)) return job;
     return make_error(StatusCode::kNotFound, "job_id={} is unknown to this coordinator", job_id);
   }
@@ -37,7 +37,7 @@ class Scheduler::Implementation {
       status.set_blocked_reason("waiting for job_id=" + execution->get_job().job_id());
     }
     const int64_t finish_ms =
-        std::max(status.estimated_finish_unix_ms(), is_unfinished(job.state()) ? now_ms : 0);
+        std::max(status.estimated_finish_unix_ms(), proto::is_unfinished(job.state()) ? now_ms : 0);
     status.set_deadline_at_risk(status.has_deadline_unix_ms() &&
                                 finish_ms > status.deadline_unix_ms());
     return status;
@@ -77,7 +77,7 @@ class Scheduler::Implementation {
 
   void answer_waiters() {
     std::erase_if(waiters, [&](const auto& entry) {
-      const proto::JobRecord* job = find_job(context.get_state(), entry.second.job_id);
+      const proto::JobRecord* job = proto::find_job(context.get_state(), entry.second.job_id);
       if (job == nullptr) {
         context.send_error(entry.first, find_durable_job(entry.second.job_id).status());
       } else if (registry.is_settled(*job) || context.get_time() >= entry.second.deadline_ms) {
@@ -214,9 +214,10 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
   RS_RETURN_IF_ERROR(submission.inputs.status());
   RS_RETURN_IF_ERROR(submission.output_status);
   const proto::JobRequest& request = submission.request;
-  RS_ASSIGN_OR_RETURN(const RecordLayout layout,
-                      RecordLayout::parse(request.key(), request.record_size()));
-  const std::vector<WorkerCapacity> capacities = get_worker_capacities(implementation_->workers);
+  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
+                      sort::RecordLayout::parse(request.key(), request.record_size()));
+  const std::vector<partition::WorkerCapacity> capacities =
+      get_worker_capacities(implementation_->workers);
   if (capacities.empty()) {
     return make_error(StatusCode::kFailedPrecondition, "no worker is connected to plan for");
   }
@@ -226,7 +227,7 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
     job.set_input_bytes(job.input_bytes() + file.size_bytes());
   }
   proto::DryRunReply reply;
-  RS_ASSIGN_OR_RETURN(*reply.mutable_plan(), create_plan(job, layout, capacities));
+  RS_ASSIGN_OR_RETURN(*reply.mutable_plan(), partition::create_plan(job, layout, capacities));
   reply.set_input_file_count(submission.inputs->size());
   reply.set_input_bytes(job.input_bytes());
   reply.set_scratch_needed_bytes(job.input_bytes());
@@ -271,4 +272,4 @@ std::optional<proto::JobDetails> Scheduler::get_job_details(const std::string& j
   return details;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

@@ -9,7 +9,7 @@
 #include "scheduler/effects.h"
 #include "scheduler/scheduler_options.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // Interval at which the host calls Scheduler::handle_tick.
 inline constexpr int64_t kTickIntervalMs = 50;
@@ -76,4 +76,4 @@ class Scheduler {
   std::unique_ptr<Implementation> implementation_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

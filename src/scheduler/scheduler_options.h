@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 struct SchedulerOptions {
   uint64_t epoch = 1;
@@ -15,4 +15,4 @@ struct SchedulerOptions {
   bool force_map_merge = false;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

@@ -7,7 +7,7 @@
 #include "sort/cut.h"
 #include "sort/record_sorter.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 namespace {
 
 using Slice = std::span<const std::byte>;
@@ -100,4 +100,4 @@ std::unique_ptr<RecordSource> make_batch_merger(const RecordLayout& layout,
   return std::make_unique<BatchMerger>(layout, slices, workspace);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

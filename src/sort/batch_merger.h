@@ -7,7 +7,7 @@
 #include "sort/record_layout.h"
 #include "sort/record_source.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 
 // As make_record_merger, by sorting one key range of all slices at a time. Unlike that of a loser
 // tree, its time per record hardly depends on the number of slices. `workspace` is as in
@@ -16,4 +16,4 @@ std::unique_ptr<RecordSource> make_batch_merger(const RecordLayout& layout,
                                                 std::span<const std::span<const std::byte>> slices,
                                                 std::span<std::byte> workspace);
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

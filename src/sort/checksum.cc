@@ -8,7 +8,7 @@
 
 #include "sort/prefetch.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 
 // Inlining XXH3 lets the compiler move its selection by length out of the loop.
 [[gnu::flatten]] uint64_t compute_record_checksum(std::span<const std::byte> records,
@@ -34,4 +34,4 @@ CrcSum compute_crc_sum(std::span<const std::byte> records, uint32_t record_size)
 
 std::string format_crc_sum(CrcSum sum) { return fmt::format("{:x}", sum); }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

@@ -7,7 +7,7 @@
 #include <span>
 #include <string>
 
-namespace rangesort {
+namespace rangesort::sort {
 
 using CrcSum = unsigned __int128;
 
@@ -20,4 +20,4 @@ CrcSum compute_crc_sum(std::span<const std::byte> records, uint32_t record_size)
 // Returns `sum` in hex without leading zeros, as valsort prints it.
 std::string format_crc_sum(CrcSum sum);
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

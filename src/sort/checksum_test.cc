@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-namespace rangesort {
+namespace rangesort::sort {
 namespace {
 
 // The expected values come from Python's xxhash and zlib modules.
@@ -17,4 +17,4 @@ TEST(ChecksumTest, MatchesReferenceValues) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::sort

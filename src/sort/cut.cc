@@ -1,6 +1,6 @@
 #include "sort/cut.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 
 size_t count_records_left_of_cut(const RecordLayout& layout, std::span<const std::byte> records,
                                  uint32_t run_id, uint64_t first_ordinal, const Cut& cut) {
@@ -24,4 +24,4 @@ size_t count_records_left_of_cut(const RecordLayout& layout, std::span<const std
   return begin;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

@@ -8,7 +8,7 @@
 
 #include "sort/record_layout.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 
 // A position in the total order (normalized key, run id, ordinal in the sorted run). Records that
 // compare below the cut are on its left.
@@ -26,4 +26,4 @@ struct Cut {
 size_t count_records_left_of_cut(const RecordLayout& layout, std::span<const std::byte> records,
                                  uint32_t run_id, uint64_t first_ordinal, const Cut& cut);
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

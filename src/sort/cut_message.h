@@ -6,7 +6,7 @@
 #include "proto/job.pb.h"
 #include "sort/cut.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 
 inline Cut read_cut_message(const proto::Cut& message) {
   return {message.key(), message.run_id(), message.ordinal()};
@@ -28,4 +28,4 @@ inline proto::Cut make_cut_message(const Cut& cut) {
   return message;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

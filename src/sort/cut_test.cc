@@ -8,9 +8,9 @@ namespace rangesort::test_records {
 namespace {
 
 TEST(CutTest, OrdersByKeyThenRunThenOrdinal) {
-  EXPECT_LT((Cut{"\x7f", 9, 9}), (Cut{"\x80", 0, 0}));
-  EXPECT_LT((Cut{"a", 1, 9}), (Cut{"a", 2, 0}));
-  EXPECT_LT((Cut{"a", 1, 1}), (Cut{"a", 1, 2}));
+  EXPECT_LT((sort::Cut{"\x7f", 9, 9}), (sort::Cut{"\x80", 0, 0}));
+  EXPECT_LT((sort::Cut{"a", 1, 9}), (sort::Cut{"a", 2, 0}));
+  EXPECT_LT((sort::Cut{"a", 1, 1}), (sort::Cut{"a", 1, 2}));
 }
 
 TEST(CutTest, CountMatchesBoundsOfKeyInSortedRecords) {
@@ -19,7 +19,7 @@ TEST(CutTest, CountMatchesBoundsOfKeyInSortedRecords) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     Random random(seed);
-    const RecordLayout layout = make_random_layout(random);
+    const sort::RecordLayout layout = make_random_layout(random);
     const size_t record_size = layout.get_record_size();
     const size_t count = choose_record_count(layout, 200, random);
     // The extra record gives a key that may be absent.
@@ -36,8 +36,9 @@ TEST(CutTest, CountMatchesBoundsOfKeyInSortedRecords) {
       }
       const uint64_t ordinal = random() % (count + 2 * kFirstOrdinal);
       const auto count_left = [&](uint32_t cut_run_id) {
-        return count_records_left_of_cut(layout, records, kRunId, kFirstOrdinal,
-                                         {layout.get_normalized_key(pivot), cut_run_id, ordinal});
+        return sort::count_records_left_of_cut(
+            layout, records, kRunId, kFirstOrdinal,
+            {layout.get_normalized_key(pivot), cut_run_id, ordinal});
       };
       EXPECT_EQ(count_left(kRunId - 1), lower_bound);
       EXPECT_EQ(count_left(kRunId + 1), upper_bound);

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-namespace rangesort {
+namespace rangesort::sort {
 
 // Returns the bits of `value` that `mask` selects, packed into the low bits in their order.
 inline uint64_t extract_bits_portably(uint64_t value, uint64_t mask) {
@@ -44,4 +44,4 @@ inline uint64_t deposit_bits(uint64_t value, uint64_t mask) {
   return value;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

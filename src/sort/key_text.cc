@@ -9,7 +9,7 @@
 #include <algorithm>
 #include <cstring>
 
-namespace rangesort {
+namespace rangesort::sort {
 namespace {
 
 bool has_hex_prefix(std::string_view text) {
@@ -129,4 +129,4 @@ Result<std::string> parse_key_prefix(const RecordLayout& layout, std::string_vie
   return apply_xor_masks(layout, std::move(big_endian_fields));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

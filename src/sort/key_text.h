@@ -14,7 +14,7 @@
 #include "base/status.h"
 #include "sort/record_layout.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 
 // Returns the value of `field` in `record`.
 std::string format_field(const KeyField& field, const std::byte* record);
@@ -30,4 +30,4 @@ std::string format_key(const RecordLayout& layout, std::string_view key);
 // last value, in which case the prefix ends with it. Returns kInvalidArgument naming the value.
 Result<std::string> parse_key_prefix(const RecordLayout& layout, std::string_view text);
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

@@ -8,8 +8,8 @@
 namespace rangesort::test_records {
 namespace {
 
-RecordLayout make_layout() {
-  return RecordLayout::parse("0:4,4:2:int-le,6:1:uint-be:desc", 7).value();
+sort::RecordLayout make_layout() {
+  return sort::RecordLayout::parse("0:4,4:2:int-le,6:1:uint-be:desc", 7).value();
 }
 
 TEST(KeyTextTest, FormatsTextHexAndIntegers) {
@@ -19,12 +19,12 @@ TEST(KeyTextTest, FormatsTextHexAndIntegers) {
       {"30783431ff7f01", "0x30783431,32767,1"},
       {"00000000000000", "0x00000000,0,0"},
   };
-  const RecordLayout layout = make_layout();
+  const sort::RecordLayout layout = make_layout();
   for (const auto& [record_hex, expected] : test_cases) {
     const std::string record = absl::HexStringToBytes(record_hex);
     const std::string key =
         layout.get_normalized_key(reinterpret_cast<const std::byte*>(record.data()));
-    EXPECT_EQ(format_key(layout, key), expected);
+    EXPECT_EQ(sort::format_key(layout, key), expected);
   }
 }
 
@@ -38,7 +38,8 @@ TEST(KeyTextTest, ParsesPrefixes) {
       {"abcd, 1, 1", "616263648001fe"},
   };
   for (const auto& [text, expected_hex] : test_cases) {
-    EXPECT_EQ(absl::BytesToHexString(parse_key_prefix(make_layout(), text).value()), expected_hex);
+    EXPECT_EQ(absl::BytesToHexString(sort::parse_key_prefix(make_layout(), text).value()),
+              expected_hex);
   }
 }
 
@@ -52,7 +53,7 @@ TEST(KeyTextTest, RefusesInvalidValuesWithCause) {
       {"a,0,256", "0 to 255"},         {"a,0,0,0", "value_count=4"},
   };
   for (const auto& [text, expected_message] : test_cases) {
-    const Status status = parse_key_prefix(make_layout(), text).status();
+    const Status status = sort::parse_key_prefix(make_layout(), text).status();
     EXPECT_EQ(status.code(), StatusCode::kInvalidArgument) << text;
     EXPECT_PRED_FORMAT2(testing::IsSubstring, expected_message, get_message(status));
   }
@@ -62,20 +63,20 @@ TEST(KeyTextTest, FormattedKeysParseToSameKey) {
   for (uint64_t seed = 0; seed < 2000; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     Random random(seed);
-    const RecordLayout layout = make_random_layout(random);
+    const sort::RecordLayout layout = make_random_layout(random);
     Bytes record = make_random_records(layout, 1, random);
     if (seed % 2 == 0) {
-      for (const KeyByte key_byte : layout.get_key_bytes()) {
+      for (const sort::KeyByte key_byte : layout.get_key_bytes()) {
         record[key_byte.record_offset] =
             std::byte{choose_value<uint8_t>(random, {0, '0', 'x', 'a', ' ', ','})};
       }
     }
     const std::string key = layout.get_normalized_key(record.data());
-    std::string parsed_key = parse_key_prefix(layout, format_key(layout, key)).value();
+    std::string parsed_key = sort::parse_key_prefix(layout, sort::format_key(layout, key)).value();
     parsed_key.resize(key.size(), layout.get_fields().back().descending ? '\xff' : '\0');
     ASSERT_EQ(parsed_key, key);
-    EXPECT_EQ(format_key_fields(layout, key).back(),
-              format_field(layout.get_fields().back(), record.data()));
+    EXPECT_EQ(sort::format_key_fields(layout, key).back(),
+              sort::format_field(layout.get_fields().back(), record.data()));
   }
 }
 

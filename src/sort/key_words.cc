@@ -5,7 +5,7 @@
 #include <set>
 #include <span>
 
-namespace rangesort {
+namespace rangesort::sort {
 
 KeyWord::KeyWord(const RecordLayout& layout, uint32_t key_offset, uint32_t size_bytes)
     : load_size_(std::min(layout.get_record_size(), 8U)) {
@@ -67,4 +67,4 @@ std::vector<KeyWord> make_key_words(const RecordLayout& layout, uint32_t word_si
   return words;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

@@ -8,7 +8,7 @@
 
 #include "sort/record_layout.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 
 // Up to 8 consecutive bytes of a normalized key.
 class KeyWord {
@@ -70,4 +70,4 @@ class KeyWord {
 // Divides the normalized key into words of `word_size_bytes` (at most 8); the last may be shorter.
 std::vector<KeyWord> make_key_words(const RecordLayout& layout, uint32_t word_size_bytes);
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

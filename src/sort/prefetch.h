@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 
-namespace rangesort {
+namespace rangesort::sort {
 
 // Fetches the first 128 bytes or so; the hardware prefetcher follows longer records. Volatile
 // assembly, because GCC removes calls to a function whose only effect is __builtin_prefetch.
@@ -14,4 +14,4 @@ inline void prefetch_record(const std::byte* record, size_t record_size) {
                : "r"(record), "r"(last_offset / 2), "r"(last_offset));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

@@ -4,7 +4,7 @@
 #include <array>
 #include <bit>
 
-namespace rangesort {
+namespace rangesort::sort {
 namespace {
 
 constexpr int kMaxDigitBits = 11;
@@ -74,4 +74,4 @@ void sort_entries(std::span<uint64_t> entries, uint64_t* temporary, int index_bi
   }
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

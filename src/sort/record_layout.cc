@@ -8,7 +8,7 @@
 #include <array>
 #include <bit>
 
-namespace rangesort {
+namespace rangesort::sort {
 namespace {
 
 // Indexed by FieldType.
@@ -149,4 +149,4 @@ int RecordLayout::compare_key(const std::byte* record, std::string_view key) con
          static_cast<int>(key_bytes_.size() < key.size());
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

@@ -8,7 +8,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 
 inline constexpr uint32_t kMaxRecordSize = 65536;
 inline constexpr uint32_t kMaxKeySize = 256;
@@ -73,4 +73,4 @@ class RecordLayout {
   std::vector<KeyByte> key_bytes_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

@@ -15,7 +15,8 @@ TEST(RecordLayoutTest, FormatsTypedSpecificationsCanonically) {
       {"744:256", "744:256"},
   };
   for (const auto& [specification, expected] : test_cases) {
-    EXPECT_EQ(RecordLayout::parse(specification, 1000).value().format_specification(), expected);
+    EXPECT_EQ(sort::RecordLayout::parse(specification, 1000).value().format_specification(),
+              expected);
   }
 }
 
@@ -49,7 +50,7 @@ TEST(RecordLayoutTest, RefusesInvalidSpecificationsWithCause) {
   for (const TestCase& test_case : test_cases) {
     SCOPED_TRACE(test_case.specification);
     const Status status =
-        RecordLayout::parse(test_case.specification, test_case.record_size).status();
+        sort::RecordLayout::parse(test_case.specification, test_case.record_size).status();
     EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
     EXPECT_PRED_FORMAT2(testing::IsSubstring, test_case.expected_message, get_message(status));
   }
@@ -64,7 +65,7 @@ TEST(RecordLayoutTest, NormalizesEveryType) {
       {"int-le:desc", "\x8d\xfe"},
   };
   for (const auto& [type, expected] : test_cases) {
-    EXPECT_EQ(RecordLayout::parse("0:2:" + type, 2).value().get_normalized_key(record.data()),
+    EXPECT_EQ(sort::RecordLayout::parse("0:2:" + type, 2).value().get_normalized_key(record.data()),
               expected)
         << type;
   }
@@ -74,7 +75,7 @@ TEST(RecordLayoutTest, NormalizedKeysCompareAsFieldValues) {
   for (uint64_t seed = 0; seed < 500; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     Random random(seed);
-    const RecordLayout layout = make_random_layout(random);
+    const sort::RecordLayout layout = make_random_layout(random);
     const Bytes records = make_random_records(layout, 20, random);
     const std::string first_key = layout.get_normalized_key(records.data());
     for (size_t offset = 0; offset < records.size(); offset += layout.get_record_size()) {

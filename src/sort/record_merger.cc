@@ -13,7 +13,7 @@
 #include "sort/batch_merger.h"
 #include "sort/key_words.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 namespace {
 
 constexpr uint32_t kColumnBytes = 7;
@@ -184,4 +184,4 @@ std::unique_ptr<RecordSource> make_record_merger(const RecordLayout& layout, siz
   return std::make_unique<RecordMerger>(layout, std::vector<Input>(input_count), std::move(refill));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

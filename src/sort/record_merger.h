@@ -9,7 +9,7 @@
 #include "sort/record_layout.h"
 #include "sort/record_source.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 
 // Returns the next sorted records of input `input_index`, or an empty span at its end. They must
 // stay valid until the next call for the same input.
@@ -28,4 +28,4 @@ std::unique_ptr<RecordSource> make_record_merger(const RecordLayout& layout,
 std::unique_ptr<RecordSource> make_record_merger(const RecordLayout& layout, size_t input_count,
                                                  RefillFunction refill);
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

@@ -10,7 +10,7 @@ namespace rangesort::test_records {
 namespace {
 
 // Divides `records` at random positions and sorts each part.
-std::vector<Bytes> make_sorted_inputs(const RecordLayout& layout,
+std::vector<Bytes> make_sorted_inputs(const sort::RecordLayout& layout,
                                       std::span<const std::byte> records, size_t input_count,
                                       Random& random) {
   const size_t record_size = layout.get_record_size();
@@ -30,7 +30,7 @@ std::vector<Bytes> make_sorted_inputs(const RecordLayout& layout,
 TEST(RecordMergerTest, MatchesStableSortWithSlicesBatchesAndRefills) {
   for (uint64_t seed = 0; seed < 500; ++seed) {
     Random random(seed);
-    const RecordLayout layout = make_random_layout(random);
+    const sort::RecordLayout layout = make_random_layout(random);
     SCOPED_TRACE(fmt::format("seed={} key={}", seed, layout.format_specification()));
     const size_t record_size = layout.get_record_size();
     const Bytes records =
@@ -40,15 +40,15 @@ TEST(RecordMergerTest, MatchesStableSortWithSlicesBatchesAndRefills) {
     const Bytes expected = sort_with_stable_sort(layout, records);
 
     std::vector<std::span<const std::byte>> slices(inputs.begin(), inputs.end());
-    EXPECT_TRUE(read_all_records(*make_record_merger(layout, slices), record_size, random) ==
+    EXPECT_TRUE(read_all_records(*sort::make_record_merger(layout, slices), record_size, random) ==
                 expected);
 
     Bytes workspace(kMiB);
-    EXPECT_TRUE(read_all_records(*make_record_merger(layout, slices, workspace), record_size,
+    EXPECT_TRUE(read_all_records(*sort::make_record_merger(layout, slices, workspace), record_size,
                                  random) == expected);
     const size_t batch_capacity = 1 + records.size() / record_size / (1 + random() % 12);
     workspace = Bytes(batch_capacity * kSortBytesPerRecord);
-    EXPECT_TRUE(read_all_records(*make_batch_merger(layout, slices, workspace), record_size,
+    EXPECT_TRUE(read_all_records(*sort::make_batch_merger(layout, slices, workspace), record_size,
                                  random) == expected);
 
     // Each refill overwrites the previous part, as a block buffer does.
@@ -60,14 +60,14 @@ TEST(RecordMergerTest, MatchesStableSortWithSlicesBatchesAndRefills) {
       slices[index] = slices[index].subspan(size);
       return std::span<const std::byte>(buffers[index]);
     };
-    const auto merger = make_record_merger(layout, input_count, refill);
+    const auto merger = sort::make_record_merger(layout, input_count, refill);
     EXPECT_TRUE(read_all_records(*merger, record_size, random) == expected);
   }
 }
 
 TEST(RecordMergerTest, YieldsNothingWithoutInputs) {
   Bytes output(8);
-  const auto merger = make_record_merger(RecordLayout::parse("0:1", 1).value(), {});
+  const auto merger = sort::make_record_merger(sort::RecordLayout::parse("0:1", 1).value(), {});
   EXPECT_EQ(merger->read_records(output).value(), 0);
 }
 
@@ -75,12 +75,12 @@ TEST(RecordMergerTest, ReturnsErrorOfAnyRefill) {
   const Bytes part(3);
   for (int failing_call = 0; failing_call < 4; ++failing_call) {
     int call_count = 0;
-    const auto merger = make_record_merger(RecordLayout::parse("0:1", 1).value(), 2,
-                                           [&](size_t) -> Result<std::span<const std::byte>> {
-                                             if (call_count++ == failing_call)
-                                               return absl::DataLossError("corrupt block");
-                                             return std::span(part);
-                                           });
+    const auto merger = sort::make_record_merger(sort::RecordLayout::parse("0:1", 1).value(), 2,
+                                                 [&](size_t) -> Result<std::span<const std::byte>> {
+                                                   if (call_count++ == failing_call)
+                                                     return absl::DataLossError("corrupt block");
+                                                   return std::span(part);
+                                                 });
     Bytes output(100);
     EXPECT_EQ(merger->read_records(output).status(), absl::DataLossError("corrupt block"));
   }

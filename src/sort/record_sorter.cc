@@ -18,7 +18,7 @@
 #include "sort/prefetch.h"
 #include "sort/radix_sort.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 namespace {
 
 static_assert(kSortBytesPerRecord == 2 * sizeof(uint64_t));
@@ -250,4 +250,4 @@ std::unique_ptr<RecordSource> make_slice_sorter(const RecordLayout& layout,
   return std::make_unique<RecordSorter>(layout, slices, workspace);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

@@ -7,7 +7,7 @@
 #include "sort/record_layout.h"
 #include "sort/record_source.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 
 // Returns a source that yields `records` in stable key order and never fails. The sort is
 // incremental: read_records sorts as much as it needs, so that it gathers cached records.
@@ -24,4 +24,4 @@ std::unique_ptr<RecordSource> make_slice_sorter(const RecordLayout& layout,
                                                 std::span<const std::span<const std::byte>> slices,
                                                 std::span<std::byte> workspace);
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

@@ -9,9 +9,9 @@
 namespace rangesort::test_records {
 namespace {
 
-void expect_stable_order(const RecordLayout& layout, const Bytes& records, Random& random) {
+void expect_stable_order(const sort::RecordLayout& layout, const Bytes& records, Random& random) {
   Bytes workspace(records.size() / layout.get_record_size() * kSortBytesPerRecord);
-  const auto sorter = make_record_sorter(layout, records, workspace);
+  const auto sorter = sort::make_record_sorter(layout, records, workspace);
   EXPECT_TRUE(read_all_records(*sorter, layout.get_record_size(), random) ==
               sort_with_stable_sort(layout, records))
       << "key=" << layout.format_specification() << " record_size=" << layout.get_record_size();
@@ -21,15 +21,16 @@ TEST(RecordSorterTest, MatchesStableSort) {
   for (uint64_t seed = 0; seed < 600; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     Random random(seed);
-    const RecordLayout layout = make_random_layout(random);
+    const sort::RecordLayout layout = make_random_layout(random);
     const size_t record_count = choose_record_count(layout, 10000, random);
     expect_stable_order(layout, make_random_records(layout, record_count, random), random);
   }
 }
 
 TEST(RecordSorterTest, SortsLargeRandomSortedAndReversedInput) {
-  const RecordLayout layout = RecordLayout::parse("0:12,12:4:int-le", 20).value();
-  const RecordLayout reversed = RecordLayout::parse("0:12:desc,12:4:int-le:desc", 20).value();
+  const sort::RecordLayout layout = sort::RecordLayout::parse("0:12,12:4:int-le", 20).value();
+  const sort::RecordLayout reversed =
+      sort::RecordLayout::parse("0:12:desc,12:4:int-le:desc", 20).value();
   for (uint64_t seed = 0; seed < 6; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     Random random(seed);
@@ -41,7 +42,7 @@ TEST(RecordSorterTest, SortsLargeRandomSortedAndReversedInput) {
 }
 
 TEST(RecordSorterTest, FindsOneDifferingBitAtEveryKeyPosition) {
-  const RecordLayout layout = RecordLayout::parse("0:70", 72).value();
+  const sort::RecordLayout layout = sort::RecordLayout::parse("0:70", 72).value();
   Random random(1);
   for (size_t bit = 0; bit < size_t{70} * 8; ++bit) {
     SCOPED_TRACE(fmt::format("bit={}", bit));
@@ -65,11 +66,11 @@ TEST(ExtractBitsTest, BothImplementationsMatchDefinition) {
     for (int bit = 63; bit >= 0; --bit) {
       if ((mask >> bit & 1) != 0) expected = expected << 1 | (value >> bit & 1);
     }
-    ASSERT_EQ(extract_bits(value, mask), expected);
-    ASSERT_EQ(extract_bits_portably(value, mask), expected);
+    ASSERT_EQ(sort::extract_bits(value, mask), expected);
+    ASSERT_EQ(sort::extract_bits_portably(value, mask), expected);
     const uint64_t unused_bits = mask == UINT64_MAX ? 0 : random() << std::popcount(mask);
-    ASSERT_EQ(deposit_bits(expected | unused_bits, mask), value & mask);
-    ASSERT_EQ(deposit_bits_portably(expected | unused_bits, mask), value & mask);
+    ASSERT_EQ(sort::deposit_bits(expected | unused_bits, mask), value & mask);
+    ASSERT_EQ(sort::deposit_bits_portably(expected | unused_bits, mask), value & mask);
   }
 }
 

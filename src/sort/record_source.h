@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::sort {
 
 // A sequence of records. Not thread-safe.
 class RecordSource {
@@ -17,4 +17,4 @@ class RecordSource {
   virtual Result<size_t> read_records(std::span<std::byte> output) = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::sort

@@ -23,7 +23,7 @@ T choose_value(Random& random, std::initializer_list<T> values) {
   return values.begin()[random() % values.size()];
 }
 
-inline RecordLayout make_random_layout(Random& random) {
+inline sort::RecordLayout make_random_layout(Random& random) {
   const auto record_size =
       choose_value<uint32_t>(random, {1, 2, 3, 7, 8, 9, 16, 37, 100, 100, 100, 300, 4096, 65536});
   std::string specification;
@@ -31,7 +31,7 @@ inline RecordLayout make_random_layout(Random& random) {
   for (auto count = choose_value(random, {1, 1, 2, 3, 16}); count > 0 && key_size < 240; --count) {
     const std::string type =
         choose_value(random, {"bytes", "bytes", "uint-be", "uint-le", "int-be", "int-le"});
-    const uint32_t max_length = std::min(record_size, kMaxKeySize - key_size);
+    const uint32_t max_length = std::min(record_size, sort::kMaxKeySize - key_size);
     uint32_t length = type == "bytes" ? 1 + random() % max_length : 1U << random() % 4;
     while (length > max_length) length /= 2;
     key_size += length;
@@ -39,11 +39,12 @@ inline RecordLayout make_random_layout(Random& random) {
                                  random() % (record_size - length + 1), length, type,
                                  random() % 3 ? "" : ":desc");
   }
-  return RecordLayout::parse(specification, record_size).value();
+  return sort::RecordLayout::parse(specification, record_size).value();
 }
 
-inline int compare_field(const KeyField& field, const std::byte* left, const std::byte* right) {
-  if (field.type == FieldType::kBytes) return std::memcmp(left, right, field.length);
+inline int compare_field(const sort::KeyField& field, const std::byte* left,
+                         const std::byte* right) {
+  if (field.type == sort::FieldType::kBytes) return std::memcmp(left, right, field.length);
   const auto decode_integer = [&field](const std::byte* bytes) {
     __int128 value = 0;
     for (uint32_t index = 0; index < field.length; ++index) {
@@ -58,16 +59,17 @@ inline int compare_field(const KeyField& field, const std::byte* left, const std
   return static_cast<int>(difference > 0) - static_cast<int>(difference < 0);
 }
 
-inline int compare_records(const RecordLayout& layout, const std::byte* left,
+inline int compare_records(const sort::RecordLayout& layout, const std::byte* left,
                            const std::byte* right) {
-  for (const KeyField& field : layout.get_fields()) {
+  for (const sort::KeyField& field : layout.get_fields()) {
     const int order = compare_field(field, left + field.offset, right + field.offset);
     if (order != 0) return field.descending ? -order : order;
   }
   return 0;
 }
 
-inline Bytes sort_with_stable_sort(const RecordLayout& layout, std::span<const std::byte> records) {
+inline Bytes sort_with_stable_sort(const sort::RecordLayout& layout,
+                                   std::span<const std::byte> records) {
   const size_t record_size = layout.get_record_size();
   std::vector<const std::byte*> pointers;
   for (size_t offset = 0; offset < records.size(); offset += record_size) {
@@ -84,9 +86,10 @@ inline Bytes sort_with_stable_sort(const RecordLayout& layout, std::span<const s
 
 // Each key is an earlier one with a random suffix replaced, so keys share prefixes of any length.
 // The seed decides how often keys repeat, which bits vary, and how often one other bit does.
-inline Bytes make_random_records(const RecordLayout& layout, size_t record_count, Random& random) {
+inline Bytes make_random_records(const sort::RecordLayout& layout, size_t record_count,
+                                 Random& random) {
   const size_t record_size = layout.get_record_size();
-  const std::vector<KeyByte>& key_bytes = layout.get_key_bytes();
+  const std::vector<sort::KeyByte>& key_bytes = layout.get_key_bytes();
   const auto repeat_percent = choose_value<size_t>(random, {0, 0, 50, 95, 100});
   const auto parent_count = choose_value<size_t>(random, {1, 5, SIZE_MAX});
   const auto outlier_period = choose_value<size_t>(random, {50, 3000, SIZE_MAX});
@@ -119,13 +122,14 @@ inline Bytes make_random_records(const RecordLayout& layout, size_t record_count
 }
 
 // Returns a count from 0 to `max_count`, of records that fit in 2 MB.
-inline size_t choose_record_count(const RecordLayout& layout, size_t max_count, Random& random) {
+inline size_t choose_record_count(const sort::RecordLayout& layout, size_t max_count,
+                                  Random& random) {
   const auto limit = choose_value<size_t>(random, {6, 300, max_count, max_count});
   return random() % (std::min<size_t>(limit, 2'000'000 / layout.get_record_size()) + 1);
 }
 
 // Reads all of `source` through buffers of random sizes.
-inline Bytes read_all_records(RecordSource& source, size_t record_size, Random& random) {
+inline Bytes read_all_records(sort::RecordSource& source, size_t record_size, Random& random) {
   Bytes records;
   while (true) {
     const size_t capacity =

@@ -11,7 +11,7 @@
 #include "base/random_id.h"
 #include "storage/retry_status.h"
 
-namespace rangesort {
+namespace rangesort::state_log {
 namespace {
 
 using namespace std::chrono_literals;
@@ -116,7 +116,7 @@ LogProgress LogDriver::take_progress() {
   progress.confirmation = completed_confirmation_;
   if (progress.append_error.ok() && write_start_time_ &&
       Clock::now() - *write_start_time_ > kLateWriteThreshold) {
-    const std::string cause = get_storage_retry_error();
+    const std::string cause = storage::get_storage_retry_error();
     progress.append_error =
         make_error(StatusCode::kUnavailable, "a write has not finished within {} s{}{}",
                    kLateWriteThreshold.count(), cause.empty() ? "" : ": ", cause);
@@ -298,4 +298,4 @@ bool LogDriver::sleep_until(Clock::time_point deadline) {
   return !condition_.wait_until(lock, deadline, [&] { return is_stop_requested_; });
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::state_log

@@ -12,11 +12,11 @@
 #include <string>
 #include <vector>
 
-#include "base/status.h"
 #include "base/background_threads.h"
+#include "base/status.h"
 #include "state_log/state_log.h"
 
-namespace rangesort {
+namespace rangesort::state_log {
 
 struct LogDriverOptions {
   bool standby = false;  // Otherwise the driver starts by taking over.
@@ -105,4 +105,4 @@ class LogDriver {
   bool is_stop_requested_ = false;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::state_log

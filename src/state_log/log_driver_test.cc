@@ -7,11 +7,11 @@
 
 #include "storage/memory_storage.h"
 
-namespace rangesort {
+namespace rangesort::state_log {
 namespace {
 
 using namespace std::chrono_literals;
-using Operation = MemoryStorage::Operation;
+using Operation = storage::MemoryStorage::Operation;
 
 // Only bounds a hang.
 constexpr auto kTimeout = 60s;
@@ -28,7 +28,7 @@ bool wait_until(const std::function<bool()>& condition) {
 // A LogDriver with short intervals on a thread of its own.
 class RunningDriver {
  public:
-  RunningDriver(Storage& storage, bool standby)
+  RunningDriver(storage::Storage& storage, bool standby)
       : driver_(StateLog(&storage, "s3://bucket/state"),
                 {.standby = standby,
                  .lease_interval = 2ms,
@@ -64,7 +64,7 @@ class RunningDriver {
 };
 
 TEST(LogDriverTest, ReportsOutageAndThenWritesRecordOnce) {
-  MemoryStorage storage;
+  storage::MemoryStorage storage;
   std::atomic<bool> is_failing = false;
   storage.after_operation = [&](Operation, const std::string&) {
     return is_failing ? absl::UnavailableError("reply lost") : Status();
@@ -88,7 +88,7 @@ TEST(LogDriverTest, ReportsOutageAndThenWritesRecordOnce) {
 
 TEST(LogDriverTest, LeadershipStabilizesIfWritesExceedTakeoverTimeout) {
   constexpr uint64_t kStableAppendCount = 30;
-  MemoryStorage storage;
+  storage::MemoryStorage storage;
   storage.before_operation = [](Operation operation, const std::string&) {
     if (operation == Operation::kCreateIfAbsent) std::this_thread::sleep_for(30ms);
     return Status();
@@ -116,4 +116,4 @@ TEST(LogDriverTest, LeadershipStabilizesIfWritesExceedTakeoverTimeout) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::state_log

@@ -14,12 +14,12 @@
 #include <set>
 #include <utility>
 
-#include "state_log/state_log_format.h"
 #include "proto/persistent_state.h"
+#include "state_log/state_log_format.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::state_log {
 namespace {
 
 constexpr std::string_view kSegmentSuffix = ".segment";
@@ -32,16 +32,17 @@ constexpr int kMaxTakeoverAttemptCount = 64;
 
 std::string get_file_url(const std::string& directory_url, uint64_t number,
                          std::string_view suffix) {
-  return join_url(directory_url, fmt::format("{:0{}}{}", number, kNumberDigitCount, suffix));
+  return storage::join_url(directory_url,
+                           fmt::format("{:0{}}{}", number, kNumberDigitCount, suffix));
 }
 
 // Returns the numbers of the log's files with `suffix`. Other files are ignored.
-std::set<uint64_t> find_numbers(const std::vector<FileInfo>& files,
+std::set<uint64_t> find_numbers(const std::vector<storage::FileInfo>& files,
                                 const std::string& directory_url, std::string_view suffix) {
   std::set<uint64_t> numbers;
-  for (const FileInfo& file : files) {
+  for (const storage::FileInfo& file : files) {
     uint64_t number = 0;
-    if (absl::SimpleAtoi(get_base_name(file.url).substr(0, kNumberDigitCount), &number) &&
+    if (absl::SimpleAtoi(storage::get_base_name(file.url).substr(0, kNumberDigitCount), &number) &&
         file.url == get_file_url(directory_url, number, suffix)) {
       numbers.insert(number);
     }
@@ -75,7 +76,8 @@ Status LogCompaction::compact_log() const {
   Status status = storage->create_if_absent(
       get_file_url(directory_url, segment_number, kSnapshotSuffix), snapshot);
   if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
-  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, storage->list_files(directory_url));
+  RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
+                      storage->list_files(directory_url));
   const auto delete_below = [&](uint64_t limit, std::string_view suffix) -> Status {
     for (const uint64_t number : find_numbers(files, directory_url, suffix)) {
       if (number >= limit) break;
@@ -91,7 +93,7 @@ Status LogCompaction::compact_log() const {
   return delete_below(epoch, kTakeoverSuffix);
 }
 
-StateLog::StateLog(Storage* storage, std::string directory_url, StateLogOptions options)
+StateLog::StateLog(storage::Storage* storage, std::string directory_url, StateLogOptions options)
     : storage_(storage), directory_url_(std::move(directory_url)), options_(options) {}
 
 Result<bool> StateLog::read_new_segments() {
@@ -129,9 +131,9 @@ Status StateLog::take_over(const std::string& epoch_id, uint64_t minimum_epoch) 
       return {};
     }
   }
-  return make_storage_error(StatusCode::kUnavailable, directory_url_,
-                            "takeover lost to other appends in attempt_count={} attempts",
-                            kMaxTakeoverAttemptCount);
+  return storage::make_storage_error(StatusCode::kUnavailable, directory_url_,
+                                     "takeover lost to other appends in attempt_count={} attempts",
+                                     kMaxTakeoverAttemptCount);
 }
 
 Status StateLog::append_records(std::vector<proto::LogRecord> records) {
@@ -161,7 +163,8 @@ std::optional<LogCompaction> StateLog::take_compaction() {
 }
 
 Result<StateLog::Listing> StateLog::list_log() {
-  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, storage_->list_files(directory_url_));
+  RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
+                      storage_->list_files(directory_url_));
   return Listing{find_numbers(files, directory_url_, kSegmentSuffix),
                  get_highest_number(find_numbers(files, directory_url_, kSnapshotSuffix))};
 }
@@ -178,13 +181,14 @@ Status StateLog::replay_log(bool verify_head) {
     RS_ASSIGN_OR_RETURN(listing, list_log());
     if (attempt_count > 0 && listing.snapshot_number == old_snapshot_number) {
       if (absl::IsDataLoss(status)) return status;
-      return make_storage_error(StatusCode::kDataLoss, get_attached_path(status),
-                                "corrupt state log: the file is missing");
+      return storage::make_storage_error(StatusCode::kDataLoss, get_attached_path(status),
+                                         "corrupt state log: the file is missing");
     }
   }
-  return make_storage_error(StatusCode::kUnavailable, directory_url_,
-                            "the state log was compacted during each of attempt_count={} replays",
-                            kMaxReplayAttemptCount);
+  return storage::make_storage_error(
+      StatusCode::kUnavailable, directory_url_,
+      "the state log was compacted during each of attempt_count={} replays",
+      kMaxReplayAttemptCount);
 }
 
 Status StateLog::replay_listing(const Listing& listing, bool verify_head) {
@@ -200,8 +204,9 @@ Status StateLog::replay_listing(const Listing& listing, bool verify_head) {
     RS_ASSIGN_OR_RETURN(const std::string content, storage_->read_file(url, kMaxFileBytes));
     RS_ASSIGN_OR_RETURN(head_, decode_log_segment(content, url));
     if (head_.number() != snapshot_number_) {
-      return make_storage_error(StatusCode::kDataLoss, url,
-                                "corrupt state log: the snapshot has number={}", head_.number());
+      return storage::make_storage_error(StatusCode::kDataLoss, url,
+                                         "corrupt state log: the snapshot has number={}",
+                                         head_.number());
     }
   }
 
@@ -222,7 +227,7 @@ Status StateLog::replay_listing(const Listing& listing, bool verify_head) {
     if (rereads_head && get_segment_checksum(contents[index]) == head_.previous_checksum()) break;
     if (rereads_head || segment.number() != head_.number() + 1 ||
         segment.previous_checksum() != head_.previous_checksum()) {
-      return make_storage_error(
+      return storage::make_storage_error(
           StatusCode::kDataLoss, urls[index],
           "corrupt state log: number={} log_id={} does not follow number={} log_id={}",
           segment.number(), segment.log_id(), head_.number(), head_.log_id());
@@ -241,7 +246,7 @@ void StateLog::apply_segment(const proto::LogSegment& segment, std::string_view 
   head_.set_previous_checksum(get_segment_checksum(content));
   if (segment.starts_epoch()) head_.add_epoch_segment_numbers(segment.number());
   for (const proto::LogRecord& record : segment.records()) {
-    apply_log_record(record, *head_.mutable_state());
+    proto::apply_log_record(record, *head_.mutable_state());
   }
 }
 
@@ -274,7 +279,7 @@ Status StateLog::write_segment(const PendingSegment& pending) {
     const Result<std::string> existing = storage_->read_file(url, kMaxFileBytes);
     if (!existing.ok() && !absl::IsNotFound(existing.status())) return existing.status();
     if (existing.ok() && *existing == pending.content) return {};
-    return make_storage_error(StatusCode::kAborted, url, "fenced by another coordinator");
+    return storage::make_storage_error(StatusCode::kAborted, url, "fenced by another coordinator");
   }
   return status;
 }
@@ -285,17 +290,18 @@ Status StateLog::check_takeover_request() {
           .status();
   if (absl::IsNotFound(status)) return {};
   RS_RETURN_IF_ERROR(status);
-  return make_storage_error(StatusCode::kAborted, directory_url_,
-                            "fenced by a takeover request for epoch={}", head_.epoch());
+  return storage::make_storage_error(StatusCode::kAborted, directory_url_,
+                                     "fenced by a takeover request for epoch={}", head_.epoch());
 }
 
 // A directory that reappears may hold this log, as after a remount, or a new one of a standby.
 Status StateLog::check_own_epoch_segment() {
   RS_ASSIGN_OR_RETURN(const Listing listing, list_log());
   if (listing.segment_numbers.empty()) {
-    return make_storage_error(StatusCode::kNotFound, directory_url_,
-                              "the state log is absent: restore the directory, or restart the "
-                              "coordinator to start an empty log");
+    return storage::make_storage_error(
+        StatusCode::kNotFound, directory_url_,
+        "the state log is absent: restore the directory, or restart the "
+        "coordinator to start an empty log");
   }
   const uint64_t number = *head_.epoch_segment_numbers().rbegin();
   if (listing.segment_numbers.contains(number)) {
@@ -304,7 +310,8 @@ Status StateLog::check_own_epoch_segment() {
     RS_ASSIGN_OR_RETURN(const proto::LogSegment segment, decode_log_segment(content, url));
     if (segment.epoch_id() == head_.epoch_id()) return {};
   }
-  return make_storage_error(StatusCode::kAborted, directory_url_, "fenced by another state log");
+  return storage::make_storage_error(StatusCode::kAborted, directory_url_,
+                                     "fenced by another state log");
 }
 
 Status StateLog::write_queued_records() {
@@ -332,7 +339,8 @@ Status StateLog::write_queued_records() {
 
 Status StateLog::check_leadership() const {
   if (is_leader_) return {};
-  return make_storage_error(StatusCode::kAborted, directory_url_, "this coordinator is a standby");
+  return storage::make_storage_error(StatusCode::kAborted, directory_url_,
+                                     "this coordinator is a standby");
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::state_log

@@ -11,7 +11,7 @@
 #include "proto/state_log.pb.h"
 #include "storage/storage.h"
 
-namespace rangesort {
+namespace rangesort::state_log {
 
 struct StateLogOptions {
   // Segments between snapshots, which bounds what a restarted coordinator reads.
@@ -29,7 +29,7 @@ inline bool is_fenced(const Status& status) { return status.code() == StatusCode
 struct LogCompaction {
   Status compact_log() const;
 
-  Storage* storage;
+  storage::Storage* storage;
   std::string directory_url;
   uint64_t segment_number;
   uint64_t epoch;
@@ -42,7 +42,7 @@ struct LogCompaction {
 // kFailedPrecondition that the log has an unsupported format version; both are fatal.
 class StateLog {
  public:
-  StateLog(Storage* storage, std::string directory_url, StateLogOptions options = {});
+  StateLog(storage::Storage* storage, std::string directory_url, StateLogOptions options = {});
 
   // For a standby: replays new segments, and returns whether there were any (leases included).
   // Costs one listing if there were none. Writes nothing.
@@ -93,7 +93,7 @@ class StateLog {
   Status write_queued_records();
   Status check_leadership() const;
 
-  Storage* storage_;
+  storage::Storage* storage_;
   std::string directory_url_;
   StateLogOptions options_;
   proto::LogSegment head_;  // A snapshot at the last segment.
@@ -104,4 +104,4 @@ class StateLog {
   std::vector<proto::LogRecord> queued_records_;   // They follow pending_segment_.
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::state_log

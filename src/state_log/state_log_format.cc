@@ -8,7 +8,7 @@
 
 #include "storage/storage_errors.h"
 
-namespace rangesort {
+namespace rangesort::state_log {
 namespace {
 
 constexpr std::array<char, 4> kMagic = {'R', 'S', 'L', 'G'};
@@ -42,29 +42,30 @@ std::string encode_log_segment(const proto::LogSegment& segment) {
 
 Result<proto::LogSegment> decode_log_segment(std::string_view content, std::string_view url) {
   if (content.size() < sizeof(Header) || read_header(content).magic != kMagic) {
-    return make_storage_error(StatusCode::kDataLoss, url,
-                              "corrupt state log: no valid header in size_bytes={}",
-                              content.size());
+    return storage::make_storage_error(StatusCode::kDataLoss, url,
+                                       "corrupt state log: no valid header in size_bytes={}",
+                                       content.size());
   }
   const Header header = read_header(content);
   if (header.format_version != kStateLogFormatVersion) {
-    return make_storage_error(StatusCode::kFailedPrecondition, url,
-                              "state log has format_version={}, expected {}", header.format_version,
-                              kStateLogFormatVersion);
+    return storage::make_storage_error(StatusCode::kFailedPrecondition, url,
+                                       "state log has format_version={}, expected {}",
+                                       header.format_version, kStateLogFormatVersion);
   }
   const uint64_t checksum = compute_checksum(content);
   if (checksum != header.checksum) {
-    return make_storage_error(StatusCode::kDataLoss, url,
-                              "corrupt state log: checksum={:016x}, expected {:016x}", checksum,
-                              header.checksum);
+    return storage::make_storage_error(StatusCode::kDataLoss, url,
+                                       "corrupt state log: checksum={:016x}, expected {:016x}",
+                                       checksum, header.checksum);
   }
   proto::LogSegment segment;
   if (!segment.ParseFromArray(content.data() + sizeof(Header), content.size() - sizeof(Header))) {
-    return make_storage_error(StatusCode::kDataLoss, url, "corrupt state log: invalid payload");
+    return storage::make_storage_error(StatusCode::kDataLoss, url,
+                                       "corrupt state log: invalid payload");
   }
   return segment;
 }
 
 uint64_t get_segment_checksum(std::string_view content) { return read_header(content).checksum; }
 
-}  // namespace rangesort
+}  // namespace rangesort::state_log

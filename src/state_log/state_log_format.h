@@ -9,7 +9,7 @@
 #include "base/status.h"
 #include "proto/state_log.pb.h"
 
-namespace rangesort {
+namespace rangesort::state_log {
 
 inline constexpr uint32_t kStateLogFormatVersion = 1;
 
@@ -21,4 +21,4 @@ Result<proto::LogSegment> decode_log_segment(std::string_view content, std::stri
 // Requires: `content` is a valid encoding.
 uint64_t get_segment_checksum(std::string_view content);
 
-}  // namespace rangesort
+}  // namespace rangesort::state_log

@@ -4,7 +4,7 @@
 
 #include "storage/memory_storage.h"
 
-namespace rangesort {
+namespace rangesort::state_log {
 namespace {
 
 using Names = std::vector<std::string>;
@@ -55,7 +55,7 @@ struct LogDirectory {
     return remaining_step_count < 0;
   }
 
-  MemoryStorage storage;
+  storage::MemoryStorage storage;
   Names confirmed_names;
   int remaining_step_count = 0;
 };
@@ -184,7 +184,7 @@ TEST(StateLogTest, DetectsEveryCorruptByteTruncationAndGap) {
   LogDirectory directory;
   StateLog leader = directory.start_leader("first");
   directory.append_and_compact(leader, 5);
-  const MemoryStorage::Files files = directory.storage.get_files();
+  const storage::MemoryStorage::Files files = directory.storage.get_files();
   const auto take_over = [&] { return directory.open_log().take_over("second"); };
   for (const std::string_view name : {"4.snapshot", "5.segment", "6.segment"}) {
     const std::string url = fmt::format("/state/{:019}{}", 0, name);
@@ -206,4 +206,4 @@ TEST(StateLogTest, DetectsEveryCorruptByteTruncationAndGap) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::state_log

@@ -8,13 +8,13 @@
 #include <random>
 
 #include "base/aligned_buffer.h"
-#include "base/sizes.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "base/sizes.h"
 #include "storage/memory_storage.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 using Paths = std::vector<std::string>;
@@ -259,4 +259,4 @@ INSTANTIATE_TEST_SUITE_P(BackEnds, StorageTest, testing::ValuesIn(list_back_ends
                          [](const auto& test) { return test.param; });
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -7,7 +7,7 @@
 #include "base/aligned_buffer.h"
 #include "base/parallel.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 FileInfo make_file_info(const proto::InputFile& file) {
   return {file.url(), file.size_bytes(), file.version()};
@@ -78,4 +78,4 @@ Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<
   });
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

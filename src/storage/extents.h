@@ -10,7 +10,7 @@
 #include "proto/job.pb.h"
 #include "storage/storage.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 using ExtentList = google::protobuf::RepeatedPtrField<proto::Extent>;
 
@@ -37,4 +37,4 @@ uint64_t get_total_bytes(const ExtentList& extents);
 // Requires: offset_bytes + buffer.size() <= get_total_bytes(extents).
 Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<std::byte> buffer);
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -7,7 +7,7 @@
 #include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/parser.hpp>
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 namespace http = boost::beast::http;
@@ -142,7 +142,8 @@ std::string HttpClientResponse::get_header(const std::string& name) const {
   return entry == headers.end() ? "" : entry->second;
 }
 
-Result<HttpClientResponse> HttpClient::send_request(const Address& address, std::string_view target,
+Result<HttpClientResponse> HttpClient::send_request(const net::Address& address,
+                                                    std::string_view target,
                                                     const HttpClientRequest& request,
                                                     std::chrono::milliseconds timeout) {
   RS_ASSIGN_OR_RETURN(HttpStream stream, acquire_stream(address, timeout));
@@ -165,7 +166,7 @@ Result<HttpClientResponse> HttpClient::send_request(const Address& address, std:
   return response;
 }
 
-Result<HttpStream> HttpClient::acquire_stream(const Address& address,
+Result<HttpStream> HttpClient::acquire_stream(const net::Address& address,
                                               std::chrono::milliseconds timeout) {
   std::unique_lock lock(mutex_);
   for (auto entry = idle_connections_.begin(); entry != idle_connections_.end();) {
@@ -184,11 +185,11 @@ Result<HttpStream> HttpClient::acquire_stream(const Address& address,
   return HttpStream::connect(address, certificates_, timeout);
 }
 
-void HttpClient::release_stream(const Address& address, HttpStream stream) {
+void HttpClient::release_stream(const net::Address& address, HttpStream stream) {
   const std::lock_guard lock(mutex_);
   idle_connections_.push_front(
       {address, std::move(stream), std::chrono::steady_clock::now() + kIdleTimeout});
   if (idle_connections_.size() > kMaxIdleConnectionCount) idle_connections_.pop_back();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -13,7 +13,7 @@
 #include "base/sizes.h"
 #include "storage/http_stream.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 using HttpHeaders = std::map<std::string, std::string>;  // Names are in lower case.
 
@@ -51,23 +51,23 @@ class HttpClient {
   explicit HttpClient(CertificateStore certificates) : certificates_(std::move(certificates)) {}
 
   // Sends `request` once. Errors and `timeout` are as in HttpStream.
-  Result<HttpClientResponse> send_request(const Address& address, std::string_view target,
+  Result<HttpClientResponse> send_request(const net::Address& address, std::string_view target,
                                           const HttpClientRequest& request,
                                           std::chrono::milliseconds timeout);
 
  private:
   struct IdleConnection {
-    Address address;
+    net::Address address;
     HttpStream stream;
     std::chrono::steady_clock::time_point expiry_time;
   };
 
-  Result<HttpStream> acquire_stream(const Address& address, std::chrono::milliseconds timeout);
-  void release_stream(const Address& address, HttpStream stream);
+  Result<HttpStream> acquire_stream(const net::Address& address, std::chrono::milliseconds timeout);
+  void release_stream(const net::Address& address, HttpStream stream);
 
   CertificateStore certificates_;
   std::mutex mutex_;
   std::list<IdleConnection> idle_connections_;  // Newest first.
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -8,7 +8,7 @@
 
 #include "net/socket.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 std::string_view get_tls_error() {
@@ -20,7 +20,7 @@ Status get_connect_status(int socket) {
   int error_number = 0;
   socklen_t size = sizeof(error_number);
   RS_CHECK(::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size) == 0);
-  return error_number == 0 ? Status() : make_socket_error(error_number, "connect");
+  return error_number == 0 ? Status() : net::make_socket_error(error_number, "connect");
 }
 
 }  // namespace
@@ -48,11 +48,11 @@ Result<size_t> HttpStream::run_blocking_call(std::string_view name, short event,
     if (result > 0) return result;
     if (session_ == nullptr) {
       if (result == 0) return 0;
-      if (errno != EAGAIN) return make_socket_error(errno, name);
+      if (errno != EAGAIN) return net::make_socket_error(errno, name);
     } else {
       const int error = SSL_get_error(session_.get(), static_cast<int>(result));
       if (error == SSL_ERROR_ZERO_RETURN) return 0;
-      if (error == SSL_ERROR_SYSCALL) return make_socket_error(errno, name);
+      if (error == SSL_ERROR_SYSCALL) return net::make_socket_error(errno, name);
       if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) {
         return make_error(StatusCode::kUnavailable, "{} failed: {}", name, get_tls_error());
       }
@@ -62,18 +62,20 @@ Result<size_t> HttpStream::run_blocking_call(std::string_view name, short event,
   }
 }
 
-Result<HttpStream> HttpStream::connect(const Address& address, const CertificateStore& certificates,
+Result<HttpStream> HttpStream::connect(const net::Address& address,
+                                       const CertificateStore& certificates,
                                        std::chrono::milliseconds timeout) {
-  RS_ASSIGN_OR_RETURN(const std::vector<SocketAddress> candidates, resolve_address(address));
+  RS_ASSIGN_OR_RETURN(const std::vector<net::SocketAddress> candidates,
+                      net::resolve_address(address));
   HttpStream stream;
   stream.set_timeout(timeout);
-  const auto connect_socket = [&](const SocketAddress& candidate) -> Status {
-    RS_ASSIGN_OR_RETURN(stream.socket_, open_connecting_socket(candidate));
+  const auto connect_socket = [&](const net::SocketAddress& candidate) -> Status {
+    RS_ASSIGN_OR_RETURN(stream.socket_, net::open_connecting_socket(candidate));
     RS_RETURN_IF_ERROR(stream.wait_for_event(POLLOUT));
     return get_connect_status(stream.socket_.get());
   };
   Status status;
-  for (const SocketAddress& candidate : candidates) {
+  for (const net::SocketAddress& candidate : candidates) {
     status = connect_socket(candidate);
     if (status.ok()) break;
   }
@@ -99,7 +101,7 @@ Status HttpStream::start_tls(const std::string& host, const CertificateStore& ce
                       "authorities",
                       X509_verify_cert_error_string(code));
   }
-  if (result.ok() && *result == 0) return make_socket_error(ECONNRESET, "TLS handshake");
+  if (result.ok() && *result == 0) return net::make_socket_error(ECONNRESET, "TLS handshake");
   return result.status();
 }
 
@@ -110,7 +112,7 @@ Status HttpStream::write_fully(std::string_view data) {
   };
   while (!data.empty()) {
     RS_ASSIGN_OR_RETURN(const size_t size_bytes, run_blocking_call("send", POLLOUT, send_data));
-    if (size_bytes == 0) return make_socket_error(EPIPE, "send");
+    if (size_bytes == 0) return net::make_socket_error(EPIPE, "send");
     data.remove_prefix(size_bytes);
   }
   return {};
@@ -124,14 +126,15 @@ Result<size_t> HttpStream::read_some(std::span<char> buffer) {
 }
 
 bool HttpStream::is_readable() const {
-  return wait_for_socket(socket_.get(), POLLIN, std::chrono::steady_clock::now());
+  return net::wait_for_socket(socket_.get(), POLLIN, std::chrono::steady_clock::now());
 }
 
 void HttpStream::interrupt() const { ::shutdown(socket_.get(), SHUT_RDWR); }
 
 Status HttpStream::wait_for_event(short event) const {
-  if (wait_for_socket(socket_.get(), event, std::chrono::steady_clock::now() + timeout_)) return {};
+  if (net::wait_for_socket(socket_.get(), event, std::chrono::steady_clock::now() + timeout_))
+    return {};
   return make_error(StatusCode::kUnavailable, "no progress within timeout_ms={}", timeout_.count());
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -11,7 +11,7 @@
 #include "net/address.h"
 #include "net/tls_context.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 using CertificateStore = std::shared_ptr<ssl_ctx_st>;
 
@@ -24,7 +24,8 @@ Result<CertificateStore> load_certificate_store(const std::string& bundle_path);
 class HttpStream {
  public:
   // Uses TLS, and verifies the certificate and its host name, unless `certificates` is null.
-  static Result<HttpStream> connect(const Address& address, const CertificateStore& certificates,
+  static Result<HttpStream> connect(const net::Address& address,
+                                    const CertificateStore& certificates,
                                     std::chrono::milliseconds timeout);
 
   // Limits each later wait for the server, not a whole transfer.
@@ -51,8 +52,8 @@ class HttpStream {
   Result<size_t> run_blocking_call(std::string_view name, short event, const Call& call);
 
   FileDescriptor socket_;
-  TlsSession session_;
+  net::TlsSession session_;
   std::chrono::milliseconds timeout_{};
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -3,7 +3,7 @@
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 FileInfo make_file_info(const std::string& url, const MemoryStorage::File& file) {
@@ -140,4 +140,4 @@ MemoryStorage::File MemoryStorage::make_file(std::string content) {
   return {std::make_shared<const std::string>(std::move(content)), ++last_version_};
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -7,7 +7,7 @@
 
 #include "storage/object_storage.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 // An object store in memory, for tests and simulation. It accepts any URL, and publishes through
 // the same code as S3. Thread-safe, except that the hooks are set before concurrent use.
@@ -57,4 +57,4 @@ class MemoryStorage final : public ObjectStorage {
   uint64_t last_version_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

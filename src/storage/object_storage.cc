@@ -6,7 +6,7 @@
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 constexpr std::string_view kDataDirectoryName = "_data";
@@ -89,4 +89,4 @@ Status ObjectStorage::delete_staging(const std::string& staging_url,
   return delete_staged_files(urls);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

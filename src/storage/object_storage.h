@@ -2,7 +2,7 @@
 
 #include "storage/storage.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 // Publishing for stores without rename: attempts write below OUTPUT/_data/JOB_ID, where the files
 // stay, and the commit is one create_if_absent of the manifest.
@@ -24,4 +24,4 @@ class ObjectStorage : public Storage {
   virtual Status delete_staged_files(const std::vector<std::string>& urls) = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

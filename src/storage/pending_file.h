@@ -8,7 +8,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 // Consecutive bytes of a file that the caller can produce without waiting, and produce again. S3
 // can therefore send them in one request of any size, and retry it, without buffering them.
@@ -53,4 +53,4 @@ class BufferedPendingFile : public PendingFile {
   virtual Status append_buffer(size_t size_bytes) = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

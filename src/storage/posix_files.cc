@@ -9,7 +9,7 @@
 
 #include "base/file_io.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 FileInfo make_file_info(std::string path, const struct stat& attributes) {
   return {std::move(path), static_cast<uint64_t>(attributes.st_size),
@@ -47,4 +47,4 @@ Status link_file(const std::string& source_path, const std::string& target_path)
   return make_errno_error(error_number, "link", error_number == ENOENT ? source_path : target_path);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

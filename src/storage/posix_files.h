@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "storage/storage.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 FileInfo make_file_info(std::string path, const struct stat& attributes);
 
@@ -23,4 +23,4 @@ Status write_new_file(const std::string& path, std::string_view content);
 // Calls link(2), and tolerates the error that NFS reports for a retransmitted, applied request.
 Status link_file(const std::string& source_path, const std::string& target_path);
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -11,7 +11,7 @@
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 constexpr int kMaxDirectoryReadCount = 16;
@@ -111,4 +111,4 @@ Result<std::vector<FileInfo>> PosixStorage::list_files(const std::string& direct
   return DirectoryWalker().list_files(directory_url);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -15,7 +15,7 @@
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 constexpr std::string_view kStagingInfix = ".rangesort-";
@@ -198,4 +198,4 @@ Status PosixStorage::delete_staging(const std::string& staging_url,
   return delete_tree(staging_url, {retained_urls.begin(), retained_urls.end()}).status();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

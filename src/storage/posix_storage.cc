@@ -15,7 +15,7 @@
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 constexpr int kMaxStaleHandleAttemptCount = 3;
@@ -166,4 +166,4 @@ Status PosixStorage::delete_file(const std::string& url) {
   return make_errno_error(errno, "unlink", url);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

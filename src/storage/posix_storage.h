@@ -2,7 +2,7 @@
 
 #include "storage/storage.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 // Storage in a local or shared POSIX file system that supports hard links.
 class PosixStorage final : public Storage {
@@ -27,4 +27,4 @@ class PosixStorage final : public Storage {
                         const std::vector<std::string>& retained_urls) override;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -3,7 +3,7 @@
 #include <map>
 #include <mutex>
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 struct Registry {
@@ -36,4 +36,4 @@ void RetryReporter::report_error(const Status& error) {
   get_registry().errors[this] = get_message(error);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

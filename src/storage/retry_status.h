@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 // Returns the latest error of a storage call that is still being retried, or an empty string.
 std::string get_storage_retry_error();
@@ -24,4 +24,4 @@ class RetryReporter {
   bool has_reported_ = false;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -12,7 +12,7 @@
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 using std::chrono::milliseconds;
@@ -212,4 +212,4 @@ bool S3Client::refresh_credentials(const S3Credentials& used_credentials) {
   return credentials_ != used_credentials;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

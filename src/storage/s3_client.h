@@ -11,7 +11,7 @@
 #include "storage/s3_settings.h"
 #include "storage/s3_signature.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 struct S3Request {
   HttpClientRequest http;
@@ -59,4 +59,4 @@ class S3Client {
   S3Credentials credentials_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 constexpr const char* kChecksumHeader = "x-amz-checksum-crc32";
@@ -86,4 +86,4 @@ Status StreamedBody::write_chunks(HttpStream& stream, std::span<const std::byte>
   return {};
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

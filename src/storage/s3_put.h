@@ -8,7 +8,7 @@
 #include "storage/pending_file.h"
 #include "storage/s3_client.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 S3Request make_put_request(const std::string& url, std::string_view content);
 
@@ -42,4 +42,4 @@ class StreamedBody {
   uint32_t checksum_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

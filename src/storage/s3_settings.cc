@@ -11,7 +11,7 @@
 #include "base/sizes.h"
 #include "storage/posix_storage.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 bool has_only_alphanumerics_or(std::string_view text, std::string_view punctuation) {
@@ -32,7 +32,8 @@ Status parse_endpoint(const std::string& url, S3Settings& settings) {
   const std::string default_port = settings.uses_tls ? ":443" : ":80";
   const std::string authority(absl::StripSuffix(rest, default_port));
   const bool has_port = !authority.ends_with(']') && authority.find(':') != std::string::npos;
-  const Result<Address> address = parse_address(has_port ? authority : authority + default_port);
+  const Result<net::Address> address =
+      net::parse_address(has_port ? authority : authority + default_port);
   if (!has_scheme || !address.ok() || !has_only_alphanumerics_or(authority, ".-_:[]")) {
     return make_error(StatusCode::kInvalidArgument,
                       "AWS_ENDPOINT_URL={}: expected https://HOST[:PORT] or http://HOST[:PORT]",
@@ -126,4 +127,4 @@ Result<S3Settings> read_s3_settings(const std::function<const char*(const char*)
   return settings;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -6,7 +6,7 @@
 #include "base/status.h"
 #include "net/address.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 struct S3Credentials {
   std::string access_key_id;
@@ -18,7 +18,7 @@ struct S3Credentials {
 
 // Where the requests for one bucket go.
 struct S3Endpoint {
-  Address address;
+  net::Address address;
   std::string host_header;
   std::string bucket_path;  // "/BUCKET", or empty if the host name holds the bucket.
 };
@@ -42,4 +42,4 @@ struct S3Settings {
 // kInvalidArgument and never quote a credential.
 Result<S3Settings> read_s3_settings(const std::function<const char*(const char*)>& get_variable);
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -8,7 +8,7 @@
 
 #include "base/random_id.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 using Environment = std::map<std::string, std::string>;
@@ -33,8 +33,8 @@ TEST(S3SettingsTest, ChoosesEndpoint) {
     const S3Settings settings =
         read_settings({{"AWS_ENDPOINT_URL", url}, {"AWS_REGION", "eu-west-1"}}).value();
     const S3Endpoint endpoint = settings.get_endpoint(bucket);
-    EXPECT_EQ(fmt::format("{} {}{} tls={}", format_address(endpoint.address), endpoint.host_header,
-                          endpoint.bucket_path, settings.uses_tls),
+    EXPECT_EQ(fmt::format("{} {}{} tls={}", net::format_address(endpoint.address),
+                          endpoint.host_header, endpoint.bucket_path, settings.uses_tls),
               expected);
   }
 }
@@ -70,4 +70,4 @@ TEST(S3SettingsTest, ReadsProfileOfCredentialsFile) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::storage

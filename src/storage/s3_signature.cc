@@ -10,7 +10,7 @@
 #include <utility>
 #include <vector>
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 constexpr std::string_view kAlgorithm = "AWS4-HMAC-SHA256";
@@ -86,4 +86,4 @@ void sign_request(HttpClientRequest& request, std::string_view target,
       scope, header_names, absl::BytesToHexString(signature));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

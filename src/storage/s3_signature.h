@@ -9,7 +9,7 @@
 #include "storage/http_client.h"
 #include "storage/s3_settings.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 using QueryParameters = std::map<std::string, std::string>;
 
@@ -21,4 +21,4 @@ std::string format_request_target(std::string_view path, const QueryParameters& 
 void sign_request(HttpClientRequest& request, std::string_view target,
                   const S3Credentials& credentials, std::string_view region, int64_t unix_ms);
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

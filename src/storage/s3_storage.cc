@@ -13,7 +13,7 @@
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 // One connection to Amazon S3 carries about 90 MB/s, and a retry repeats at most one request.
@@ -223,4 +223,4 @@ Status S3Storage::delete_staged_files(const std::vector<std::string>& urls) {
   });
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

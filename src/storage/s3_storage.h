@@ -6,7 +6,7 @@
 #include "storage/object_storage.h"
 #include "storage/s3_client.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 // Storage for s3://bucket/key URLs.
 class S3Storage final : public ObjectStorage {
@@ -36,4 +36,4 @@ class S3Storage final : public ObjectStorage {
   std::set<std::string> probed_buckets_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

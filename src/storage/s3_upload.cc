@@ -9,7 +9,7 @@
 #include "storage/s3_put.h"
 #include "storage/storage_errors.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 // Identifies the upload that created an object.
@@ -185,4 +185,4 @@ Status abort_uploads(S3Client& client, const std::string& url) {
   return {};
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -4,7 +4,7 @@
 #include "storage/s3_client.h"
 #include "storage/storage.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 // A killed process cannot abort its multipart upload, and MinIO lists uploads by exact key only.
 // An upload of a staged file therefore has an empty marker object, its key plus this suffix.
@@ -18,4 +18,4 @@ Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::s
 // Aborts every unfinished multipart upload of `url`.
 Status abort_uploads(S3Client& client, const std::string& url);
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

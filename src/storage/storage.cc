@@ -8,7 +8,7 @@
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 // A failure is not cached: the credentials file may appear later.
@@ -49,4 +49,4 @@ Result<Storage*> get_storage(std::string_view url) {
   return posix_storage;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -15,7 +15,7 @@
 #include "base/status.h"
 #include "storage/pending_file.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 struct FileInfo {
   std::string url;
@@ -115,4 +115,4 @@ class Storage {
 // Returns the process-wide back end for `url`.
 Result<Storage*> get_storage(std::string_view url);
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "storage/storage.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 // Returns "url=URL: MESSAGE" with `url` attached.
 template <typename... Args>
@@ -46,4 +46,4 @@ inline Status check_written_size(std::string_view url, uint64_t written_bytes,
                             written_bytes, size_bytes);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

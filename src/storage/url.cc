@@ -10,7 +10,7 @@
 
 #include "storage/storage_errors.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 namespace {
 
 constexpr int kMaxSymbolicLinkCount = 40;
@@ -100,4 +100,4 @@ Result<std::string> normalize_url(std::string_view text) {
   return resolve_path("/", path, link_count);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

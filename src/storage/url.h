@@ -7,7 +7,7 @@
 #include "base/s3_url.h"
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::storage {
 
 // Returns DIRECTORY_URL/RELATIVE_PATH.
 std::string join_url(std::string_view directory_url, std::string_view relative_path);
@@ -28,4 +28,4 @@ bool is_below_url(std::string_view url, std::string_view directory_url);
 // component.
 Result<std::string> normalize_url(std::string_view text);
 
-}  // namespace rangesort
+}  // namespace rangesort::storage

@@ -10,7 +10,7 @@
 
 #include "tools/scan_event.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 namespace {
 
 constexpr int64_t kDayStartUnixMs = 1'767'225'600'000;  // 2026-01-01T00:00:00Z
@@ -318,4 +318,4 @@ Result<const Distribution*> find_distribution(std::string_view name) {
                     valid_names);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

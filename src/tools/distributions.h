@@ -8,7 +8,7 @@
 
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 
 inline constexpr std::string_view kDefaultDistribution = "scan-events";
 
@@ -37,4 +37,4 @@ std::span<const Distribution> get_distributions();
 // Returns kInvalidArgument, with the valid names, if `name` is unknown.
 Result<const Distribution*> find_distribution(std::string_view name);
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

@@ -8,7 +8,7 @@
 #include "storage/storage.h"
 #include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 namespace {
 
 constexpr uint64_t kMaxFileBytes = 128'000'000;
@@ -22,10 +22,10 @@ constexpr uint64_t kDatasetBytesPerSmallFile = 100'000;
 // Returns the record size to use.
 Result<uint32_t> resolve_record_size(const Distribution& distribution, uint32_t record_size) {
   if (record_size == 0) return distribution.record_size;
-  if (record_size < distribution.min_record_size || record_size > kMaxRecordSize) {
+  if (record_size < distribution.min_record_size || record_size > sort::kMaxRecordSize) {
     return make_error(StatusCode::kInvalidArgument,
                       "record_size={} must be from {} to {} for distribution={}", record_size,
-                      distribution.min_record_size, kMaxRecordSize, distribution.name);
+                      distribution.min_record_size, sort::kMaxRecordSize, distribution.name);
   }
   return record_size;
 }
@@ -57,11 +57,11 @@ std::vector<uint64_t> plan_files(uint64_t record_count, uint32_t record_size,
 }
 
 Status prepare_empty_directory(const std::string& url) {
-  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(url));
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
   if (storage->get_file_info(url).ok()) {
     return make_error(StatusCode::kInvalidArgument, "output={} is a file, not a directory", url);
   }
-  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, storage->list_files(url));
+  RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files, storage->list_files(url));
   if (!files.empty()) {
     return make_error(StatusCode::kInvalidArgument, "output={} is not empty: it holds {}", url,
                       files.front().url);
@@ -88,7 +88,7 @@ Result<std::vector<proto::Task>> plan_generate_tasks(const GenerateOptions& opti
   uint64_t first_record_index = 0;
   for (size_t index = 0; index < tasks.size(); ++index) {
     proto::GenerateTask& task = *tasks[index].mutable_generate();
-    task.set_url(join_url(options.output_url, fmt::format("events-{:06}.dat", index)));
+    task.set_url(storage::join_url(options.output_url, fmt::format("events-{:06}.dat", index)));
     task.set_distribution(options.distribution);
     task.set_seed(options.seed);
     task.set_record_size(record_size);
@@ -107,17 +107,17 @@ Status execute_generate_task(const proto::GenerateTask& task, std::span<std::byt
   RS_ASSIGN_OR_RETURN(const Distribution* distribution, find_distribution(task.distribution()));
   RS_ASSIGN_OR_RETURN(const uint32_t record_size,
                       resolve_record_size(*distribution, task.record_size()));
-  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(task.url()));
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(task.url()));
   const uint64_t size_bytes = task.record_count() * record_size;
   const auto is_written = [&] {
-    const Result<FileInfo> file = storage->get_file_info(task.url());
+    const Result<storage::FileInfo> file = storage->get_file_info(task.url());
     return file.ok() && file->size_bytes == size_bytes;
   };
   if (is_written()) return absl::OkStatus();
 
   const DatasetParameters dataset = {task.seed(), record_size, task.total_record_count(),
                                      task.file_index()};
-  RS_ASSIGN_OR_RETURN(const std::unique_ptr<PendingFile> file,
+  RS_ASSIGN_OR_RETURN(const std::unique_ptr<storage::PendingFile> file,
                       storage->create_pending_file(task.url(), size_bytes, buffer));
   const uint64_t max_segment_bytes = kMaxFileBytes / record_size * record_size + record_size;
   for (uint64_t start_bytes = 0; start_bytes < size_bytes; start_bytes += max_segment_bytes) {
@@ -154,4 +154,4 @@ Result<GenerateSummary> generate_dataset(const GenerateOptions& options,
                          .key = std::string(distribution->key)};
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

@@ -8,11 +8,11 @@
 #include <vector>
 
 #include "base/status.h"
+#include "proto/worker.pb.h"
 #include "tools/distributions.h"
 #include "tools/task_runner.h"
-#include "proto/worker.pb.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 
 struct GenerateOptions {
   std::string output_url;   // Absolute.
@@ -42,4 +42,4 @@ Status execute_generate_task(const proto::GenerateTask& task, std::span<std::byt
 Result<GenerateSummary> generate_dataset(const GenerateOptions& options,
                                          const TaskRunner& run_tasks);
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

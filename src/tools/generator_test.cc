@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <map>
 
-#include "tools/scan_event.h"
 #include "output/test_output.h"
+#include "tools/scan_event.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 namespace {
 
 constexpr uint64_t kRecordCount = 20'000;
@@ -32,7 +32,7 @@ std::vector<std::string> generate_prefixes(std::string_view name, size_t prefix_
 TEST(DistributionTest, RecordsDependOnlyOnSeedAndIndex) {
   for (const Distribution& distribution : get_distributions()) {
     SCOPED_TRACE(distribution.name);
-    EXPECT_TRUE(RecordLayout::parse(distribution.key, distribution.record_size).ok());
+    EXPECT_TRUE(sort::RecordLayout::parse(distribution.key, distribution.record_size).ok());
     const std::string records = generate_records(distribution, 1000);
     EXPECT_TRUE(records.ends_with(generate_records(distribution, 1000, /*first_index=*/333)));
     EXPECT_TRUE(records != generate_records(distribution, 1000, /*first_index=*/0, /*seed=*/1));
@@ -78,20 +78,20 @@ TEST(DistributionTest, SortedAndReversedAreInKeyOrder) {
   EXPECT_FALSE(std::ranges::is_sorted(generate_prefixes("scan-events", kScanKeySize)));
 }
 
-using GeneratorTest = DatasetTest;
+using GeneratorTest = output::DatasetTest;
 
 TEST_F(GeneratorTest, WritesWholeRecordsAndNeverOverwrites) {
   const GenerateOptions options{.output_url = get_url("scans"), .size_bytes = 20'000'099};
   EXPECT_GT(generate_dataset(options, make_local_task_runner()).value().file_count, 1);
-  Storage& storage = *get_storage(options.output_url).value();
-  const std::vector<FileInfo> files = storage.list_files(options.output_url).value();
+  storage::Storage& storage = *storage::get_storage(options.output_url).value();
+  const std::vector<storage::FileInfo> files = storage.list_files(options.output_url).value();
   std::string records;
-  for (const FileInfo& file : files)
+  for (const storage::FileInfo& file : files)
     records += storage.read_file(file.url, file.size_bytes).value();
   EXPECT_TRUE(records ==
               generate_records(*find_distribution(kDefaultDistribution).value(), 200'000));
-  expect_error(generate_dataset(options, make_local_task_runner()).status(),
-               StatusCode::kInvalidArgument, "is not empty");
+  output::expect_error(generate_dataset(options, make_local_task_runner()).status(),
+                       StatusCode::kInvalidArgument, "is not empty");
 }
 
 TEST_F(GeneratorTest, PlansSmallFilesBesideOneLargeFile) {
@@ -108,10 +108,10 @@ TEST_F(GeneratorTest, RefusesInvalidOptions) {
       {{.size_bytes = 1000, .record_size = 27}, "record_size=27"},
   };
   for (const auto& [options, expected_text] : test_cases) {
-    expect_error(plan_generate_tasks(options).status(), StatusCode::kInvalidArgument,
-                 expected_text);
+    output::expect_error(plan_generate_tasks(options).status(), StatusCode::kInvalidArgument,
+                         expected_text);
   }
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::tools

@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-namespace rangesort {
+namespace rangesort::tools {
 namespace {
 
 constexpr size_t kCityCount = 32;
@@ -114,4 +114,4 @@ void write_scan_event(const ScanEvent& event, std::byte* record) {
   append_field(record, tables.cities[destination]);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

@@ -8,7 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace rangesort {
+namespace rangesort::tools {
 
 inline constexpr size_t kScanEventSize = 100;
 inline constexpr size_t kParcelIdSize = 20;
@@ -40,4 +40,4 @@ struct ScanEvent {
 // Writes kScanEventSize bytes. Route and address depend only on the parcel id.
 void write_scan_event(const ScanEvent& event, std::byte* record);
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

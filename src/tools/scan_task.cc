@@ -7,10 +7,10 @@
 
 #include "base/aligned_buffer.h"
 #include "base/sizes.h"
-#include "storage/extents.h"
 #include "sort/record_layout.h"
+#include "storage/extents.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 namespace {
 
 constexpr uint64_t kMaxReadBytes = 32 * kMiB;
@@ -18,7 +18,7 @@ constexpr uint64_t kMaxReadBytes = 32 * kMiB;
 constexpr uint64_t kBatchBytes = 256 * kKiB;
 
 // Requires: `records` is not empty, and `summary` does not count it yet.
-void check_order(const RecordLayout& layout, const proto::Extent& extent,
+void check_order(const sort::RecordLayout& layout, const proto::Extent& extent,
                  std::span<const std::byte> records, proto::ScanSummary& summary) {
   const size_t record_size = layout.get_record_size();
   const size_t key_size = layout.get_key_size();
@@ -26,7 +26,7 @@ void check_order(const RecordLayout& layout, const proto::Extent& extent,
     summary.set_first_key(layout.get_normalized_key(records.data()));
     summary.set_last_key(summary.first_key());
   }
-  std::array<std::array<std::byte, kMaxKeySize>, 2> keys;
+  std::array<std::array<std::byte, sort::kMaxKeySize>, 2> keys;
   std::byte* previous_key = keys[0].data();
   std::byte* key = keys[1].data();
   std::memcpy(previous_key, summary.last_key().data(), key_size);
@@ -46,22 +46,22 @@ Status check_whole_records(const proto::ScanTask& task) {
   const auto is_whole = [&](const proto::Extent& extent) {
     return extent.size_bytes() % task.record_size() == 0;
   };
-  if (task.record_size() == 0 || task.record_size() > kMaxRecordSize ||
+  if (task.record_size() == 0 || task.record_size() > sort::kMaxRecordSize ||
       !std::ranges::all_of(task.extents(), is_whole)) {
     return make_error(StatusCode::kInvalidArgument,
                       "record_size={} must be from 1 to {} and divide the size of every extent",
-                      task.record_size(), kMaxRecordSize);
+                      task.record_size(), sort::kMaxRecordSize);
   }
   return absl::OkStatus();
 }
 
 }  // namespace
 
-CrcSum get_crc_sum(const proto::ScanSummary& summary) {
-  return CrcSum{summary.crc_sum_high()} << 64 | summary.crc_sum_low();
+sort::CrcSum get_crc_sum(const proto::ScanSummary& summary) {
+  return sort::CrcSum{summary.crc_sum_high()} << 64 | summary.crc_sum_low();
 }
 
-void set_crc_sum(CrcSum sum, proto::ScanSummary& summary) {
+void set_crc_sum(sort::CrcSum sum, proto::ScanSummary& summary) {
   summary.set_crc_sum_low(static_cast<uint64_t>(sum));
   summary.set_crc_sum_high(static_cast<uint64_t>(sum >> 64));
 }
@@ -70,12 +70,13 @@ Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffe
                          proto::TaskResult& result, const ProgressCallback& on_progress) {
   RS_RETURN_IF_ERROR(check_whole_records(task));
   const uint32_t record_size = task.record_size();
-  std::optional<RecordLayout> layout;
+  std::optional<sort::RecordLayout> layout;
   if (!task.key().empty()) {
-    RS_ASSIGN_OR_RETURN(layout, RecordLayout::parse(task.key(), record_size));
+    RS_ASSIGN_OR_RETURN(layout, sort::RecordLayout::parse(task.key(), record_size));
   }
-  const uint64_t total_bytes = get_total_bytes(task.extents());
-  const uint64_t read_size = get_read_size(std::min(buffer.size(), kMaxReadBytes), record_size);
+  const uint64_t total_bytes = storage::get_total_bytes(task.extents());
+  const uint64_t read_size =
+      storage::get_read_size(std::min(buffer.size(), kMaxReadBytes), record_size);
   uint64_t read_offset = 0;
   std::span<std::byte> unscanned;
   for (const proto::Extent& extent : task.extents()) {
@@ -86,15 +87,16 @@ Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffe
           RS_RETURN_IF_ERROR(on_progress(static_cast<double>(read_offset) / total_bytes));
         }
         unscanned = buffer.first(std::min(read_size, total_bytes - read_offset));
-        RS_RETURN_IF_ERROR(read_extents(task.extents(), read_offset, unscanned));
+        RS_RETURN_IF_ERROR(storage::read_extents(task.extents(), read_offset, unscanned));
         read_offset += unscanned.size();
       }
       const std::span<const std::byte> records = take_prefix(
           unscanned,
           std::min({remaining_bytes, unscanned.size(), kBatchBytes / record_size * record_size}));
-      summary.set_checksum(summary.checksum() + compute_record_checksum(records, record_size));
+      summary.set_checksum(summary.checksum() +
+                           sort::compute_record_checksum(records, record_size));
       if (layout) {
-        set_crc_sum(get_crc_sum(summary) + compute_crc_sum(records, record_size), summary);
+        set_crc_sum(get_crc_sum(summary) + sort::compute_crc_sum(records, record_size), summary);
         check_order(*layout, extent, records, summary);
       }
       summary.set_record_count(summary.record_count() + records.size() / record_size);
@@ -104,4 +106,4 @@ Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffe
   return absl::OkStatus();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

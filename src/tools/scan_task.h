@@ -4,11 +4,11 @@
 #include <span>
 
 #include "base/status.h"
-#include "tools/task_runner.h"
 #include "proto/worker.pb.h"
 #include "sort/checksum.h"
+#include "tools/task_runner.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 
 // Reads the task's extents and appends one summary for each to `result.scans`. `buffer` is
 // page-aligned, at least 512 KiB, and the only data buffer used. Without a key, a summary has
@@ -16,7 +16,7 @@ namespace rangesort {
 Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffer,
                          proto::TaskResult& result, const ProgressCallback& on_progress = {});
 
-CrcSum get_crc_sum(const proto::ScanSummary& summary);
-void set_crc_sum(CrcSum sum, proto::ScanSummary& summary);
+sort::CrcSum get_crc_sum(const proto::ScanSummary& summary);
+void set_crc_sum(sort::CrcSum sum, proto::ScanSummary& summary);
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

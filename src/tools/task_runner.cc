@@ -6,13 +6,13 @@
 #include <utility>
 
 #include "base/aligned_buffer.h"
-#include "base/sizes.h"
 #include "base/parallel.h"
+#include "base/sizes.h"
+#include "storage/url.h"
 #include "tools/generator.h"
 #include "tools/scan_task.h"
-#include "storage/url.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 namespace {
 
 // An object store needs large requests. For files, a small buffer stays in the processor's cache.
@@ -51,4 +51,4 @@ TaskRunner make_local_task_runner(ProgressCallback on_progress) {
   };
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

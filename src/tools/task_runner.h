@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "proto/worker.pb.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 
 // Runs all tasks and returns their results in task order, or the first failure.
 using TaskRunner =
@@ -22,4 +22,4 @@ using ProgressCallback = std::function<Status(double fraction)>;
 // `on_progress` gets the fraction of completed tasks, from one thread at a time.
 TaskRunner make_local_task_runner(ProgressCallback on_progress = {});
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

@@ -5,17 +5,17 @@
 #include <optional>
 #include <span>
 
-#include "base/sizes.h"
 #include "base/parallel.h"
 #include "base/s3_url.h"
-#include "storage/extents.h"
+#include "base/sizes.h"
 #include "input/input_listing.h"
-#include "output/manifest.h"
-#include "tools/scan_task.h"
 #include "input/url_expansion.h"
+#include "output/manifest.h"
+#include "storage/extents.h"
 #include "storage/url.h"
+#include "tools/scan_task.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 namespace {
 
 // Tasks are small enough to spread over all threads, and few enough for one request.
@@ -48,8 +48,8 @@ class ScanPlan {
  public:
   ScanPlan(uint32_t record_size, uint64_t total_bytes)
       : record_size_(record_size),
-        task_bytes_(
-            get_read_size(std::max(kMinTaskBytes, total_bytes / kTargetTaskCount), record_size)) {}
+        task_bytes_(storage::get_read_size(std::max(kMinTaskBytes, total_bytes / kTargetTaskCount),
+                                           record_size)) {}
 
   void add_files(const std::vector<OptionalFile>& files, const std::string& key) {
     uint64_t free_bytes = 0;
@@ -62,7 +62,8 @@ class ScanPlan {
           free_bytes = task_bytes_;
         }
         const uint64_t size_bytes = std::min(free_bytes, file->size_bytes() - offset);
-        *tasks_.back().mutable_scan()->add_extents() = make_extent(*file, offset, size_bytes);
+        *tasks_.back().mutable_scan()->add_extents() =
+            storage::make_extent(*file, offset, size_bytes);
         file_indexes_.push_back(file_count_);
         offset += size_bytes;
         free_bytes -= size_bytes;
@@ -78,7 +79,7 @@ class ScanPlan {
     RS_ASSIGN_OR_RETURN(const std::vector<proto::TaskResult> results, run_tasks(tasks_));
     auto file_index = file_indexes_.begin();
     for (size_t task_index = 0; task_index < tasks_.size(); ++task_index) {
-      const ExtentList& extents = tasks_[task_index].scan().extents();
+      const storage::ExtentList& extents = tasks_[task_index].scan().extents();
       if (task_index >= results.size() || results[task_index].scans_size() != extents.size()) {
         return make_error(StatusCode::kInternal, "task_index={} has an incomplete result",
                           task_index);
@@ -99,17 +100,18 @@ class ScanPlan {
 };
 
 // Lists, by URL, the S3 directories that hold many of `files`. One listing replaces many requests.
-std::map<std::string, FileInfo> list_large_directories(const std::vector<proto::InputFile>& files) {
+std::map<std::string, storage::FileInfo> list_large_directories(
+    const std::vector<proto::InputFile>& files) {
   std::map<std::string, size_t> file_counts;
-  std::map<std::string, FileInfo> listed_files;
+  std::map<std::string, storage::FileInfo> listed_files;
   for (const proto::InputFile& file : files) {
-    const std::string directory_url(get_parent_url(file.url()));
+    const std::string directory_url(storage::get_parent_url(file.url()));
     if (!is_s3_url(directory_url) || ++file_counts[directory_url] != 2 * kStorageConcurrency)
       continue;
-    const Result<Storage*> storage = get_storage(directory_url);
+    const Result<storage::Storage*> storage = storage::get_storage(directory_url);
     if (!storage.ok()) continue;
-    for (const FileInfo& listed :
-         (*storage)->list_files(directory_url).value_or(std::vector<FileInfo>())) {
+    for (const storage::FileInfo& listed :
+         (*storage)->list_files(directory_url).value_or(std::vector<storage::FileInfo>())) {
       listed_files[listed.url] = listed;
     }
   }
@@ -122,13 +124,14 @@ Result<std::vector<OptionalFile>> pin_files(
     const std::vector<proto::InputFile>& expected_files,
     const std::function<Result<proto::InputFile>(size_t)>& pin_one_file, VerifyReport& report) {
   const size_t file_count = expected_files.size();
-  const std::map<std::string, FileInfo> listed_files = list_large_directories(expected_files);
+  const std::map<std::string, storage::FileInfo> listed_files =
+      list_large_directories(expected_files);
   std::vector<Result<proto::InputFile>> results(file_count);
   RS_RETURN_IF_ERROR(run_in_parallel(file_count, kStorageConcurrency, [&](size_t index, size_t) {
     const auto listed = listed_files.find(expected_files[index].url());
     const bool is_listed = listed != listed_files.end() &&
                            listed->second.size_bytes == expected_files[index].size_bytes();
-    results[index] = is_listed ? make_input_file(listed->second) : pin_one_file(index);
+    results[index] = is_listed ? storage::make_input_file(listed->second) : pin_one_file(index);
     const Status& status = results[index].status();
     return absl::IsUnavailable(status) ? status : absl::OkStatus();
   }));
@@ -146,7 +149,7 @@ Result<std::vector<OptionalFile>> pin_files(
 // The version is not compared: a copied or touched file is judged by its content.
 Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
                                           uint32_t record_size) {
-  Result<proto::InputFile> file = pin_file(listed_file.url());
+  Result<proto::InputFile> file = storage::pin_file(listed_file.url());
   if (absl::IsNotFound(file.status())) {
     return make_error(StatusCode::kDataLoss,
                       "input file={} is missing; if the input was moved, name it with --input",
@@ -160,19 +163,20 @@ Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
   return file;
 }
 
-Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options, const Manifest& manifest,
+Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options,
+                                             const output::Manifest& manifest,
                                              VerifyReport& report) {
   if (!options.input_urls.empty()) {
     proto::JobRequest request;
     for (const std::string& url : options.input_urls) request.add_input_urls(url);
     request.set_record_size(manifest.record_size);
     request.set_allow_empty(true);
-    RS_ASSIGN_OR_RETURN(InputListing listing, list_inputs(request));
+    RS_ASSIGN_OR_RETURN(input::InputListing listing, input::list_inputs(request));
     report.notices = std::move(listing.notices);
     return std::vector<OptionalFile>(listing.files.begin(), listing.files.end());
   }
   const Result<std::vector<proto::InputFile>> listed_files =
-      read_input_list(options.output_url, manifest);
+      output::read_input_list(options.output_url, manifest);
   if (absl::IsUnavailable(listed_files.status())) return listed_files.status();
   if (!listed_files.ok()) {
     report.problems.push_back(get_message(listed_files.status()));
@@ -185,13 +189,14 @@ Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options, const
 }
 
 // A reader that concatenates OUTPUT/part-* would get the records of an unlisted file.
-Status check_unlisted_files(const std::string& output_url, const Manifest& manifest,
+Status check_unlisted_files(const std::string& output_url, const output::Manifest& manifest,
                             VerifyReport& report) {
-  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(output_url));
-  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> listing, storage->list_files(output_url));
-  for (const std::string& url : find_unlisted_urls(output_url, manifest, listing)) {
-    const bool is_range_name =
-        get_parent_url(url) == output_url && get_base_name(url).starts_with("part-");
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
+  RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> listing,
+                      storage->list_files(output_url));
+  for (const std::string& url : input::find_unlisted_urls(output_url, manifest, listing)) {
+    const bool is_range_name = storage::get_parent_url(url) == output_url &&
+                               storage::get_base_name(url).starts_with("part-");
     (is_range_name ? report.problems : report.notices)
         .push_back(fmt::format("file={} is not in the manifest", url));
   }
@@ -200,9 +205,10 @@ Status check_unlisted_files(const std::string& output_url, const Manifest& manif
 
 // validate_manifest has checked the order of the ranges and continues_previous against the
 // manifest's keys, so they hold for the files if each file has those keys.
-void check_range(const ManifestRange& range, const std::string& url,
+void check_range(const output::ManifestRange& range, const std::string& url,
                  const proto::ScanSummary& summary, VerifyReport& report) {
-  if (const Status status = check_range_checksum(range, url, summary.checksum()); !status.ok()) {
+  if (const Status status = output::check_range_checksum(range, url, summary.checksum());
+      !status.ok()) {
     report.problems.push_back(get_message(status));
   }
   if (summary.has_first_inversion_offset_bytes()) {
@@ -215,9 +221,9 @@ void check_range(const ManifestRange& range, const std::string& url,
   }
 }
 
-void check_output(const Manifest& manifest, const std::vector<OptionalFile>& files,
+void check_output(const output::Manifest& manifest, const std::vector<OptionalFile>& files,
                   std::span<const proto::ScanSummary> summaries, VerifyReport& report) {
-  CrcSum crc_sum = 0;
+  sort::CrcSum crc_sum = 0;
   for (size_t index = 0; index < files.size(); ++index) {
     const OptionalFile& file = files[index];
     if (!file) continue;
@@ -231,7 +237,7 @@ void check_output(const Manifest& manifest, const std::vector<OptionalFile>& fil
                                                      files.size() / manifest.record_count);
   }
   report.size_bytes = report.record_count * manifest.record_size;
-  report.valsort_checksum = format_crc_sum(crc_sum);
+  report.valsort_checksum = sort::format_crc_sum(crc_sum);
 }
 
 void check_input(std::span<const proto::ScanSummary> summaries, const std::string& output_url,
@@ -255,7 +261,7 @@ void check_input(std::span<const proto::ScanSummary> summaries, const std::strin
 
 Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunner& run_tasks) {
   VerifyReport report;
-  const Result<Manifest> manifest = read_required_manifest(options.output_url);
+  const Result<output::Manifest> manifest = output::read_required_manifest(options.output_url);
   if (absl::IsDataLoss(manifest.status())) {
     report.problems.push_back(get_message(manifest.status()));
     return report;
@@ -265,12 +271,12 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   report.range_count = manifest->ranges.size();
 
   std::vector<proto::InputFile> expected_files;
-  for (const ManifestRange& range : manifest->ranges) {
-    expected_files.push_back(
-        make_input_file({join_url(options.output_url, range.path), range.size_bytes}));
+  for (const output::ManifestRange& range : manifest->ranges) {
+    expected_files.push_back(storage::make_input_file(
+        {storage::join_url(options.output_url, range.path), range.size_bytes}));
   }
   const auto pin_range = [&](size_t index) {
-    return pin_range_file(options.output_url, manifest->ranges[index]);
+    return output::pin_range_file(options.output_url, manifest->ranges[index]);
   };
   RS_ASSIGN_OR_RETURN(const auto range_files, pin_files(expected_files, pin_range, report));
   RS_ASSIGN_OR_RETURN(const auto input_files, pin_inputs(options, *manifest, report));
@@ -289,4 +295,4 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   return report;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

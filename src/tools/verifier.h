@@ -8,7 +8,7 @@
 #include "base/status.h"
 #include "tools/task_runner.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 
 struct VerifyOptions {
   std::string output_url;               // Absolute.
@@ -36,4 +36,4 @@ struct VerifyReport {
 // kInvalidArgument if there is no manifest or `input_urls` are refused, and those of `run_tasks`.
 Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunner& run_tasks);
 
-}  // namespace rangesort
+}  // namespace rangesort::tools

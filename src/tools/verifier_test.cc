@@ -2,7 +2,7 @@
 
 #include "output/test_output.h"
 
-namespace rangesort {
+namespace rangesort::tools {
 namespace {
 
 using testing::Contains;
@@ -10,9 +10,9 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-class VerifierTest : public DatasetTest {
+class VerifierTest : public output::DatasetTest {
  protected:
-  void SetUp() override { write_output({make_records(0, 6), make_records(6, 8)}); }
+  void SetUp() override { write_output({output::make_records(0, 6), output::make_records(6, 8)}); }
 
   VerifyReport run_verifier(const TaskRunner& run_tasks = make_local_task_runner()) const {
     return verify_output({.output_url = get_url("output")}, run_tasks).value();
@@ -37,15 +37,18 @@ TEST_F(VerifierTest, DetectsEachWrongFile) {
   };
   const std::string range_path = "output/part-00001.dat";
   const TestCase test_cases[] = {
-      {range_path, make_record(6), "size_bytes=10 differs"},
-      {range_path, make_records(6, 9), "size_bytes=30 differs"},
-      {range_path, make_record(6) + make_record(7, 0, 1), "the manifest's checksum"},
-      {range_path, make_record(7) + make_record(6), "offset_bytes=10 is out of order"},
-      {"output/part-00002.dat", make_record(9), "is not in the manifest"},
+      {range_path, output::make_record(6), "size_bytes=10 differs"},
+      {range_path, output::make_records(6, 9), "size_bytes=30 differs"},
+      {range_path, output::make_record(6) + output::make_record(7, 0, 1),
+       "the manifest's checksum"},
+      {range_path, output::make_record(7) + output::make_record(6),
+       "offset_bytes=10 is out of order"},
+      {"output/part-00002.dat", output::make_record(9), "is not in the manifest"},
       {"output/_manifest.json", "{", "_manifest.json: not valid JSON"},
       {"output/_inputs.json", "", "_inputs.json: not valid JSON"},
-      {"input.dat", make_records(0, 9), "changed: size_bytes=90"},
-      {"input.dat", make_records(0, 7) + make_record(6), "but the input has record_count=8"},
+      {"input.dat", output::make_records(0, 9), "changed: size_bytes=90"},
+      {"input.dat", output::make_records(0, 7) + output::make_record(6),
+       "but the input has record_count=8"},
   };
   for (const TestCase& test_case : test_cases) {
     SetUp();
@@ -63,11 +66,12 @@ TEST_F(VerifierTest, DetectsEachMissingFile) {
 }
 
 TEST_F(VerifierTest, DetectsOverlappingRangesWhoseManifestKeysAreOrdered) {
-  const std::vector<std::string> contents = {make_records(0, 6), make_records(3, 8)};
+  const std::vector<std::string> contents = {output::make_records(0, 6),
+                                             output::make_records(3, 8)};
   write_output(contents);
-  Manifest manifest = make_manifest(contents);
+  output::Manifest manifest = output::make_manifest(contents);
   manifest.ranges[1].first_key = manifest.ranges[1].last_key;
-  write_file("output/_manifest.json", serialize_manifest(manifest));
+  write_file("output/_manifest.json", output::serialize_manifest(manifest));
   EXPECT_THAT(run_verifier().problems, ElementsAre(HasSubstr("first or last key differs")));
 }
 
@@ -90,4 +94,4 @@ TEST_F(VerifierTest, DetectsInversionBetweenTasks) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::tools

@@ -1,6 +1,6 @@
 #include "worker/buffer_pool.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 Result<std::unique_ptr<BufferPool>> BufferPool::create(size_t buffer_count, size_t buffer_bytes) {
   std::unique_ptr<BufferPool> pool(new BufferPool);
@@ -43,4 +43,4 @@ void BufferPool::return_buffer(const AlignedBuffer* buffer) {
   state_changed_.notify_all();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

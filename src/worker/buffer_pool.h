@@ -11,7 +11,7 @@
 #include "base/aligned_buffer.h"
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // Equal buffers that are mapped once and leased to tasks: a worker's slots, or its output buffers.
 // The most recently returned buffer is leased first, because its pages are resident. Thread-safe.
@@ -46,4 +46,4 @@ class BufferPool {
   size_t high_priority_waiter_count_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

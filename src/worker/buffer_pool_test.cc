@@ -5,7 +5,7 @@
 #include <future>
 #include <thread>
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 using Priority = BufferPool::Priority;
@@ -60,4 +60,4 @@ TEST(BufferPoolTest, CancelsWaiters) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -9,7 +9,7 @@
 #include "base/sizes.h"
 #include "worker/process_info.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 using Path = std::filesystem::path;
@@ -63,4 +63,4 @@ uint64_t estimate_cache_share_bytes(const Path& root_path) {
   return share_bytes;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -4,10 +4,10 @@
 
 #include <fstream>
 
-#include "base/sizes.h"
 #include "base/random_id.h"
+#include "base/sizes.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 namespace fs = std::filesystem;
@@ -52,4 +52,4 @@ TEST_F(CacheShareTest, ExpectsNoCacheWithoutCounters) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -10,7 +10,7 @@
 #include "proto/client.pb.h"
 #include "rpc/message_connection.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -30,9 +30,9 @@ milliseconds get_connect_timeout(size_t address_count, size_t failure_count) {
   return milliseconds(address_count == 1 || round % 32 == 31 ? 5000 : 1000);
 }
 
-bool is_confirmed_leader(const Address& address, const ClusterSecret& secret) {
+bool is_confirmed_leader(const net::Address& address, const net::ClusterSecret& secret) {
   const auto connection =
-      MessageConnection::connect(address, secret, PeerRole::kClient, kLeaderQueryTimeout);
+      rpc::MessageConnection::connect(address, secret, net::PeerRole::kClient, kLeaderQueryTimeout);
   proto::ClientRequest request;
   request.set_confirm_leader(true);
   proto::ClientReply reply;
@@ -43,7 +43,7 @@ bool is_confirmed_leader(const Address& address, const ClusterSecret& secret) {
 
 class CoordinatorLink {
  public:
-  CoordinatorLink(const std::vector<Address>& addresses, const ClusterSecret& secret,
+  CoordinatorLink(const std::vector<net::Address>& addresses, const net::ClusterSecret& secret,
                   Outbox& outbox, SessionHandler& handler, std::stop_token stop_token)
       : addresses_(addresses),
         secret_(secret),
@@ -54,10 +54,10 @@ class CoordinatorLink {
   Status run_sessions() {
     std::vector<Status> logged_errors(addresses_.size());
     for (size_t index = 0; !stop_token_.stop_requested(); index = (index + 1) % addresses_.size()) {
-      const Address& address = addresses_[index];
+      const net::Address& address = addresses_[index];
       const auto connection =
-          MessageConnection::connect(address, secret_, PeerRole::kWorker,
-                                     get_connect_timeout(addresses_.size(), failure_count_));
+          rpc::MessageConnection::connect(address, secret_, net::PeerRole::kWorker,
+                                          get_connect_timeout(addresses_.size(), failure_count_));
       Status error = connection.status();
       if (connection.ok()) {
         RS_ASSIGN_OR_RETURN(proto::Hello hello,
@@ -68,7 +68,7 @@ class CoordinatorLink {
         return error;
       }
       if (std::exchange(logged_errors[index], error) != error || failure_count_ == 0) {
-        log_warning("coordinator_unavailable address={}: {}", format_address(address),
+        log_warning("coordinator_unavailable address={}: {}", net::format_address(address),
                     get_message(error));
       }
       if (++failure_count_ % addresses_.size() == 0) {
@@ -81,7 +81,8 @@ class CoordinatorLink {
 
  private:
   // Returns OK if the coordinator tells the worker to exit, and otherwise why the session ended.
-  Status run_session(MessageConnection& connection, const Address& address, proto::Hello hello) {
+  Status run_session(rpc::MessageConnection& connection, const net::Address& address,
+                     proto::Hello hello) {
     hello.set_highest_epoch(highest_epoch_);
     outbox_.open_session(std::move(hello));
     const std::stop_callback close_on_stop(stop_token_, [&] { connection.close(); });
@@ -93,7 +94,7 @@ class CoordinatorLink {
     return status;
   }
 
-  Status receive_messages(MessageConnection& connection, const Address& address) {
+  Status receive_messages(rpc::MessageConnection& connection, const net::Address& address) {
     proto::CoordinatorMessage first_message;
     RS_RETURN_IF_ERROR(connection.receive_message(first_message, kWelcomeTimeout));
     if (!first_message.has_welcome()) {
@@ -108,7 +109,8 @@ class CoordinatorLink {
     highest_epoch_ = welcome.epoch();
     heartbeat_interval_ = milliseconds(welcome.heartbeat_interval_ms());
     failure_count_ = 0;
-    log_info("coordinator_connected address={} epoch={}", format_address(address), welcome.epoch());
+    log_info("coordinator_connected address={} epoch={}", net::format_address(address),
+             welcome.epoch());
     while (true) {
       proto::CoordinatorMessage message;
       RS_RETURN_IF_ERROR(
@@ -123,16 +125,16 @@ class CoordinatorLink {
 
   // A leader that is cut off from storage cannot learn of its successor. The session stays open
   // meanwhile, so a storage outage of all coordinators costs no work.
-  bool has_successor(const Address& address) {
+  bool has_successor(const net::Address& address) {
     if (Clock::now() < next_leader_query_time_) return false;
-    const bool is_replaced = std::ranges::any_of(addresses_, [&](const Address& other) {
+    const bool is_replaced = std::ranges::any_of(addresses_, [&](const net::Address& other) {
       return &other != &address && is_confirmed_leader(other, secret_);
     });
     next_leader_query_time_ = Clock::now() + kLeaderQueryInterval;
     return is_replaced;
   }
 
-  void send_messages(MessageConnection& connection, const std::stop_token& stop_token) {
+  void send_messages(rpc::MessageConnection& connection, const std::stop_token& stop_token) {
     Clock::time_point heartbeat_time = Clock::now() + heartbeat_interval_.load();
     while (!stop_token.stop_requested()) {
       if (const auto message = outbox_.take_message(heartbeat_time, stop_token)) {
@@ -144,8 +146,8 @@ class CoordinatorLink {
     }
   }
 
-  const std::vector<Address>& addresses_;
-  const ClusterSecret& secret_;
+  const std::vector<net::Address>& addresses_;
+  const net::ClusterSecret& secret_;
   Outbox& outbox_;
   SessionHandler& handler_;
   const std::stop_token stop_token_;
@@ -157,10 +159,10 @@ class CoordinatorLink {
 
 }  // namespace
 
-Status run_coordinator_link(const std::vector<Address>& addresses, const ClusterSecret& secret,
-                            Outbox& outbox, SessionHandler& handler,
-                            const std::stop_token& stop_token) {
+Status run_coordinator_link(const std::vector<net::Address>& addresses,
+                            const net::ClusterSecret& secret, Outbox& outbox,
+                            SessionHandler& handler, const std::stop_token& stop_token) {
   return CoordinatorLink(addresses, secret, outbox, handler, stop_token).run_sessions();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -9,7 +9,7 @@
 #include "proto/worker.pb.h"
 #include "worker/outbox.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // The worker's side of a session. No method may wait for a disk or a task.
 class SessionHandler {
@@ -17,7 +17,7 @@ class SessionHandler {
   virtual ~SessionHandler() = default;
 
   // Returns Hello without its epoch, attempts and results. An error ends the worker.
-  virtual Result<proto::Hello> create_hello(const Address& local_address) = 0;
+  virtual Result<proto::Hello> create_hello(const net::Address& local_address) = 0;
 
   // Called on another thread than the other methods.
   virtual proto::WorkerMessage create_heartbeat() const = 0;
@@ -29,8 +29,8 @@ class SessionHandler {
 // Keeps a session with whichever of `addresses` leads, and sends it the messages of `outbox` and
 // heartbeats. Refuses a coordinator whose epoch is below an earlier one. Returns OK on a stop
 // request or when told to exit; returns an error only if no retry can fix it.
-Status run_coordinator_link(const std::vector<Address>& addresses, const ClusterSecret& secret,
-                            Outbox& outbox, SessionHandler& handler,
-                            const std::stop_token& stop_token);
+Status run_coordinator_link(const std::vector<net::Address>& addresses,
+                            const net::ClusterSecret& secret, Outbox& outbox,
+                            SessionHandler& handler, const std::stop_token& stop_token);
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace rangesort {
+namespace rangesort::worker {
 
 MaintenanceThread::MaintenanceThread(std::chrono::milliseconds period,
                                      std::function<void()> periodic_work)
@@ -34,4 +34,4 @@ void MaintenanceThread::run_work(const std::stop_token& stop_token) {
   }
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

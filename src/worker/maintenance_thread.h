@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // Runs, in order, work that may wait for a disk. Destruction finishes the posted work. Thread-safe.
 class MaintenanceThread {
@@ -28,4 +28,4 @@ class MaintenanceThread {
   std::jthread thread_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -6,25 +6,25 @@
 
 #include "base/fault_injection.h"
 #include "base/memory_layout.h"
-#include "storage/extents.h"
 #include "run/run_messages.h"
 #include "run/run_reader.h"
 #include "run/run_writer.h"
 #include "sort/checksum.h"
 #include "sort/record_merger.h"
 #include "sort/record_sorter.h"
+#include "storage/extents.h"
 #include "worker/cache_share.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 // Bounds the time between progress reports and checks for cancellation.
 constexpr uint64_t kMaxReadBytes = 96 * kMiB;
 
 // Accounts for the time and the progress of the source of a run that is being written.
-class MonitoredSource final : public RecordSource {
+class MonitoredSource final : public sort::RecordSource {
  public:
-  MonitoredSource(RecordSource& source, TaskContext& context, double progress_per_record)
+  MonitoredSource(sort::RecordSource& source, TaskContext& context, double progress_per_record)
       : source_(source), context_(context), progress_per_record_(progress_per_record) {}
 
   Result<size_t> read_records(std::span<std::byte> output) override {
@@ -36,19 +36,19 @@ class MonitoredSource final : public RecordSource {
   }
 
  private:
-  RecordSource& source_;
+  sort::RecordSource& source_;
   TaskContext& context_;
   const double progress_per_record_;
 };
 
 struct SortedFile {
   ScratchFile file;
-  RunSummary summary;
+  run::RunSummary summary;
 };
 
 class SplitSorter {
  public:
-  SplitSorter(const ExtentList& extents, uint32_t run_id, const ActiveJob& job,
+  SplitSorter(const storage::ExtentList& extents, uint32_t run_id, const ActiveJob& job,
               ScratchSpace& scratch, std::span<std::byte> slot, TaskContext& context)
       : extents_(extents),
         run_id_(run_id),
@@ -56,7 +56,7 @@ class SplitSorter {
         scratch_(scratch),
         context_(context),
         record_size_(job.plan->layout.get_record_size()),
-        record_count_(get_total_bytes(extents) / record_size_),
+        record_count_(storage::get_total_bytes(extents) / record_size_),
         chunk_count_(
             divide_rounding_up(record_count_, get_chunk_capacity(slot.size(), record_size_))),
         progress_per_record_(1.0 / (record_count_ + 1) / (chunk_count_ > 1 ? 3 : 2)),
@@ -67,7 +67,7 @@ class SplitSorter {
     if (chunk_count_ <= 1) return sort_chunk(*job_.plan, 0, record_count_);
     // Chunks are only scanned, so they need no partitions.
     const auto chunk_plan =
-        std::make_shared<const RunPlan>(RunPlan{job_.plan->layout, job_.plan->plan_hash});
+        std::make_shared<const run::RunPlan>(run::RunPlan{job_.plan->layout, job_.plan->plan_hash});
     std::vector<SortedFile> chunks;
     for (uint64_t index = 0, first_record = 0; index < chunk_count_; ++index) {
       const uint64_t record_count = (record_count_ + index) / chunk_count_;
@@ -84,47 +84,48 @@ class SplitSorter {
     uint64_t checksum = 0;
     while (!records.empty()) {
       const std::span<std::byte> part = take_prefix(
-          records, std::min(records.size(), get_read_size(kMaxReadBytes, record_size_)));
+          records, std::min(records.size(), storage::get_read_size(kMaxReadBytes, record_size_)));
       context_.set_activity(Activity::kInputRead);
-      RS_RETURN_IF_ERROR(read_extents(extents_, offset_bytes, part));
+      RS_RETURN_IF_ERROR(storage::read_extents(extents_, offset_bytes, part));
       context_.set_activity(Activity::kSort);
-      checksum += compute_record_checksum(part, record_size_);
+      checksum += sort::compute_record_checksum(part, record_size_);
       offset_bytes += part.size();
       RS_RETURN_IF_ERROR(context_.add_progress(progress_per_record_ * part.size() / record_size_));
     }
     return checksum;
   }
 
-  Result<SortedFile> sort_chunk(const RunPlan& plan, uint64_t first_record, uint64_t record_count) {
+  Result<SortedFile> sort_chunk(const run::RunPlan& plan, uint64_t first_record,
+                                uint64_t record_count) {
     RS_ASSIGN_OR_RETURN(ScratchFile file, reserve_file(plan, record_count));
     std::span<std::byte> memory = memory_;
     const size_t size_bytes = record_count * record_size_;
     const std::span<std::byte> records =
         take_prefix(memory, divide_rounding_up(size_bytes, 16) * 16).first(size_bytes);
     RS_ASSIGN_OR_RETURN(const uint64_t checksum, read_input(first_record * record_size_, records));
-    const std::unique_ptr<RecordSource> sorter = make_record_sorter(
+    const std::unique_ptr<sort::RecordSource> sorter = sort::make_record_sorter(
         plan.layout, records, take_prefix(memory, record_count * kSortBytesPerRecord));
     return write_file(std::move(file), plan, *sorter, record_count, checksum);
   }
 
   Result<SortedFile> merge_chunks(const std::vector<SortedFile>& chunks,
-                                  const std::shared_ptr<const RunPlan>& chunk_plan) {
+                                  const std::shared_ptr<const run::RunPlan>& chunk_plan) {
     struct ChunkScan {
-      std::unique_ptr<RunReader> reader;
+      std::unique_ptr<run::RunReader> reader;
       std::span<std::byte> buffer;
-      BlockBoundary cursor;
+      run::BlockBoundary cursor;
     };
     RS_ASSIGN_OR_RETURN(ScratchFile file, reserve_file(*job_.plan, record_count_));
     std::span<std::byte> memory = memory_;
-    const std::span<std::byte> workspace = take_prefix(memory, kRunWorkspaceBytes);
-    RunIndexCache unused_cache(0);
+    const std::span<std::byte> workspace = take_prefix(memory, run::kRunWorkspaceBytes);
+    run::RunIndexCache unused_cache(0);
     std::vector<ChunkScan> scans;
     uint64_t checksum = 0;
     for (const SortedFile& chunk : chunks) {
       ChunkScan& scan = scans.emplace_back();
-      RS_ASSIGN_OR_RETURN(
-          scan.reader, RunReader::open(chunk.file.get_path(), chunk_plan, run_id_, unused_cache));
-      scan.buffer = take_prefix(memory, kMaxBlockRecordBytes);
+      RS_ASSIGN_OR_RETURN(scan.reader, run::RunReader::open(chunk.file.get_path(), chunk_plan,
+                                                            run_id_, unused_cache));
+      scan.buffer = take_prefix(memory, run::kMaxBlockRecordBytes);
       checksum += chunk.summary.checksum;
     }
     const auto read_block = [&](size_t index) {
@@ -134,31 +135,33 @@ class SplitSorter {
       if (records.ok()) context_.set_activity(Activity::kSort);
       return records;
     };
-    const std::unique_ptr<RecordSource> merger =
-        make_record_merger(chunk_plan->layout, scans.size(), read_block);
+    const std::unique_ptr<sort::RecordSource> merger =
+        sort::make_record_merger(chunk_plan->layout, scans.size(), read_block);
     return write_file(std::move(file), *job_.plan, *merger, record_count_, checksum);
   }
 
-  Result<ScratchFile> reserve_file(const RunPlan& plan, uint64_t record_count) {
+  Result<ScratchFile> reserve_file(const run::RunPlan& plan, uint64_t record_count) {
     context_.set_activity(Activity::kScratchWrite);
-    return scratch_.reserve_file(get_max_run_file_bytes(plan, record_count));
+    return scratch_.reserve_file(run::get_max_run_file_bytes(plan, record_count));
   }
 
-  Result<SortedFile> write_file(ScratchFile file, const RunPlan& plan, RecordSource& source,
-                                uint64_t record_count, uint64_t expected_checksum) {
+  Result<SortedFile> write_file(ScratchFile file, const run::RunPlan& plan,
+                                sort::RecordSource& source, uint64_t record_count,
+                                uint64_t expected_checksum) {
     context_.set_activity(Activity::kScratchWrite);
     MonitoredSource monitored_source(source, context_, progress_per_record_);
     // Runs beyond the share would evict earlier ones. Half of it is left for reading those runs.
     const bool is_cached = scratch_.get_used_bytes() <= estimate_cache_share_bytes() / 2;
-    const RunWriteOptions options = {.path = file.get_path(),
-                                     .run_id = run_id_,
-                                     .record_count = record_count,
-                                     .stored_byte_cost = is_cached && job_.is_shuffle_local
-                                                             ? kInMemoryStoredByteCost
-                                                             : kDefaultStoredByteCost,
-                                     .use_direct_io = !is_cached,
-                                     .staging = staging_};
-    RS_ASSIGN_OR_RETURN(const RunSummary summary, write_run(plan, options, monitored_source));
+    const run::RunWriteOptions options = {.path = file.get_path(),
+                                          .run_id = run_id_,
+                                          .record_count = record_count,
+                                          .stored_byte_cost = is_cached && job_.is_shuffle_local
+                                                                  ? run::kInMemoryStoredByteCost
+                                                                  : run::kDefaultStoredByteCost,
+                                          .use_direct_io = !is_cached,
+                                          .staging = staging_};
+    RS_ASSIGN_OR_RETURN(const run::RunSummary summary,
+                        run::write_run(plan, options, monitored_source));
     context_.set_activity(Activity::kSort);
     if (summary.checksum != expected_checksum) {
       return make_error(StatusCode::kDataLoss,
@@ -168,7 +171,7 @@ class SplitSorter {
     return SortedFile{std::move(file), summary};
   }
 
-  const ExtentList& extents_;
+  const storage::ExtentList& extents_;
   const uint32_t run_id_;
   const ActiveJob& job_;
   ScratchSpace& scratch_;
@@ -196,8 +199,8 @@ Status execute_map_task(const proto::MapTask& task, const ActiveJob& job,
   slot.reset();
   context.set_activity(Activity::kScratchWrite);
   RS_RETURN_IF_ERROR(resources.runs.add_run(job.plan->plan_hash, run.summary, std::move(run.file)));
-  *result.mutable_run() = make_run_message(run.summary);
+  *result.mutable_run() = run::make_run_message(run.summary);
   return inject_fault("map.done");
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace rangesort {
+namespace rangesort::worker {
 
 void Outbox::open_session(proto::Hello hello) {
   const std::lock_guard lock(mutex_);
@@ -65,4 +65,4 @@ std::optional<proto::WorkerMessage> Outbox::take_message(
   return message;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

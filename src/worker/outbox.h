@@ -11,7 +11,7 @@
 
 #include "proto/worker.pb.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // The messages that wait to be sent to the coordinator, and the attempts that a new session must
 // be told about. An attempt that Hello lists as running has its result in the same session.
@@ -47,4 +47,4 @@ class Outbox {
   std::map<std::string, proto::TaskResult> unacknowledged_results_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 proto::TaskResult start_attempt(Outbox& outbox, const std::string& id, proto::TaskKind kind) {
@@ -53,4 +53,4 @@ TEST(OutboxTest, SendsResultOfRunningAttemptAfterHello) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -7,7 +7,7 @@
 
 #include "base/sizes.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 std::string get_host_name() {
   utsname names{};
@@ -32,4 +32,4 @@ uint64_t read_kernel_counter(const std::string& path, std::string_view field) {
 // getrusage(2) would include the peak of the parent process before exec.
 uint64_t get_peak_rss_bytes() { return read_kernel_counter("/proc/self/status", "VmHWM:") * kKiB; }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-namespace rangesort {
+namespace rangesort::worker {
 
 std::string get_host_name();
 
@@ -18,4 +18,4 @@ uint64_t read_kernel_counter(const std::string& path, std::string_view field);
 
 uint64_t get_peak_rss_bytes();
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

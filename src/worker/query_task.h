@@ -5,14 +5,15 @@
 #include "proto/worker.pb.h"
 #include "worker/task_context.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // Sets `result.counts`.
-Status execute_count_query(const proto::CountQuery& query, const RunPlan& plan, RunSource& runs,
-                           TaskContext& context, proto::TaskResult& result);
+Status execute_count_query(const proto::CountQuery& query, const run::RunPlan& plan,
+                           fetch::RunSource& runs, TaskContext& context, proto::TaskResult& result);
 
 // Sets `result.samples`.
-Status execute_sample_query(const proto::SampleQuery& query, const RunPlan& plan, RunSource& runs,
-                            TaskContext& context, proto::TaskResult& result);
+Status execute_sample_query(const proto::SampleQuery& query, const run::RunPlan& plan,
+                            fetch::RunSource& runs, TaskContext& context,
+                            proto::TaskResult& result);
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -2,13 +2,13 @@
 
 #include "sort/checksum.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
-RangeChecker::RangeChecker(const RecordLayout& layout)
-    : layout_(layout), key_words_(make_key_words(layout, sizeof(uint64_t))) {}
+RangeChecker::RangeChecker(const sort::RecordLayout& layout)
+    : layout_(layout), key_words_(sort::make_key_words(layout, sizeof(uint64_t))) {}
 
 bool RangeChecker::is_inverted(const std::byte* previous_record, const std::byte* record) const {
-  for (const KeyWord& word : key_words_) {
+  for (const sort::KeyWord& word : key_words_) {
     if (word.has_equal_value(record, previous_record)) continue;
     return word.load_value(record) < word.load_value(previous_record);
   }
@@ -34,8 +34,8 @@ Status RangeChecker::add_records(std::span<const std::byte> records) {
   }
   summary_.set_last_key(layout_.get_normalized_key(records.last(record_size).data()));
   summary_.set_record_count(summary_.record_count() + records.size() / record_size);
-  summary_.set_checksum(summary_.checksum() + compute_record_checksum(records, record_size));
+  summary_.set_checksum(summary_.checksum() + sort::compute_record_checksum(records, record_size));
   return absl::OkStatus();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -10,13 +10,13 @@
 #include "sort/key_words.h"
 #include "sort/record_layout.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // Checks the order of the records that a reducer writes, and summarizes them.
 class RangeChecker {
  public:
   // `layout` must outlive the checker.
-  explicit RangeChecker(const RecordLayout& layout);
+  explicit RangeChecker(const sort::RecordLayout& layout);
 
   // Returns kDataLoss if a key is below its predecessor. Requires: `records` is not empty.
   Status add_records(std::span<const std::byte> records);
@@ -30,9 +30,9 @@ class RangeChecker {
  private:
   bool is_inverted(const std::byte* previous_record, const std::byte* record) const;
 
-  const RecordLayout& layout_;
-  const std::vector<KeyWord> key_words_;
+  const sort::RecordLayout& layout_;
+  const std::vector<sort::KeyWord> key_words_;
   proto::RangeFile summary_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -4,7 +4,7 @@
 
 #include "sort/checksum.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 std::span<const std::byte> get_bytes(std::string_view text) {
@@ -12,7 +12,7 @@ std::span<const std::byte> get_bytes(std::string_view text) {
 }
 
 TEST(RangeCheckerTest, SummarizesOrderedBatches) {
-  const RecordLayout layout = RecordLayout::parse("0:1", 2).value();
+  const sort::RecordLayout layout = sort::RecordLayout::parse("0:1", 2).value();
   RangeChecker checker(layout);
   ASSERT_TRUE(checker.add_records(get_bytes("a9b2b1")).ok());
   ASSERT_TRUE(checker.add_records(get_bytes("b0c0")).ok());
@@ -20,11 +20,11 @@ TEST(RangeCheckerTest, SummarizesOrderedBatches) {
   EXPECT_EQ(summary.record_count(), 5);
   EXPECT_EQ(summary.first_key(), "a");
   EXPECT_EQ(summary.last_key(), "c");
-  EXPECT_EQ(summary.checksum(), compute_record_checksum(get_bytes("a9b2b1b0c0"), 2));
+  EXPECT_EQ(summary.checksum(), sort::compute_record_checksum(get_bytes("a9b2b1b0c0"), 2));
 }
 
 TEST(RangeCheckerTest, RejectsInversionWithinAndBetweenBatches) {
-  const RecordLayout layout = RecordLayout::parse("0:10", 10).value();
+  const sort::RecordLayout layout = sort::RecordLayout::parse("0:10", 10).value();
   EXPECT_TRUE(
       absl::IsDataLoss(RangeChecker(layout).add_records(get_bytes("parcel-002parcel-001"))));
   RangeChecker checker(layout);
@@ -33,4 +33,4 @@ TEST(RangeCheckerTest, RejectsInversionWithinAndBetweenBatches) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -9,7 +9,7 @@
 #include "storage/storage.h"
 #include "worker/range_checker.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 // Merged records are checked in batches of this size, while they are in the processor's cache.
@@ -18,7 +18,7 @@ constexpr size_t kBatchBytes = 128 * kKiB;
 class RangeMerger {
  public:
   RangeMerger(const ActiveJob& job, const WorkerResources& resources, TaskContext& context,
-              PendingFile& file, uint64_t record_count)
+              storage::PendingFile& file, uint64_t record_count)
       : job_(job),
         resources_(resources),
         context_(context),
@@ -59,12 +59,12 @@ class RangeMerger {
                       std::span<std::byte> workspace, uint64_t size_bytes) {
     const proto::RangeFile initial_summary = checker_.get_summary();
     const double initial_progress = context_.get_progress();
-    std::unique_ptr<RecordSource> merger;
+    std::unique_ptr<sort::RecordSource> merger;
     const auto produce_records = [&](uint64_t offset_bytes,
                                      std::span<std::byte> space) -> Result<size_t> {
       context_.set_activity(Activity::kMerge);
       if (offset_bytes == 0) {
-        merger = make_record_merger(job_.plan->layout, slices, workspace);
+        merger = sort::make_record_merger(job_.plan->layout, slices, workspace);
         checker_.restore_summary(initial_summary);
         RS_RETURN_IF_ERROR(context_.add_progress(initial_progress - context_.get_progress()));
       }
@@ -84,7 +84,7 @@ class RangeMerger {
   const ActiveJob& job_;
   const WorkerResources& resources_;
   TaskContext& context_;
-  PendingFile& file_;
+  storage::PendingFile& file_;
   const uint32_t record_size_;
   const double progress_per_record_;  // In each of fetch and merge.
   RangeChecker checker_;
@@ -103,9 +103,9 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
                       resources.output_buffers.acquire_buffer(BufferPool::Priority::kLow,
                                                               context.get_stop_token()));
   context.set_activity(Activity::kOutputWrite);
-  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(url));
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
   RS_ASSIGN_OR_RETURN(
-      const std::unique_ptr<PendingFile> file,
+      const std::unique_ptr<storage::PendingFile> file,
       storage->create_pending_file(url, record_count * job.plan->layout.get_record_size(),
                                    output_buffer->get_span()));
 
@@ -125,4 +125,4 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   return inject_fault("reduce.done", url);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -4,7 +4,7 @@
 #include "proto/worker.pb.h"
 #include "worker/task_context.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // Fetches and merges each window of the task's range into a durable file, and sets
 // `result.range_file`. Holds an output buffer throughout, but a slot for only one window at a
@@ -13,4 +13,4 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
                            const WorkerResources& resources, TaskContext& context,
                            proto::TaskResult& result);
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -11,12 +11,12 @@
 #include "base/logging.h"
 #include "base/page_cache.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 using Clock = std::chrono::system_clock;
 
-Status check_file_unchanged(const RunReader& reader) {
+Status check_file_unchanged(const run::RunReader& reader) {
   struct stat attributes {};
   if (::fstat(reader.get_file_descriptor(), &attributes) != 0) {
     return make_errno_error(errno, "fstat", reader.get_path());
@@ -59,7 +59,7 @@ const ScratchFile* RunStore::find_file(uint64_t plan_hash, uint32_t run_id) cons
   return file == plan->second.files.end() ? nullptr : &file->second;
 }
 
-void RunStore::activate_plan(std::shared_ptr<const RunPlan> plan) {
+void RunStore::activate_plan(std::shared_ptr<const run::RunPlan> plan) {
   ReadersByRun closed_readers;
   const std::lock_guard lock(mutex_);
   if (!is_active(plan->plan_hash)) closed_readers.swap(open_readers_);
@@ -76,20 +76,20 @@ std::vector<uint64_t> RunStore::get_plan_hashes() const {
   return plan_hashes;
 }
 
-std::vector<RunSummary> RunStore::read_inventory(uint64_t plan_hash) {
+std::vector<run::RunSummary> RunStore::read_inventory(uint64_t plan_hash) {
   std::vector<uint32_t> run_ids;
   if (const std::lock_guard lock(mutex_); is_active(plan_hash)) {
     for (const auto& [run_id, file] : plans_.at(plan_hash).files) run_ids.push_back(run_id);
   }
-  std::vector<RunSummary> summaries;
+  std::vector<run::RunSummary> summaries;
   for (const uint32_t run_id : run_ids) {
-    const Result<std::shared_ptr<const RunReader>> reader = get_run_reader(plan_hash, run_id);
+    const Result<std::shared_ptr<const run::RunReader>> reader = get_run_reader(plan_hash, run_id);
     if (reader.ok()) summaries.push_back((*reader)->get_summary());
   }
   return summaries;
 }
 
-Status RunStore::add_run(uint64_t plan_hash, const RunSummary& summary, ScratchFile file) {
+Status RunStore::add_run(uint64_t plan_hash, const run::RunSummary& summary, ScratchFile file) {
   RS_RETURN_IF_ERROR(file.rename_to_run(plan_hash, summary.run_id, summary.stored_bytes));
   FilesByRun::node_type replaced_file;
   ReadersByRun::node_type replaced_reader;
@@ -133,8 +133,8 @@ void RunStore::delete_unused_runs(ScratchSpace::TimePoint cutoff) {
   });
 }
 
-Result<std::shared_ptr<const RunReader>> RunStore::get_run_reader(uint64_t plan_hash,
-                                                                  uint32_t run_id) {
+Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t plan_hash,
+                                                                       uint32_t run_id) {
   std::unique_lock lock(mutex_);
   const ScratchFile* file = find_file(plan_hash, run_id);
   if (file == nullptr) {
@@ -147,12 +147,12 @@ Result<std::shared_ptr<const RunReader>> RunStore::get_run_reader(uint64_t plan_
   plans_.at(plan_hash).last_use_time = Clock::now();
   const auto open_reader = open_readers_.find(run_id);
   if (open_reader == open_readers_.end()) {
-    const std::shared_ptr<const RunPlan> plan = active_plan_;
+    const std::shared_ptr<const run::RunPlan> plan = active_plan_;
     const std::string path = file->get_path();
     lock.unlock();
     return open_run(plan, run_id, path);
   }
-  std::shared_ptr<const RunReader> reader = open_reader->second;
+  std::shared_ptr<const run::RunReader> reader = open_reader->second;
   lock.unlock();
   const Status status = check_file_unchanged(*reader);
   if (status.ok()) return reader;
@@ -160,10 +160,10 @@ Result<std::shared_ptr<const RunReader>> RunStore::get_run_reader(uint64_t plan_
   return status;
 }
 
-Result<std::shared_ptr<const RunReader>> RunStore::open_run(
-    const std::shared_ptr<const RunPlan>& plan, uint32_t run_id, const std::string& path) {
-  Result<std::shared_ptr<const RunReader>> reader =
-      RunReader::open(path, plan, run_id, index_cache_);
+Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(
+    const std::shared_ptr<const run::RunPlan>& plan, uint32_t run_id, const std::string& path) {
+  Result<std::shared_ptr<const run::RunReader>> reader =
+      run::RunReader::open(path, plan, run_id, index_cache_);
   if (reader.ok()) {
     // Read-ahead would load slices that are evicted before their reducers ask for them.
     disable_read_ahead((*reader)->get_file_descriptor());
@@ -179,7 +179,7 @@ Result<std::shared_ptr<const RunReader>> RunStore::open_run(
   return reader;
 }
 
-void RunStore::report_lost_run(uint64_t plan_hash, uint32_t run_id, const RunReader* reader,
+void RunStore::report_lost_run(uint64_t plan_hash, uint32_t run_id, const run::RunReader* reader,
                                const Status& reason) {
   discard_copy(plan_hash, run_id, reader == nullptr ? "" : reader->get_path(), reason);
 }
@@ -200,4 +200,4 @@ void RunStore::discard_copy(uint64_t plan_hash, uint32_t run_id, const std::stri
   if (lost_file) log_warning("run_lost run_id={}: {}", run_id, get_message(reason));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

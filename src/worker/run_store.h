@@ -8,17 +8,17 @@
 #include <vector>
 
 #include "base/status.h"
+#include "fetch/run_source.h"
 #include "run/run_index_cache.h"
 #include "run/run_plan.h"
 #include "run/run_reader.h"
-#include "fetch/run_source.h"
 #include "worker/scratch_space.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // The runs in a worker's scratch, by plan. Only those of the active plan can be read or added.
 // Destruction leaves the files for the next process. Thread-safe; no lock is held during I/O.
-class RunStore final : public RunSource {
+class RunStore final : public fetch::RunSource {
  public:
   struct Options {
     size_t index_cache_bytes = 0;
@@ -32,16 +32,16 @@ class RunStore final : public RunSource {
   RunStore(ScratchSpace& scratch, Options options);
   ~RunStore() override;
 
-  void activate_plan(std::shared_ptr<const RunPlan> plan);
+  void activate_plan(std::shared_ptr<const run::RunPlan> plan);
 
   // Returns the plans that have runs, and the active one.
   std::vector<uint64_t> get_plan_hashes() const;
 
   // Returns the complete runs of the active plan `plan_hash`, and deletes its other files.
-  std::vector<RunSummary> read_inventory(uint64_t plan_hash);
+  std::vector<run::RunSummary> read_inventory(uint64_t plan_hash);
 
   // Stores `file`, replacing any copy of the run. Returns kCancelled unless the plan is active.
-  Status add_run(uint64_t plan_hash, const RunSummary& summary, ScratchFile file);
+  Status add_run(uint64_t plan_hash, const run::RunSummary& summary, ScratchFile file);
 
   // Forgets a plan without waiting for a disk. Destroying the result deletes its runs.
   std::vector<ScratchFile> remove_plan(uint64_t plan_hash);
@@ -49,14 +49,14 @@ class RunStore final : public RunSource {
   // Deletes the runs of the plans that were last activated, read or written before `cutoff`.
   void delete_unused_runs(ScratchSpace::TimePoint cutoff);
 
-  Result<std::shared_ptr<const RunReader>> get_run_reader(uint64_t plan_hash,
-                                                          uint32_t run_id) override;
-  void report_lost_run(uint64_t plan_hash, uint32_t run_id, const RunReader* reader,
+  Result<std::shared_ptr<const run::RunReader>> get_run_reader(uint64_t plan_hash,
+                                                               uint32_t run_id) override;
+  void report_lost_run(uint64_t plan_hash, uint32_t run_id, const run::RunReader* reader,
                        const Status& reason) override;
 
  private:
   using FilesByRun = std::map<uint32_t, ScratchFile>;
-  using ReadersByRun = std::map<uint32_t, std::shared_ptr<const RunReader>>;
+  using ReadersByRun = std::map<uint32_t, std::shared_ptr<const run::RunReader>>;
 
   struct StoredPlan {
     ScratchSpace::TimePoint last_use_time;
@@ -67,19 +67,19 @@ class RunStore final : public RunSource {
   bool is_active(uint64_t plan_hash) const;
   const ScratchFile* find_file(uint64_t plan_hash, uint32_t run_id) const;
 
-  Result<std::shared_ptr<const RunReader>> open_run(const std::shared_ptr<const RunPlan>& plan,
-                                                    uint32_t run_id, const std::string& path);
+  Result<std::shared_ptr<const run::RunReader>> open_run(
+      const std::shared_ptr<const run::RunPlan>& plan, uint32_t run_id, const std::string& path);
   // Deletes the copy at `path` and reports the loss, unless another copy has replaced it.
   void discard_copy(uint64_t plan_hash, uint32_t run_id, const std::string& path,
                     const Status& reason);
 
   const Options options_;
-  RunIndexCache index_cache_;
+  run::RunIndexCache index_cache_;
 
   mutable std::mutex mutex_;
   std::map<uint64_t, StoredPlan> plans_;
-  std::shared_ptr<const RunPlan> active_plan_;
+  std::shared_ptr<const run::RunPlan> active_plan_;
   ReadersByRun open_readers_;  // Of the active plan.
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -20,7 +20,7 @@
 #include "storage/url.h"
 #include "worker/process_info.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 constexpr std::string_view kSubdirectoryPrefix = "rangesort-worker-";
@@ -35,7 +35,7 @@ struct OwnedFile {
 };
 
 std::vector<std::string> list_names(const std::string& directory_path) {
-  return read_directory(directory_path).value_or(std::vector<std::string>());
+  return storage::read_directory(directory_path).value_or(std::vector<std::string>());
 }
 
 // Returns the runs and temporary files of a subdirectory.
@@ -44,7 +44,7 @@ std::vector<OwnedFile> list_owned_files(const std::string& directory_path) {
   for (const std::string& name : list_names(directory_path)) {
     static const std::regex kNamePattern(
         R"(([0-9a-f]{16})-([0-9]{1,9})-[0-9a-f]{16}\.run|[0-9a-f]{16}\.tmp)");
-    OwnedFile file{join_url(directory_path, name)};
+    OwnedFile file{storage::join_url(directory_path, name)};
     std::smatch match;
     struct stat attributes {};
     if (!std::regex_match(name, match, kNamePattern) ||
@@ -73,7 +73,7 @@ Result<FileDescriptor> try_lock_directory(const std::string& path) {
 
 // The host name and the path enter the id, so that a copy of a directory is another worker.
 Result<std::string> load_worker_id(const std::string& directory_path) {
-  const std::string path = join_url(directory_path, "worker_id");
+  const std::string path = storage::join_url(directory_path, "worker_id");
   RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDWR | O_CREAT));
   std::string seed = generate_random_id();
   if (!read_fully(file.get(), std::as_writable_bytes(std::span(seed)), 0, path).ok()) {
@@ -117,8 +117,8 @@ ScratchFile::~ScratchFile() {
 }
 
 Status ScratchFile::rename_to_run(uint64_t plan_hash, uint32_t run_id, uint64_t size_bytes) {
-  std::string run_path = fmt::format("{}/{:016x}-{}-{}.run", get_parent_url(path_), plan_hash,
-                                     run_id, generate_random_id());
+  std::string run_path = fmt::format("{}/{:016x}-{}-{}.run", storage::get_parent_url(path_),
+                                     plan_hash, run_id, generate_random_id());
   if (std::rename(path_.c_str(), run_path.c_str()) != 0) {
     return make_errno_error(errno, "rename", path_);
   }
@@ -132,7 +132,7 @@ Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::
   std::unique_ptr<ScratchSpace> space(new ScratchSpace);
   space->limit_bytes_ = limit_bytes.value_or(UINT64_MAX);
   for (const std::string& text : root_paths) {
-    RS_ASSIGN_OR_RETURN(const std::string root_path, normalize_url(text));
+    RS_ASSIGN_OR_RETURN(const std::string root_path, storage::normalize_url(text));
     if (is_s3_url(root_path)) {
       return make_error(StatusCode::kInvalidArgument, "scratch={} must be a local directory", text);
     }
@@ -154,7 +154,8 @@ Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
   std::filesystem::create_directories(root_path, error);
   if (error) return make_errno_error(error.value(), "mkdir", root_path);
   for (size_t index = 0;; ++index) {
-    std::string path = join_url(root_path, fmt::format("{}{}", kSubdirectoryPrefix, index));
+    std::string path =
+        storage::join_url(root_path, fmt::format("{}{}", kSubdirectoryPrefix, index));
     // Runs hold the user's records, so other users get no access.
     if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
       return make_errno_error(errno, "mkdir", path);
@@ -203,7 +204,7 @@ Result<ScratchFile> ScratchSpace::reserve_file(uint64_t size_bytes) {
   if (::fstat(directory.lock.get(), &attributes) != 0 || attributes.st_nlink == 0) {
     RS_ASSIGN_OR_RETURN(directory, lock_subdirectory(root_paths_[index]));  // It was deleted.
   }
-  return ScratchFile(join_url(directory.path, generate_random_id() + ".tmp"), size_bytes,
+  return ScratchFile(storage::join_url(directory.path, generate_random_id() + ".tmp"), size_bytes,
                      used_bytes_);
 }
 
@@ -211,7 +212,7 @@ void ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {
   for (const std::string& root_path : root_paths_) {
     for (const std::string& name : list_names(root_path)) {
       if (!name.starts_with(kSubdirectoryPrefix)) continue;
-      const std::string path = join_url(root_path, name);
+      const std::string path = storage::join_url(root_path, name);
       // The lock is released at once, so that a starting worker does not skip the subdirectory.
       if (!try_lock_directory(path).value_or(FileDescriptor()).is_open()) continue;
       for (const OwnedFile& file : list_owned_files(path)) {
@@ -234,4 +235,4 @@ uint64_t ScratchSpace::get_free_bytes() const {
   return capacity_bytes - std::min(capacity_bytes, get_used_bytes());
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -17,7 +17,7 @@
 #include "base/file_descriptor.h"
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // Owns a path in scratch and its share of the size limit. Destruction deletes the file.
 class ScratchFile {
@@ -106,4 +106,4 @@ class ScratchSpace {
   size_t next_directory_index_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

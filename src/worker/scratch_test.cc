@@ -11,7 +11,7 @@
 #include "worker/run_store.h"
 #include "worker/scratch_space.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 namespace fs = std::filesystem;
@@ -142,35 +142,38 @@ class RunStoreTest : public ScratchSpaceTest {
   }
 
   void activate_plan(uint64_t plan_hash) {
-    plan_ = std::make_shared<RunPlan>(RunPlan{RecordLayout::parse("0:2", 2).value(), plan_hash});
+    plan_ = std::make_shared<run::RunPlan>(
+        run::RunPlan{sort::RecordLayout::parse("0:2", 2).value(), plan_hash});
     store_->activate_plan(plan_);
   }
 
   Status add_run(uint32_t run_id) {
     const std::span<const std::byte> records = std::as_bytes(std::span("aabbcc", 6));
     const AlignedBuffer staging = AlignedBuffer::allocate(kMiB).value();
-    ScratchFile file = space_->reserve_file(get_max_run_file_bytes(*plan_, 3)).value();
-    const RunWriteOptions options = {.path = file.get_path(),
-                                     .run_id = run_id,
-                                     .record_count = 3,
-                                     .staging = staging.get_span()};
-    const RunSummary summary =
-        write_run(*plan_, options, *make_record_merger(plan_->layout, {&records, 1})).value();
+    ScratchFile file = space_->reserve_file(run::get_max_run_file_bytes(*plan_, 3)).value();
+    const run::RunWriteOptions options = {.path = file.get_path(),
+                                          .run_id = run_id,
+                                          .record_count = 3,
+                                          .staging = staging.get_span()};
+    const run::RunSummary summary =
+        run::write_run(*plan_, options, *sort::make_record_merger(plan_->layout, {&records, 1}))
+            .value();
     return store_->add_run(plan_->plan_hash, summary, std::move(file));
   }
 
   RunIds read_run_ids(uint64_t plan_hash) {
     RunIds run_ids;
-    for (const RunSummary& run : store_->read_inventory(plan_hash)) run_ids.push_back(run.run_id);
+    for (const run::RunSummary& run : store_->read_inventory(plan_hash))
+      run_ids.push_back(run.run_id);
     return run_ids;
   }
 
-  std::shared_ptr<const RunReader> get_reader(uint32_t run_id) {
+  std::shared_ptr<const run::RunReader> get_reader(uint32_t run_id) {
     return store_->get_run_reader(kPlanHash, run_id).value();
   }
 
   RunIds lost_run_ids_;
-  std::shared_ptr<const RunPlan> plan_;
+  std::shared_ptr<const run::RunPlan> plan_;
   std::unique_ptr<ScratchSpace> space_;
   std::unique_ptr<RunStore> store_;
 };
@@ -217,8 +220,8 @@ TEST_F(RunStoreTest, LimitsOpenRuns) {
   restart_store(/*max_open_run_count=*/1);
   activate_plan(kPlanHash);
   for (const uint32_t run_id : {0, 1}) ASSERT_TRUE(add_run(run_id).ok());
-  const std::weak_ptr<const RunReader> first_reader = get_reader(0);
-  const std::weak_ptr<const RunReader> second_reader = get_reader(1);
+  const std::weak_ptr<const run::RunReader> first_reader = get_reader(0);
+  const std::weak_ptr<const run::RunReader> second_reader = get_reader(1);
   EXPECT_FALSE(first_reader.expired());
   EXPECT_TRUE(second_reader.expired());
 }
@@ -246,4 +249,4 @@ TEST_F(RunStoreTest, DeletesRunsOnlyAfterRetention) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -8,7 +8,7 @@
 #include "tools/generator.h"
 #include "tools/scan_task.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 // Generate and scan tasks stream their data, so a larger buffer would only add page faults.
@@ -17,10 +17,10 @@ constexpr size_t kMaxStreamBufferBytes = 32 * kMiB;
 Status execute_sample_task(const proto::SampleTask& task, std::span<std::byte> slot,
                            proto::TaskResult& result) {
   RS_RETURN_IF_ERROR(inject_fault("sample.start"));
-  RS_ASSIGN_OR_RETURN(const RecordLayout layout,
-                      RecordLayout::parse(task.key(), task.record_size()));
-  const std::span<std::byte> records = take_prefix(slot, get_total_bytes(task.extents()));
-  RS_RETURN_IF_ERROR(read_extents(task.extents(), 0, records));
+  RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
+                      sort::RecordLayout::parse(task.key(), task.record_size()));
+  const std::span<std::byte> records = take_prefix(slot, storage::get_total_bytes(task.extents()));
+  RS_RETURN_IF_ERROR(storage::read_extents(task.extents(), 0, records));
   const size_t record_count = records.size() / task.record_size();
   std::string& keys = *result.mutable_sampled_keys();
   keys.resize(record_count * layout.get_key_size());
@@ -34,12 +34,12 @@ Status execute_sample_task(const proto::SampleTask& task, std::span<std::byte> s
 Status execute_probe_task(const proto::ProbeTask& task, TaskContext& context) {
   if (task.input().size_bytes() > 0) {
     context.set_activity(Activity::kInputRead);
-    RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(task.input().url()));
+    RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(task.input().url()));
     std::array<std::byte, 1> first_byte{};
-    RS_RETURN_IF_ERROR(storage->read_range(make_file_info(task.input()), 0, first_byte));
+    RS_RETURN_IF_ERROR(storage->read_range(storage::make_file_info(task.input()), 0, first_byte));
   }
   context.set_activity(Activity::kOutputWrite);
-  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(task.output_url()));
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(task.output_url()));
   return storage->list_files(task.output_url()).status();
 }
 
@@ -60,13 +60,13 @@ Status execute_storage_task(const proto::Task& task, BufferPool& slots, TaskCont
     case proto::Task::kSample:
       return execute_sample_task(task.sample(), slot->get_span(), result);
     case proto::Task::kGenerate:
-      return execute_generate_task(task.generate(), stream_buffer, set_progress);
+      return tools::execute_generate_task(task.generate(), stream_buffer, set_progress);
     case proto::Task::kScan:
-      return execute_scan_task(task.scan(), stream_buffer, result, set_progress);
+      return tools::execute_scan_task(task.scan(), stream_buffer, result, set_progress);
     default:
       return make_error(StatusCode::kUnimplemented, "task type={} is not supported",
                         static_cast<int>(task.body_case()));
   }
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -5,10 +5,10 @@
 #include "proto/worker.pb.h"
 #include "worker/task_context.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // Runs a sample, generate or scan task in one of `slots`, or a probe task without one.
 Status execute_storage_task(const proto::Task& task, BufferPool& slots, TaskContext& context,
                             proto::TaskResult& result);
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 proto::TaskFailure::Cause get_failure_cause(const Status& status, Activity activity,
@@ -56,4 +56,4 @@ void TaskContext::finish_result(const Status& status, proto::TaskResult& result)
   }
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -8,15 +8,15 @@
 #include <stop_token>
 
 #include "base/status.h"
-#include "proto/worker.pb.h"
 #include "fetch/fetch_client.h"
 #include "fetch/run_location_table.h"
+#include "proto/worker.pb.h"
 #include "run/run_plan.h"
 #include "worker/buffer_pool.h"
 #include "worker/run_store.h"
 #include "worker/scratch_space.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // Shared by all tasks of a worker.
 struct WorkerResources {
@@ -24,13 +24,13 @@ struct WorkerResources {
   RunStore& runs;
   BufferPool& slots;
   BufferPool& output_buffers;
-  FetchClient& fetch_client;
+  fetch::FetchClient& fetch_client;
 };
 
 // Shared by the map, query and reduce tasks of one JobContext.
 struct ActiveJob {
-  std::shared_ptr<const RunPlan> plan;
-  std::unique_ptr<RunLocationTable> locations;
+  std::shared_ptr<const run::RunPlan> plan;
+  std::unique_ptr<fetch::RunLocationTable> locations;
   bool is_shuffle_local = false;  // Whether only this host can fetch this worker's runs.
 };
 
@@ -73,4 +73,4 @@ class TaskContext {
   std::array<std::chrono::duration<double>, kActivityCount> durations_{};
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -10,7 +10,7 @@
 #include "worker/reduce_task.h"
 #include "worker/storage_tasks.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 bool needs_job(const proto::Task& task) {
@@ -102,4 +102,4 @@ void TaskExecutor::run_task(std::list<RunningTask>::iterator running) {
   task_ended_.notify_all();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -11,7 +11,7 @@
 #include "proto/worker.pb.h"
 #include "worker/task_context.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // Runs each task on a thread of its own. Thread-safe; only the destructor waits for a task.
 class TaskExecutor {
@@ -50,4 +50,4 @@ class TaskExecutor {
   std::jthread last_ended_thread_;  // Joined by the next task that ends.
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -8,7 +8,7 @@
 #include "base/signals.h"
 #include "worker/worker_service.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 // A task can be blocked in storage for minutes. Exiting without it is as safe as a crash.
@@ -41,4 +41,4 @@ Result<WorkerExit> run_worker(const WorkerOptions& options) {
   return worker_exit;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

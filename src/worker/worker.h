@@ -10,7 +10,7 @@
 #include "base/sizes.h"
 #include "base/status.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 struct WorkerOptions {
   std::string coordinator_addresses;  // HOST:PORT[,HOST:PORT]..., tried in turn.
@@ -38,4 +38,4 @@ enum class WorkerExit { kSignalled, kDrained };
 // Call it before the process starts any thread, so that every thread blocks the two signals.
 Result<WorkerExit> run_worker(const WorkerOptions& options);
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -14,7 +14,7 @@
 #include "storage/retry_status.h"
 #include "worker/process_info.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 namespace {
 
 constexpr std::chrono::seconds kMaintenancePeriod(1);
@@ -38,29 +38,30 @@ Status check_options(const WorkerOptions& options) {
 
 Result<std::unique_ptr<WorkerService>> WorkerService::create(const WorkerOptions& options) {
   RS_RETURN_IF_ERROR(check_options(options));
-  RS_ASSIGN_OR_RETURN(ClusterSecret secret, ClusterSecret::load(options.secret_file));
+  RS_ASSIGN_OR_RETURN(net::ClusterSecret secret, net::ClusterSecret::load(options.secret_file));
   std::unique_ptr<WorkerService> service(new WorkerService(options, std::move(secret)));
   RS_RETURN_IF_ERROR(service->parse_addresses());
   RS_RETURN_IF_ERROR(service->create_components());
   return service;
 }
 
-WorkerService::WorkerService(WorkerOptions options, ClusterSecret secret)
+WorkerService::WorkerService(WorkerOptions options, net::ClusterSecret secret)
     : options_(std::move(options)),
       secret_(std::move(secret)),
       memory_layout_(compute_memory_layout(options_.memory_bytes, options_.thread_count)),
       incarnation_(generate_random_id()) {}
 
 Status WorkerService::parse_addresses() {
-  RS_ASSIGN_OR_RETURN(coordinator_addresses_, parse_address_list(options_.coordinator_addresses));
-  for (const Address& address : coordinator_addresses_) {
+  RS_ASSIGN_OR_RETURN(coordinator_addresses_,
+                      net::parse_address_list(options_.coordinator_addresses));
+  for (const net::Address& address : coordinator_addresses_) {
     RS_RETURN_IF_ERROR(secret_.check_address(address));
   }
   if (!options_.listen_address.empty()) {
-    RS_ASSIGN_OR_RETURN(listen_address_, parse_address(options_.listen_address));
+    RS_ASSIGN_OR_RETURN(listen_address_, net::parse_address(options_.listen_address));
   }
   if (!options_.advertise_address.empty()) {
-    RS_ASSIGN_OR_RETURN(advertise_address_, parse_address(options_.advertise_address));
+    RS_ASSIGN_OR_RETURN(advertise_address_, net::parse_address(options_.advertise_address));
   }
   return absl::OkStatus();
 }
@@ -83,17 +84,17 @@ Status WorkerService::create_components() {
       scratch_, ScratchSpace::open(options_.scratch_directories, options_.scratch_limit_bytes));
   runs_ = std::make_unique<RunStore>(
       *scratch_, RunStore::Options{.index_cache_bytes = layout.index_cache_bytes,
-                                   .max_open_run_count = raise_open_file_limit() / 8,
+                                   .max_open_run_count = net::raise_open_file_limit() / 8,
                                    .on_run_lost = report_lost_run});
   RS_ASSIGN_OR_RETURN(slots_, BufferPool::create(layout.slot_count, layout.slot_bytes));
   RS_ASSIGN_OR_RETURN(output_buffers_,
                       BufferPool::create(layout.slot_count, layout.output_buffer_bytes));
   if (listen_address_) RS_RETURN_IF_ERROR(start_fetch_server(*listen_address_));
-  fetch_client_ = FetchClient::create({.worker_id = scratch_->get_worker_id(),
-                                       .serving_bytes = layout.serving_bytes,
-                                       .slot_count = layout.slot_count,
-                                       .report_problem = report_fetch_problem},
-                                      secret_, *runs_);
+  fetch_client_ = fetch::FetchClient::create({.worker_id = scratch_->get_worker_id(),
+                                              .serving_bytes = layout.serving_bytes,
+                                              .slot_count = layout.slot_count,
+                                              .report_problem = report_fetch_problem},
+                                             secret_, *runs_);
   executor_ = std::make_unique<TaskExecutor>(
       WorkerResources{*scratch_, *runs_, *slots_, *output_buffers_, *fetch_client_},
       [this](proto::TaskResult result) { outbox_.add_result(std::move(result)); });
@@ -105,12 +106,12 @@ Status WorkerService::create_components() {
   return absl::OkStatus();
 }
 
-Status WorkerService::start_fetch_server(const Address& address) {
-  const FetchServerOptions options = {.listen_address = address,
-                                      .worker_id = scratch_->get_worker_id(),
-                                      .serving_bytes = memory_layout_.serving_bytes,
-                                      .thread_count = options_.thread_count};
-  RS_ASSIGN_OR_RETURN(fetch_server_, FetchServer::start(options, secret_, *runs_));
+Status WorkerService::start_fetch_server(const net::Address& address) {
+  const fetch::FetchServerOptions options = {.listen_address = address,
+                                             .worker_id = scratch_->get_worker_id(),
+                                             .serving_bytes = memory_layout_.serving_bytes,
+                                             .thread_count = options_.thread_count};
+  RS_ASSIGN_OR_RETURN(fetch_server_, fetch::FetchServer::start(options, secret_, *runs_));
   return absl::OkStatus();
 }
 
@@ -127,16 +128,16 @@ void WorkerService::maintain_scratch() {
   scratch_->measure_capacity();
 }
 
-Result<proto::Hello> WorkerService::create_hello(const Address& local_address) {
+Result<proto::Hello> WorkerService::create_hello(const net::Address& local_address) {
   if (!fetch_server_) RS_RETURN_IF_ERROR(start_fetch_server({local_address.host, 0}));
-  Address address = advertise_address_.value_or(fetch_server_->get_address());
-  if (is_wildcard_host(address.host)) address.host = local_address.host;
+  net::Address address = advertise_address_.value_or(fetch_server_->get_address());
+  if (net::is_wildcard_host(address.host)) address.host = local_address.host;
   if (address.port == 0) address.port = fetch_server_->get_address().port;
 
   proto::Hello hello;
   hello.set_worker_id(scratch_->get_worker_id());
   hello.set_incarnation(incarnation_);
-  hello.set_address(format_address(address));
+  hello.set_address(net::format_address(address));
   hello.set_host_cpu_count(sysconf(_SC_NPROCESSORS_ONLN));
   hello.set_host(get_host_name());
   hello.set_process_id(::getpid());
@@ -155,7 +156,7 @@ proto::WorkerMessage WorkerService::create_heartbeat() const {
   heartbeat.set_scratch_free_bytes(scratch_->get_free_bytes());
   heartbeat.set_scratch_used_bytes(scratch_->get_used_bytes());
   heartbeat.set_peak_rss_bytes(get_peak_rss_bytes());
-  heartbeat.set_storage_error(get_storage_retry_error());
+  heartbeat.set_storage_error(storage::get_storage_retry_error());
   executor_->add_progress(heartbeat);
   return message;
 }
@@ -190,20 +191,21 @@ Status WorkerService::activate_job(const proto::JobContext& context) {
   const uint64_t plan_hash = context.partitioning().plan_hash();
   if (!job_ || job_->plan->plan_hash != plan_hash) {
     deactivate_job();
-    RS_ASSIGN_OR_RETURN(RecordLayout layout,
-                        RecordLayout::parse(context.key(), context.record_size()));
-    RunPlan plan = {std::move(layout), plan_hash, read_cut_messages(context.partitioning().cuts())};
+    RS_ASSIGN_OR_RETURN(sort::RecordLayout layout,
+                        sort::RecordLayout::parse(context.key(), context.record_size()));
+    run::RunPlan plan = {std::move(layout), plan_hash,
+                         sort::read_cut_messages(context.partitioning().cuts())};
     job_ = std::make_shared<const ActiveJob>(
-        ActiveJob{std::make_shared<const RunPlan>(std::move(plan)),
-                  std::make_unique<RunLocationTable>(plan_hash, context.run_count()),
-                  is_loopback_address(fetch_server_->get_address())});
+        ActiveJob{std::make_shared<const run::RunPlan>(std::move(plan)),
+                  std::make_unique<fetch::RunLocationTable>(plan_hash, context.run_count()),
+                  net::is_loopback_address(fetch_server_->get_address())});
   }
   runs_->activate_plan(job_->plan);
   maintenance_thread_->post_work([this, plan_hash] {
     proto::WorkerMessage message;
     message.mutable_inventory()->set_plan_hash(plan_hash);
-    for (const RunSummary& run : runs_->read_inventory(plan_hash)) {
-      *message.mutable_inventory()->add_runs() = make_run_message(run);
+    for (const run::RunSummary& run : runs_->read_inventory(plan_hash)) {
+      *message.mutable_inventory()->add_runs() = run::make_run_message(run);
     }
     outbox_.add_message(std::move(message));
   });
@@ -225,4 +227,4 @@ void WorkerService::release_plan(uint64_t plan_hash) {
   });
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

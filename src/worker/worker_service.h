@@ -6,13 +6,14 @@
 #include <string>
 #include <vector>
 
+#include "base/memory_layout.h"
 #include "fetch/fetch_server.h"
 #include "worker/coordinator_link.h"
 #include "worker/maintenance_thread.h"
 #include "worker/task_executor.h"
 #include "worker/worker.h"
 
-namespace rangesort {
+namespace rangesort::worker {
 
 // Owns the parts of a worker and applies the coordinator's messages to them. Destruction aborts
 // the tasks and waits for them.
@@ -25,14 +26,14 @@ class WorkerService final : private SessionHandler {
   Status serve_coordinator(const std::stop_token& stop_token);
 
  private:
-  WorkerService(WorkerOptions options, ClusterSecret secret);
+  WorkerService(WorkerOptions options, net::ClusterSecret secret);
 
   Status parse_addresses();
   Status create_components();
-  Status start_fetch_server(const Address& address);
+  Status start_fetch_server(const net::Address& address);
   void maintain_scratch();
 
-  Result<proto::Hello> create_hello(const Address& local_address) override;
+  Result<proto::Hello> create_hello(const net::Address& local_address) override;
   proto::WorkerMessage create_heartbeat() const override;
   Status handle_message(proto::CoordinatorMessage message) override;
 
@@ -41,12 +42,12 @@ class WorkerService final : private SessionHandler {
   void release_plan(uint64_t plan_hash);
 
   const WorkerOptions options_;
-  const ClusterSecret secret_;
+  const net::ClusterSecret secret_;
   const MemoryLayout memory_layout_;
   const std::string incarnation_;
-  std::vector<Address> coordinator_addresses_;
-  std::optional<Address> listen_address_;
-  std::optional<Address> advertise_address_;
+  std::vector<net::Address> coordinator_addresses_;
+  std::optional<net::Address> listen_address_;
+  std::optional<net::Address> advertise_address_;
 
   // Used only by the thread in serve_coordinator.
   std::shared_ptr<const ActiveJob> job_;
@@ -60,10 +61,10 @@ class WorkerService final : private SessionHandler {
   std::unique_ptr<RunStore> runs_;
   std::unique_ptr<BufferPool> slots_;
   std::unique_ptr<BufferPool> output_buffers_;
-  std::unique_ptr<FetchServer> fetch_server_;
-  std::unique_ptr<FetchClient> fetch_client_;
+  std::unique_ptr<fetch::FetchServer> fetch_server_;
+  std::unique_ptr<fetch::FetchClient> fetch_client_;
   std::unique_ptr<TaskExecutor> executor_;
   std::unique_ptr<MaintenanceThread> maintenance_thread_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::worker

@@ -10,26 +10,27 @@ namespace {
 
 using Bytes = std::vector<std::byte>;
 
-Bytes workspace(kCodecWorkspaceBytes);
+Bytes workspace(run::kCodecWorkspaceBytes);
 
-void check_round_trip(std::span<const std::byte> records, uint32_t record_size, BlockCodec codec) {
-  Bytes block(kBlockHeaderBytes + records.size());
-  block.resize(encode_block(records, record_size, {}, codec, block, workspace).block_bytes);
+void check_round_trip(std::span<const std::byte> records, uint32_t record_size,
+                      run::BlockCodec codec) {
+  Bytes block(run::kBlockHeaderBytes + records.size());
+  block.resize(run::encode_block(records, record_size, {}, codec, block, workspace).block_bytes);
   block.shrink_to_fit();
   Bytes decoded(records.size());
-  RS_CHECK(decode_block(block, record_size, {}, decoded, workspace).ok());
+  RS_CHECK(run::decode_block(block, record_size, {}, decoded, workspace).ok());
   RS_CHECK(std::ranges::equal(decoded, records));
 }
 
 void decode_with_valid_checksum(std::span<const std::byte> bytes, uint32_t record_size) {
-  const Result<BlockHeader> header = parse_block_header(bytes, record_size);
+  const Result<run::BlockHeader> header = run::parse_block_header(bytes, record_size);
   if (!header.ok()) return;
   Bytes block(bytes.data(), bytes.data() + std::min<size_t>(bytes.size(), header->block_bytes));
   const uint64_t checksum =
-      hash_with_context(std::span(block).subspan(sizeof(uint64_t)), {0, 0, 0});
+      run::hash_with_context(std::span(block).subspan(sizeof(uint64_t)), {0, 0, 0});
   std::memcpy(block.data(), &checksum, sizeof checksum);
   Bytes records(size_t{header->record_count} * record_size);
-  const Status status = decode_block(block, record_size, {}, records, workspace).status();
+  const Status status = run::decode_block(block, record_size, {}, records, workspace).status();
   RS_CHECK(status.ok() || absl::IsDataLoss(status));
 }
 
@@ -38,10 +39,10 @@ void decode_with_valid_checksum(std::span<const std::byte> bytes, uint32_t recor
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   const auto record_size = input.ConsumeIntegralInRange<uint32_t>(1, 256);
-  const Bytes bytes = input.ConsumeBytes<std::byte>(kMaxBlockRecordBytes);
+  const Bytes bytes = input.ConsumeBytes<std::byte>(run::kMaxBlockRecordBytes);
   decode_with_valid_checksum(bytes, record_size);
   if (bytes.size() < record_size) return 0;
-  for (const BlockCodec codec : {BlockCodec::kFast, BlockCodec::kStrong}) {
+  for (const run::BlockCodec codec : {run::BlockCodec::kFast, run::BlockCodec::kStrong}) {
     check_round_trip(std::span(bytes).first(bytes.size() / record_size * record_size), record_size,
                      codec);
   }

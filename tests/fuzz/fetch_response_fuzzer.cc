@@ -13,22 +13,22 @@ using Bytes = std::vector<std::byte>;
 
 constexpr uint64_t kPlanHash = 7;
 
-Bytes workspace(kCodecWorkspaceBytes);
+Bytes workspace(run::kCodecWorkspaceBytes);
 
 void append_slice(FuzzedDataProvider& input, uint32_t run_id, std::span<const std::byte> records,
                   uint32_t record_size, Bytes& response) {
-  const SliceHeader header{run_id, SliceState::kPresent, 0, input.ConsumeIntegral<uint8_t>(),
-                           records.size() / record_size};
+  const fetch::SliceHeader header{run_id, fetch::SliceState::kPresent, 0,
+                                  input.ConsumeIntegral<uint8_t>(), records.size() / record_size};
   const auto header_bytes = std::as_bytes(std::span(&header, 1));
   response.insert(response.end(), header_bytes.begin(), header_bytes.end());
-  BlockAddress address{kPlanHash, run_id, header.first_ordinal};
+  run::BlockAddress address{kPlanHash, run_id, header.first_ordinal};
   while (!records.empty()) {
     const auto record_count = input.ConsumeIntegralInRange<size_t>(1, records.size() / record_size);
-    const BlockCodec codec =
-        input.PickValueInArray({BlockCodec::kNone, BlockCodec::kFast, BlockCodec::kStrong});
-    Bytes block(kBlockHeaderBytes + record_count * record_size);
-    block.resize(encode_block(records.first(record_count * record_size), record_size, address,
-                              codec, block, workspace)
+    const run::BlockCodec codec = input.PickValueInArray(
+        {run::BlockCodec::kNone, run::BlockCodec::kFast, run::BlockCodec::kStrong});
+    Bytes block(run::kBlockHeaderBytes + record_count * record_size);
+    block.resize(run::encode_block(records.first(record_count * record_size), record_size, address,
+                                   codec, block, workspace)
                      .block_bytes);
     response.insert(response.end(), block.begin(), block.end());
     records = records.subspan(record_count * record_size);
@@ -49,14 +49,14 @@ void damage_response(FuzzedDataProvider& input, Bytes& response) {
 }
 
 Status decode_response(FuzzedDataProvider& input, std::span<const std::byte> response,
-                       ResponseDecoder& decoder) {
+                       fetch::ResponseDecoder& decoder) {
   for (size_t pending_bytes = 0; pending_bytes < response.size();) {
     const size_t size_bytes = response.size() - input.ConsumeIntegralInRange<size_t>(
                                                     0, response.size() - pending_bytes - 1);
     // A copy of the exact size, so that AddressSanitizer reports a read past its end.
     const Bytes received(response.data(), response.data() + size_bytes);
     RS_ASSIGN_OR_RETURN(const auto remainder, decoder.decode_bytes(received, workspace));
-    RS_CHECK(remainder.size() < kMaxBlockBytes);
+    RS_CHECK(remainder.size() < run::kMaxBlockBytes);
     pending_bytes = remainder.size();
     response = response.subspan(size_bytes - pending_bytes);
   }
@@ -75,12 +75,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     records.resize(record_size * input.ConsumeIntegralInRange<size_t>(0, 100));
     record_count += records.size() / record_size;
   }
-  const RunLocationTable locations(kPlanHash, runs.size());
+  const fetch::RunLocationTable locations(kPlanHash, runs.size());
   Bytes memory(record_count * record_size);
-  WindowSlices window({.locations = &locations,
-                       .record_count = record_count,
-                       .record_size = record_size,
-                       .window = memory});
+  fetch::WindowSlices window({.locations = &locations,
+                              .record_count = record_count,
+                              .record_size = record_size,
+                              .window = memory});
 
   // The second request is a reducer's retry of the runs that the first did not deliver.
   const bool has_damage = input.ConsumeBool();
@@ -93,7 +93,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       append_slice(input, run_id, runs[run_id], record_size, response);
     }
     if (is_damaged) damage_response(input, response);
-    ResponseDecoder decoder(run_ids, window);
+    fetch::ResponseDecoder decoder(run_ids, window);
     const Status status = decode_response(input, response, decoder);
     RS_CHECK(status.ok() ||
              (has_damage && (absl::IsDataLoss(status) || absl::IsOutOfRange(status))));

@@ -7,12 +7,13 @@ using namespace rangesort;
 
 namespace {
 
-class InputStream final : public Stream {
+class InputStream final : public net::Stream {
  public:
-  InputStream(const uint8_t* data, size_t size) : Stream(FileDescriptor()), input_(data, size) {}
+  InputStream(const uint8_t* data, size_t size)
+      : net::Stream(FileDescriptor()), input_(data, size) {}
 
   Result<short> advance_handshake() override { return 0; }
-  PeerRole get_role() const override { return PeerRole::kWorker; }
+  net::PeerRole get_role() const override { return net::PeerRole::kWorker; }
   Result<size_t> write_some(std::span<const std::byte>, bool) override { return 0; }
   bool is_encrypted() const override { return false; }
 
@@ -37,7 +38,7 @@ class InputStream final : public Stream {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   InputStream stream(data, size);
-  FrameReader reader;
+  rpc::FrameReader reader;
   while (true) {
     const Result<std::optional<std::string>> result = reader.read_frame(stream);
     if (!result.ok()) return 0;

@@ -11,17 +11,19 @@ using namespace rangesort;
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const google::protobuf::LogSilencer silencer;
   const std::string_view input(reinterpret_cast<const char*>(data), size);
-  decode_log_segment(input, "segment").IgnoreError();
+  state_log::decode_log_segment(input, "segment").IgnoreError();
 
-  std::string content = encode_log_segment({});
+  std::string content = state_log::encode_log_segment({});
   const uint64_t checksum = XXH3_64bits(data, size);
   std::memcpy(&content[content.size() - sizeof checksum], &checksum, sizeof checksum);
   content += input;
-  const Result<proto::LogSegment> segment = decode_log_segment(content, "segment");
+  const Result<proto::LogSegment> segment = state_log::decode_log_segment(content, "segment");
   RS_CHECK(segment.ok() == proto::LogSegment().ParseFromArray(data, size));
-  if (segment.ok()) RS_CHECK(decode_log_segment(encode_log_segment(*segment), "segment").ok());
+  if (segment.ok())
+    RS_CHECK(
+        state_log::decode_log_segment(state_log::encode_log_segment(*segment), "segment").ok());
 
   content[checksum % content.size()] ^= 1;
-  RS_CHECK(!decode_log_segment(content, "segment").ok());
+  RS_CHECK(!state_log::decode_log_segment(content, "segment").ok());
   return 0;
 }

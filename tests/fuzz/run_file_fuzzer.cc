@@ -24,22 +24,22 @@ constexpr size_t kRecordCount = 200;
 
 std::string format_record(size_t ordinal) { return fmt::format("{:08}", ordinal); }
 
-std::shared_ptr<RunPlan> make_plan() {
-  return std::make_shared<RunPlan>(
-      RunPlan{RecordLayout::parse("0:8", kRecordSize).value(),
-              1,
-              {{format_record(2)}, {format_record(60)}, {format_record(130)}}});
+std::shared_ptr<run::RunPlan> make_plan() {
+  return std::make_shared<run::RunPlan>(
+      run::RunPlan{sort::RecordLayout::parse("0:8", kRecordSize).value(),
+                   1,
+                   {{format_record(2)}, {format_record(60)}, {format_record(130)}}});
 }
 
-std::string make_valid_file(const RunPlan& plan) {
+std::string make_valid_file(const run::RunPlan& plan) {
   std::string records;
   for (size_t ordinal = 0; ordinal < kRecordCount; ++ordinal) records += format_record(ordinal);
   const auto slice = std::as_bytes(std::span(records));
   const std::string path = std::filesystem::temp_directory_path() / generate_random_id();
   const AlignedBuffer staging = AlignedBuffer::allocate(kMiB).value();
-  RS_CHECK(write_run(plan,
-                     {.path = path, .record_count = kRecordCount, .staging = staging.get_span()},
-                     *make_record_merger(plan.layout, {&slice, 1}))
+  RS_CHECK(run::write_run(
+               plan, {.path = path, .record_count = kRecordCount, .staging = staging.get_span()},
+               *sort::make_record_merger(plan.layout, {&slice, 1}))
                .ok());
   std::ifstream file(path, std::ios::binary);
   std::filesystem::remove(path);
@@ -49,20 +49,20 @@ std::string make_valid_file(const RunPlan& plan) {
 // The file has one index page.
 void correct_trailer_checksums(std::string& content) {
   struct Trailer {
-    IndexPage page;
-    RunFooter footer;
+    run::IndexPage page;
+    run::RunFooter footer;
   } trailer;
   char* bytes = &content[content.size() - sizeof trailer];
   std::memcpy(&trailer, bytes, sizeof trailer);
-  trailer.footer.checksum = compute_footer_checksum(trailer.footer);
-  trailer.page.checksum = compute_page_checksum(trailer.page, 0, trailer.footer);
+  trailer.footer.checksum = run::compute_footer_checksum(trailer.footer);
+  trailer.page.checksum = run::compute_page_checksum(trailer.page, 0, trailer.footer);
   std::memcpy(bytes, &trailer, sizeof trailer);
 }
 
-void check_reads(const RunReader& reader, size_t cut_ordinal) {
-  static Bytes workspace(kRunWorkspaceBytes);
-  static Bytes block(kMaxBlockBytes);
-  BlockBoundary cursor;
+void check_reads(const run::RunReader& reader, size_t cut_ordinal) {
+  static Bytes workspace(run::kRunWorkspaceBytes);
+  static Bytes block(run::kMaxBlockBytes);
+  run::BlockBoundary cursor;
   for (size_t ordinal = 0;;) {
     const auto records = reader.read_next_block(cursor, block, workspace);
     if (!records.ok() || records->empty()) break;
@@ -71,21 +71,22 @@ void check_reads(const RunReader& reader, size_t cut_ordinal) {
       RS_CHECK(std::memcmp(&(*records)[offset], expected.data(), kRecordSize) == 0);
     }
   }
-  std::vector<Cut> samples;
+  std::vector<sort::Cut> samples;
   reader.sample_records(0, reader.get_summary().record_count, 37, samples, workspace).IgnoreError();
-  for (const Cut& sample : samples) RS_CHECK(sample.key == format_record(sample.ordinal));
+  for (const sort::Cut& sample : samples) RS_CHECK(sample.key == format_record(sample.ordinal));
 
-  const Result<RunPosition> position = reader.locate_cut({format_record(cut_ordinal)}, workspace);
+  const Result<run::RunPosition> position =
+      reader.locate_cut({format_record(cut_ordinal)}, workspace);
   if (!position.ok()) return;
   reader.verify_blocks(*position, reader.get_end_position(), workspace).IgnoreError();
-  const RunSlice slice = get_run_slice(*position, reader.get_end_position());
+  const run::RunSlice slice = run::get_run_slice(*position, reader.get_end_position());
   if (slice.head) RS_CHECK(reader.read_edge_block(*slice.head, block, workspace).ok());
 }
 
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  static const std::shared_ptr<RunPlan> plan = make_plan();
+  static const std::shared_ptr<run::RunPlan> plan = make_plan();
   static const std::string valid_content = make_valid_file(*plan);
   static const FileDescriptor file(memfd_create("run", MFD_CLOEXEC));
 
@@ -99,8 +100,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   if (has_valid_checksums) correct_trailer_checksums(content);
   RS_CHECK(pwrite(file.get(), content.data(), content.size(), 0) == std::ssize(content));
-  RunIndexCache cache(16 * kKiB);
-  const auto reader = RunReader::open(fmt::format("/proc/self/fd/{}", file.get()), plan, 0, cache);
+  run::RunIndexCache cache(16 * kKiB);
+  const auto reader =
+      run::RunReader::open(fmt::format("/proc/self/fd/{}", file.get()), plan, 0, cache);
   if (reader.ok()) check_reads(**reader, cut_ordinal);
   return 0;
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "base/memory_layout.h"
+
 namespace rangesort::simulation {
 namespace {
 

@@ -197,7 +197,7 @@ void FaultInjector::cancel_job() {
 void FaultInjector::roll_back_state() {
   for (const auto& coordinator : world_.coordinators) coordinator->kill_process();
   ++world_.state_restore_count;
-  MemoryStorage::Files files = world_.storage.get_files();
+  storage::MemoryStorage::Files files = world_.storage.get_files();
   std::erase_if(files, [](const auto& file) { return file.first.starts_with(kStateUrl); });
   if (loop_.draw_percent(70)) files.insert(state_backup_.begin(), state_backup_.end());
   world_.storage.set_files(std::move(files));

@@ -54,7 +54,7 @@ class FaultInjector {
   std::vector<Fault> faults_;
   int64_t max_gap_ms_;
   std::map<Node, ModelWorker::Disk> disk_backups_;
-  MemoryStorage::Files state_backup_;
+  storage::MemoryStorage::Files state_backup_;
 };
 
 }  // namespace rangesort::simulation

@@ -2,17 +2,18 @@
 
 #include <cstring>
 
-#include "state_log/state_log_format.h"
 #include "output/manifest.h"
 #include "proto/persistent_state.h"
+#include "state_log/state_log_format.h"
 #include "storage/url.h"
 
 namespace rangesort::simulation {
 
-InvariantChecker::InvariantChecker(MemoryStorage& storage, const ModelInput& input)
+InvariantChecker::InvariantChecker(storage::MemoryStorage& storage, const ModelInput& input)
     : storage_(storage), input_(input), observer_(&storage, kStateUrl) {
-  storage.after_operation = [this](MemoryStorage::Operation operation, const std::string& url) {
-    if (operation >= MemoryStorage::Operation::kWrite) handle_write(url);
+  storage.after_operation = [this](storage::MemoryStorage::Operation operation,
+                                   const std::string& url) {
+    if (operation >= storage::MemoryStorage::Operation::kWrite) handle_write(url);
     return Status();
   };
 }
@@ -23,36 +24,36 @@ void InvariantChecker::check_condition(bool condition, std::string_view violatio
 }
 
 void InvariantChecker::handle_write(const std::string& url) {
-  const Result<FileInfo> file = storage_.get_file_info(url);
+  const Result<storage::FileInfo> file = storage_.get_file_info(url);
   if (const auto published = published_versions_.find(url);
       published != published_versions_.end()) {
     return check_condition(file.ok() && file->version == published->second,
                            "I2: a published file changed:", url);
   }
   if (!file.ok()) return;
-  if (get_base_name(url) == kManifestName) {
-    check_manifest(std::string(get_parent_url(url)), *storage_.read_file(url, UINT32_MAX));
+  if (storage::get_base_name(url) == output::kManifestName) {
+    check_manifest(std::string(storage::get_parent_url(url)), *storage_.read_file(url, UINT32_MAX));
   } else if (url.ends_with(".segment")) {
     const proto::LogSegment segment =
-        *decode_log_segment(*storage_.read_file(url, UINT32_MAX), url);
+        *state_log::decode_log_segment(*storage_.read_file(url, UINT32_MAX), url);
     segment_epoch_ids_.emplace(segment.number(), segment.epoch_id());
   }
 }
 
 void InvariantChecker::check_manifest(const std::string& output_url, const std::string& content) {
-  const Manifest manifest = parse_manifest(content).value();
+  const output::Manifest manifest = output::parse_manifest(content).value();
   published_job_ids_.insert(manifest.job_id);
   const auto read_listed_file = [&](std::string_view path) {
-    const std::string url = join_url(output_url, path);
-    const Result<FileInfo> file = storage_.get_file_info(url);
+    const std::string url = storage::join_url(output_url, path);
+    const Result<storage::FileInfo> file = storage_.get_file_info(url);
     check_condition(file.ok(), "I1: the manifest lists an absent file:", url);
     if (file.ok()) published_versions_[url] = file->version;
     return storage_.read_file(url, UINT32_MAX).value_or("");
   };
-  read_listed_file(kManifestName);
+  read_listed_file(output::kManifestName);
   read_listed_file(manifest.input_list_path);
   std::vector<uint32_t> output;
-  for (const ManifestRange& range : manifest.ranges) {
+  for (const output::ManifestRange& range : manifest.ranges) {
     const std::string records = read_listed_file(range.path);
     const size_t start = output.size();
     const size_t count = records.size() / sizeof(uint32_t);
@@ -73,12 +74,13 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
 void InvariantChecker::check_record(const proto::LogRecord& record,
                                     const proto::PersistentState& state) {
   for (const auto& [index, file] : record.job().accepted_files()) {
-    check_condition(!find_job(state, record.job().job_id())->accepted_files().contains(index),
-                    "I3: a second attempt was accepted:", file.url());
+    check_condition(
+        !proto::find_job(state, record.job().job_id())->accepted_files().contains(index),
+        "I3: a second attempt was accepted:", file.url());
   }
   for (const uint32_t index : record.revoked_range_indexes()) {
     const std::string& job_id = record.job().job_id();
-    const std::string& url = find_job(state, job_id)->accepted_files().at(index).url();
+    const std::string& url = proto::find_job(state, job_id)->accepted_files().at(index).url();
     check_condition(!storage_.get_file_info(url).ok(), "I6: an existing file was revoked:", url);
   }
 }
@@ -88,16 +90,16 @@ void InvariantChecker::check_assignment(const proto::Task& task,
   const proto::Attempt& attempt = task.attempt();
   check_condition(
       !task.has_reduce() ||
-          !find_job(state, attempt.job_id())->accepted_files().contains(attempt.index()),
+          !proto::find_job(state, attempt.job_id())->accepted_files().contains(attempt.index()),
       "I6: an accepted range was assigned again:", attempt.attempt_id());
   if (has_state_rollback_ || !(task.has_map() || task.has_reduce())) return;
   const proto::JobRecord* job = find_logged_job(attempt.job_id());
   check_condition(
-      job != nullptr && get_phase(*job) >= (task.has_map() ? proto::MAP : proto::REDUCE),
+      job != nullptr && proto::get_phase(*job) >= (task.has_map() ? proto::MAP : proto::REDUCE),
       "a task was assigned before its cuts were durable:", attempt.attempt_id());
 }
 
-void InvariantChecker::check_confirmed_append(const StateLog& log) {
+void InvariantChecker::check_confirmed_append(const state_log::StateLog& log) {
   check_condition(segment_epoch_ids_[log.get_segment_number()] == log.get_epoch_id(),
                   "I4: a fenced coordinator's append was confirmed:", log.get_epoch_id());
 }
@@ -131,7 +133,7 @@ std::string InvariantChecker::find_unlisted_file() const {
 const proto::JobRecord* InvariantChecker::find_logged_job(const std::string& job_id) {
   const Status status = observer_.read_new_segments().status();
   check_condition(status.ok(), "the state log is unreadable:", get_message(status));
-  return find_job(observer_.get_state(), job_id);
+  return proto::find_job(observer_.get_state(), job_id);
 }
 
 void InvariantChecker::handle_state_rollback() {

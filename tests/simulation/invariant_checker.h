@@ -5,9 +5,9 @@
 #include <set>
 #include <string>
 
-#include "state_log/state_log.h"
 #include "model_input.h"
 #include "proto/client.pb.h"
+#include "state_log/state_log.h"
 #include "storage/memory_storage.h"
 
 namespace rangesort::simulation {
@@ -17,7 +17,7 @@ inline constexpr const char* kStateUrl = "/state";
 class InvariantChecker {
  public:
   // Observes every write to `storage`.
-  InvariantChecker(MemoryStorage& storage, const ModelInput& input);
+  InvariantChecker(storage::MemoryStorage& storage, const ModelInput& input);
 
   // Returns the first violation, or an empty string.
   const std::string& get_violation() const { return violation_; }
@@ -27,7 +27,7 @@ class InvariantChecker {
   void check_record(const proto::LogRecord& record, const proto::PersistentState& state);
   void check_assignment(const proto::Task& task, const proto::PersistentState& state);
   // Checks that no other epoch ever wrote the segment that `log` has just confirmed.
-  void check_confirmed_append(const StateLog& log);
+  void check_confirmed_append(const state_log::StateLog& log);
   void check_reported_status(const proto::JobStatus& status);
   // Returns a file in an output that no manifest lists, or an empty string.
   std::string find_unlisted_file() const;
@@ -44,9 +44,9 @@ class InvariantChecker {
   void check_manifest(const std::string& output_url, const std::string& content);
   void handle_write(const std::string& url);
 
-  MemoryStorage& storage_;
+  storage::MemoryStorage& storage_;
   const ModelInput& input_;
-  StateLog observer_;
+  state_log::StateLog observer_;
   std::string violation_;
   std::map<std::string, std::string> published_versions_;  // By URL.
   std::set<std::string> published_job_ids_;

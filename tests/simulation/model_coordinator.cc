@@ -1,8 +1,8 @@
 #include "model_coordinator.h"
 
 #include "coordinator/output_operation.h"
-#include "output/publication.h"
 #include "model_worker.h"
+#include "output/publication.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::simulation {
@@ -19,8 +19,8 @@ void ModelCoordinator::start_process(bool standby) {
   process_ = std::make_shared<Process>();
   world_.loop.start_fiber(process_, [this, standby] { run_roles(standby); });
   world_.loop.start_fiber(process_, [this] {
-    while (world_.loop.sleep_for(kTickIntervalMs)) {
-      if (leader_) deliver_event(&Scheduler::handle_tick);
+    while (world_.loop.sleep_for(scheduler::kTickIntervalMs)) {
+      if (leader_) deliver_event(&scheduler::Scheduler::handle_tick);
     }
   });
 }
@@ -28,8 +28,9 @@ void ModelCoordinator::start_process(bool standby) {
 void ModelCoordinator::kill_process() { world_.loop.kill_process(process_); }
 
 void ModelCoordinator::run_roles(bool standby) {
-  StateLog log(&storage_, kStateUrl,
-               {.snapshot_interval = static_cast<uint64_t>(world_.loop.draw_integer(2, 40))});
+  state_log::StateLog log(
+      &storage_, kStateUrl,
+      {.snapshot_interval = static_cast<uint64_t>(world_.loop.draw_integer(2, 40))});
   for (; !standby || watch_leader(log); standby = true) {
     const Status status = log.take_over(world_.draw_id());
     world_.checker.check_condition(!absl::IsDataLoss(status),
@@ -47,7 +48,7 @@ void ModelCoordinator::run_roles(bool standby) {
 }
 
 // Returns true once the leader's segments have ceased, and false if the process has died.
-bool ModelCoordinator::watch_leader(StateLog& log) {
+bool ModelCoordinator::watch_leader(state_log::StateLog& log) {
   for (int idle_count = 0; idle_count < kTakeoverPollCount;) {
     if (!world_.loop.sleep_for(kPollIntervalMs)) return false;
     const Result<bool> has_advanced = log.read_new_segments();
@@ -58,12 +59,13 @@ bool ModelCoordinator::watch_leader(StateLog& log) {
   return true;
 }
 
-void ModelCoordinator::lead_epoch(StateLog& log) {
+void ModelCoordinator::lead_epoch(state_log::StateLog& log) {
   EventLoop& loop = world_.loop;
   world_.record_event("became_leader", fmt::format("node={} epoch={}", node_, log.get_epoch()));
   leader_ = std::make_shared<Leader>(
-      SchedulerOptions{log.get_epoch(), log.get_epoch_id(), loop.draw_integer(1000, 20'000),
-                       /*discard_sample=*/loop.draw_percent(20)},
+      scheduler::SchedulerOptions{log.get_epoch(), log.get_epoch_id(),
+                                  loop.draw_integer(1000, 20'000),
+                                  /*discard_sample=*/loop.draw_percent(20)},
       log.get_state(), loop.get_time());
   while (leader_->minimum_epoch == 0) {
     world_.checker.check_confirmed_append(log);
@@ -74,8 +76,8 @@ void ModelCoordinator::lead_epoch(StateLog& log) {
     const uint64_t sequence = leader_->last_sequence;
     std::vector<proto::LogRecord> records = std::exchange(leader_->queued_records, {});
     if (!retry_write([&] { return log.append_records(std::exchange(records, {})); }).ok()) return;
-    deliver_event([&](Scheduler& scheduler) { scheduler.handle_log_durable(sequence); });
-    if (std::optional<LogCompaction> compaction = log.take_compaction()) {
+    deliver_event([&](scheduler::Scheduler& scheduler) { scheduler.handle_log_durable(sequence); });
+    if (std::optional<state_log::LogCompaction> compaction = log.take_compaction()) {
       loop.start_fiber(process_,
                        [task = *std::move(compaction)] { task.compact_log().IgnoreError(); });
     }
@@ -85,7 +87,7 @@ void ModelCoordinator::lead_epoch(StateLog& log) {
 Status ModelCoordinator::retry_write(const std::function<Status()>& write) {
   Status status = write();
   while (absl::IsUnavailable(status) && world_.loop.sleep_for(50)) status = write();
-  if (is_fenced(status)) world_.record_event("fenced", fmt::format("node={}", node_));
+  if (state_log::is_fenced(status)) world_.record_event("fenced", fmt::format("node={}", node_));
   return status;
 }
 
@@ -94,7 +96,7 @@ void ModelCoordinator::end_leadership() {
   leader_.reset();
 }
 
-void ModelCoordinator::close_session(SessionId session_id) {
+void ModelCoordinator::close_session(scheduler::SessionId session_id) {
   const auto session = leader_->sessions.extract(session_id);
   if (!session) return;
   world_.network.send_message(session.mapped().channel,
@@ -103,44 +105,49 @@ void ModelCoordinator::close_session(SessionId session_id) {
                               });
 }
 
-SessionId ModelCoordinator::open_session(ModelWorker& worker) {
-  const SessionId session_id = world_.loop.draw_bits();
+scheduler::SessionId ModelCoordinator::open_session(ModelWorker& worker) {
+  const scheduler::SessionId session_id = world_.loop.draw_bits();
   leader_->sessions[session_id] = {
       &worker, std::make_shared<Channel>(Channel{node_, worker.get_node(), worker.get_process()})};
   return session_id;
 }
 
-void ModelCoordinator::handle_message(SessionId session_id, const proto::WorkerMessage& message) {
+void ModelCoordinator::handle_message(scheduler::SessionId session_id,
+                                      const proto::WorkerMessage& message) {
   if (!leader_ || !leader_->sessions.contains(session_id)) return;
-  deliver_event(
-      [&](Scheduler& scheduler) { scheduler.handle_worker_message(session_id, message); });
+  deliver_event([&](scheduler::Scheduler& scheduler) {
+    scheduler.handle_worker_message(session_id, message);
+  });
 }
 
-void ModelCoordinator::handle_session_closed(SessionId session_id) {
+void ModelCoordinator::handle_session_closed(scheduler::SessionId session_id) {
   if (!leader_ || leader_->sessions.erase(session_id) == 0) return;
-  deliver_event([&](Scheduler& scheduler) { scheduler.handle_session_closed(session_id); });
+  deliver_event(
+      [&](scheduler::Scheduler& scheduler) { scheduler.handle_session_closed(session_id); });
 }
 
 void ModelCoordinator::handle_request(const proto::ClientRequest& request,
                                       ReplyHandler handle_reply) {
-  const RequestId request_id = world_.loop.draw_bits();
+  const scheduler::RequestId request_id = world_.loop.draw_bits();
   leader_->reply_handlers[request_id] = std::move(handle_reply);
   world_.loop.start_fiber(process_, [this, leader = leader_, request_id, request] {
     if (leader != leader_ || !process_->is_alive) return;
     if (request.has_submit()) return inspect_submission(request_id, request.submit());
-    deliver_event([&](Scheduler& scheduler) { scheduler.handle_request(request_id, request); });
+    deliver_event(
+        [&](scheduler::Scheduler& scheduler) { scheduler.handle_request(request_id, request); });
   });
 }
 
-void ModelCoordinator::inspect_submission(RequestId request_id, const proto::JobRequest& request) {
+void ModelCoordinator::inspect_submission(scheduler::RequestId request_id,
+                                          const proto::JobRequest& request) {
   const std::shared_ptr<Leader> leader = leader_;
   const uint64_t publication_count = leader->publication_count;
   const std::string& output_url = request.output_url();
-  Submission submission{
+  scheduler::Submission submission{
       .request = request, .job_id = world_.draw_id(), .inputs = world_.input.get_files()};
   submission.staging_url = storage_.get_staging_url(output_url, submission.job_id);
   submission.output_status = storage_.check_output_unused(output_url);
-  const auto published_job = read_published_job(storage_, output_url);
+  const auto published_job = output::read_published_job(storage_, output_url);
   // The client repeats a request that gets no reply.
   if (leader != leader_ || leader->publication_count != publication_count || !published_job.ok()) {
     return;
@@ -149,20 +156,22 @@ void ModelCoordinator::inspect_submission(RequestId request_id, const proto::Job
     submission.published_staging_url =
         storage_.get_staging_url(output_url, submission.published_job->job_id());
   }
-  deliver_event([&](Scheduler& scheduler) { scheduler.handle_submission(request_id, submission); });
+  deliver_event([&](scheduler::Scheduler& scheduler) {
+    scheduler.handle_submission(request_id, submission);
+  });
 }
 
-void ModelCoordinator::deliver_event(const std::function<void(Scheduler&)>& event) {
+void ModelCoordinator::deliver_event(const std::function<void(scheduler::Scheduler&)>& event) {
   leader_->scheduler.set_time(world_.loop.get_time());
   event(leader_->scheduler);
   // The server also passes on several events before it takes their effects.
   if (world_.loop.draw_percent(20)) return;
-  for (Effect& effect : leader_->scheduler.take_effects()) {
+  for (scheduler::Effect& effect : leader_->scheduler.take_effects()) {
     std::visit([this](auto& alternative) { apply_effect(alternative); }, effect);
   }
 }
 
-void ModelCoordinator::apply_effect(SendMessage& effect) {
+void ModelCoordinator::apply_effect(scheduler::SendMessage& effect) {
   if (effect.message->has_task())
     world_.checker.check_assignment(effect.message->task(), leader_->state);
   const auto session = leader_->sessions.find(effect.session_id);
@@ -172,7 +181,7 @@ void ModelCoordinator::apply_effect(SendMessage& effect) {
   });
 }
 
-void ModelCoordinator::apply_effect(SendReply& effect) {
+void ModelCoordinator::apply_effect(scheduler::SendReply& effect) {
   for (const proto::JobStatus& status : effect.reply.jobs())
     world_.checker.check_reported_status(status);
   const auto handler = leader_->reply_handlers.extract(effect.request_id);
@@ -180,27 +189,29 @@ void ModelCoordinator::apply_effect(SendReply& effect) {
   if (handler) handler.mapped()(effect.reply);
 }
 
-void ModelCoordinator::apply_effect(AppendRecord& effect) {
+void ModelCoordinator::apply_effect(scheduler::AppendRecord& effect) {
   world_.checker.check_record(effect.record, leader_->state);
-  apply_log_record(effect.record, leader_->state);
+  proto::apply_log_record(effect.record, leader_->state);
   leader_->last_sequence = effect.sequence;
   leader_->queued_records.push_back(std::move(effect.record));
 }
 
-void ModelCoordinator::apply_effect(OutputOperation& effect) {
-  if (effect.kind == OutputOperation::Kind::kCheck) world_.record_event("commit_started");
+void ModelCoordinator::apply_effect(scheduler::OutputOperation& effect) {
+  if (effect.kind == scheduler::OutputOperation::Kind::kCheck)
+    world_.record_event("commit_started");
   world_.loop.start_fiber(process_, [this, leader = leader_, operation = std::move(effect)] {
-    const OutputResult result =
-        execute_output_operation(storage_, operation, leader->epoch_id, world_.loop.get_time());
+    const scheduler::OutputResult result = coordinator::execute_output_operation(
+        storage_, operation, leader->epoch_id, world_.loop.get_time());
     if (leader != leader_ || !process_->is_alive) return;
-    if (result.manifest == OutputResult::Manifest::kPublished) ++leader->publication_count;
-    deliver_event([&](Scheduler& scheduler) {
+    if (result.manifest == scheduler::OutputResult::Manifest::kPublished)
+      ++leader->publication_count;
+    deliver_event([&](scheduler::Scheduler& scheduler) {
       scheduler.handle_output_result(operation.job.job_id(), result);
     });
   });
 }
 
-void ModelCoordinator::apply_effect(WriteLogLine& effect) {
+void ModelCoordinator::apply_effect(scheduler::WriteLogLine& effect) {
   const std::string_view line = effect.line;
   world_.record_event(line.substr(0, line.find(' ')), line.substr(line.find(' ') + 1));
 }

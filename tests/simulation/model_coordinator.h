@@ -26,9 +26,9 @@ class ModelCoordinator {
   void kill_process();
 
   // Returns the new session's id. Requires: is_leader().
-  SessionId open_session(ModelWorker& worker);
-  void handle_message(SessionId session_id, const proto::WorkerMessage& message);
-  void handle_session_closed(SessionId session_id);
+  scheduler::SessionId open_session(ModelWorker& worker);
+  void handle_message(scheduler::SessionId session_id, const proto::WorkerMessage& message);
+  void handle_session_closed(scheduler::SessionId session_id);
   // `handle_reply` is never called if the leadership ends first. Requires: is_leader().
   void handle_request(const proto::ClientRequest& request, ReplyHandler handle_reply);
 
@@ -39,7 +39,7 @@ class ModelCoordinator {
   };
   // All that ends with an epoch.
   struct Leader {
-    Leader(const SchedulerOptions& options, const proto::PersistentState& initial_state,
+    Leader(const scheduler::SchedulerOptions& options, const proto::PersistentState& initial_state,
            int64_t now_ms)
         : epoch_id(options.epoch_id),
           state(initial_state),
@@ -47,9 +47,9 @@ class ModelCoordinator {
 
     std::string epoch_id;
     proto::PersistentState state;  // After the effects applied so far.
-    Scheduler scheduler;
-    std::map<SessionId, Session> sessions;
-    std::map<RequestId, ReplyHandler> reply_handlers;
+    scheduler::Scheduler scheduler;
+    std::map<scheduler::SessionId, Session> sessions;
+    std::map<scheduler::RequestId, ReplyHandler> reply_handlers;
     std::vector<proto::LogRecord> queued_records;
     uint64_t last_sequence = 0;
     uint64_t minimum_epoch = 0;
@@ -57,22 +57,24 @@ class ModelCoordinator {
   };
 
   void run_roles(bool standby);
-  bool watch_leader(StateLog& log);
-  void lead_epoch(StateLog& log);
+  bool watch_leader(state_log::StateLog& log);
+  void lead_epoch(state_log::StateLog& log);
   Status retry_write(const std::function<Status()>& write);
   void end_leadership();
-  void close_session(SessionId session_id);
-  void inspect_submission(RequestId request_id, const proto::JobRequest& request);
+  void close_session(scheduler::SessionId session_id);
+  void inspect_submission(scheduler::RequestId request_id, const proto::JobRequest& request);
 
   // Passes an event to the scheduler and applies the effects.
-  void deliver_event(const std::function<void(Scheduler&)>& event);
-  void apply_effect(SendMessage& effect);
-  void apply_effect(CloseSession& effect) { close_session(effect.session_id); }
-  void apply_effect(SendReply& effect);
-  void apply_effect(AppendRecord& effect);
-  void apply_effect(RaiseEpoch& effect) { leader_->minimum_epoch = effect.highest_epoch + 1; }
-  void apply_effect(OutputOperation& effect);
-  void apply_effect(WriteLogLine& effect);
+  void deliver_event(const std::function<void(scheduler::Scheduler&)>& event);
+  void apply_effect(scheduler::SendMessage& effect);
+  void apply_effect(scheduler::CloseSession& effect) { close_session(effect.session_id); }
+  void apply_effect(scheduler::SendReply& effect);
+  void apply_effect(scheduler::AppendRecord& effect);
+  void apply_effect(scheduler::RaiseEpoch& effect) {
+    leader_->minimum_epoch = effect.highest_epoch + 1;
+  }
+  void apply_effect(scheduler::OutputOperation& effect);
+  void apply_effect(scheduler::WriteLogLine& effect);
 
   World& world_;
   Node node_;

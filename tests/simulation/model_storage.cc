@@ -6,7 +6,7 @@ namespace {
 constexpr int64_t kMaxLateWriteMs = 5000;
 
 // A range file stores only the indexes of its records.
-void set_nominal_size(FileInfo& file) {
+void set_nominal_size(storage::FileInfo& file) {
   if (file.url.ends_with(".dat"))
     file.size_bytes = file.size_bytes / sizeof(uint32_t) * kRecordSize;
 }
@@ -33,21 +33,21 @@ auto ModelStorage::call_storage(const Operation& operation) -> decltype(operatio
   return result;
 }
 
-Result<std::vector<FileInfo>> ModelStorage::list_files(const std::string& directory_url) {
-  RS_ASSIGN_OR_RETURN(std::vector<FileInfo> files,
+Result<std::vector<storage::FileInfo>> ModelStorage::list_files(const std::string& directory_url) {
+  RS_ASSIGN_OR_RETURN(std::vector<storage::FileInfo> files,
                       call_storage([&] { return world_.storage.list_files(directory_url); }));
   std::ranges::for_each(files, set_nominal_size);
   return files;
 }
 
-Result<FileInfo> ModelStorage::get_file_info(const std::string& url) {
-  RS_ASSIGN_OR_RETURN(FileInfo file,
+Result<storage::FileInfo> ModelStorage::get_file_info(const std::string& url) {
+  RS_ASSIGN_OR_RETURN(storage::FileInfo file,
                       call_storage([&] { return world_.storage.get_file_info(url); }));
   set_nominal_size(file);
   return file;
 }
 
-Status ModelStorage::read_range(const FileInfo& file, uint64_t offset,
+Status ModelStorage::read_range(const storage::FileInfo& file, uint64_t offset,
                                 std::span<std::byte> buffer) {
   return call_storage([&] { return world_.storage.read_range(file, offset, buffer); });
 }

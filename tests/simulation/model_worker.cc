@@ -78,7 +78,7 @@ void ModelWorker::open_session() {
 }
 
 void ModelWorker::close_session() {
-  const SessionId session_id = std::exchange(memory_.session_id, 0);
+  const scheduler::SessionId session_id = std::exchange(memory_.session_id, 0);
   if (session_id == 0) return;
   memory_.channel->deliveries.clear();
   world_.network.send_message(memory_.channel, [coordinator = memory_.coordinator, session_id] {
@@ -86,7 +86,7 @@ void ModelWorker::close_session() {
   });
 }
 
-void ModelWorker::handle_session_closed(SessionId session_id) {
+void ModelWorker::handle_session_closed(scheduler::SessionId session_id) {
   if (session_id == memory_.session_id) memory_.session_id = 0;
 }
 
@@ -101,7 +101,8 @@ void ModelWorker::send_message(const proto::WorkerMessage& message) {
   }
 }
 
-void ModelWorker::handle_message(SessionId session_id, const proto::CoordinatorMessage& message) {
+void ModelWorker::handle_message(scheduler::SessionId session_id,
+                                 const proto::CoordinatorMessage& message) {
   using Message = proto::CoordinatorMessage;
   if (session_id != memory_.session_id) return;
   memory_.last_message_ms = world_.loop.get_time();

@@ -35,8 +35,8 @@ class ModelWorker {
   // Loses the messages in transit.
   void close_session();
 
-  void handle_message(SessionId session_id, const proto::CoordinatorMessage& message);
-  void handle_session_closed(SessionId session_id);
+  void handle_message(scheduler::SessionId session_id, const proto::CoordinatorMessage& message);
+  void handle_session_closed(scheduler::SessionId session_id);
 
  private:
   struct RunningTask {
@@ -50,7 +50,7 @@ class ModelWorker {
   struct Memory {
     std::string incarnation;
     ModelCoordinator* coordinator = nullptr;
-    SessionId session_id = 0;
+    scheduler::SessionId session_id = 0;
     std::shared_ptr<Channel> channel;
     int64_t last_message_ms = 0;
     proto::JobContext context;

@@ -28,7 +28,7 @@ struct Scenario {
 class Projection {
  public:
   explicit Projection(const Scenario& scenario) : scenario_(scenario) {
-    for (SessionId id = 1; id <= scenario.worker_count; ++id) {
+    for (scheduler::SessionId id = 1; id <= scenario.worker_count; ++id) {
       workers_
           .emplace_back(loop_, scenario.costs, id, missing_runs_,
                         [this, id](const proto::WorkerMessage& message) {
@@ -44,7 +44,7 @@ class Projection {
     size_t death_count = 0;
     for (uint64_t tick = 1; status.state() < proto::SUCCEEDED; ++tick) {
       bool is_due = false;
-      loop_.schedule_action(kTickIntervalMs, [&] { is_due = true; });
+      loop_.schedule_action(scheduler::kTickIntervalMs, [&] { is_due = true; });
       loop_.run_until(INT64_MAX, [&] { return is_due; });
       deliver_event([&] { scheduler_.handle_tick(); });
       if (tick % 20 == 0) deliver_event([&] { status = scheduler_.get_job_statuses().at(0); });
@@ -74,8 +74,9 @@ class Projection {
   }
 
  private:
-  Submission create_submission() const {
-    Submission submission{.job_id = "job", .staging_url = "s3://bucket/output/_data/job"};
+  scheduler::Submission create_submission() const {
+    scheduler::Submission submission{.job_id = "job",
+                                     .staging_url = "s3://bucket/output/_data/job"};
     submission.request.set_output_url("s3://bucket/output");
     submission.request.set_key("0:20,20:8:int-be");
     submission.request.set_record_size(CostModel::kRecordSize);
@@ -95,28 +96,28 @@ class Projection {
     const auto start_time = std::chrono::steady_clock::now();
     scheduler_.set_time(loop_.get_time());
     event();
-    std::vector<Effect> effects = scheduler_.take_effects();
+    std::vector<scheduler::Effect> effects = scheduler_.take_effects();
     const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time;
     scheduler_seconds_ += duration.count();
     longest_event_seconds_ = std::max(longest_event_seconds_, duration.count());
-    for (const Effect& effect : effects) apply_effect(effect);
+    for (const scheduler::Effect& effect : effects) apply_effect(effect);
   }
 
-  void apply_effect(const Effect& effect) {
+  void apply_effect(const scheduler::Effect& effect) {
     constexpr int64_t kStorageLatencyMs = 100;
-    if (const auto* send = std::get_if<SendMessage>(&effect)) {
+    if (const auto* send = std::get_if<scheduler::SendMessage>(&effect)) {
       loop_.schedule_action(
           1, [this, send = *send] { workers_[send.session_id - 1].handle_message(send.message); });
-    } else if (const auto* append = std::get_if<AppendRecord>(&effect)) {
+    } else if (const auto* append = std::get_if<scheduler::AppendRecord>(&effect)) {
       log_bytes_ += append->record.ByteSizeLong();
-      apply_log_record(append->record, logged_state_);
+      proto::apply_log_record(append->record, logged_state_);
       loop_.schedule_action(kStorageLatencyMs, [this, sequence = append->sequence] {
         deliver_event([&] { scheduler_.handle_log_durable(sequence); });
       });
-    } else if (const auto* operation = std::get_if<OutputOperation>(&effect)) {
-      OutputResult result;
-      if (operation->kind == OutputOperation::Kind::kPublish)
-        result.manifest = OutputResult::Manifest::kPublished;
+    } else if (const auto* operation = std::get_if<scheduler::OutputOperation>(&effect)) {
+      scheduler::OutputResult result;
+      if (operation->kind == scheduler::OutputOperation::Kind::kPublish)
+        result.manifest = scheduler::OutputResult::Manifest::kPublished;
       loop_.schedule_action(10 * kStorageLatencyMs, [this, result] {
         deliver_event([&] { scheduler_.handle_output_result("job", result); });
       });
@@ -125,7 +126,7 @@ class Projection {
 
   const Scenario& scenario_;
   EventLoop loop_{1};
-  Scheduler scheduler_{{.epoch_id = "0123456789abcdef"}, {}, loop_.get_time()};
+  scheduler::Scheduler scheduler_{{.epoch_id = "0123456789abcdef"}, {}, loop_.get_time()};
   proto::PersistentState logged_state_;  // The state log's copy, which counts toward memory.
   std::set<uint32_t> missing_runs_;
   std::deque<CostModelWorker> workers_;

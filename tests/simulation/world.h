@@ -32,7 +32,7 @@ struct World {
   int64_t start_ms = loop.get_time();
   ModelInput input{loop};
   ModelNetwork network{loop};
-  MemoryStorage storage;
+  storage::MemoryStorage storage;
   InvariantChecker checker{storage, input};
   std::vector<std::shared_ptr<ModelCoordinator>> coordinators;
   std::vector<std::shared_ptr<ModelWorker>> workers;  // A worker's node is its index.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 constexpr int64_t kConfirmationMs = 800;
@@ -118,4 +118,4 @@ std::set<WorkerIndex> FetchHealth::update_states() {
   return changed;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

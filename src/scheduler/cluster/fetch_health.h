@@ -7,7 +7,7 @@
 
 #include "scheduler/cluster/worker_table.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // Decides from reducers' reports whether a holder or the reporting worker is at fault.
 //
@@ -49,4 +49,4 @@ class FetchHealth {
   std::set<WorkerIndex> isolated_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

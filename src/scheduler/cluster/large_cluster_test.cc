@@ -2,7 +2,7 @@
 
 #include "scheduler/cluster/fetch_health.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 // 1,000 single-threaded workers, 8 on each host of 2 CPUs.
@@ -63,4 +63,4 @@ TEST_F(LargeClusterTest, BriefReportsOfMostWorkersDegradeBoundedNumberOfHolders)
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

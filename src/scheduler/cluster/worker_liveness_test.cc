@@ -5,7 +5,7 @@
 #include "base/memory_layout.h"
 #include "scheduler/scheduler.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 // Returns how many of 100 workers have `state` once `silent_count` were silent for `duration_ms`.
@@ -42,4 +42,4 @@ TEST(WorkerLivenessTest, LosesSilentMajorityWithoutSuspectingIt) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

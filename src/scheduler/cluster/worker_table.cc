@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 constexpr int64_t kHeartbeatIntervalMs = 250;
@@ -218,4 +218,4 @@ void WorkerTable::update_free_workers(const Worker& worker) {
   }
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

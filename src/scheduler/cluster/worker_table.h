@@ -12,7 +12,7 @@
 #include "base/memory_layout.h"
 #include "scheduler/context.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // Stands for one worker id throughout an epoch.
 using WorkerIndex = uint32_t;
@@ -127,4 +127,4 @@ class WorkerTable {
   int64_t last_ping_ms_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

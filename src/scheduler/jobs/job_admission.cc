@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <map>
 
-#include "scheduler/jobs/job_registry.h"
 #include "proto/persistent_state.h"
+#include "scheduler/jobs/job_registry.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 bool is_same_job(const proto::JobRequest& left, const proto::JobRequest& right) {
@@ -134,7 +134,7 @@ Result<const proto::JobRecord*> JobRegistry::attach_to_published_job(const Submi
                       "is overwritten, so choose another output",
                       output_url, published.job_id(), change);
   }
-  const proto::JobRecord* job = find_job(context_.get_state(), published.job_id());
+  const proto::JobRecord* job = proto::find_job(context_.get_state(), published.job_id());
   if (job == nullptr || job->state() != proto::SUCCEEDED) {
     proto::JobRecord update;
     update.set_job_id(published.job_id());
@@ -147,7 +147,7 @@ Result<const proto::JobRecord*> JobRegistry::attach_to_published_job(const Submi
     update.set_end_unix_ms(published.end_unix_ms());
     update.set_state(proto::SUCCEEDED);
     set_job_state(update, update);
-    job = find_job(context_.get_state(), published.job_id());
+    job = proto::find_job(context_.get_state(), published.job_id());
     release_job(*job);
   }
   update_late_files(*job, published, submission);
@@ -171,7 +171,7 @@ const proto::JobRecord* JobRegistry::create_job(Submission& submission,
   }
   record.set_input_bytes(input_bytes);
   set_job_state(record, record);
-  const proto::JobRecord* job = find_job(context_.get_state(), submission.job_id);
+  const proto::JobRecord* job = proto::find_job(context_.get_state(), submission.job_id);
   context_.record_event(*job, "job_submitted",
                         fmt::format("input_files={} input_bytes={} output={}", job->inputs_size(),
                                     input_bytes, submission.request.output_url()));
@@ -196,4 +196,4 @@ void JobRegistry::update_late_files(const proto::JobRecord& job, const proto::Jo
   context_.append_record(std::move(record));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

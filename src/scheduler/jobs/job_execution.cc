@@ -7,7 +7,7 @@
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 // Planning waits until no worker has joined for this long, so that it sees a starting cluster
@@ -20,8 +20,8 @@ constexpr uint64_t kMaxRebalanceSampleBytes = 256 * kMiB;
 
 }  // namespace
 
-std::vector<WorkerCapacity> get_worker_capacities(const WorkerTable& workers) {
-  std::vector<WorkerCapacity> capacities;
+std::vector<partition::WorkerCapacity> get_worker_capacities(const WorkerTable& workers) {
+  std::vector<partition::WorkerCapacity> capacities;
   for (const Worker& worker : workers.get_workers()) {
     if (!worker.is_connected() || worker.draining) continue;
     capacities.push_back({worker.hello.memory_bytes(), worker.hello.thread_count()});
@@ -49,7 +49,7 @@ JobExecution::JobExecution(Context& context, WorkerTable& workers, const proto::
       workers_(workers),
       job_(job),
       details_(details),
-      layout_(RecordLayout::parse(job.request().key(), job.request().record_size()).value()),
+      layout_(sort::RecordLayout::parse(job.request().key(), job.request().record_size()).value()),
       input_(job),
       statistics_(context, job, details),
       barrier_sequence_(job.state() == proto::RUNNING ? 0 : context.get_last_sequence()),
@@ -63,20 +63,20 @@ void JobExecution::advance_phases() {
   if (map_stage_ && !error_) error_ = map_stage_->get_error();
   if (error_) return;
   if (!is_output_prepared_ && context_.is_durable(barrier_sequence_)) prepare_output();
-  if (get_phase(job_) == proto::PLAN) plan_job();
-  if (get_phase(job_) == proto::SAMPLE) run_sample();
+  if (proto::get_phase(job_) == proto::PLAN) plan_job();
+  if (proto::get_phase(job_) == proto::SAMPLE) run_sample();
   if (error_ || is_published_) return;
 
   if (job_.has_partitioning() && context_.is_durable(barrier_sequence_)) {
     if (!map_stage_) map_stage_.emplace(context_, workers_, job_, input_, statistics_);
-    if (get_phase(job_) == proto::MAP) {
+    if (proto::get_phase(job_) == proto::MAP) {
       run_rebalance();
     } else if (!reduce_tasks_) {
       start_reduces();
     }
   }
   if (map_stage_) {
-    map_stage_->set_runs_required(get_phase(job_) != proto::COMMIT);
+    map_stage_->set_runs_required(proto::get_phase(job_) != proto::COMMIT);
     map_stage_->update_needed_maps();
   }
   // Until the output is prepared, an earlier coordinator may turn out to have published it.
@@ -87,7 +87,7 @@ void JobExecution::advance_phases() {
       reduce_tasks_->assign_tasks();
     }
   }
-  if (get_phase(job_) == proto::COMMIT && is_output_prepared_) commit_output();
+  if (proto::get_phase(job_) == proto::COMMIT && is_output_prepared_) commit_output();
   statistics_.append_changes(false);
 }
 
@@ -97,11 +97,11 @@ bool JobExecution::handle_output_result(const OutputResult& result) {
     is_published_ = true;
   } else if (result.manifest == OutputResult::Manifest::kForeign) {
     const std::string& url = job_.request().output_url();
-    error_ = create_job_error(
+    error_ = proto::create_job_error(
         "output_exists", fmt::format("output={} holds data that this job did not write", url), url);
     withdraw_commit();
   } else if (!result.status.ok()) {
-    error_ = convert_to_job_error("output_unwritable", result.status);
+    error_ = proto::convert_to_job_error("output_unwritable", result.status);
   }
   return !is_published_ && !error_;
 }
@@ -119,13 +119,13 @@ void JobExecution::plan_job() {
           ? quiet_ms >= kJoinQuietMs && !workers_.is_awaiting_workers()
           : quiet_ms >= kExpectedWorkerQuietMs || workers_.get_connected_count() >= expected_count;
   if (job_.input_bytes() > 0 && !is_cluster_complete) return;
-  const std::vector<WorkerCapacity> capacities = get_worker_capacities(workers_);
+  const std::vector<partition::WorkerCapacity> capacities = get_worker_capacities(workers_);
   if (job_.input_bytes() > 0 && capacities.empty()) return;
 
   Result<proto::Plan> plan =
-      create_plan(job_, layout_, capacities, context_.get_options().force_map_merge);
+      partition::create_plan(job_, layout_, capacities, context_.get_options().force_map_merge);
   if (!plan.ok()) {
-    error_ = convert_to_job_error("plan_impossible", plan.status());
+    error_ = proto::convert_to_job_error("plan_impossible", plan.status());
     error_->set_path(job_.request().output_url());
     return;
   }
@@ -133,7 +133,7 @@ void JobExecution::plan_job() {
       free_bytes < job_.input_bytes()) {
     const std::string& path =
         std::ranges::find_if(workers_.get_workers(), &Worker::is_connected)->hello.scratch_path();
-    error_ = create_job_error(
+    error_ = proto::create_job_error(
         "scratch_exhausted",
         fmt::format("No space left for scratch: the job needs scratch_bytes={}, but its workers "
                     "have scratch_free_bytes={} in path={} and elsewhere",
@@ -159,7 +159,7 @@ Rating JobExecution::rate_memory(const Worker& worker) const {
 
 void JobExecution::run_sample() {
   if (!sample_ || !sample_tasks_) {
-    KeySample& sample = sample_.emplace(job_, layout_, input_);
+    partition::KeySample& sample = sample_.emplace(job_, layout_, input_);
     const auto create_task = [this, &sample](uint32_t index) {
       proto::Task task;
       task.mutable_attempt()->set_job_id(job_.job_id());
@@ -187,7 +187,7 @@ void JobExecution::run_sample() {
   proto::JobRecord update;
   proto::Partitioning& partitioning = *update.mutable_partitioning();
   partitioning = sample_->choose_partitioning();
-  partitioning.set_plan_hash(compute_plan_hash(job_, partitioning));
+  partitioning.set_plan_hash(partition::compute_plan_hash(job_, partitioning));
   barrier_sequence_ = context_.update_job(job_, std::move(update));
   sample_tasks_.reset();
   sample_.reset();
@@ -197,14 +197,14 @@ void JobExecution::run_rebalance() {
   const proto::Plan& plan = job_.plan();
   if (!map_stage_ || job_.runs_size() < plan.split_ends_size()) return;
   if (!queries_) {
-    if ((error_ = find_corrupt_input(job_))) return;
+    if ((error_ = partition::find_corrupt_input(job_))) return;
     const uint64_t holder_count =
         std::min<uint64_t>(workers_.get_connected_count(), job_.runs_size());
     const uint64_t sample_bytes =
         std::min(holder_count * kSampleBytesPerHolder, kMaxRebalanceSampleBytes);
     queries_.emplace(
         context_, workers_, map_stage_->get_runs(), map_stage_->get_health(), job_.job_id(),
-        Rebalancer::Parameters{
+        partition::Rebalancer::Parameters{
             input_.get_record_count(), plan.range_count(), plan.window_capacity(),
             static_cast<uint32_t>(plan.split_ends_size()), layout_.get_key_size(),
             layout_.get_first_field_size(), sample_bytes / (layout_.get_key_size() + 64)},
@@ -232,7 +232,7 @@ void JobExecution::start_reduces() {
     task.mutable_attempt()->set_job_id(job_.job_id());
     task.mutable_attempt()->set_kind(proto::REDUCE_TASK);
     task.mutable_attempt()->set_index(index);
-    task.mutable_attempt()->set_task_hash(compute_range_hash(job_, index));
+    task.mutable_attempt()->set_task_hash(partition::compute_range_hash(job_, index));
     *task.mutable_reduce()->mutable_range() = job_.ranges(static_cast<int>(index));
     task.mutable_reduce()->set_output_url(fmt::format("{}/part-{:05}-{}.dat", job_.staging_url(),
                                                       index, workers_.get_next_attempt_id()));
@@ -275,7 +275,7 @@ void JobExecution::commit_output() {
   if (!handle_output_result(*result)) return;
   if (!result->missing_range_indexes.empty()) return revoke_ranges(result->missing_range_indexes);
   if (is_output_checked_) return;
-  if ((error_ = find_commit_error(job_))) return;
+  if ((error_ = proto::find_commit_error(job_))) return;
 
   is_only_publisher_ = !job_.commit_decided();
   proto::LogRecord record;
@@ -309,7 +309,7 @@ void JobExecution::revoke_ranges(const std::vector<uint32_t>& range_indexes) {
     revoked_ranges_.insert(index);
     if (reduce_tasks_) reduce_tasks_->set_needed(index, true);
     if (revoked_ranges_.count(index) > kMaxRevocationsPerRange) {
-      error_ = create_job_error(
+      error_ = proto::create_job_error(
           "output_lost", message + "; workers and coordinator must see the same storage", url);
     }
   }
@@ -362,10 +362,11 @@ bool JobExecution::adopt_attempt(const RunningAttempt& attempt) {
       !tasks->is_needed(identity.index())) {
     return false;
   }
-  const bool is_current = identity.kind() == proto::REDUCE_TASK
-                              ? identity.task_hash() == compute_range_hash(job_, identity.index())
-                              : identity.kind() == proto::MAP_TASK &&
-                                    identity.task_hash() == job_.partitioning().plan_hash();
+  const bool is_current =
+      identity.kind() == proto::REDUCE_TASK
+          ? identity.task_hash() == partition::compute_range_hash(job_, identity.index())
+          : identity.kind() == proto::MAP_TASK &&
+                identity.task_hash() == job_.partitioning().plan_hash();
   if (!is_current) return false;
   tasks->adopt_attempt(attempt);
   statistics_.record_adoption(attempt, workers_.get_worker(attempt.worker_index));
@@ -406,7 +407,7 @@ void JobExecution::handle_attempt_end(const RunningAttempt& attempt,
         fmt::format("kind={} index={} worker_id={}: {}", proto::TaskKind_Name(identity.kind()),
                     identity.index(), worker.get_id(), result->failure().message()));
     if (tasks->handle_failure(attempt, result->failure())) {
-      error_ = convert_to_job_error(result->failure(), worker.get_id());
+      error_ = proto::convert_to_job_error(result->failure(), worker.get_id());
     }
     // A reduce fails if its staging directory was deleted.
     if (identity.kind() == proto::REDUCE_TASK) is_output_prepared_ = false;
@@ -442,4 +443,4 @@ void JobExecution::handle_range_accepted(uint32_t range_index) {
   if (reduce_tasks_) reduce_tasks_->set_needed(range_index, false);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

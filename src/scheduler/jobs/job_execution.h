@@ -5,15 +5,15 @@
 #include <set>
 #include <string>
 
-#include "scheduler/jobs/job_statistics.h"
 #include "partition/key_sample.h"
+#include "scheduler/jobs/job_statistics.h"
 #include "scheduler/jobs/map_stage.h"
 #include "scheduler/tasks/rebalance_queries.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // Returns the workers that a plan made now would count on.
-std::vector<WorkerCapacity> get_worker_capacities(const WorkerTable& workers);
+std::vector<partition::WorkerCapacity> get_worker_capacities(const WorkerTable& workers);
 
 // Returns the scratch space of the workers that have the memory for `plan`. Runs of earlier jobs
 // count as free: a job is planned before the workers have deleted those of its predecessor.
@@ -74,11 +74,11 @@ class JobExecution {
   WorkerTable& workers_;
   const proto::JobRecord& job_;
   proto::JobDetails& details_;
-  RecordLayout layout_;
-  InputIndex input_;
+  sort::RecordLayout layout_;
+  partition::InputIndex input_;
   JobStatistics statistics_;
 
-  std::optional<KeySample> sample_;
+  std::optional<partition::KeySample> sample_;
   std::optional<TaskSet> sample_tasks_;
   std::optional<MapStage> map_stage_;
   std::optional<RebalanceQueries> queries_;
@@ -97,4 +97,4 @@ class JobExecution {
   int64_t last_fetch_stall_ms_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

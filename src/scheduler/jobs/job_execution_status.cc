@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "scheduler/jobs/job_execution.h"
 #include "proto/persistent_state.h"
+#include "scheduler/jobs/job_execution.h"
 #include "scheduler/jobs/status_builder.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 constexpr double kMinProgressForEstimate = 0.01;
@@ -27,7 +27,7 @@ std::string JobExecution::get_blocked_reason() {
     return fmt::format("{}storage is unavailable: {}", context_.is_log_blocked() ? "state " : "",
                        get_message(error));
   }
-  if (get_phase(job_) == proto::COMMIT) return {};
+  if (proto::get_phase(job_) == proto::COMMIT) return {};
   size_t usable_count = 0;
   for (const Worker& worker : workers_.get_workers()) {
     if (!worker.is_responsive()) continue;
@@ -91,4 +91,4 @@ bool JobExecution::needs_worker(const Worker& worker) {
          (map_stage_->is_awaiting_runs() || map_stage_->get_runs().is_indispensable(worker.index));
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

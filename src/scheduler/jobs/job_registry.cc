@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "base/s3_url.h"
-#include "proto/job_error.h"
 #include "partition/key_sample.h"
+#include "proto/job_error.h"
 #include "proto/persistent_state.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 // How long cleanup waits for aborted reduces, which may still create a file.
@@ -63,9 +63,9 @@ void JobRegistry::start_job(const proto::JobRecord& job) {
 void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
                           std::optional<proto::JobError> error) {
   if (error && job.commit_decided()) {
-    error = create_job_error("commit_unknown",
-                             "the output may or may not be published: " + error->message(),
-                             error->path());
+    error = proto::create_job_error("commit_unknown",
+                                    "the output may or may not be published: " + error->message(),
+                                    error->path());
   }
   if (error) {
     context_.record_event(job, "job_failed",
@@ -110,7 +110,7 @@ void JobRegistry::send_released_plans(Worker& worker) {
 
 bool JobRegistry::judge_reduce_result(const proto::TaskResult& result) {
   const proto::Attempt& attempt = result.attempt();
-  const proto::JobRecord* job = find_job(context_.get_state(), attempt.job_id());
+  const proto::JobRecord* job = proto::find_job(context_.get_state(), attempt.job_id());
   if (job == nullptr ||
       std::ranges::count(job->rejected_attempt_ids(), attempt.attempt_id()) != 0) {
     return false;
@@ -118,9 +118,9 @@ bool JobRegistry::judge_reduce_result(const proto::TaskResult& result) {
   const auto accepted = job->accepted_files().find(attempt.index());
   const bool is_taken = accepted != job->accepted_files().end();
   if (is_taken && accepted->second.url() == result.range_file().url()) return false;
-  const bool is_acceptable = !is_taken &&
-                             attempt.index() < static_cast<uint32_t>(job->ranges_size()) &&
-                             attempt.task_hash() == compute_range_hash(*job, attempt.index());
+  const bool is_acceptable =
+      !is_taken && attempt.index() < static_cast<uint32_t>(job->ranges_size()) &&
+      attempt.task_hash() == partition::compute_range_hash(*job, attempt.index());
   proto::JobRecord update;
   if (is_acceptable) {
     (*update.mutable_accepted_files())[attempt.index()] = result.range_file();
@@ -135,7 +135,7 @@ bool JobRegistry::judge_reduce_result(const proto::TaskResult& result) {
 }
 
 void JobRegistry::repeat_cleanup(const std::string& job_id) {
-  const proto::JobRecord* job = find_job(context_.get_state(), job_id);
+  const proto::JobRecord* job = proto::find_job(context_.get_state(), job_id);
   if (job == nullptr || !job->released()) return;
   const auto [entry, is_new] = cleanups_.try_emplace(job_id);
   entry->second.is_stale = entry->second.is_started;
@@ -180,7 +180,7 @@ void JobRegistry::schedule_sweep(const proto::JobRecord& job) {
 void JobRegistry::continue_sweeps() {
   std::erase_if(sweep_times_ms_, [&](const auto& entry) {
     if (context_.get_time() < entry.second || cleanups_.contains(entry.first)) return false;
-    const proto::JobRecord* job = find_job(context_.get_state(), entry.first);
+    const proto::JobRecord* job = proto::find_job(context_.get_state(), entry.first);
     return job == nullptr ||
            context_.poll_output_operation(*job, OutputOperation::Kind::kCleanUp).has_value();
   });
@@ -201,11 +201,11 @@ void JobRegistry::maintain_jobs() {
     }
     std::erase_if(durable_states_, [&](const auto& entry) {
       return std::ssize(durable_states_) > 2 * context_.get_state().jobs_size() &&
-             find_job(context_.get_state(), entry.first) == nullptr;
+             proto::find_job(context_.get_state(), entry.first) == nullptr;
     });
   }
   for (auto entry = cleanups_.begin(); entry != cleanups_.end();) {
-    const proto::JobRecord* job = find_job(context_.get_state(), entry->first);
+    const proto::JobRecord* job = proto::find_job(context_.get_state(), entry->first);
     const bool is_done = job == nullptr || continue_cleanup(*job, entry->second);
     entry = is_done ? cleanups_.erase(entry) : std::next(entry);
   }
@@ -218,9 +218,9 @@ std::optional<proto::JobState> JobRegistry::get_durable_state(const proto::JobRe
 
 bool JobRegistry::is_settled(const proto::JobRecord& job) const {
   const auto cleanup = cleanups_.find(job.job_id());
-  return !is_unfinished(job.state()) && get_durable_state(job) == job.state() &&
+  return !proto::is_unfinished(job.state()) && get_durable_state(job) == job.state() &&
          (cleanup == cleanups_.end() || cleanup->second.has_failed ||
           !context_.get_storage_error(job.job_id()).ok());
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

@@ -6,10 +6,10 @@
 #include <set>
 #include <string>
 
-#include "scheduler/scheduler.h"
 #include "scheduler/cluster/worker_table.h"
+#include "scheduler/scheduler.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // The life of jobs outside their execution: admission, verdicts on reduce results, ending,
 // expiry and cleanup.
@@ -74,4 +74,4 @@ class JobRegistry {
   int64_t next_expiry_check_ms_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

@@ -4,14 +4,14 @@
 
 #include "proto/persistent_state.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 JobStatistics::JobStatistics(Context& context, const proto::JobRecord& job,
                              proto::JobDetails& details)
     : context_(context),
       job_(job),
       details_(details),
-      phase_(get_phase(job)),
+      phase_(proto::get_phase(job)),
       phase_start_ms_(context.get_time()) {
   *counters_.mutable_maps() = job.maps();
   *counters_.mutable_reduces() = job.reduces();
@@ -78,7 +78,7 @@ void JobStatistics::add_reexecuted_bytes(uint64_t size_bytes) {
 }
 
 void JobStatistics::append_changes(bool is_final) {
-  const proto::Phase phase = get_phase(job_);
+  const proto::Phase phase = proto::get_phase(job_);
   if (!has_changed_ && !is_final && phase == phase_) return;
   (*counters_.mutable_phase_ms())[phase_] += context_.get_time() - phase_start_ms_;
   phase_ = phase;
@@ -97,4 +97,4 @@ void JobStatistics::append_changes(bool is_final) {
   }
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

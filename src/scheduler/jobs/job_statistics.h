@@ -6,7 +6,7 @@
 
 #include "scheduler/cluster/worker_table.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // The counters, phase times and task timeline of the running job. Nothing waits for them to be
 // durable, so a coordinator crash can lose the last few milliseconds of counts.
@@ -39,4 +39,4 @@ class JobStatistics {
   int64_t phase_start_ms_;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

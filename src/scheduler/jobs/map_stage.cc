@@ -4,7 +4,7 @@
 
 #include "proto/job_error.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 constexpr int64_t kInventoryTimeoutMs = 10'000;
@@ -27,7 +27,7 @@ std::shared_ptr<const proto::CoordinatorMessage> create_context_message(
 }  // namespace
 
 MapStage::MapStage(Context& context, WorkerTable& workers, const proto::JobRecord& job,
-                   const InputIndex& input, JobStatistics& statistics)
+                   const partition::InputIndex& input, JobStatistics& statistics)
     : context_(context),
       workers_(workers),
       job_(job),
@@ -146,10 +146,10 @@ void MapStage::handle_inventory(const Worker& worker, const proto::RunInventory&
 void MapStage::handle_run_stored(const Worker& worker, const proto::RunSummary& run) {
   if (run.run_id() >= run_count_) return;
   if (matches_recorded_run(run)) return add_copy(worker, run);
-  InputIndex::Extents extents;
+  partition::InputIndex::Extents extents;
   input_.append_split_extents(run.run_id(), extents);
   const std::string& url = extents.Get(0).file().url();
-  error_ = create_job_error(
+  error_ = proto::create_job_error(
       "input_changed",
       fmt::format("input changed: run_id={}, which starts in path={} at offset={}, now has "
                   "record_count={} checksum={:016x}, unlike when it was first read",
@@ -169,7 +169,7 @@ void MapStage::handle_run_lost(const Worker& worker, uint32_t run_id, const std:
   const int accepted_count = job_.accepted_files_size();
   if (std::exchange(last_accepted_count_, accepted_count) != accepted_count) loss_counts_.clear();
   if (++loss_counts_[run_id] < kMaxLossesPerRun) return;
-  error_ = create_job_error(
+  error_ = proto::create_job_error(
       "scratch_failed", fmt::format("scratch lost a run {} times: {}", kMaxLossesPerRun, message),
       worker.hello.scratch_path());
   error_->set_worker(worker.get_id());
@@ -201,4 +201,4 @@ void MapStage::update_needed_maps() {
   }
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

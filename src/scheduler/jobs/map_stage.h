@@ -6,13 +6,13 @@
 #include <optional>
 #include <set>
 
+#include "partition/planner.h"
 #include "scheduler/cluster/fetch_health.h"
 #include "scheduler/jobs/job_statistics.h"
-#include "partition/planner.h"
 #include "scheduler/tasks/run_table.h"
 #include "scheduler/tasks/task_set.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // Keeps a healthy copy of every run available. A map runs when its run has none: for the first
 // time, after a loss, or because its only holder is suspect, unreachable or slow.
@@ -20,7 +20,7 @@ namespace rangesort {
 class MapStage {
  public:
   MapStage(Context& context, WorkerTable& workers, const proto::JobRecord& job,
-           const InputIndex& input, JobStatistics& statistics);
+           const partition::InputIndex& input, JobStatistics& statistics);
 
   TaskSet& get_tasks() { return tasks_; }
   RunTable& get_runs() { return runs_; }
@@ -55,7 +55,7 @@ class MapStage {
   Context& context_;
   WorkerTable& workers_;
   const proto::JobRecord& job_;
-  const InputIndex& input_;
+  const partition::InputIndex& input_;
   JobStatistics& statistics_;
   uint32_t run_count_;
   std::shared_ptr<const proto::CoordinatorMessage> context_message_;
@@ -78,4 +78,4 @@ inline bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan) {
   return worker.layout.slot_bytes >= plan.slot_bytes();
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

@@ -6,7 +6,7 @@
 
 #include "proto/persistent_state.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 double compute_job_progress(const proto::JobRecord& job, double running_map_count,
                             double running_reduce_count) {
@@ -25,12 +25,12 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   status.set_job_id(job.job_id());
   status.set_output(job.request().output_url());
   // A start or a resumption promises nothing, so it need not be durable to be shown.
-  const proto::JobState state = is_unfinished(job.state()) ? job.state() : durable_state;
+  const proto::JobState state = proto::is_unfinished(job.state()) ? job.state() : durable_state;
   status.set_state(state);
   if (state == proto::FAILED && job.has_error()) *status.mutable_error() = job.error();
-  const proto::Phase phase = get_phase(job);
-  status.set_phase(phase == proto::DONE && is_unfinished(state) ? proto::COMMIT : phase);
-  const int64_t end_ms = is_unfinished(job.state()) ? now_ms : job.end_unix_ms();
+  const proto::Phase phase = proto::get_phase(job);
+  status.set_phase(phase == proto::DONE && proto::is_unfinished(state) ? proto::COMMIT : phase);
+  const int64_t end_ms = proto::is_unfinished(job.state()) ? now_ms : job.end_unix_ms();
   status.set_elapsed_seconds(
       std::max<int64_t>(end_ms - job.submit_unix_ms() - job.stopped_ms(), 0) / 1000.0);
   status.set_stopped_seconds(job.stopped_ms() / 1000.0);
@@ -92,4 +92,4 @@ proto::WorkerStatus build_worker_status(const Worker& worker, int64_t now_ms) {
   return status;
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

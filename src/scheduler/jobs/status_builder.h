@@ -3,7 +3,7 @@
 
 #include "scheduler/cluster/worker_table.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // Returns a fraction from 0 to 1. The arguments are the summed fractions of the running tasks.
 double compute_job_progress(const proto::JobRecord& job, double running_map_count,
@@ -15,4 +15,4 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
 
 proto::WorkerStatus build_worker_status(const Worker& worker, int64_t now_ms);
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

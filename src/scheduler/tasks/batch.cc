@@ -1,6 +1,6 @@
 #include "scheduler/tasks/batch.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 std::vector<WorkerIndex> find_targets(const WorkerTable& workers,
@@ -89,4 +89,4 @@ std::optional<proto::BatchReply> Batch::take_reply() {
   return std::move(reply_);
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

@@ -6,7 +6,7 @@
 
 #include "scheduler/tasks/task_set.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // Runs the tasks of one BatchRequest. Destroying it aborts them.
 class Batch {
@@ -35,4 +35,4 @@ class Batch {
   bool has_failed_ = false;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

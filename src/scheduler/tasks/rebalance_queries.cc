@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <random>
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 constexpr int64_t kMinQueryTimeoutMs = 5000;
@@ -14,7 +14,7 @@ constexpr size_t kMaxCutsInFlight = 2'000'000;
 
 RebalanceQueries::RebalanceQueries(Context& context, WorkerTable& workers, RunTable& runs,
                                    FetchHealth& health, std::string job_id,
-                                   const Rebalancer::Parameters& parameters,
+                                   const partition::Rebalancer::Parameters& parameters,
                                    const proto::Partitioning& partitioning)
     : context_(context),
       workers_(workers),
@@ -113,4 +113,4 @@ std::vector<uint32_t> RebalanceQueries::handle_attempt_end(const RunningAttempt&
   return {};
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 RunTable::RunTable(Context& context, WorkerTable& workers, const FetchHealth& health,
                    uint32_t run_count, uint64_t plan_hash)
@@ -118,4 +118,4 @@ void RunTable::send_update(const std::set<uint32_t>& run_ids,
   }
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

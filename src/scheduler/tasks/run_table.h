@@ -9,7 +9,7 @@
 #include "scheduler/cluster/fetch_health.h"
 #include "scheduler/cluster/worker_table.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // Which connected workers hold a copy of each run, and the distribution of that to reducers.
 class RunTable {
@@ -59,4 +59,4 @@ class RunTable {
   int64_t next_update_ms_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

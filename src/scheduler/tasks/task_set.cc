@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 constexpr uint32_t kMaxFailures = 3;
@@ -293,4 +293,4 @@ bool TaskSet::is_hopeless(uint32_t task_index) const {
          });
 }
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

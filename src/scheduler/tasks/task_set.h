@@ -9,7 +9,7 @@
 
 #include "scheduler/cluster/worker_table.h"
 
-namespace rangesort {
+namespace rangesort::scheduler {
 
 // How well a worker suits a task. A worker gets a task only if no other worker rates better.
 enum class Rating { kPreferred, kAvoided, kFailedBefore, kUnable };
@@ -104,4 +104,4 @@ class TaskSet {
   int64_t outage_start_ms_ = 0;
 };
 
-}  // namespace rangesort
+}  // namespace rangesort::scheduler

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace rangesort {
+namespace rangesort::scheduler {
 namespace {
 
 TEST(TaskSetTest, OverdueAttemptGetsBackupDespiteHighProgress) {
@@ -50,4 +50,4 @@ TEST(TaskSetTest, OverdueAttemptGetsBackupDespiteHighProgress) {
 }
 
 }  // namespace
-}  // namespace rangesort
+}  // namespace rangesort::scheduler
