@@ -143,6 +143,9 @@ Result<proto::Hello> WorkerService::create_hello(const net::Address& local_addre
   hello.set_process_id(::getpid());
   hello.set_memory_bytes(options_.memory_bytes);
   hello.set_thread_count(options_.thread_count);
+  hello.set_arena_bytes(memory_layout_.slot_count *
+                        (memory_layout_.slot_bytes + memory_layout_.output_buffer_bytes));
+  hello.set_max_task_count(memory_layout_.slot_count);
   hello.set_scratch_free_bytes(scratch_->get_free_bytes());
   if (!options_.scratch_limit_bytes) hello.set_shared_scratch_id(scratch_->get_file_system_id());
   hello.set_scratch_path(options_.scratch_directories.front());

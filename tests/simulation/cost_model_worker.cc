@@ -36,6 +36,9 @@ void CostModelWorker::start_process() {
   hello.set_host(hello.worker_id());
   hello.set_memory_bytes(costs_.memory_bytes);
   hello.set_thread_count(costs_.thread_count);
+  const MemoryLayout layout = compute_memory_layout(costs_.memory_bytes, costs_.thread_count);
+  hello.set_arena_bytes(layout.slot_count * (layout.slot_bytes + layout.output_buffer_bytes));
+  hello.set_max_task_count(layout.slot_count);
   hello.set_scratch_free_bytes(kScratchBytes);
   send_message_(message);
   send_heartbeat();

@@ -1,6 +1,6 @@
 #include "model_worker.h"
 
-#include "base/sizes.h"
+#include "base/memory_layout.h"
 #include "model_coordinator.h"
 
 namespace rangesort::simulation {
@@ -66,6 +66,9 @@ void ModelWorker::open_session() {
   hello.set_host(std::to_string(node_ / 2));
   hello.set_memory_bytes(memory_bytes_);
   hello.set_thread_count(1);
+  const MemoryLayout layout = compute_memory_layout(memory_bytes_, 1);
+  hello.set_arena_bytes(layout.slot_count * (layout.slot_bytes + layout.output_buffer_bytes));
+  hello.set_max_task_count(layout.slot_count);
   hello.set_scratch_free_bytes(kScratchBytes);
   hello.set_highest_epoch(disk_.highest_epoch);
   for (const auto& [id, running] : memory_.tasks)

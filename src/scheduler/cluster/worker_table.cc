@@ -109,7 +109,7 @@ void WorkerTable::store_heartbeat(Worker& worker, const proto::Heartbeat& heartb
     if (!worker.attempt_ids.contains(progress.attempt_id())) continue;
     RunningAttempt& attempt = attempts_.at(progress.attempt_id());
     if (!(progress.fraction() > attempt.progress)) continue;
-    attempt.progress = std::min(progress.fraction(), 1.0F);
+    attempt.progress = std::min(progress.fraction(), 1.0);
     attempt.last_progress_ms = context_.get_time();
   }
 }

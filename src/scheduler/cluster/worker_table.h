@@ -46,7 +46,7 @@ struct RunningAttempt {
   WorkerIndex worker_index = 0;
   int64_t start_ms = 0;
   int64_t last_progress_ms = 0;
-  float progress = 0;
+  double progress = 0;
   bool aborted = false;
 };
 

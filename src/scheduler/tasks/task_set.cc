@@ -53,7 +53,7 @@ void TaskSet::set_needed(uint32_t task_index, bool needed) {
 double TaskSet::sum_progress() const {
   double sum = 0;
   for (const auto& [task_index, ids] : attempt_ids_) {
-    float best = 0;
+    double best = 0;
     for (const std::string& id : ids) best = std::max(best, workers_.get_attempt(id).progress);
     sum += best;
   }
