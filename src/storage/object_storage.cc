@@ -61,10 +61,16 @@ Status ObjectStorage::publish(const PublishRequest& request) {
     return make_storage_error(StatusCode::kNotFound, file.staged_url, "staged file is absent");
   }
   RS_RETURN_IF_ERROR(inject_fault("publish.metadata", request.output_url));
+  const auto ensure_file = [&](const std::string& path, const std::string& content) {
+    Status status = create_if_absent(join_url(request.output_url, path), content);
+    return absl::IsAlreadyExists(status) ? Status() : status;
+  };
   for (const PublishRequest::MetadataFile& file : request.metadata_files) {
-    Status status =
-        create_if_absent(join_url(request.output_url, file.published_path), file.content);
-    if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+    RS_RETURN_IF_ERROR(ensure_file(file.published_path, file.content));
+  }
+  for (const PublishRequest::GeneratedFile& file : request.generated_files) {
+    RS_ASSIGN_OR_RETURN(const std::string content, file.generate_content());
+    RS_RETURN_IF_ERROR(ensure_file(file.published_path, content));
   }
   RS_RETURN_IF_ERROR(inject_fault("publish.manifest", manifest_url));
   RS_RETURN_IF_ERROR(create_if_absent(manifest_url, request.manifest.content));

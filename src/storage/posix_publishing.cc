@@ -66,6 +66,10 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
   for (const PublishRequest::MetadataFile& file : request.metadata_files) {
     RS_RETURN_IF_ERROR(write_new_file(join_url(assembly_path, file.published_path), file.content));
   }
+  for (const PublishRequest::GeneratedFile& file : request.generated_files) {
+    RS_ASSIGN_OR_RETURN(const std::string content, file.generate_content());
+    RS_RETURN_IF_ERROR(write_new_file(join_url(assembly_path, file.published_path), content));
+  }
   RS_RETURN_IF_ERROR(inject_fault("publish.manifest", assembly_path));
   RS_RETURN_IF_ERROR(write_new_file(join_url(assembly_path, request.manifest.published_path),
                                     request.manifest.content));

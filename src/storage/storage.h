@@ -6,6 +6,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -34,12 +35,18 @@ struct PublishRequest {
     std::string published_path;
     std::string content;
   };
+  // A file whose content is produced when it is written, so that only one is in memory at a time.
+  struct GeneratedFile {
+    std::string published_path;
+    std::function<Result<std::string>()> generate_content;
+  };
   std::string output_url;
   std::string staging_url;   // From Storage::get_staging_url.
   std::string publisher_id;  // Unique per coordinator epoch.
   std::vector<DataFile> data_files;
   // Written before the manifest. A path's content is the same for every publisher of a job.
   std::vector<MetadataFile> metadata_files;
+  std::vector<GeneratedFile> generated_files;
   MetadataFile manifest;
 };
 
