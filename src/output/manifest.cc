@@ -6,15 +6,13 @@
 #include <algorithm>
 
 #include "base/parallel.h"
-#include "base/sizes.h"
+#include "output/json_document.h"
 #include "storage/extents.h"
 #include "storage/storage.h"
 #include "storage/url.h"
 
 namespace rangesort::output {
 namespace {
-
-constexpr uint64_t kMaxDocumentBytes = kGiB;
 
 template <typename... Args>
 Status make_data_loss_error(fmt::format_string<Args...> format, Args&&... args) {

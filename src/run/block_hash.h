@@ -11,7 +11,4 @@ namespace rangesort::run {
 uint64_t hash_with_context(std::span<const std::byte> bytes,
                            std::initializer_list<uint64_t> context);
 
-// XXH3_64bits_withSeed, compiled for AVX2.
-uint64_t hash_with_avx2(const void* data, size_t size_bytes, uint64_t seed);
-
 }  // namespace rangesort::run

@@ -1,0 +1,62 @@
+#include "output/json_document.h"
+
+#include "output/test_output.h"
+
+namespace rangesort::output {
+namespace {
+
+std::string repeat_text(std::string_view text, size_t count) {
+  std::string repeated;
+  for (size_t index = 0; index < count; ++index) repeated += text;
+  return repeated;
+}
+
+TEST(JsonDocumentTest, StreamsElementsAndKeepsOtherMembers) {
+  DocumentWriter writer;
+  writer.add_array("items", 3, [](size_t index) { return OutputJson{{"items", {index}}}; });
+  writer.add_member("other", {1, 2});
+  std::vector<uint64_t> values;
+  const StreamedArray array = {
+      "items", 3, [&](const JsonField& element) {
+        values.push_back(element["items"].get_elements()[0].get_unsigned());
+      }};
+  Status error;
+  EXPECT_EQ(parse_document(std::move(writer).finish(), {&array, 1}, error).value().dump(),
+            R"({"items":[],"other":[1,2]})");
+  EXPECT_TRUE(error.ok());
+  EXPECT_THAT(values, testing::ElementsAre(0, 1, 2));
+}
+
+TEST(JsonDocumentTest, RefusesDocumentsThatWouldExhaustMemory) {
+  const StreamedArray array = {"items", 1000, [](const JsonField&) {}};
+  const std::pair<std::string, std::string> test_cases[] = {
+      {repeat_text("[", 1000), "max_depth="},
+      {repeat_text(R"({"a":)", 1000), "max_depth="},
+      {repeat_text(" ", 2 * kMiB), "max_token_bytes="},
+      {'"' + repeat_text(R"(\")", kMiB), "max_token_bytes="},
+      {'[' + repeat_text(R"("",)", kMiB), "max_memory_bytes="},
+      {R"({"items":[[)" + repeat_text(R"("",)", kMiB), "max_memory_bytes="},
+      {R"({"items":[)" + repeat_text("0,", 1001), "max_element_count=1000"}};
+  for (const auto& [content, expected_text] : test_cases) {
+    Status error;
+    expect_error(parse_document(content, {&array, 1}, error).status(), StatusCode::kDataLoss,
+                 expected_text);
+  }
+}
+
+TEST(JsonDocumentTest, ChecksumCoversEveryByte) {
+  DocumentWriter writer;
+  writer.add_member("name", "value");
+  const std::string content = std::move(writer).finish_with_checksum("checksum");
+  EXPECT_TRUE(has_valid_checksum(content));
+  EXPECT_TRUE(InputJson::accept(content));
+  for (size_t offset = 0; offset < content.size(); ++offset) {
+    std::string changed = content;
+    changed[offset] ^= 1;
+    EXPECT_FALSE(has_valid_checksum(changed)) << offset;
+    EXPECT_FALSE(has_valid_checksum(content.substr(0, offset))) << offset;
+  }
+}
+
+}  // namespace
+}  // namespace rangesort::output
