@@ -14,6 +14,9 @@ from typing import Any
 
 Command = Sequence[object]
 
+# No process that a benchmark starts may query a cloud's instance metadata address.
+os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+
 
 def run_command(command: Command, **options: Any) -> str:
     """Returns the standard output. Raises RuntimeError if the exit status is not 0."""

@@ -21,7 +21,7 @@ if [[ $# == 0 || " $*" == *" -"* || -z $directory || -z $coordinators ||
   echo "$usage" >&2
   exit 2
 fi
-export AWS_ENDPOINT_URL=http://127.0.0.1:9000 AWS_REGION=us-east-1
+export AWS_ENDPOINT_URL=http://127.0.0.1:9000 AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
 mkdir -p "$directory"
 
 # Usage: start_service NAME COMMAND... Does nothing if the service is running.

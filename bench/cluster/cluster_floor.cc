@@ -134,6 +134,7 @@ void delete_objects(const Options& options, storage::Storage& storage) {
 
 int main(int argc, char** argv) try {
   using namespace rangesort;
+  ::setenv("AWS_EC2_METADATA_DISABLED", "true", /*overwrite=*/1);
   Options options;
   CLI::App app("Measures this host's throughput to the store and to all other hosts");
   app.add_option("action", options.action, "get reads what put wrote; delete removes all of --url")

@@ -4,6 +4,7 @@
 import argparse
 import collections
 import json
+import os
 import subprocess
 import time
 from typing import Any
@@ -27,6 +28,7 @@ def main() -> None:
     parser.add_argument("input")
     parser.add_argument("--key", default="parcel_id=0:20,scan_time=20:8:int-be")
     options, submit_options = parser.parse_known_args()
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     output = f"{options.input}-sorted-{time.time_ns()}"
 
     start_seconds = time.monotonic()

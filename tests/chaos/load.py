@@ -207,6 +207,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--history", default="history.jsonl", help="file to write")
     options = parser.parse_args()
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     with open(options.history, "w") as file:
         load = Load(options.binary, options.coordinator.split(","),
                     f"{options.storage.rstrip('/')}/chaos-{secrets.token_hex(4)}", os.environ,

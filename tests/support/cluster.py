@@ -9,6 +9,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
+from support import NO_METADATA_ENVIRONMENT
 from support.process import TIMEOUT_SECONDS, Process, is_listening, reserve_address, wait_until
 from support.proxy import Proxy
 
@@ -85,7 +86,7 @@ class Cluster(contextlib.ExitStack):
         self.environment = {
             **{name: value for name, value in os.environ.items()
                if not name.startswith(("AWS_", "RANGESORT_", "XDG_"))},
-            **storage.environment,
+            **NO_METADATA_ENVIRONMENT, **storage.environment,
             "HOME": str(directory), "TMPDIR": str(directory),
             "RANGESORT_SECRET_FILE": str(self.secret_path)}
         self.coordinator_addresses = [self.reserve_address()]

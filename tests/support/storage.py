@@ -13,6 +13,7 @@ from pathlib import Path
 import boto3
 import pytest
 
+from support import NO_METADATA_ENVIRONMENT
 from support.process import Process, reserve_address, wait_until
 
 
@@ -107,7 +108,8 @@ class MinioServer(contextlib.ExitStack):
         access_key, secret_key = secrets.token_hex(8), secrets.token_hex(16)
         endpoint_url = f"http://{self.address}"
         self.environment = {"AWS_ENDPOINT_URL": endpoint_url, "AWS_REGION": "us-east-1",
-                            "AWS_ACCESS_KEY_ID": access_key, "AWS_SECRET_ACCESS_KEY": secret_key}
+                            "AWS_ACCESS_KEY_ID": access_key, "AWS_SECRET_ACCESS_KEY": secret_key,
+                            **NO_METADATA_ENVIRONMENT}
         self.client = boto3.client(
             "s3", endpoint_url=endpoint_url, region_name="us-east-1", aws_access_key_id=access_key,
             aws_secret_access_key=secret_key, config=boto3.session.Config(proxies={}))
