@@ -1,10 +1,11 @@
 """Read access to the files of a POSIX directory or an S3 prefix."""
 
 import contextlib
-import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Protocol
+
+from rangesort.s3_client import create_s3_client
 
 
 class Directory(Protocol):
@@ -32,17 +33,8 @@ class PosixDirectory:
 
 class S3Directory:
     def __init__(self, url: str) -> None:
-        import botocore.session  # The optional dependency `s3`.
-
         self._bucket, _, self._prefix = f"{url.removeprefix('s3://').rstrip('/')}/".partition("/")
-        session = botocore.session.Session()
-        # Like the rangesort program, never query a cloud metadata address.
-        for provider_name in ("container-role", "iam-role"):
-            session.get_component("credential_provider").remove(provider_name)
-        endpoint_url = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
-        self._client = session.create_client(
-            "s3", endpoint_url=endpoint_url or None,
-            region_name=os.environ.get("AWS_REGION") or None)
+        self._client = create_s3_client()
 
     def get_size(self, path: str) -> int:
         with self._translate_errors(path):
