@@ -11,6 +11,8 @@ const char* get_error_code(TaskFailure::Cause cause) {
       return "input_changed";
     case TaskFailure::INPUT_UNREADABLE:
       return "input_unreadable";
+    case TaskFailure::INPUT_MALFORMED:
+      return "input_malformed";
     case TaskFailure::OUTPUT_UNWRITABLE:
       return "output_unwritable";
     case TaskFailure::SCRATCH_FULL:

@@ -12,6 +12,7 @@ void compact_released_job(JobRecord& job) {
   job.mutable_maps()->set_completed(job.maps().completed() + job.runs_size());
   job.mutable_reduces()->set_completed(job.reduces().completed() + job.accepted_files_size());
   job.clear_inputs();
+  job.clear_provenance();
   job.clear_ranges();
   job.clear_runs();
   job.clear_accepted_files();
