@@ -1,4 +1,4 @@
-// The stored layout of a run file: blocks, index pages, footer. See docs/run-format.md.
+// The stored layout of a run file: blocks, index pages, annotation, footer. See docs/run-format.md.
 #pragma once
 
 #include <array>
@@ -57,6 +57,11 @@ inline uint64_t compute_footer_checksum(const RunFooter& footer) {
 inline uint64_t compute_page_checksum(const IndexPage& page, uint64_t page_index,
                                       const RunFooter& footer) {
   return hash_with_context(std::as_bytes(std::span(page.entries)), {footer.checksum, page_index});
+}
+
+inline uint64_t compute_annotation_checksum(std::span<const std::byte> annotation,
+                                            const RunFooter& footer) {
+  return hash_with_context(annotation, {footer.checksum});
 }
 
 // Returns the size of the index and the footer.

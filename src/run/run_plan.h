@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "sort/cut.h"
@@ -20,6 +21,7 @@ struct RunSummary {
   uint64_t record_count = 0;
   uint64_t checksum = 0;      // compute_record_checksum of all records.
   uint64_t stored_bytes = 0;  // Size of the file.
+  std::string annotation;     // RunWriteOptions::annotation.
 
   bool operator==(const RunSummary&) const = default;
 };

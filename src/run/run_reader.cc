@@ -116,15 +116,29 @@ Status RunReader::read_footer(uint32_t run_id) {
         footer_.plan_hash, footer_.run_id, footer_.record_size, footer_.cut_count, plan_->plan_hash,
         run_id, plan_->layout.get_record_size(), plan_->partition_cuts.size()));
   }
+  const uint64_t trailer_bytes = get_trailer_bytes(footer_.cut_count + footer_.block_count);
   if (footer_.index_offset > file_bytes || footer_.block_count > footer_.index_offset ||
-      file_bytes - footer_.index_offset !=
-          get_trailer_bytes(footer_.cut_count + footer_.block_count)) {
+      file_bytes - footer_.index_offset < trailer_bytes) {
     return make_footer_error(fmt::format("size does not match index_offset={} and block_count={}",
                                          footer_.index_offset, footer_.block_count));
   }
   summary_ = {run_id, footer_.record_count, footer_.record_checksum, file_bytes};
   end_ = {footer_.record_count, footer_.index_offset};
-  return absl::OkStatus();
+  return read_annotation(file_bytes - footer_.index_offset - trailer_bytes);
+}
+
+// `size_bytes` precede the footer: none, or the annotation and its checksum.
+Status RunReader::read_annotation(uint64_t size_bytes) {
+  if (size_bytes == 0) return absl::OkStatus();
+  if (uint64_t checksum = 0; size_bytes > sizeof checksum) {
+    const uint64_t end_offset = summary_.stored_bytes - sizeof footer_;
+    summary_.annotation.resize(size_bytes - sizeof checksum);
+    const auto annotation = std::as_writable_bytes(std::span(summary_.annotation));
+    RS_RETURN_IF_ERROR(read_bytes(end_offset - size_bytes, annotation));
+    RS_RETURN_IF_ERROR(read_bytes(end_offset - sizeof checksum, get_object_bytes(checksum)));
+    if (checksum == compute_annotation_checksum(annotation, footer_)) return absl::OkStatus();
+  }
+  return annotate_error(make_error(StatusCode::kDataLoss, "annotation checksum mismatch"));
 }
 
 Status RunReader::read_bytes(uint64_t file_offset, std::span<std::byte> output) const {

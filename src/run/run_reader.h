@@ -113,6 +113,7 @@ class RunReader {
             RunIndexCache& cache);
 
   Status read_footer(uint32_t run_id);
+  Status read_annotation(uint64_t size_bytes);
   Status read_bytes(uint64_t file_offset, std::span<std::byte> output) const;
   Result<BlockBoundary> read_index_entry(uint64_t entry_index) const;
   Result<RunPosition> find_block(uint64_t ordinal) const;

@@ -43,7 +43,8 @@ class RunWriter {
     RS_RETURN_IF_ERROR(write_trailer());
     const uint64_t stored_bytes = file_->get_stream().get_size_bytes();
     RS_RETURN_IF_ERROR(file_->close_file(/*make_durable=*/false));
-    return RunSummary{options_.run_id, end_.ordinal, record_checksum_, stored_bytes};
+    return RunSummary{options_.run_id, end_.ordinal, record_checksum_, stored_bytes,
+                      options_.annotation};
   }
 
  private:
@@ -133,6 +134,12 @@ class RunWriter {
                   page.entries.begin());
       page.checksum = compute_page_checksum(page, first / kEntriesPerIndexPage, footer);
       RS_RETURN_IF_ERROR(file_->get_stream().append_copy(std::as_bytes(std::span(&page, 1))));
+    }
+    if (const auto annotation = std::as_bytes(std::span(options_.annotation));
+        !annotation.empty()) {
+      const uint64_t checksum = compute_annotation_checksum(annotation, footer);
+      RS_RETURN_IF_ERROR(file_->get_stream().append_copy(annotation));
+      RS_RETURN_IF_ERROR(file_->get_stream().append_copy(std::as_bytes(std::span(&checksum, 1))));
     }
     return file_->get_stream().append_copy(std::as_bytes(std::span(&footer, 1)));
   }

@@ -21,9 +21,10 @@ struct RunWriteOptions {
   double stored_byte_cost = kDefaultStoredByteCost;
   bool use_direct_io = false;
   std::span<std::byte> staging;  // At least 1 MiB, aligned to 4 KiB.
+  std::string annotation;        // Opaque bytes, stored with the run.
 };
 
-// Returns an upper bound of the size of a run's file.
+// Returns an upper bound of the size of a run's file, without its annotation.
 uint64_t get_max_run_file_bytes(const RunPlan& plan, uint64_t record_count);
 
 // Writes the sorted records of `source` to a new run file, without fsync. To cancel or to measure
