@@ -46,44 +46,63 @@ Result<FileInfo> parse_file_info(const std::string& url, const std::string& size
   return make_storage_error(StatusCode::kUnavailable, url, "the reply has no valid size");
 }
 
-Status append_listed_files(const S3Response& page, const std::string& directory_url,
-                           std::vector<FileInfo>& files) {
-  const std::string bucket_url = fmt::format("{}{}/", kS3Scheme, get_s3_bucket(directory_url));
+Result<std::vector<FileInfo>> parse_listed_keys(const S3Response& page, const std::string& url) {
+  const std::string bucket_url = fmt::format("{}{}/", kS3Scheme, get_s3_bucket(url));
   const bool is_encoded = page.get_field("EncodingType") == "url";
+  const auto make_url = [&](const std::string& key) {
+    return bucket_url + (is_encoded ? decode_form_value(key) : key);
+  };
+  std::vector<FileInfo> keys;
   for (const pugi::xml_node entry : page.xml.document_element().children("Contents")) {
-    const std::string key = entry.child_value("Key");
     RS_ASSIGN_OR_RETURN(FileInfo file,
-                        parse_file_info(bucket_url + (is_encoded ? decode_form_value(key) : key),
+                        parse_file_info(make_url(entry.child_value("Key")),
                                         entry.child_value("Size"), entry.child_value("ETag")));
     const bool is_directory_marker = file.url.ends_with('/') && file.size_bytes == 0;
-    if (!is_directory_marker) files.push_back(std::move(file));
+    if (!is_directory_marker) keys.push_back(std::move(file));
   }
-  return {};
+  for (const pugi::xml_node entry : page.xml.document_element().children("CommonPrefixes")) {
+    keys.push_back({.url = make_url(entry.child_value("Prefix"))});
+  }
+  return keys;
 }
 
 }  // namespace
 
 Result<std::vector<FileInfo>> S3Storage::list_files(const std::string& directory_url) {
+  std::vector<FileInfo> files;
+  RS_RETURN_IF_ERROR(list_keys({.url_prefix = join_url(directory_url, "")}, [&](FileInfo file) {
+    files.push_back(std::move(file));
+    return true;
+  }));
+  std::ranges::sort(files, {}, &FileInfo::url);
+  return files;
+}
+
+Status S3Storage::list_keys(const KeyQuery& query, const std::function<bool(FileInfo)>& visit_key) {
+  std::string url = query.url_prefix;
+  if (url.ends_with('/')) url.pop_back();
   S3Request request{.http = {.method = "GET"},
-                    .url = directory_url,
+                    .url = url,
                     .addresses_bucket = true,
                     .query = {{"encoding-type", "url"},
                               {"list-type", "2"},
-                              {"prefix", get_s3_key(join_url(directory_url, ""))}},
+                              {"prefix", get_s3_key(query.url_prefix)}},
                     .result_element = "ListBucketResult"};
-  std::vector<FileInfo> files;
+  if (!query.is_recursive) request.query["delimiter"] = "/";
+  if (query.page_size > 0) request.query["max-keys"] = std::to_string(query.page_size);
   while (true) {
     RS_ASSIGN_OR_RETURN(const S3Response page, client_->send_request(request));
-    RS_RETURN_IF_ERROR(append_listed_files(page, directory_url, files));
-    if (page.get_field("IsTruncated") == "false") break;
+    RS_ASSIGN_OR_RETURN(std::vector<FileInfo> keys, parse_listed_keys(page, url));
+    for (FileInfo& key : keys) {
+      if (!visit_key(std::move(key))) return {};
+    }
+    if (page.get_field("IsTruncated") == "false") return {};
     const std::string token = page.get_field("NextContinuationToken");
     if (token.empty() || std::exchange(request.query["continuation-token"], token) == token) {
-      return make_storage_error(StatusCode::kUnavailable, directory_url,
+      return make_storage_error(StatusCode::kUnavailable, url,
                                 "the listing is truncated but has no new NextContinuationToken");
     }
   }
-  std::ranges::sort(files, {}, &FileInfo::url);
-  return files;
 }
 
 Result<FileInfo> S3Storage::get_file_info(const std::string& url) {

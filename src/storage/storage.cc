@@ -35,6 +35,11 @@ Result<std::vector<std::string>> Storage::read_files(const std::vector<std::stri
   return contents;
 }
 
+Status Storage::list_keys(const KeyQuery& query,
+                          const std::function<bool(FileInfo)>& /*visit_key*/) {
+  return make_storage_error(StatusCode::kUnimplemented, query.url_prefix, "not an object store");
+}
+
 Result<Storage*> get_storage(std::string_view url) {
   if (is_s3_url(url)) {
     Result<Storage*> storage = get_s3_storage();

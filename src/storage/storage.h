@@ -22,8 +22,14 @@ struct FileInfo {
   std::string url;
   uint64_t size_bytes = 0;
   std::string version;  // Modification time on POSIX, ETag on S3.
-  // Set by list_files if a symbolic link below the listed directory leads to the file.
-  std::string resolved_url;
+};
+
+// Selects the keys of an object store that start with `url_prefix`, which may end within a name.
+struct KeyQuery {
+  std::string url_prefix;
+  // If false, the keys with a slash after the prefix are reported once, up to and with that slash.
+  bool is_recursive = true;
+  uint32_t page_size = 0;  // 0: the store's default.
 };
 
 struct PublishRequest {
@@ -59,6 +65,10 @@ class Storage {
   // broken link, an unreadable directory or a special file is an error, unless its name or that of
   // a directory between starts with `.` or `_`.
   virtual Result<std::vector<FileInfo>> list_files(const std::string& directory_url) = 0;
+
+  // Calls `visit_key` for each key that `query` selects, in the store's order, until it returns
+  // false. Only S3 has keys; other back ends return kUnimplemented.
+  virtual Status list_keys(const KeyQuery& query, const std::function<bool(FileInfo)>& visit_key);
 
   // Returns kNotFound if `url` is absent or is a directory.
   virtual Result<FileInfo> get_file_info(const std::string& url) = 0;
