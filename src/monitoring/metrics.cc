@@ -10,6 +10,7 @@
 #include "base/version.h"
 #include "monitoring/status_json.h"
 #include "proto/persistent_state.h"
+#include "proto/worker_state.h"
 
 namespace rangesort::monitoring {
 namespace {
@@ -49,7 +50,7 @@ std::string format_label(std::string_view name, std::string_view value) {
 
 void write_worker_metrics(MetricWriter& writer, const std::vector<Worker>& workers) {
   writer.start_metric("workers", "Workers by state.");
-  for (const char* state : {"alive", "suspect", "draining", "drained", "lost"}) {
+  for (const char* state : proto::kWorkerStates) {
     writer.add_sample(format_label("state", state),
                       std::ranges::count(workers, state, &Worker::state));
   }
@@ -57,7 +58,7 @@ void write_worker_metrics(MetricWriter& writer, const std::vector<Worker>& worke
   double used_bytes = 0;
   std::vector<uint64_t> free_bytes;
   for (const Worker& worker : workers) {
-    if (worker.state() == "lost" || worker.state() == "drained") continue;
+    if (worker.state() == proto::kWorkerLost || worker.state() == proto::kWorkerDrained) continue;
     problem_count += !worker.problem().empty();
     used_bytes += worker.scratch_used_bytes();
     free_bytes.push_back(worker.scratch_free_bytes());
@@ -126,7 +127,8 @@ void write_job_metrics(MetricWriter& writer, const std::vector<const Job*>& jobs
              [](const Job& job) { return job.workers().lost(); });
   add_metric("job_reexecuted_bytes_total", "Bytes processed again because of failures.",
              &Job::reexecuted_bytes);
-  add_metric("job_shuffle_bytes_total", "Bytes fetched by reducers.", &Job::shuffle_bytes);
+  add_metric("job_shuffle_bytes_total",
+             "Stored size of the runs, after compression, each counted once.", &Job::shuffle_bytes);
   add_metric("job_rejected_stale_commits_total", "Results of stale attempts that were rejected.",
              &Job::rejected_stale_commits);
 }

@@ -92,7 +92,9 @@ Json convert_to_json(const proto::WorkerStatus& status) {
           {"scratch_free_bytes", status.scratch_free_bytes()},
           {"scratch_used_bytes", status.scratch_used_bytes()},
           {"peak_rss_bytes", status.peak_rss_bytes()},
-          {"heartbeat_age_seconds", status.heartbeat_age_seconds()}};
+          {"heartbeat_age_seconds", status.heartbeat_age_seconds()},
+          {"version", convert_empty_to_null(status.version())},
+          {"cpu_count", status.cpu_count()}};
 }
 
 Json convert_to_json(const proto::JobEvent& event) {

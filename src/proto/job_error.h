@@ -10,6 +10,9 @@
 
 namespace rangesort::proto {
 
+// The code of a job whose output may or may not be published; its client exits with status 3.
+inline constexpr const char* kCommitUnknownErrorCode = "commit_unknown";
+
 JobError create_job_error(std::string code, std::string message, std::string path = {});
 JobError convert_to_job_error(std::string code, const Status& status);
 JobError convert_to_job_error(const TaskFailure& failure, std::string worker_id);

@@ -115,7 +115,7 @@ class CoordinatorLink {
       proto::CoordinatorMessage message;
       RS_RETURN_IF_ERROR(
           connection.receive_message(message, milliseconds(welcome.silence_timeout_ms())));
-      if (message.has_exit()) return absl::OkStatus();
+      if (message.has_exit()) return handler_.handle_message(std::move(message));
       if (message.has_log_blocked() && has_successor(address)) {
         return make_error(StatusCode::kUnavailable, "another coordinator has taken over");
       }

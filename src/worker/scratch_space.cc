@@ -222,6 +222,14 @@ void ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {
   }
 }
 
+void ScratchSpace::delete_all_files() {
+  delete_abandoned_files(TimePoint::max());
+  const std::lock_guard lock(mutex_);
+  for (const LockedDirectory& directory : directories_) {
+    for (const OwnedFile& file : list_owned_files(directory.path)) ::unlink(file.path.c_str());
+  }
+}
+
 void ScratchSpace::measure_capacity() {
   uint64_t capacity_bytes = used_bytes_;
   for (const auto& [device, size_bytes] : get_available_bytes_by_device(root_paths_)) {

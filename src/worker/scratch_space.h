@@ -77,6 +77,9 @@ class ScratchSpace {
   // Deletes files older than `cutoff` in the subdirectories that no worker has locked.
   void delete_abandoned_files(TimePoint cutoff) const;
 
+  // Deletes the runs and temporary files of this worker, and all abandoned ones.
+  void delete_all_files();
+
   // Asks the file systems for the value that get_free_bytes is based on.
   void measure_capacity();
 

@@ -2,12 +2,12 @@
 
 #include <unistd.h>
 
-#include <unistd.h>
-
 #include <utility>
 
 #include "base/logging.h"
 #include "base/random_id.h"
+#include "base/resource_limits.h"
+#include "base/version.h"
 #include "net/socket.h"
 #include "run/run_messages.h"
 #include "sort/cut_message.h"
@@ -138,8 +138,9 @@ Result<proto::Hello> WorkerService::create_hello(const net::Address& local_addre
   hello.set_worker_id(scratch_->get_worker_id());
   hello.set_incarnation(incarnation_);
   hello.set_address(net::format_address(address));
-  hello.set_host_cpu_count(sysconf(_SC_NPROCESSORS_ONLN));
+  hello.set_host_cpu_count(get_usable_cpu_count());
   hello.set_host(get_host_name());
+  hello.set_program_version(std::string(get_program_version()));
   hello.set_process_id(::getpid());
   hello.set_memory_bytes(options_.memory_bytes);
   hello.set_thread_count(options_.thread_count);
@@ -184,6 +185,9 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
     case Message::kReleasedPlanHash:
       release_plan(message.released_plan_hash());
       break;
+    case Message::kExit:
+      delete_scratch_data();
+      break;
     default:
       break;
   }
@@ -218,6 +222,13 @@ Status WorkerService::activate_job(const proto::JobContext& context) {
 void WorkerService::deactivate_job() {
   if (job_) executor_->abort_job_tasks(*job_);
   job_.reset();
+}
+
+// Runs before the session closes, so the host can be removed as soon as it is listed as drained.
+void WorkerService::delete_scratch_data() {
+  deactivate_job();
+  for (const uint64_t plan_hash : runs_->get_plan_hashes()) runs_->remove_plan(plan_hash);
+  scratch_->delete_all_files();
 }
 
 void WorkerService::release_plan(uint64_t plan_hash) {

@@ -39,6 +39,7 @@ class WorkerService final : private SessionHandler {
 
   Status activate_job(const proto::JobContext& context);
   void deactivate_job();
+  void delete_scratch_data();
   void release_plan(uint64_t plan_hash);
 
   const WorkerOptions options_;
