@@ -16,7 +16,7 @@ include(cmake/targets.cmake)
 
 # Each directory is one target and depends only on those listed before it.
 set(source_directories base proto net rpc storage sort output input tools run fetch partition
-  scheduler worker state_log monitoring coordinator console client launcher cli)
+  scheduler worker state_log monitoring coordinator client console launcher cli)
 foreach(directory ${source_directories})
   add_subdirectory(src/${directory})
 endforeach()

@@ -3,9 +3,10 @@
 
 #include "base/units.h"
 #include "cli/commands.h"
-#include "client/dry_run.h"
 #include "client/job_monitor.h"
-#include "client/job_report.h"
+#include "console/dry_run.h"
+#include "console/job_display.h"
+#include "console/job_report.h"
 #include "monitoring/status_json.h"
 
 namespace rangesort::cli {
@@ -32,9 +33,10 @@ Result<console::ExitStatus> request_job(const client::ClientOptions& options,
       console::print_json(monitoring::convert_to_json(job));
       continue;
     }
-    for (const std::string& line : client::format_summary(job, get_unix_ms()))
+    for (const std::string& line : console::format_summary(job, get_unix_ms()))
       console::print_output_line(line);
-    for (const std::string& line : client::format_warnings(job)) console::print_output_line(line);
+    for (const std::string& line : console::format_warnings(job, get_unix_ms()))
+      console::print_output_line(line);
   }
   // A coordinator on restored state finds the job's published output only while cancelling it.
   if (request.has_cancel_job_id() && reply.jobs(0).state() == proto::SUCCEEDED) {
@@ -66,6 +68,7 @@ Row format_row(const proto::WorkerStatus& worker) {
           std::to_string(worker.run_count()),
           format_size(worker.scratch_used_bytes()),
           format_size(worker.scratch_free_bytes()),
+          worker.version(),
           worker.problem()};
 }
 
@@ -93,7 +96,7 @@ Result<console::ExitStatus> request_workers(const client::ClientOptions& options
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options, request));
   return print_list(reply.workers(), options.json, "workers",
                     {"WORKER_ID", "STATE", "ADDRESS", "PID", "MEMORY", "TASKS", "RUNS", "SCRATCH",
-                     "FREE", "PROBLEM"});
+                     "FREE", "VERSION", "PROBLEM"});
 }
 
 }  // namespace
@@ -103,13 +106,14 @@ Result<console::ExitStatus> run_submit(const CommandOptions& options) {
   client::SignalStopSource stop;
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
                       client::CoordinatorClient::create(options.client, stop));
-  if (options.dry_run) return client::run_dry_run(client, request, options.client.json);
-  client::JobMonitor monitor(client);
+  if (options.dry_run) return console::run_dry_run(client, request, options.client.json);
+  console::JobDisplay display;
+  client::JobMonitor monitor(client, display);
   RS_RETURN_IF_ERROR(monitor.submit_job(request));
   if (!options.detach) {
     client.retry_without_limit();
     const Status status = monitor.wait_for_end();
-    return client::report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
+    return console::report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
   }
   if (options.client.json) {
     console::print_json(monitoring::convert_to_json(monitor.get_job()));
@@ -123,11 +127,12 @@ Result<console::ExitStatus> run_wait(const CommandOptions& options) {
   client::SignalStopSource stop;
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
                       client::CoordinatorClient::create(options.client, stop));
-  client::JobMonitor monitor(client);
+  console::JobDisplay display;
+  client::JobMonitor monitor(client, display);
   RS_RETURN_IF_ERROR(monitor.attach_to_job(options.job_id));
   client.retry_without_limit();
   const Status status = monitor.wait_for_end();
-  return client::report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
+  return console::report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
 }
 
 Result<console::ExitStatus> run_status(const CommandOptions& options) {

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "console/progress_display.h"
 #include "launcher/local_cluster.h"
 #include "monitoring/http_token.h"
 
@@ -38,7 +39,10 @@ Status serve_until_stopped(const CommandOptions& options, const std::string& dir
   }
   RS_ASSIGN_OR_RETURN(
       client::CoordinatorClient client,
-      client::CoordinatorClient::create({worker.coordinator_addresses, worker.secret_file}, stop));
+      client::CoordinatorClient::create({.coordinator_addresses = worker.coordinator_addresses,
+                                         .secret_file = worker.secret_file,
+                                         .on_warning = console::print_warning},
+                                        stop));
   RS_RETURN_IF_ERROR(
       cluster.start_workers(worker, options.worker_count, options.first_worker_port));
 

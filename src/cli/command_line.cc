@@ -1,13 +1,15 @@
 #include "cli/command_line.h"
 
-#include <unistd.h>
 #include <CLI/CLI.hpp>
 
 #include <algorithm>
 
+#include "base/memory_layout.h"
+#include "base/resource_limits.h"
+#include "base/units.h"
 #include "base/version.h"
 #include "cli/command_table.h"
-#include "launcher/local_cluster.h"
+#include "console/progress_display.h"
 
 namespace rangesort::cli {
 namespace {
@@ -53,20 +55,33 @@ void declare_commands(CLI::App& program, CommandOptions& options) {
                                                     get_program_version(), kProtocolVersion));
 }
 
+// The workers' share. The other half is for the coordinator, each process's overhead and the page
+// cache, which a container's limit includes.
+uint64_t get_default_total_memory_bytes() { return get_usable_memory_bytes() / 2; }
+
+// Memory is allocated on first use, so the kernel would end the process only in a large job.
+void warn_of_memory_limit(uint64_t worker_count, uint64_t memory_bytes) {
+  const std::optional<uint64_t> limit_bytes = find_cgroup_memory_limit();
+  if (!limit_bytes || memory_bytes <= *limit_bytes / worker_count) return;
+  console::print_diagnostic_line(
+      fmt::format("warning: {} x --memory {} exceeds the cgroup's memory limit of {}", worker_count,
+                  format_binary_size(memory_bytes), format_binary_size(*limit_bytes)));
+}
+
 void apply_defaults(CommandOptions& options) {
   worker::WorkerOptions& worker = options.worker;
   worker.coordinator_addresses = options.client.coordinator_addresses;
+  options.client.on_warning = console::print_warning;
   worker.secret_file = options.coordinator.secret_file = options.client.secret_file;
   // Independent of --workers, so that a job resumed with another count has slots of the same size.
   if (worker.thread_count == 0) {
     worker.thread_count = std::clamp<uint64_t>(worker.memory_bytes / kDefaultMemoryBytesPerThread,
-                                               1, launcher::get_cpu_count());
+                                               1, get_usable_cpu_count());
   }
   if (options.worker_count == 0) {
-    const uint64_t physical_bytes = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
     options.worker_count =
-        std::max<uint64_t>(1, std::min(launcher::get_cpu_count() / worker.thread_count,
-                                       physical_bytes / 2 / worker.memory_bytes));
+        std::max<uint64_t>(1, std::min(get_usable_cpu_count() / worker.thread_count,
+                                       get_default_total_memory_bytes() / worker.memory_bytes));
   }
 }
 
@@ -77,6 +92,8 @@ Result<console::ExitStatus> run_command(std::vector<std::string> arguments,
     arguments.emplace_back("--help");
   }
   CLI::App program("Fault-tolerant distributed sort for fixed-width records", "rangesort");
+  options.worker.memory_bytes = std::clamp(get_default_total_memory_bytes(), kMinWorkerMemoryBytes,
+                                           options.worker.memory_bytes);
   declare_commands(program, options);
   try {
     program.parse(std::vector<std::string>(arguments.rbegin(), arguments.rend()));
@@ -99,7 +116,15 @@ Result<console::ExitStatus> run_command(std::vector<std::string> arguments,
   if (!options.config_file.empty()) {
     RS_RETURN_IF_ERROR(OptionSet(parser).apply_config_file(options.config_file));
   }
+  if (!options.connection_config_file.empty()) {
+    RS_RETURN_IF_ERROR(OptionSet(parser).apply_config_file(
+        options.connection_config_file, {"coordinator", "connect-timeout", "secret-file"}));
+  }
   apply_defaults(options);
+  if (parser.get_option_no_throw("--memory") != nullptr) {
+    const bool has_workers = parser.get_option_no_throw("--workers") != nullptr;
+    warn_of_memory_limit(has_workers ? options.worker_count : 1, options.worker.memory_bytes);
+  }
   return std::ranges::find(get_commands(), parser.get_name(), &Command::name)->run(options);
 }
 

@@ -110,7 +110,9 @@ void declare_job(OptionSet& set, CommandOptions& options) {
 CLI::Option* declare_worker_resources(OptionSet& set, CommandOptions& options,
                                       const std::string& scratch_default) {
   worker::WorkerOptions& worker = options.worker;
-  set.add_size({"--memory", "SIZE", "Memory of a worker, at least 16MiB (default 256MiB)"},
+  set.add_size({"--memory", "SIZE",
+                "Memory of a worker, at least 16MiB (default: 256MiB,\n"
+                "or half of a container's limit if that is less)"},
                worker.memory_bytes, kMinWorkerMemoryBytes);
   set.add_integer({"--threads", "N", "Threads of a worker (default: one per 256MiB of --memory)"},
                   worker.thread_count, 1, kMaxThreadCount);
@@ -232,6 +234,10 @@ void declare_verify(OptionSet& set, CommandOptions& options) {
   declare_output(set, options);
   set.add_strings({"--input", "URL", "Input to compare with (default: the job's input files)"},
                   options.job.input_urls);
+  set.add_string({"--config", "FILE.toml",
+                  "A job's options; only coordinator, connect-timeout\n"
+                  "and secret-file are used"},
+                 options.connection_config_file);
   declare_client(set, options);
 }
 

@@ -67,10 +67,12 @@ CLI::Option* OptionSet::add_url(const Description& description, std::string& tar
   return add_value(description, target, storage::normalize_url)->transform(expand_home_directory);
 }
 
-Status OptionSet::apply_config_file(const std::string& path) {
+Status OptionSet::apply_config_file(const std::string& path,
+                                    const std::set<std::string>& selected_keys) {
   RS_ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
   RS_ASSIGN_OR_RETURN(const ConfigValues values, parse_config(text, path));
   for (const auto& [name, arguments] : values) {
+    if (!selected_keys.empty() && !selected_keys.contains(name)) continue;
     CLI::Option* option = command_.get_option_no_throw("--" + name);
     if (option == nullptr || name == "config" || name == "help") {
       return make_error(StatusCode::kInvalidArgument, "{}: unknown key \"{}\" for `rangesort {}`",

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -73,7 +74,9 @@ class OptionSet {
 
   // After parsing, sets the options of the TOML file `path`, except those that the command line
   // has set or excluded. Errors are kInvalidArgument and name `path`.
-  Status apply_config_file(const std::string& path);
+  // Unless `selected_keys` is empty, other keys are ignored.
+  Status apply_config_file(const std::string& path,
+                           const std::set<std::string>& selected_keys = {});
 
  private:
   CLI::App& command_;

@@ -1,9 +1,9 @@
 #include "base/memory_layout.h"
 #include "base/units.h"
 #include "cli/commands.h"
-#include "client/dry_run.h"
 #include "client/job_monitor.h"
-#include "client/job_report.h"
+#include "console/dry_run.h"
+#include "console/job_display.h"
 #include "launcher/local_cluster.h"
 #include "launcher/sort_directories.h"
 
@@ -79,7 +79,8 @@ class LocalSort {
         launcher::read_coordinator_address(directories_.get_work_directory());
     if (!address.ok() || options_.dry_run) return absl::UnavailableError("no job to follow");
     RS_ASSIGN_OR_RETURN(client::CoordinatorClient client, create_client(*address));
-    client::JobMonitor monitor(client);
+    console::JobDisplay display;
+    client::JobMonitor monitor(client, display);
     RS_RETURN_IF_ERROR(monitor.submit_job(request_));
     if (options_.restart) {
       return make_error(StatusCode::kInvalidArgument,
@@ -89,7 +90,8 @@ class LocalSort {
     console::print_diagnostic_line("notice: attached to the job of a running `rangesort sort`");
     const Status status = monitor.wait_for_end();
     if (absl::IsUnavailable(status)) return status;
-    return client::report_job(status, monitor.get_job(), options_.client.json, "It keeps running.");
+    return console::report_job(status, monitor.get_job(), options_.client.json,
+                               "It keeps running.");
   }
 
   Result<console::ExitStatus> run_processes() {
@@ -111,11 +113,12 @@ class LocalSort {
     RS_RETURN_IF_ERROR(cluster.start_workers(worker, options_.worker_count, /*first_port=*/0));
     if (!options_.dry_run) return run_job(client);
     RS_RETURN_IF_ERROR(client.wait_for_workers(options_.worker_count));
-    return client::run_dry_run(client, request_, options_.client.json);
+    return console::run_dry_run(client, request_, options_.client.json);
   }
 
   Result<console::ExitStatus> run_job(client::CoordinatorClient& client) {
-    client::JobMonitor monitor(client);
+    console::JobDisplay display;
+    client::JobMonitor monitor(client, display);
     if (const Status status = monitor.submit_job(request_); !status.ok()) {
       // After an interruption, the job may have been accepted.
       const Result<std::vector<std::string>> job_ids = list_unfinished_jobs(client);
@@ -131,15 +134,16 @@ class LocalSort {
     RS_RETURN_IF_ERROR(check_worker_memory(options_.worker, monitor.get_job()));
     const Status status = monitor.wait_for_end();
     is_resumable_ = !monitor.get_job().cleaned_up();
-    return client::report_job(status, monitor.get_job(), options_.client.json,
-                              "Run the same command to resume it.");
+    return console::report_job(status, monitor.get_job(), options_.client.json,
+                               "Run the same command to resume it.");
   }
 
   Result<client::CoordinatorClient> create_client(const std::string& address) {
     return client::CoordinatorClient::create({.coordinator_addresses = address,
                                               .secret_file = options_.client.secret_file,
                                               .connect_timeout = {},
-                                              .fails_on_full_state_disk = true},
+                                              .fails_on_full_state_disk = true,
+                                              .on_warning = console::print_warning},
                                              stop_);
   }
 

@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <utility>
 
-#include "console/progress_display.h"
+#include "proto/worker_state.h"
 
 namespace rangesort::client {
 namespace {
@@ -16,6 +16,16 @@ constexpr milliseconds kResponseTimeout{3000};
 constexpr milliseconds kFullStateDiskTimeout{5000};
 constexpr milliseconds kMinRetryDelay{2};
 constexpr milliseconds kMaxRetryDelay{250};
+// A shorter storage error is usually one failed request, whose retry succeeds.
+constexpr milliseconds kStorageErrorWarningDelay{1000};
+// A store that drops packets gives no error until a request times out, which takes longer.
+constexpr milliseconds kSlowListingWarningDelay{5000};
+
+Status extract_error(const proto::ClientReply& reply) {
+  if (reply.error_code() == 0) return {};
+  return attach_path({static_cast<StatusCode>(reply.error_code()), reply.error_message()},
+                     reply.error_path());
+}
 
 }  // namespace
 
@@ -41,7 +51,8 @@ CoordinatorClient::CoordinatorClient(const ClientOptions& options,
       secret_(std::move(secret)),
       stop_(&stop),
       connect_timeout_(options.connect_timeout),
-      fails_on_full_state_disk_(options.fails_on_full_state_disk) {
+      fails_on_full_state_disk_(options.fails_on_full_state_disk),
+      on_warning_(options.on_warning) {
   if (options.timeout) deadline_ = Clock::now() + *options.timeout;
 }
 
@@ -49,25 +60,32 @@ Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest 
   request.set_has_other_coordinators(addresses_.size() > 1);
   std::optional<Clock::time_point> outage_start;
   for (milliseconds delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
+    const Clock::time_point round_start = Clock::now();
     std::string causes;
+    std::string storage_error;
     std::optional<proto::ClientReply> stale_reply;
     for (size_t attempt = 0; attempt < addresses_.size(); ++attempt) {
       Result<proto::ClientReply> reply = send_to_current_address(request);
-      if (reply.ok()) {
+      const Status error = reply.ok() ? extract_error(*reply) : reply.status();
+      if (error.ok()) {
         if (!reply->may_be_stale()) return reply;
         stale_reply = *std::move(reply);
       } else {
         RS_RETURN_IF_ERROR(stop_->get_stop_reason());
-        if (!absl::IsUnavailable(reply.status())) return reply;
-        causes += (causes.empty() ? "" : "; ") + get_message(reply.status());
+        if (!absl::IsUnavailable(error)) return error;
+        causes += (causes.empty() ? "" : "; ") + get_message(error);
+        if (reply.ok() && !reply->storage_error().empty()) storage_error = reply->storage_error();
       }
       connection_.reset();
       address_index_ = (address_index_ + 1) % addresses_.size();
     }
     if (stale_reply) return *std::move(stale_reply);
-    Status outage = make_error(StatusCode::kUnavailable, "no coordinator is available: {}", causes);
+    Status outage =
+        absl::UnavailableError(storage_error.empty() ? "no coordinator is available: " + causes
+                                                     : "storage is unavailable: " + storage_error);
     if (!outage_start && on_outage_) on_outage_(outage);
-    if (!outage_start) outage_start = Clock::now();
+    // The leader has already retried its storage requests for the whole round.
+    if (!outage_start) outage_start = storage_error.empty() ? Clock::now() : round_start;
     if (connect_timeout_ && Clock::now() - *outage_start >= *connect_timeout_) return outage;
     if (!check_deadline().ok()) return outage;
     RS_RETURN_IF_ERROR(stop_->wait_for_stop(delay));
@@ -78,7 +96,7 @@ Result<uint32_t> CoordinatorClient::count_alive_workers() {
   proto::ClientRequest request;
   request.set_list_workers(true);
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_request(request));
-  return std::ranges::count(reply.workers(), "alive", &proto::WorkerStatus::state);
+  return std::ranges::count(reply.workers(), proto::kWorkerAlive, &proto::WorkerStatus::state);
 }
 
 Status CoordinatorClient::wait_for_workers(uint32_t worker_count) {
@@ -101,9 +119,6 @@ Result<proto::ClientReply> CoordinatorClient::send_to_current_address(
     connection_.reset();  // A late reply must not be taken for that of the next request.
     // Data that was damaged in transit says nothing about the job.
     if (absl::IsDataLoss(reply.status())) return absl::UnavailableError(reply.status().message());
-  } else if (reply->error_code() != 0) {
-    return attach_path({static_cast<StatusCode>(reply->error_code()), reply->error_message()},
-                       reply->error_path());
   }
   return reply;
 }
@@ -121,6 +136,9 @@ Result<proto::ClientReply> CoordinatorClient::exchange_messages(
       RS_RETURN_IF_ERROR(status);
       RS_RETURN_IF_ERROR(handle_log_error(reply));
       if (!reply.is_interim()) break;
+      if (request.has_submit() || request.has_dry_run()) {
+        report_slow_inspection(reply, Clock::now() - start_time);
+      }
       if (on_progress_) on_progress_(reply.batch_progress());
       if (Clock::now() - start_time >= kResponseTimeout) RS_RETURN_IF_ERROR(check_deadline());
       continue;
@@ -139,9 +157,10 @@ Result<proto::ClientReply> CoordinatorClient::exchange_messages(
 
 Status CoordinatorClient::handle_log_error(const proto::ClientReply& reply) {
   Status error(static_cast<StatusCode>(reply.log_error_code()), reply.log_error_message());
-  if (!error.ok() && !std::exchange(has_warned_of_log_error_, true)) {
-    console::print_above_progress(
-        fmt::format("warning: coordinator {} cannot write its state log, so jobs wait and replies "
+  if (!error.ok()) {
+    report_warning_once(
+        has_warned_of_log_error_,
+        fmt::format("coordinator {} cannot write its state log, so jobs wait and replies "
                     "may be stale: {}",
                     net::format_address(addresses_[address_index_]), get_message(error)));
   }
@@ -151,6 +170,24 @@ Status CoordinatorClient::handle_log_error(const proto::ClientReply& reply) {
   }
   if (!full_state_disk_time_) full_state_disk_time_ = Clock::now();
   return Clock::now() - *full_state_disk_time_ < kFullStateDiskTimeout ? Status() : error;
+}
+
+void CoordinatorClient::report_slow_inspection(const proto::ClientReply& reply,
+                                               Clock::duration elapsed) {
+  if (!reply.storage_error().empty() && elapsed >= kStorageErrorWarningDelay) {
+    report_warning_once(
+        has_warned_of_storage_error_,
+        "storage is unavailable, and the coordinator is retrying: " + reply.storage_error());
+  } else if (elapsed >= kSlowListingWarningDelay && !has_warned_of_storage_error_ &&
+             !has_warned_of_log_error_) {
+    report_warning_once(has_warned_of_slow_listing_,
+                        "the coordinator is still waiting for storage: the input has many files, "
+                        "or the store is slow");
+  }
+}
+
+void CoordinatorClient::report_warning_once(bool& has_warned, const std::string& warning) const {
+  if (!std::exchange(has_warned, true) && on_warning_) on_warning_(warning);
 }
 
 Result<std::unique_ptr<rpc::MessageConnection>> CoordinatorClient::open_connection() const {

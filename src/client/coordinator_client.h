@@ -25,6 +25,8 @@ struct ClientOptions {
   bool json = false;
   // Requests return kResourceExhausted once the disk of the state log has stayed full for 5 s.
   bool fails_on_full_state_disk = false;
+  // Gets the reason when a request is delayed or a reply may be stale. May be empty.
+  std::function<void(const std::string&)> on_warning;
 };
 
 // Sends requests to whichever of several coordinators leads. Every request is idempotent, so one
@@ -35,9 +37,9 @@ class CoordinatorClient {
   static Result<CoordinatorClient> create(const ClientOptions& options, StopSource& stop);
 
   // Returns the reply, or the error that it carries. Other errors: kUnavailable after
-  // connect_timeout without a leader, kDeadlineExceeded after timeout, the reason of a stop
-  // request, and the permanent errors of MessageConnection::connect. A reply that may be stale is
-  // returned, with a warning, only if no other coordinator leads.
+  // connect_timeout without a leader or without storage for a submission, kDeadlineExceeded after
+  // timeout, the reason of a stop request, and the permanent errors of MessageConnection::connect.
+  // A reply that may be stale is returned, with a warning, only if no other coordinator leads.
   Result<proto::ClientReply> send_request(proto::ClientRequest request);
 
   // Sends a request for the worker list.
@@ -70,6 +72,8 @@ class CoordinatorClient {
   Result<std::unique_ptr<rpc::MessageConnection>> open_connection() const;
   Status check_deadline() const;
   Status handle_log_error(const proto::ClientReply& reply);
+  void report_slow_inspection(const proto::ClientReply& reply, Clock::duration elapsed);
+  void report_warning_once(bool& has_warned, const std::string& warning) const;
 
   std::vector<net::Address> addresses_;
   net::ClusterSecret secret_;
@@ -79,10 +83,13 @@ class CoordinatorClient {
   std::optional<Clock::time_point> deadline_;
   std::function<void(const Status&)> on_outage_;
   std::function<void(double)> on_progress_;
+  std::function<void(const std::string&)> on_warning_;
   std::optional<Clock::time_point> full_state_disk_time_;  // When it was first reported.
   size_t address_index_ = 0;
   bool has_reply_ = false;
   bool has_warned_of_log_error_ = false;
+  bool has_warned_of_storage_error_ = false;
+  bool has_warned_of_slow_listing_ = false;
   std::unique_ptr<rpc::MessageConnection> connection_;
 };
 

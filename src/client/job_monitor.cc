@@ -1,24 +1,24 @@
 #include "client/job_monitor.h"
 
-#include <nlohmann/json.hpp>
-
-#include "base/units.h"
-#include "client/job_report.h"
-#include "monitoring/status_json.h"
+#include <chrono>
 
 namespace rangesort::client {
 namespace {
 
 constexpr uint32_t kProgressIntervalMs = 200;
-constexpr auto kBlockedReasonInterval = std::chrono::seconds(60);
 // The outcome of a job does not depend on its cleanup, which a storage outage can delay.
 constexpr auto kCleanupTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
-JobMonitor::JobMonitor(CoordinatorClient& client) : client_(client) {
+bool has_ended(const proto::JobStatus& job) {
+  return job.state() != proto::QUEUED && job.state() != proto::RUNNING;
+}
+
+JobMonitor::JobMonitor(CoordinatorClient& client, JobObserver& observer)
+    : client_(client), observer_(observer) {
   client_.set_outage_callback([this](const Status& cause) {
-    if (has_job()) console::print_above_progress("warning: " + get_message(cause));
+    if (has_job()) observer_.handle_warning(get_message(cause));
   });
 }
 
@@ -43,9 +43,9 @@ Status JobMonitor::wait_for_end() {
     const auto now = std::chrono::steady_clock::now();
     if (!has_ended(job_)) {
       cleanup_deadline = now + kCleanupTimeout;
-      display_.show_progress(get_progress(job_, get_unix_ms()));
+      observer_.handle_progress(job_);
     } else if (now > cleanup_deadline) {
-      console::print_above_progress("warning: the job's temporary files are not deleted yet");
+      observer_.handle_warning("the job's temporary files are not deleted yet");
       break;
     }
     proto::ClientRequest request;
@@ -53,11 +53,11 @@ Status JobMonitor::wait_for_end() {
     request.mutable_wait()->set_timeout_ms(kProgressIntervalMs);
     status = update_job(request);
     if (absl::IsNotFound(status) && submission_ && !has_ended(job_)) {
-      console::print_above_progress("warning: the coordinator lost the job; submitting it again");
+      observer_.handle_warning("the coordinator lost the job; submitting it again");
       status = update_job(*submission_);
     }
   }
-  display_.erase_bar();
+  observer_.handle_wait_ended();
   return has_ended(job_) ? Status() : status;
 }
 
@@ -68,49 +68,9 @@ Status JobMonitor::update_job(const proto::ClientRequest& request) {
                       reply.jobs_size());
   }
   job_ = reply.jobs(0);
-  for (const std::string& notice : reply.notices()) print_once("notice: " + notice);
-  for (const std::string& warning : format_warnings(job_)) print_once(warning);
-  // Not on submission, when workers may still be starting.
-  if (request.has_wait() && job_.has_blocked_reason()) print_blocked_reason(job_.blocked_reason());
+  for (const std::string& notice : reply.notices()) observer_.handle_notice(notice);
+  observer_.handle_status(job_);
   return {};
-}
-
-void JobMonitor::print_blocked_reason(const std::string& reason) {
-  // The text after the first colon names the file of the latest retry.
-  auto& next_print_time = next_blocked_print_times_[reason.substr(0, reason.find(':'))];
-  const auto now = std::chrono::steady_clock::now();
-  if (now < next_print_time) return;
-  next_print_time = now + kBlockedReasonInterval;
-  console::print_above_progress("blocked: " + reason);
-}
-
-void JobMonitor::print_once(const std::string& message) {
-  if (printed_messages_.insert(message).second) console::print_above_progress(message);
-}
-
-console::ExitStatus report_job(const Status& status, const proto::JobStatus& job, bool json,
-                               std::string_view next_step) {
-  if (!status.ok()) {
-    console::print_diagnostic_line(fmt::format("rangesort: {}; job {} has not ended. {}",
-                                               get_message(status), job.job_id(), next_step));
-    if (json) {
-      nlohmann::ordered_json object = monitoring::convert_to_json(job);
-      object["error"] = console::convert_error_to_json(status);
-      console::print_json(object);
-    }
-    // Work has started, so this is no longer a refusal.
-    return console::get_exit_status(status) == console::ExitStatus::kFailure
-               ? console::ExitStatus::kFailure
-               : console::ExitStatus::kUnknown;
-  }
-  for (const std::string& line : format_summary(job, get_unix_ms()))
-    console::print_diagnostic_line(line);
-  if (json) console::print_json(monitoring::convert_to_json(job));
-  if (job.state() == proto::FAILED && job.error().code() == "commit_unknown") {
-    return console::ExitStatus::kUnknown;
-  }
-  return job.state() == proto::SUCCEEDED ? console::ExitStatus::kSuccess
-                                         : console::ExitStatus::kFailure;
 }
 
 }  // namespace rangesort::client

@@ -1,23 +1,36 @@
 #pragma once
 
-#include <chrono>
-#include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "base/status.h"
 #include "client/coordinator_client.h"
-#include "console/console.h"
-#include "console/progress_display.h"
 #include "proto/client.pb.h"
 
 namespace rangesort::client {
 
-// Follows one job and shows its progress, notices and warnings on standard error.
+bool has_ended(const proto::JobStatus& job);
+
+// Receives what a JobMonitor learns, on the monitor's thread.
+class JobObserver {
+ public:
+  virtual ~JobObserver() = default;
+
+  // The reply to a submission or an attachment, and each later status.
+  virtual void handle_status(const proto::JobStatus& job) = 0;
+  // Follows handle_status several times a second while wait_for_end waits for the job to end.
+  virtual void handle_progress(const proto::JobStatus& job) = 0;
+  virtual void handle_notice(const std::string& notice) = 0;
+  virtual void handle_warning(const std::string& warning) = 0;
+  // wait_for_end is about to return.
+  virtual void handle_wait_ended() = 0;
+};
+
+// Follows one job.
 class JobMonitor {
  public:
-  explicit JobMonitor(CoordinatorClient& client);
+  // `client` and `observer` outlive the monitor.
+  JobMonitor(CoordinatorClient& client, JobObserver& observer);
   JobMonitor(const JobMonitor&) = delete;
   JobMonitor& operator=(const JobMonitor&) = delete;
   ~JobMonitor();
@@ -35,20 +48,11 @@ class JobMonitor {
 
  private:
   Status update_job(const proto::ClientRequest& request);
-  void print_once(const std::string& message);
-  void print_blocked_reason(const std::string& reason);
 
   CoordinatorClient& client_;
-  console::ProgressDisplay display_;
+  JobObserver& observer_;
   std::optional<proto::ClientRequest> submission_;
   proto::JobStatus job_;
-  std::set<std::string> printed_messages_;
-  std::map<std::string, std::chrono::steady_clock::time_point> next_blocked_print_times_;
 };
-
-// Prints the outcome of following a job: `status` is the result of wait_for_end and `job`
-// the last status received. `next_step` is shown if the job has not ended.
-console::ExitStatus report_job(const Status& status, const proto::JobStatus& job, bool json,
-                               std::string_view next_step);
 
 }  // namespace rangesort::client

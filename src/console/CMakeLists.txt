@@ -1,1 +1,1 @@
-add_source_directory(console monitoring)
+add_source_directory(console client monitoring)

@@ -55,6 +55,8 @@ void print_above_progress(std::string_view message) {
   std::fputs((supports_redrawing() ? kEraseLine + line : line).c_str(), stderr);
 }
 
+void print_warning(const std::string& message) { print_above_progress("warning: " + message); }
+
 ProgressDisplay::ProgressDisplay() : is_terminal_(supports_redrawing()) {}
 
 void ProgressDisplay::show_progress(const Progress& progress) {

@@ -24,6 +24,9 @@ std::string format_progress(const Progress& progress, int bar_width);
 // Writes a line to standard error, over any progress bar. Thread-safe.
 void print_above_progress(std::string_view message);
 
+// Writes "warning: MESSAGE" likewise.
+void print_warning(const std::string& message);
+
 // Shows progress on standard error: one redrawn line on a terminal; elsewhere a plain line for
 // each new phase and otherwise every few seconds. Not thread-safe.
 class ProgressDisplay {

@@ -12,6 +12,7 @@
 #include "coordinator/output_operation.h"
 #include "coordinator/submission.h"
 #include "input/input_listing.h"
+#include "storage/retry_status.h"
 
 namespace rangesort::coordinator {
 namespace {
@@ -196,14 +197,25 @@ void Leader::run_in_background(std::function<Continuation()> work) {
       });
 }
 
+Leader::PendingRequest* Leader::find_pending_request(scheduler::RequestId request_id) {
+  const auto entry = pending_requests_.find(request_id);
+  return entry == pending_requests_.end() ? nullptr : &entry->second;
+}
+
 void Leader::start_submission(scheduler::RequestId request_id, const proto::JobRequest& request,
                               bool is_dry_run) {
   const uint64_t start_publication_count = publication_count_;
+  if (PendingRequest* pending = find_pending_request(request_id)) pending->is_inspecting = true;
   run_in_background([=]() -> Continuation {
     Result<scheduler::Submission> submission = inspect_submission(request);
     Result<std::string> sampled_keys = std::string();
     if (submission.ok() && is_dry_run) sampled_keys = read_sample_keys(*submission);
     return [=, submission = std::move(submission)](Leader& leader) mutable {
+      if (PendingRequest* pending = leader.find_pending_request(request_id)) {
+        const Status& error = submission.ok() ? submission->inputs.status() : submission.status();
+        pending->is_inspecting = false;
+        pending->storage_error = absl::IsUnavailable(error) ? get_message(error) : "";
+      }
       if (!submission.ok()) {
         leader.send_reply(request_id, make_error_reply(submission.status()));
       } else if (is_dry_run) {
@@ -222,8 +234,8 @@ void Leader::start_submission(scheduler::RequestId request_id, const proto::JobR
 void Leader::finish_dry_run(scheduler::RequestId request_id,
                             const scheduler::Submission& submission,
                             const Result<std::string>& sampled_keys) {
-  const auto pending = pending_requests_.find(request_id);
-  if (pending == pending_requests_.end()) return;
+  PendingRequest* const pending = find_pending_request(request_id);
+  if (pending == nullptr) return;
   if (!sampled_keys.ok()) return send_reply(request_id, make_error_reply(sampled_keys.status()));
   Result<proto::DryRunReply> plan = scheduler_.plan_dry_run(submission);
   if (!plan.ok()) return send_reply(request_id, make_error_reply(plan.status()));
@@ -232,7 +244,7 @@ void Leader::finish_dry_run(scheduler::RequestId request_id,
   for (const std::string& notice : submission.notices) reply.add_notices(notice);
   *reply.mutable_dry_run() = *std::move(plan);
   reply.mutable_dry_run()->set_sampled_keys(*sampled_keys);
-  pending->second.dry_run_reply = std::move(reply);
+  pending->dry_run_reply = std::move(reply);
   scheduler_.handle_request(request_id, make_probe_request(submission));
 }
 
@@ -249,6 +261,7 @@ void Leader::send_reply(scheduler::RequestId request_id, proto::ClientReply repl
   if (may_be_stale && static_cast<StatusCode>(reply.error_code()) == StatusCode::kNotFound) {
     reply = make_error_reply(make_blocked_log_error());
   }
+  if (reply.error_code() != 0) reply.set_storage_error(node.mapped().storage_error);
   reply.set_may_be_stale(may_be_stale && !reply.has_batch());
   services_.server.send_frame(session_id, make_reply_frame(std::move(reply), log_error_));
 }
@@ -257,6 +270,7 @@ void Leader::send_interim_replies() {
   for (const auto& [request_id, pending] : pending_requests_) {
     proto::ClientReply reply;
     reply.set_is_interim(true);
+    if (pending.is_inspecting) reply.set_storage_error(storage::get_storage_retry_error());
     reply.set_batch_progress(scheduler_.compute_batch_progress(request_id));
     services_.server.send_frame(pending.session_id, make_reply_frame(std::move(reply), log_error_));
   }

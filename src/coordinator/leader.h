@@ -55,6 +55,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   struct PendingRequest {
     scheduler::SessionId session_id;
     bool fails_over = false;           // Ends with kUnavailable if the state log is blocked.
+    bool is_inspecting = false;        // The submission's input and output are being listed.
+    std::string storage_error;         // The outage that made the inspection fail.
     proto::ClientReply dry_run_reply;  // Of a dry run that waits for its probes.
   };
 
@@ -71,6 +73,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
 
   // Runs `work` on a background thread, then its result on the scheduler thread.
   void run_in_background(std::function<Continuation()> work);
+  PendingRequest* find_pending_request(scheduler::RequestId request_id);
   void start_submission(scheduler::RequestId request_id, const proto::JobRequest& request,
                         bool is_dry_run);
   void finish_dry_run(scheduler::RequestId request_id, const scheduler::Submission& submission,

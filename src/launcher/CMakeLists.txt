@@ -1,1 +1,1 @@
-add_source_directory(launcher client coordinator worker)
+add_source_directory(launcher console coordinator worker)

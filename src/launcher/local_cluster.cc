@@ -2,17 +2,16 @@
 
 #include <fcntl.h>
 #include <netinet/in.h>
-#include <sched.h>
 #include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <cmath>
 #include <filesystem>
 
+#include "base/resource_limits.h"
 #include "base/text_file.h"
 #include "client/job_options.h"
 #include "console/console.h"
@@ -54,17 +53,11 @@ void add_argument(ChildOptions& child, const std::string& name, const std::strin
 // threads per CPU. With more, the coordinator gets too little CPU time to read their heartbeats.
 int compute_nice_increment(uint64_t total_thread_count) {
   constexpr double kWeightRatioPerNiceLevel = 1.25;
-  const double excess_ratio = std::max(1.0, total_thread_count / (2.0 * get_cpu_count()));
+  const double excess_ratio = std::max(1.0, total_thread_count / (2.0 * get_usable_cpu_count()));
   return static_cast<int>(std::log(excess_ratio) / std::log(kWeightRatioPerNiceLevel));
 }
 
 }  // namespace
-
-uint64_t get_cpu_count() {
-  std::array<cpu_set_t, 8> cpus{};  // The kernel's limit is 8 * CPU_SETSIZE.
-  RS_CHECK(::sched_getaffinity(0, sizeof(cpus), cpus.data()) == 0);
-  return CPU_COUNT_S(sizeof(cpus), cpus.data());
-}
 
 Result<std::string> resolve_directory_option(std::string_view option_name, std::string_view text) {
   RS_ASSIGN_OR_RETURN(std::string path, client::resolve_url_option(option_name, text));
@@ -111,8 +104,7 @@ LocalCluster::LocalCluster(std::string directory, Lifetime lifetime, client::Sig
       supervisor_({
           .on_exit =
               [&stop](const std::string& message) {
-                if (stop.get_stop_reason().ok())
-                  console::print_above_progress("warning: " + message);
+                if (stop.get_stop_reason().ok()) console::print_warning(message);
               },
           .on_group_failure = [&stop](Status error) { stop.request_stop(std::move(error)); },
           .fail_after_start_up = lifetime == Lifetime::kOneJob,

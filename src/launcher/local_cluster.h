@@ -21,9 +21,6 @@ inline constexpr std::string_view kLockFileName = "lock";
 inline constexpr std::string_view kStateDirectoryName = "state";
 inline constexpr std::string_view kScratchDirectoryName = "scratch";
 
-// Returns the number of CPUs on which this process may run.
-uint64_t get_cpu_count();
-
 // Returns `text` as an absolute local path. Errors are kInvalidArgument and name `option_name`.
 Result<std::string> resolve_directory_option(std::string_view option_name, std::string_view text);
 

@@ -105,7 +105,7 @@ def test_wait_timeout_leaves_job_running(cluster, gated_job):
 
 def test_deadline_warns_and_does_not_cancel(cluster, job, gated_job):
     process = start_submit(cluster, job, "--deadline", "1ms")
-    process.wait_for_log(r"warning: deadline \S+ is at risk")
+    process.wait_for_log(r"warning: deadline \S+ was missed")
     gated_job.gate.open()
     assert process.wait_for_exit() == 0
     check_output(job)

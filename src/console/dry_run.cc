@@ -1,4 +1,4 @@
-#include "client/dry_run.h"
+#include "console/dry_run.h"
 
 #include <nlohmann/json.hpp>
 
@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "sort/key_text.h"
 
-namespace rangesort::client {
+namespace rangesort::console {
 namespace {
 
 constexpr size_t kMaxSampleKeyCount = 10;
@@ -51,19 +51,19 @@ void print_plan_json(const proto::JobRequest& job, const proto::DryRunReply& rep
   for (const StorageProblem& problem : problems) {
     problem_objects.push_back({{"worker", problem.worker_id}, {"message", problem.message}});
   }
-  console::print_json({{"input_file_count", reply.input_file_count()},
-                       {"input_bytes", reply.input_bytes()},
-                       {"record_count", reply.input_bytes() / job.record_size()},
-                       {"output", job.output_url()},
-                       {"key", job.key()},
-                       {"worker_count", reply.worker_count()},
-                       {"map_count", reply.plan().split_ends_size()},
-                       {"reduce_count", reply.plan().range_count()},
-                       {"pass_count", get_pass_count(reply.plan())},
-                       {"scratch_needed_bytes", reply.scratch_needed_bytes()},
-                       {"scratch_free_bytes", reply.scratch_free_bytes()},
-                       {"sample_keys", sample_keys},
-                       {"storage_problems", problem_objects}});
+  print_json({{"input_file_count", reply.input_file_count()},
+              {"input_bytes", reply.input_bytes()},
+              {"record_count", reply.input_bytes() / job.record_size()},
+              {"output", job.output_url()},
+              {"key", job.key()},
+              {"worker_count", reply.worker_count()},
+              {"map_count", reply.plan().split_ends_size()},
+              {"reduce_count", reply.plan().range_count()},
+              {"pass_count", get_pass_count(reply.plan())},
+              {"scratch_needed_bytes", reply.scratch_needed_bytes()},
+              {"scratch_free_bytes", reply.scratch_free_bytes()},
+              {"sample_keys", sample_keys},
+              {"storage_problems", problem_objects}});
 }
 
 void print_plan_table(const proto::JobRequest& job, const proto::DryRunReply& reply,
@@ -81,13 +81,13 @@ void print_plan_table(const proto::JobRequest& job, const proto::DryRunReply& re
                               format_size(reply.scratch_free_bytes()))},
       {"key", job.key()}};
   for (const std::string& key : sample_keys) rows.push_back({"sample key", key});
-  console::print_table(rows);
+  print_table(rows);
 }
 
 }  // namespace
 
-Result<console::ExitStatus> run_dry_run(CoordinatorClient& client, const proto::JobRequest& job,
-                                        bool json) {
+Result<ExitStatus> run_dry_run(client::CoordinatorClient& client, const proto::JobRequest& job,
+                               bool json) {
   RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
                       sort::RecordLayout::parse(job.key(), job.record_size()));
   proto::ClientRequest request;
@@ -101,17 +101,15 @@ Result<console::ExitStatus> run_dry_run(CoordinatorClient& client, const proto::
   } else {
     print_plan_table(job, dry_run, sample_keys);
   }
-  for (const std::string& notice : reply.notices())
-    console::print_diagnostic_line("notice: " + notice);
+  for (const std::string& notice : reply.notices()) print_diagnostic_line("notice: " + notice);
   if (dry_run.scratch_needed_bytes() > dry_run.scratch_free_bytes()) {
-    console::print_diagnostic_line(
-        "warning: the job needs more scratch space than is free, and would fail");
+    print_diagnostic_line("warning: the job needs more scratch space than is free, and would fail");
   }
   for (const StorageProblem& problem : problems) {
-    console::print_diagnostic_line(fmt::format("error: worker {} cannot reach storage: {}",
-                                               problem.worker_id, problem.message));
+    print_diagnostic_line(fmt::format("error: worker {} cannot reach storage: {}",
+                                      problem.worker_id, problem.message));
   }
-  return problems.empty() ? console::ExitStatus::kSuccess : console::ExitStatus::kFailure;
+  return problems.empty() ? ExitStatus::kSuccess : ExitStatus::kFailure;
 }
 
-}  // namespace rangesort::client
+}  // namespace rangesort::console

@@ -1,4 +1,4 @@
-#include "client/job_report.h"
+#include "console/job_report.h"
 
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
@@ -6,9 +6,10 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "client/job_monitor.h"
 #include "monitoring/status_json.h"
 
-namespace rangesort::client {
+namespace rangesort::console {
 namespace {
 
 constexpr int kMaxListedLateFiles = 10;
@@ -71,12 +72,8 @@ std::string format_error(const proto::JobError& error) {
 
 }  // namespace
 
-bool has_ended(const proto::JobStatus& job) {
-  return job.state() != proto::QUEUED && job.state() != proto::RUNNING;
-}
-
-console::Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms) {
-  console::Progress progress{
+Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms) {
+  Progress progress{
       .phase = job.state() == proto::QUEUED ? "queued" : monitoring::get_phase_name(job.phase()),
       .fraction = job.progress(),
       .total_bytes = job.input_bytes(),
@@ -94,11 +91,12 @@ console::Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms)
   return progress;
 }
 
-std::vector<std::string> format_warnings(const proto::JobStatus& job) {
+std::vector<std::string> format_warnings(const proto::JobStatus& job, int64_t now_unix_ms) {
   std::vector<std::string> lines;
   if (job.deadline_at_risk()) {
+    const bool has_passed = client::has_ended(job) || job.deadline_unix_ms() < now_unix_ms;
     lines.push_back(fmt::format("warning: deadline {} {}", format_timestamp(job.deadline_unix_ms()),
-                                has_ended(job) ? "was missed" : "is at risk"));
+                                has_passed ? "was missed" : "is at risk"));
   }
   for (int index = 0; index < std::min(job.late_files_size(), kMaxListedLateFiles); ++index) {
     lines.push_back("warning: late file, not in the output: " + job.late_files(index));
@@ -117,8 +115,8 @@ std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now
     if (!text.empty()) lines.push_back(fmt::format("  {:<11} {}", label, text));
   };
   add_line("output", job.output());
-  if (!has_ended(job))
-    add_line("progress", console::format_progress(get_progress(job, now_unix_ms), 0));
+  if (!client::has_ended(job))
+    add_line("progress", format_progress(get_progress(job, now_unix_ms), 0));
   add_line("blocked", job.blocked_reason());
   add_line("tasks", format_task_counts(job));
   add_line("phases", format_phase_times(job));
@@ -139,4 +137,4 @@ std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now
   return lines;
 }
 
-}  // namespace rangesort::client
+}  // namespace rangesort::console

@@ -4,11 +4,11 @@
 #include "client/coordinator_client.h"
 #include "console/console.h"
 
-namespace rangesort::client {
+namespace rangesort::console {
 
 // Prints the plan for `job`, sample keys, and the workers that cannot reach storage. The result is
 // kFailure if there is such a worker.
-Result<console::ExitStatus> run_dry_run(CoordinatorClient& client, const proto::JobRequest& job,
-                                        bool json);
+Result<ExitStatus> run_dry_run(client::CoordinatorClient& client, const proto::JobRequest& job,
+                               bool json);
 
-}  // namespace rangesort::client
+}  // namespace rangesort::console

@@ -8,16 +8,14 @@
 #include "console/progress_display.h"
 #include "proto/client.pb.h"
 
-namespace rangesort::client {
+namespace rangesort::console {
 
-bool has_ended(const proto::JobStatus& job);
-
-console::Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms);
+Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms);
 
 // Returns lines for deadline_at_risk and late_files, where they apply.
-std::vector<std::string> format_warnings(const proto::JobStatus& job);
+std::vector<std::string> format_warnings(const proto::JobStatus& job, int64_t now_unix_ms);
 
 // Returns the outcome or progress, the time per phase, the bottleneck and the cost of failures.
 std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now_unix_ms);
 
-}  // namespace rangesort::client
+}  // namespace rangesort::console
