@@ -44,6 +44,12 @@ Status link_file(const std::string& source_path, const std::string& target_path)
   const int error_number = errno;
   std::error_code ignored;
   if (std::filesystem::equivalent(source_path, target_path, ignored)) return {};
+  if (error_number == EPERM || error_number == EOPNOTSUPP || error_number == ENOSYS) {
+    return attach_path(make_error(StatusCode::kInvalidArgument,
+                                  "{}; outputs and state need a file system with hard links",
+                                  get_message(make_errno_error(error_number, "link", target_path))),
+                       target_path);
+  }
   return make_errno_error(error_number, "link", error_number == ENOENT ? source_path : target_path);
 }
 

@@ -9,7 +9,9 @@
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
+#include "base/parallel.h"
 #include "base/random_id.h"
+#include "storage/posix_access.h"
 #include "storage/posix_files.h"
 #include "storage/posix_storage.h"
 #include "storage/storage_errors.h"
@@ -36,20 +38,59 @@ Status discard_assembly(const std::string& path) {
   return make_errno_error(errno, "rename", path);
 }
 
-// Gives the assembly the permissions of an empty OUTPUT that it will replace.
-Status copy_permissions(const std::string& output_path, const std::string& assembly_path) {
-  struct stat attributes {};
-  if (::stat(output_path.c_str(), &attributes) != 0) return {};
-  const char* path = assembly_path.c_str();
-  // Only root can change the owner, and only a member the group. No other group gains access.
-  if (::chown(path, attributes.st_uid, attributes.st_gid) != 0 &&
-      ::chown(path, -1, attributes.st_gid) != 0 && (attributes.st_mode & S_IRWXO) == 0) {
-    attributes.st_mode &= ~S_IRWXG;
+// Gives the assembly the access rules of the empty OUTPUT that it will replace, so that files
+// created in it inherit the same rules. Returns whether OUTPUT exists.
+Result<bool> copy_directory_rules(const std::string& output_path,
+                                  const std::string& assembly_path) {
+  Result<AccessRules> rules = make_replacement_rules(output_path);
+  if (absl::IsNotFound(rules.status())) return false;
+  RS_RETURN_IF_ERROR(rules.status());
+  rules->mode |= S_IRWXU;
+  RS_RETURN_IF_ERROR(apply_access_rules(assembly_path, *rules).status());
+  return true;
+}
+
+// Data files were created in the staging directory, and have inherited the rules of OUTPUT's
+// parent. This gives them those of the manifest, which was created in the assembly.
+Status copy_file_rules(const PublishRequest& request, const std::string& assembly_path) {
+  RS_ASSIGN_OR_RETURN(const AccessRules rules,
+                      read_access_rules(join_url(assembly_path, request.manifest.published_path)));
+  const auto update_file = [&](size_t index, size_t) -> Status {
+    const std::string path = join_url(assembly_path, request.data_files[index].published_path);
+    RS_ASSIGN_OR_RETURN(const bool was_changed, apply_access_rules(path, rules));
+    if (!was_changed) return {};
+    RS_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDONLY));
+    return close_written_file(std::move(file), /*make_durable=*/true, path);
+  };
+  return run_in_parallel(request.data_files.size(), kStorageConcurrency, update_file);
+}
+
+// Finds out before any work whether the output can be assembled.
+Status probe_hard_link(const std::string& directory_path) {
+  const std::string path = join_url(directory_path, ".probe-" + generate_random_id());
+  const std::string link_path = path + "-link";
+  RS_RETURN_IF_ERROR(open_file(path, O_WRONLY | O_CREAT | O_EXCL).status());
+  Status status = link_file(path, link_path);
+  ::unlink(link_path.c_str());
+  ::unlink(path.c_str());
+  return status;
+}
+
+Status create_directories(const std::string& path) {
+  const std::string parent_path = get_parent_url(path);
+  if (parent_path == path) return {};
+  RS_RETURN_IF_ERROR(create_directories(parent_path));
+  // Staged data must not be more readable than an OUTPUT that its owner restricted.
+  const mode_t mode = is_staging_directory(path) ? S_IRWXU : ACCESSPERMS;
+  if (::mkdir(path.c_str(), mode) == 0) return sync_directory(parent_path);
+  const int error_number = errno;
+  std::error_code ignored;
+  if (!std::filesystem::is_directory(path, ignored)) {
+    if (error_number != EEXIST) return make_errno_error(error_number, "mkdir", path);
+    return make_storage_error(StatusCode::kInvalidArgument, path, "not a directory");
   }
-  if (::chmod(path, (attributes.st_mode & ALLPERMS) | S_IRWXU) != 0) {
-    return make_errno_error(errno, "chmod", assembly_path);
-  }
-  return {};
+  // Its creator may have crashed before syncing. That is possible only where we can write.
+  return ::access(parent_path.c_str(), R_OK | W_OK) == 0 ? sync_directory(parent_path) : Status();
 }
 
 Status assemble_output(const PublishRequest& request, const std::string& assembly_path) {
@@ -57,7 +98,8 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
   if (::mkdir(assembly_path.c_str(), ACCESSPERMS) != 0) {
     return make_errno_error(errno, "mkdir", assembly_path);
   }
-  RS_RETURN_IF_ERROR(copy_permissions(request.output_url, assembly_path));
+  RS_ASSIGN_OR_RETURN(const bool replaces_directory,
+                      copy_directory_rules(request.output_url, assembly_path));
   for (const PublishRequest::DataFile& file : request.data_files) {
     RS_RETURN_IF_ERROR(inject_fault("publish.link", file.staged_url));
     RS_RETURN_IF_ERROR(link_file(file.staged_url, join_url(assembly_path, file.published_path)));
@@ -73,6 +115,7 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
   RS_RETURN_IF_ERROR(inject_fault("publish.manifest", assembly_path));
   RS_RETURN_IF_ERROR(write_new_file(join_url(assembly_path, request.manifest.published_path),
                                     request.manifest.content));
+  if (replaces_directory) RS_RETURN_IF_ERROR(copy_file_rules(request, assembly_path));
   RS_RETURN_IF_ERROR(inject_fault("publish.sync_directory", assembly_path));
   return sync_directory(assembly_path);
 }
@@ -111,20 +154,8 @@ Result<bool> delete_tree(const std::string& path, const std::set<std::string>& r
 }  // namespace
 
 Status PosixStorage::prepare_directory(const std::string& directory_url) {
-  const std::string parent_path = get_parent_url(directory_url);
-  if (parent_path == directory_url) return {};
-  RS_RETURN_IF_ERROR(prepare_directory(parent_path));
-  // Staged data must not be more readable than an OUTPUT that its owner restricted.
-  const mode_t mode = is_staging_directory(directory_url) ? S_IRWXU : ACCESSPERMS;
-  if (::mkdir(directory_url.c_str(), mode) == 0) return sync_directory(parent_path);
-  const int error_number = errno;
-  std::error_code ignored;
-  if (!std::filesystem::is_directory(directory_url, ignored)) {
-    if (error_number != EEXIST) return make_errno_error(error_number, "mkdir", directory_url);
-    return make_storage_error(StatusCode::kInvalidArgument, directory_url, "not a directory");
-  }
-  // Its creator may have crashed before syncing. That is possible only where we can write.
-  return ::access(parent_path.c_str(), R_OK | W_OK) == 0 ? sync_directory(parent_path) : Status();
+  RS_RETURN_IF_ERROR(create_directories(directory_url));
+  return is_staging_directory(directory_url) ? probe_hard_link(directory_url) : Status();
 }
 
 std::string PosixStorage::get_staging_url(const std::string& output_url,
@@ -163,7 +194,7 @@ Status PosixStorage::check_output_unused(const std::string& output_url) {
                               "the output is a mount point, which cannot be replaced atomically; "
                               "use a directory below it");
   }
-  return {};
+  return make_replacement_rules(output_url).status();
 }
 
 Status PosixStorage::publish(const PublishRequest& request) {

@@ -95,8 +95,8 @@ class Storage {
   // exists, which may be the effect of this call's own retry; it is then durable too.
   virtual Status create_if_absent(const std::string& url, std::string_view content) = 0;
 
-  // Durably creates a directory and its parents. On S3, instead probes once that the store
-  // enforces If-None-Match, and returns kInvalidArgument if it does not.
+  // Durably creates a directory and its parents. Returns kInvalidArgument if a probe shows that
+  // the storage lacks a feature: hard links in a POSIX staging directory; see probe_store for S3.
   virtual Status prepare_directory(const std::string& directory_url) = 0;
 
   // Succeeds if `url` is absent.

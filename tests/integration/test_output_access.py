@@ -1,0 +1,106 @@
+"""An output that replaces an empty POSIX directory keeps that directory's access rules."""
+
+import os
+import struct
+
+import pytest
+
+from support.checker import check_output
+from support.records import create_job, make_records
+
+ACCESS_ACL, DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
+OWNER, NAMED_USER, GROUP, NAMED_GROUP, MASK, OTHERS = 1, 2, 4, 8, 16, 32
+ANALYST_ID, BILLING_GROUP_ID, CONTRACTOR_GROUP_ID, SERVICE_ID = 61001, 61002, 61003, 61004
+NO_ID = 0xFFFFFFFF
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can use other users' ids")
+
+
+def encode_acl(*entries):
+    """Returns the extended attribute for entries of (tag, permission bits, id)."""
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in sorted(entries))
+
+
+def make_acl(*named_entries, other_bits=0):
+    return encode_acl((OWNER, 7, NO_ID), (GROUP, 5, NO_ID), (MASK, 7, NO_ID),
+                      (OTHERS, other_bits, NO_ID), *named_entries)
+
+
+ANALYST_ACL = make_acl((NAMED_USER, 5, ANALYST_ID))
+DENYING_ACL = make_acl((NAMED_GROUP, 0, CONTRACTOR_GROUP_ID), other_bits=5)
+
+
+def get_rules(path):
+    status = path.stat()
+    return (status.st_uid, status.st_gid, oct(status.st_mode),
+            {name: os.getxattr(path, name) for name in os.listxattr(path)})
+
+
+def create_directory(path, acls=None, mode=0o755, owner=-1, group=-1):
+    path.mkdir()
+    for name in {ACCESS_ACL, DEFAULT_ACL} & set(os.listxattr(path)):
+        os.removexattr(path, name)
+    os.chown(path, owner, group)
+    path.chmod(mode)
+    for name, value in (acls or {}).items():
+        os.setxattr(path, name, value)
+    return path
+
+
+def sort_into_output(cluster, expected_status=0):
+    job = create_job(cluster.storage, make_records(1000), "--ranges", 3)
+    result = cluster.run_command("sort", "--workers", 1, "--memory", "16MiB", *job.get_options(),
+                                 expected_status=expected_status)
+    if expected_status == 0:
+        check_output(job)
+    return result
+
+
+@pytest.mark.parametrize("parent_acl, rules", [
+    pytest.param(None, {"acls": {ACCESS_ACL: ANALYST_ACL, DEFAULT_ACL: ANALYST_ACL}},
+                 id="named_reader"),
+    pytest.param(None, {"acls": {ACCESS_ACL: DENYING_ACL, DEFAULT_ACL: DENYING_ACL}},
+                 id="denied_group"),
+    pytest.param(None, {"acls": {ACCESS_ACL: DENYING_ACL}}, id="no_default_acl"),
+    pytest.param(ANALYST_ACL, {"mode": 0o750}, id="acl_of_parent_removed"),
+    pytest.param(None, {"mode": 0o2750, "owner": ANALYST_ID, "group": BILLING_GROUP_ID},
+                 id="inherited_group", marks=needs_root)])
+def test_output_has_the_access_of_files_created_in_its_directory(cluster, parent_acl, rules):
+    root = cluster.storage.root
+    if parent_acl:
+        os.setxattr(root, DEFAULT_ACL, parent_acl)
+    output, reference = (create_directory(root / name, **rules) for name in ("output", "reference"))
+    (reference / "file").touch()
+    sort_into_output(cluster)
+    assert get_rules(output) == get_rules(reference)
+    for path in output.iterdir():
+        assert get_rules(path) == get_rules(reference / "file"), path
+
+
+def use_service_user(cluster, *group_ids):
+    """The user reaches pytest's private directories, but cannot change owners."""
+    os.chown(cluster.secret_path, SERVICE_ID, -1)
+    cluster.prefix = ("setpriv", f"--reuid={SERVICE_ID}", f"--regid={SERVICE_ID}",
+                      f"--groups={','.join(map(str, (SERVICE_ID, *group_ids)))}",
+                      "--inh-caps=+dac_override", "--ambient-caps=+dac_override")
+
+
+@needs_root
+def test_group_is_kept_by_a_member_and_refused_by_another_user(cluster):
+    output = create_directory(cluster.storage.root / "output", mode=0o2770, owner=SERVICE_ID,
+                              group=BILLING_GROUP_ID)
+    use_service_user(cluster)
+    assert f"group={BILLING_GROUP_ID}" in sort_into_output(cluster, expected_status=2).stderr
+    use_service_user(cluster, BILLING_GROUP_ID)
+    sort_into_output(cluster)
+    assert {path.stat().st_gid for path in (output, *output.iterdir())} == {BILLING_GROUP_ID}
+
+
+@needs_root
+def test_former_owner_keeps_access_through_the_acl(cluster):
+    service_entry = (NAMED_USER, 7, SERVICE_ID)
+    output = create_directory(cluster.storage.root / "output", owner=ANALYST_ID, group=SERVICE_ID,
+                              acls={ACCESS_ACL: make_acl(service_entry)})
+    use_service_user(cluster)
+    sort_into_output(cluster)
+    assert os.getxattr(output, ACCESS_ACL) == make_acl((NAMED_USER, 7, ANALYST_ID), service_entry)
