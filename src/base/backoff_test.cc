@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 
 TEST(BackoffTest, DoublesUpToMaximumUntilReset) {
   Backoff backoff(3ms, 20ms);
-  for (const auto expected : {3ms, 6ms, 12ms, 20ms, 20ms}) EXPECT_EQ(backoff.take_delay(), expected);
+  for (const auto expected : {3ms, 6ms, 12ms, 20ms, 20ms})
+    EXPECT_EQ(backoff.take_delay(), expected);
   backoff.reset_delay();
   EXPECT_EQ(backoff.take_delay(), 3ms);
 }

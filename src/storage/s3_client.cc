@@ -29,6 +29,8 @@ constexpr milliseconds kRetryPeriod = 30s;
 constexpr milliseconds kInitialRetryPeriod = 3s;
 constexpr milliseconds kMinBackoff = 20ms;
 constexpr milliseconds kMaxBackoff = 2s;
+// Less than a standby waits for a silent leader, so no successor has written within this time.
+constexpr milliseconds kMaxAbsenceAge = 2s;
 constexpr size_t kMaxServerMessageBytes = 400;
 
 StatusCode classify_reply(unsigned http_status, std::string_view error_code) {
@@ -159,6 +161,7 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
 }
 
 Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds timeout) {
+  if (request.requires_absence) RS_RETURN_IF_ERROR(check_absence(request, timeout));
   const S3Endpoint endpoint = settings_.get_endpoint(get_s3_bucket(request.url));
   const auto make_request_error = [&](StatusCode code, const std::string& cause) {
     return make_storage_error(code, request.url, "{} failed: endpoint={}: {}", request.http.method,
@@ -198,6 +201,23 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
     code = StatusCode::kUnavailable;
   }
   return make_request_error(code, describe_reply(response, settings_.region));
+}
+
+Status S3Client::check_absence(const S3Request& request, milliseconds timeout) {
+  // Unlike that of a HEAD, the reply to a GET names the cause of an error.
+  const S3Request check{.http = {.method = "GET",
+                                 .headers = {{"range", "bytes=0-0"}},
+                                 .stop_token = request.http.stop_token},
+                        .url = request.url};
+  const auto start_time = std::chrono::steady_clock::now();
+  Status status = send_attempt(check, timeout).status();
+  // This process may have been paused while the reply waited. A store that is just slow must still
+  // get the request, so the check is repeated only once.
+  if (absl::IsNotFound(status) && std::chrono::steady_clock::now() - start_time > kMaxAbsenceAge) {
+    status = send_attempt(check, timeout).status();
+  }
+  if (status.ok()) return make_storage_error(StatusCode::kFailedPrecondition, check.url, "exists");
+  return absl::IsNotFound(status) ? Status() : status;
 }
 
 S3Credentials S3Client::get_credentials() {

@@ -20,6 +20,10 @@ struct S3Request {
   QueryParameters query;
   // The XML root element of a successful reply. Without it, status 200 is an error.
   const char* result_element = nullptr;
+  // Sends the request only just after the store has said that `url` is absent. MinIO ignores
+  // If-None-Match for an object that it cannot read, and accepts writes with fewer drives than it
+  // needs for reads.
+  bool requires_absence = false;
   bool is_best_effort = false;  // One attempt, with a short timeout.
 };
 
@@ -48,6 +52,8 @@ class S3Client {
 
  private:
   Result<S3Response> send_attempt(const S3Request& request, std::chrono::milliseconds timeout);
+  // Returns kFailedPrecondition if request.url exists.
+  Status check_absence(const S3Request& request, std::chrono::milliseconds timeout);
   S3Credentials get_credentials();
   // Reads the credentials file again, and returns whether `used_credentials` are outdated.
   bool refresh_credentials(const S3Credentials& used_credentials);

@@ -105,6 +105,14 @@ Result<S3Settings> read_s3_settings(const std::function<const char*(const char*)
   S3Settings settings;
   const std::string endpoint_url = get_value({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
   if (!endpoint_url.empty()) RS_RETURN_IF_ERROR(parse_endpoint(endpoint_url, settings));
+  if (!settings.uses_tls && !net::is_loopback_address(settings.custom_endpoint.address) &&
+      absl::AsciiStrToLower(get_value({"AWS_ALLOW_HTTP"})) != "true") {
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "the S3 endpoint host={} is not on loopback, and plain HTTP would let records "
+        "be read or changed in transit: use https://, or set AWS_ALLOW_HTTP=true",
+        settings.custom_endpoint.address.host);
+  }
   settings.region = get_value({"AWS_REGION", "AWS_DEFAULT_REGION"}, "us-east-1");
   if (!has_only_alphanumerics_or(settings.region, "-_")) {
     return make_error(StatusCode::kInvalidArgument,

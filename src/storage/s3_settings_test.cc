@@ -31,11 +31,25 @@ TEST(S3SettingsTest, ChoosesEndpoint) {
   };
   for (const auto& [url, bucket, expected] : test_cases) {
     const S3Settings settings =
-        read_settings({{"AWS_ENDPOINT_URL", url}, {"AWS_REGION", "eu-west-1"}}).value();
+        read_settings(
+            {{"AWS_ENDPOINT_URL", url}, {"AWS_REGION", "eu-west-1"}, {"AWS_ALLOW_HTTP", "true"}})
+            .value();
     const S3Endpoint endpoint = settings.get_endpoint(bucket);
     EXPECT_EQ(fmt::format("{} {}{} tls={}", net::format_address(endpoint.address),
                           endpoint.host_header, endpoint.bucket_path, settings.uses_tls),
               expected);
+  }
+}
+
+TEST(S3SettingsTest, AllowsPlainHttpOnlyOnLoopbackOrByRequest) {
+  for (const char* url : {"http://127.0.0.2:9000", "http://LocalHost", "http://[::1]:9000"}) {
+    EXPECT_EQ(read_settings({{"AWS_ENDPOINT_URL", url}}).status(), Status());
+  }
+  for (const char* url : {"http://store", "http://192.0.2.1", "http://127.0.0.1.store.invalid"}) {
+    for (const std::string value : {"", "false", "true", " TRUE\r"}) {
+      EXPECT_EQ(read_settings({{"AWS_ENDPOINT_URL_S3", url}, {"AWS_ALLOW_HTTP", value}}).ok(),
+                value == "true" || value == " TRUE\r");
+    }
   }
 }
 

@@ -7,7 +7,7 @@
 
 #include "base/fault_injection.h"
 #include "base/parallel.h"
-#include "base/random_id.h"
+#include "storage/s3_probe.h"
 #include "storage/s3_put.h"
 #include "storage/s3_upload.h"
 #include "storage/storage_errors.h"
@@ -197,6 +197,7 @@ Status S3Storage::create_if_absent(const std::string& url, std::string_view cont
   RS_RETURN_IF_ERROR(inject_fault("create.write", url));
   S3Request request = make_put_request(url, content);
   request.http.headers.emplace("if-none-match", "*");
+  request.requires_absence = true;
   Status status = client_->send_request(request).status();
   if (absl::IsFailedPrecondition(status)) {
     return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
@@ -208,18 +209,7 @@ Status S3Storage::create_if_absent(const std::string& url, std::string_view cont
 Status S3Storage::prepare_directory(const std::string& directory_url) {
   const std::string bucket = get_s3_bucket(directory_url);
   if (const std::lock_guard lock(mutex_); probed_buckets_.contains(bucket)) return {};
-  const std::string probe_url = join_url(directory_url, ".probe-" + generate_random_id());
-  Status status = create_if_absent(probe_url, "first");
-  if (status.ok() || absl::IsAlreadyExists(status)) {
-    status = create_if_absent(probe_url, "second");
-    RS_RETURN_IF_ERROR(delete_file(probe_url));
-  }
-  if (status.ok() || absl::IsUnimplemented(status)) {
-    return make_storage_error(
-        StatusCode::kInvalidArgument, directory_url,
-        "the store does not enforce If-None-Match on PUT, which an atomic commit requires");
-  }
-  if (!absl::IsAlreadyExists(status)) return status;
+  RS_RETURN_IF_ERROR(probe_store(*client_, directory_url));
   const std::lock_guard lock(mutex_);
   probed_buckets_.insert(bucket);
   return {};

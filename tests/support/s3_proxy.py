@@ -142,3 +142,10 @@ class S3Proxy(http.server.ThreadingHTTPServer):
                     rule.match_count += 1
                     return action
         return Request.forward_request
+
+
+def insert_s3_proxy(cluster, minio_server):
+    """Routes the processes that `cluster` starts from now on through a new proxy."""
+    proxy = cluster.enter_context(S3Proxy(minio_server.address))
+    cluster.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{proxy.server_port}"
+    return proxy

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "storage/s3_client.h"
+
+namespace rangesort::storage {
+
+// Writes and deletes a small object below `directory_url`. Returns kInvalidArgument unless the
+// store keeps exactly the content of a streamed PUT and enforces If-None-Match.
+Status probe_store(S3Client& client, const std::string& directory_url);
+
+}  // namespace rangesort::storage
