@@ -1,15 +1,15 @@
 #!/bin/bash
 # Starts this host's share of a cluster in the background: one server of a distributed MinIO
 # store, a coordinator if the host is one of --coordinators, and the workers.
-# Needs rangesort, minio and curl on PATH. See docs/deployment.md.
+# Needs rangesort, minio, curl and openssl on PATH. See docs/deployment.md.
 set -euo pipefail
 
 usage="usage: $0 --directory DIR --coordinators HOST[,HOST]... [--workers N] [--memory SIZE]
-         [--bucket NAME] [--this-host NAME] HOST...
+         [--bucket NAME] [--this-host NAME] [--store-tls on|off] HOST...
 Set RANGESORT_SECRET_FILE, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, alike on all hosts."
 
 declare -A options=([--directory]='' [--coordinators]='' [--workers]=8 [--memory]=256MiB
-  [--bucket]=rangesort [--this-host]=$HOSTNAME)
+  [--bucket]=rangesort [--this-host]=$HOSTNAME [--store-tls]=on)
 while (($# > 1)) && [[ -n ${options[$1]+known} ]]; do
   options[$1]=$2
   shift 2
@@ -17,12 +17,54 @@ done
 directory=${options[--directory]}
 coordinators=${options[--coordinators]}
 if [[ $# == 0 || " $*" == *" -"* || -z $directory || -z $coordinators ||
+  ! ${options[--store-tls]} =~ ^(on|off)$ ||
   -z ${RANGESORT_SECRET_FILE:-} || -z ${AWS_ACCESS_KEY_ID:-} || -z ${AWS_SECRET_ACCESS_KEY:-} ]]; then
   echo "$usage" >&2
   exit 2
 fi
-export AWS_ENDPOINT_URL=http://127.0.0.1:9000 AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
 mkdir -p "$directory"
+certificates=$(realpath "$directory")/certificates
+
+# Usage: derive_key LABEL. Prints an Ed25519 private key in DER, which the cluster secret determines:
+# the fixed PKCS #8 header and 32 bytes.
+derive_key() {
+  printf '\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20'
+  # Like rangesort, ignore how the secret's line ends.
+  { echo "rangesort store $1" && tr -d '\r\n' <"$RANGESORT_SECRET_FILE"; } | openssl sha256 -binary
+}
+
+# Usage: create_certificates HOST... All hosts derive the same authority, so they trust each other
+# without exchanging a file. A running store reloads its certificate, so that is replaced atomically.
+create_certificates() (
+  names=DNS:localhost,IP:127.0.0.1
+  for host; do
+    if [[ $host =~ ^[0-9.]+$|: ]]; then names+=,IP:${host//[][]/}; else names+=,DNS:$host; fi
+  done
+  mkdir -p "$certificates/CAs"
+  derive_key authority | openssl req -x509 -key /dev/stdin -keyform DER -days 3650 \
+    -subj '/CN=rangesort store authority' -addext keyUsage=critical,keyCertSign \
+    -out "$certificates/new.crt"
+  mv "$certificates/new.crt" "$certificates/CAs/authority.crt"
+  (umask 077 && derive_key server | openssl pkey -inform DER -out "$certificates/new.key")
+  mv "$certificates/new.key" "$certificates/private.key"
+  derive_key authority | openssl req -x509 -key "$certificates/private.key" -days 3650 \
+    -CA "$certificates/CAs/authority.crt" -CAkey /dev/stdin -subj '/CN=rangesort store' \
+    -addext basicConstraints=critical,CA:FALSE -addext "subjectAltName=$names" \
+    -out "$certificates/new.crt"
+  mv "$certificates/new.crt" "$certificates/public.crt"
+)
+
+if [[ ${options[--store-tls]} == on ]]; then
+  create_certificates "$@"
+  scheme=https
+  export AWS_CA_BUNDLE=$certificates/CAs/authority.crt CURL_CA_BUNDLE=$certificates/CAs/authority.crt
+else
+  # For benchmarks on a trusted network: the store then spends no CPU time on encryption, but
+  # records pass between hosts in clear text (journal/store-trust.md).
+  rm -rf "$certificates"
+  scheme=http
+fi
+export AWS_ENDPOINT_URL=$scheme://127.0.0.1:9000 AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
 
 # Usage: start_service NAME COMMAND... Does nothing if the service is running.
 start_service() {
@@ -41,11 +83,12 @@ create_bucket() {
 }
 
 endpoints=()
-for host; do endpoints+=("http://$host:9000$(realpath "$directory")/store"); done
+for host; do endpoints+=("$scheme://$host:9000$(realpath "$directory")/store"); done
 # MINIO_CI_CD permits a directory on the root file system. --no-compat omits an MD5 of each upload.
 MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_CI_CD=on \
   MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CALLHOME_ENABLE=off \
-  start_service store minio --no-compat server --address :9000 "${endpoints[@]}"
+  start_service store minio --no-compat server --address :9000 --certs-dir "$certificates" \
+  "${endpoints[@]}"
 until create_bucket; do
   if ((SECONDS > 300)); then
     echo "the store is not ready after $SECONDS s: see $directory/store.log" >&2
@@ -64,3 +107,4 @@ if [[ ${options[--workers]} != 0 ]]; then
     --coordinator "${coordinators//,/:7400,}:7400" --workers "${options[--workers]}" \
     --memory "${options[--memory]}" --first-worker-port 7401
 fi
+echo "export AWS_ENDPOINT_URL=$AWS_ENDPOINT_URL${AWS_CA_BUNDLE:+ AWS_CA_BUNDLE=$(printf %q "$AWS_CA_BUNDLE")}"
