@@ -1,13 +1,15 @@
 #include "coordinator/output_operation.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
-#include <map>
 #include <optional>
-#include <string_view>
 #include <vector>
 
+#include "base/file_version.h"
 #include "output/manifest.h"
 #include "output/publication.h"
+#include "proto/persistent_state.h"
 #include "storage/url.h"
 
 namespace rangesort::coordinator {
@@ -39,34 +41,44 @@ scheduler::OutputResult confirm_manifest(storage::Storage& storage, const proto:
   return {.manifest = scheduler::OutputResult::Manifest::kPublished};
 }
 
-Result<std::vector<uint32_t>> find_missing_ranges(storage::Storage& storage,
+bool is_intact(const proto::JobRecord& job, const proto::RangeFile& accepted,
+               const storage::FileInfo& file) {
+  // A publication links the file, which updates its change time.
+  const std::string version =
+      job.has_commit_decided() ? remove_change_time(accepted.version()) : accepted.version();
+  return file.size_bytes == accepted.record_count() * job.request().record_size() &&
+         is_same_version(version, file.version);
+}
+
+// Returns kAlreadyExists if the output holds other data.
+Result<std::vector<uint32_t>> find_damaged_ranges(storage::Storage& storage,
                                                   const proto::JobRecord& job) {
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
-                      storage.list_files(job.staging_url()));
-  std::map<std::string_view, uint64_t> size_by_url;
-  for (const storage::FileInfo& file : files) size_by_url[file.url] = file.size_bytes;
-  std::vector<uint32_t> missing_indexes;
+                      storage.list_staged_files(job.request().output_url(), job.staging_url()));
+  std::vector<uint32_t> damaged_indexes;
   for (const auto& [range_index, accepted] : job.accepted_files()) {
-    const uint64_t expected_bytes = accepted.record_count() * job.request().record_size();
-    const auto listed = size_by_url.find(accepted.url());
-    if (listed != size_by_url.end() && listed->second == expected_bytes) continue;
+    const auto listed =
+        std::ranges::lower_bound(files, accepted.url(), {}, &storage::FileInfo::url);
+    if (listed != files.end() && listed->url == accepted.url() &&
+        is_intact(job, accepted, *listed)) {
+      continue;
+    }
     // A network file system may have served the listing from its cache.
     const Result<storage::FileInfo> file = storage.get_file_info(accepted.url());
     if (!file.ok() && !absl::IsNotFound(file.status())) return file.status();
-    if (!file.ok() || file->size_bytes != expected_bytes) missing_indexes.push_back(range_index);
+    if (!file.ok() || !is_intact(job, accepted, *file)) damaged_indexes.push_back(range_index);
   }
-  std::ranges::sort(missing_indexes);
-  return missing_indexes;
+  std::ranges::sort(damaged_indexes);
+  return damaged_indexes;
 }
 
 scheduler::OutputResult check_output(storage::Storage& storage, const proto::JobRecord& job) {
-  Status status = storage.check_output_unused(job.request().output_url());
-  if (absl::IsAlreadyExists(status))
+  Result<std::vector<uint32_t>> damaged_indexes = find_damaged_ranges(storage, job);
+  if (absl::IsAlreadyExists(damaged_indexes.status())) {
     return {.manifest = scheduler::OutputResult::Manifest::kForeign};
-  if (!status.ok()) return {.status = std::move(status)};
-  Result<std::vector<uint32_t>> missing_indexes = find_missing_ranges(storage, job);
-  if (!missing_indexes.ok()) return {.status = missing_indexes.status()};
-  return {.missing_range_indexes = *std::move(missing_indexes)};
+  }
+  if (!damaged_indexes.ok()) return {.status = damaged_indexes.status()};
+  return {.missing_range_indexes = *std::move(damaged_indexes)};
 }
 
 bool is_publishable(const scheduler::OutputResult& check) {
@@ -102,24 +114,33 @@ scheduler::OutputResult publish_output(storage::Storage& storage, const proto::J
   return result;
 }
 
+// The commit record decides what stays, because a user may have moved or replaced the manifest. A
+// manifest can only retain more: a log that was lost or restored from a backup lacks the record.
 scheduler::OutputResult delete_unlisted_files(storage::Storage& storage,
                                               const proto::JobRecord& job,
                                               const std::optional<output::Manifest>& manifest) {
-  // Published objects stay in their staging directory, and a user may be moving the output.
-  if (!manifest && job.state() == proto::SUCCEEDED &&
-      storage::is_below_url(job.staging_url(), job.request().output_url()))
-    return {};
   scheduler::OutputResult result;
-  std::vector<std::string> retained_urls;
+  if (manifest) result = confirm_manifest(storage, job, *manifest);
+  if (!result.status.ok()) return result;
+  absl::flat_hash_set<uint64_t> retained_hashes(job.committed_url_hashes().begin(),
+                                                job.committed_url_hashes().end());
+  const bool is_committed =
+      !retained_hashes.empty() || result.manifest == scheduler::OutputResult::Manifest::kPublished;
+  // Nothing tells the published files from the others.
+  if (!is_committed && job.state() == proto::SUCCEEDED && proto::is_published_in_place(job)) {
+    return result;
+  }
   if (manifest) {
-    result = confirm_manifest(storage, job, *manifest);
-    const std::string& output_url = job.request().output_url();
-    retained_urls.push_back(storage::join_url(output_url, manifest->input_list_path));
     for (const output::ManifestRange& range : manifest->ranges) {
-      retained_urls.push_back(storage::join_url(output_url, range.path));
+      retained_hashes.insert(
+          proto::hash_committed_url(storage::join_url(job.request().output_url(), range.path)));
     }
   }
-  if (result.status.ok()) result.status = storage.delete_staging(job.staging_url(), retained_urls);
+  const bool retains_metadata = is_committed && proto::is_published_in_place(job);
+  result.status = storage.delete_staging(job.staging_url(), [&](const std::string& url) {
+    return retained_hashes.contains(proto::hash_committed_url(url)) ||
+           (retains_metadata && storage::get_base_name(url).starts_with('_'));
+  });
   return result;
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "proto/persistent_state.h"
 #include "storage/memory_storage.h"
 
 namespace rangesort::coordinator {
@@ -36,6 +37,7 @@ class OutputOperationTest : public testing::Test {
       file.set_first_key(record);
       file.set_last_key(record);
       storage_.put_file(file.url(), record);
+      file.set_version(storage_.get_file_info(file.url()).value().version);
     }
     return job;
   }
@@ -73,6 +75,14 @@ TEST_F(OutputOperationTest, ReportsAbsentAndTruncatedFiles) {
   const scheduler::OutputResult result = run_operation(Kind::kPublish, job_);
   EXPECT_EQ(result.status, Status());
   EXPECT_EQ(result.missing_range_indexes, (std::vector<uint32_t>{0, 1}));
+  EXPECT_FALSE(list_urls().contains(kManifestUrl));
+}
+
+TEST_F(OutputOperationTest, ReportsFileThatWasOverwrittenAtEqualSize) {
+  storage_.put_file(job_.accepted_files().at(1).url(), "KEY1");
+  for (const Kind kind : {Kind::kCheck, Kind::kPublish}) {
+    EXPECT_EQ(run_operation(kind, job_).missing_range_indexes, std::vector<uint32_t>{1});
+  }
   EXPECT_FALSE(list_urls().contains(kManifestUrl));
 }
 
@@ -133,6 +143,27 @@ TEST_F(OutputOperationTest, CleanupKeepsPublishedFilesAfterManifestIsMoved) {
   job.set_state(proto::SUCCEEDED);
   EXPECT_EQ(run_operation(Kind::kCleanUp, job).status, Status());
   EXPECT_EQ(list_urls(), expected_urls);
+}
+
+TEST_F(OutputOperationTest, CleanupKeepsCommittedFilesAfterAnotherJobTakesTheOutput) {
+  ASSERT_EQ(run_operation(Kind::kPublish, job_).manifest, ManifestState::kPublished);
+  ASSERT_TRUE(storage_.delete_file(kManifestUrl).ok());
+  ASSERT_EQ(run_operation(Kind::kPublish, stage_job("b2")).manifest, ManifestState::kPublished);
+  const std::set<std::string> expected_urls = list_urls();
+  proto::JobRecord job = job_;
+  job.set_state(proto::SUCCEEDED);
+  EXPECT_EQ(run_operation(Kind::kCleanUp, job).status, Status());
+  EXPECT_EQ(list_urls(), expected_urls);
+
+  for (const auto& [index, file] : job_.accepted_files()) {
+    job.add_committed_url_hashes(proto::hash_committed_url(file.url()));
+  }
+  for (const proto::JobState state : {proto::SUCCEEDED, proto::CANCELLED}) {
+    job.set_state(state);
+    storage_.put_file(job.staging_url() + "/stale-attempt", "key0");
+    EXPECT_EQ(run_operation(Kind::kCleanUp, job).status, Status());
+    EXPECT_EQ(list_urls(), expected_urls);
+  }
 }
 
 TEST_F(OutputOperationTest, CleanupDeletesNothingIfManifestIsUnreadable) {

@@ -49,7 +49,7 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
                                file.first_key(), file.last_key(), continues_previous});
     manifest.record_count += file.record_count();
     manifest.checksum += file.checksum();
-    publication.data_files.push_back({file.url(), path});
+    publication.data_files.push_back({file.url(), path, file.version()});
   }
   RS_RETURN_IF_ERROR(validate_manifest(manifest));
   uint64_t input_bytes = 0;

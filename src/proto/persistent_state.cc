@@ -1,6 +1,9 @@
 #include "proto/persistent_state.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <utility>
 
 namespace rangesort::proto {
 namespace {
@@ -12,6 +15,7 @@ void compact_released_job(JobRecord& job) {
   job.mutable_maps()->set_completed(job.maps().completed() + job.runs_size());
   job.mutable_reduces()->set_completed(job.reduces().completed() + job.accepted_files_size());
   job.clear_inputs();
+  job.clear_resubmitted_versions();
   job.clear_provenance();
   job.clear_ranges();
   job.clear_runs();
@@ -24,6 +28,17 @@ void compact_released_job(JobRecord& job) {
   job = JobRecord(job);  // Cleared fields keep their memory; a copy does not.
 }
 
+void discard_plan(JobRecord& job) {
+  if (job.has_partitioning()) job.add_discarded_plan_hashes(job.partitioning().plan_hash());
+  job.clear_plan();
+  job.clear_partitioning();
+  job.clear_ranges();
+  job.clear_runs();
+  job.clear_accepted_files();
+  job.clear_shuffle_bytes();
+  job.clear_has_unverified_version();
+}
+
 void apply_job_update(const LogRecord& record, PersistentState& state) {
   const JobRecord& update = record.job();
   auto& jobs = *state.mutable_jobs();
@@ -34,7 +49,18 @@ void apply_job_update(const LogRecord& record, PersistentState& state) {
     job = jobs.Add();
   }
   if (update.has_error()) job->clear_error();
-  if (record.replaces_late_files()) job->clear_late_files();
+  if (record.replaces_late_files()) {
+    job->clear_late_files();
+    job->clear_changed_files();
+  }
+  if (record.clears_committed_urls()) job->clear_committed_url_hashes();
+  if (record.discards_plan()) discard_plan(*job);
+  for (const auto& [file_index, version] : record.pinned_versions()) {
+    job->mutable_resubmitted_versions()->erase(file_index);
+    if (std::cmp_less(file_index, job->inputs_size())) {
+      job->mutable_inputs(static_cast<int>(file_index))->set_version(version);
+    }
+  }
   job->MergeFrom(update);
   for (const uint32_t index : record.revoked_range_indexes()) {
     job->mutable_accepted_files()->erase(index);
@@ -61,6 +87,12 @@ const JobRecord* find_job(const PersistentState& state, std::string_view job_id)
                                   [&](const auto& job) { return job.job_id() == job_id; });
   return match == state.jobs().rend() ? nullptr : &*match;
 }
+
+bool is_published_in_place(const JobRecord& job) {
+  return job.staging_url().starts_with(job.request().output_url() + '/');
+}
+
+uint64_t hash_committed_url(std::string_view url) { return XXH3_64bits(url.data(), url.size()); }
 
 Phase get_phase(const JobRecord& job) {
   if (job.released()) return DONE;

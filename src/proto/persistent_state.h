@@ -15,6 +15,14 @@ const JobRecord* find_job(const PersistentState& state, std::string_view job_id)
 
 inline bool is_unfinished(JobState state) { return state == QUEUED || state == RUNNING; }
 
+// Whether the job's published files stay in its staging directory, as on S3.
+bool is_published_in_place(const JobRecord& job);
+
+// Returns the element of JobRecord.committed_url_hashes for `url`. A job keeps that list for as
+// long as its history, for which the URLs would be too large. A collision only retains another
+// file.
+uint64_t hash_committed_url(std::string_view url);
+
 Phase get_phase(const JobRecord& job);
 
 }  // namespace rangesort::proto

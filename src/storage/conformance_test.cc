@@ -69,6 +69,7 @@ class StorageTest : public testing::TestWithParam<std::string> {
     const std::unique_ptr<PendingFile> file = start_file(url, content.size(), buffer_bytes);
     EXPECT_EQ(append_content(*file, content), Status());
     EXPECT_EQ(file->finish(), Status());
+    EXPECT_EQ(file->get_version(), storage_->get_file_info(url).value().version);
     return storage_->get_file_info(url).value();
   }
 
@@ -229,9 +230,11 @@ TEST_P(StorageTest, PublishesOnceAndDeletesOnlyUnlistedFiles) {
   EXPECT_EQ(storage_->publish(winner).code(), StatusCode::kAlreadyExists);
   EXPECT_EQ(storage_->publish(loser).code(), StatusCode::kAlreadyExists);
   EXPECT_EQ(storage_->check_output_unused(winner.output_url).code(), StatusCode::kAlreadyExists);
-  EXPECT_EQ(storage_->delete_staging(winner.staging_url, {data_file.staged_url}), Status());
-  EXPECT_EQ(storage_->delete_staging(loser.staging_url, {}), Status());
-  EXPECT_EQ(storage_->delete_staging(winner.output_url, {}).code(), StatusCode::kInvalidArgument);
+  const auto is_retained = [&](const std::string& url) { return url == data_file.staged_url; };
+  EXPECT_EQ(storage_->delete_staging(winner.staging_url, is_retained), Status());
+  EXPECT_EQ(storage_->delete_staging(loser.staging_url, is_retained), Status());
+  EXPECT_EQ(storage_->delete_staging(winner.output_url, is_retained).code(),
+            StatusCode::kInvalidArgument);
   EXPECT_EQ(list_paths(winner.staging_url), Paths{"staged"});
   EXPECT_EQ(list_paths(loser.staging_url), Paths());
   EXPECT_EQ(read_file(get_url("output/_manifest.json")), "first");
@@ -243,6 +246,15 @@ TEST_P(StorageTest, DoesNotPublishAbsentFile) {
   ASSERT_EQ(storage_->delete_file(request.data_files[0].staged_url), Status());
   EXPECT_EQ(storage_->publish(request).code(), StatusCode::kNotFound);
   EXPECT_EQ(list_paths(request.output_url), Paths());
+}
+
+TEST_P(StorageTest, DoesNotPublishReplacedFile) {
+  PublishRequest request = stage_output("job");
+  PublishRequest::DataFile& file = request.data_files[0];
+  file.version = storage_->get_file_info(file.staged_url).value().version;
+  write_file(file.staged_url, "JOB");
+  EXPECT_EQ(storage_->publish(request).code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(storage_->check_output_unused(request.output_url), Status());
 }
 
 TEST_P(StorageTest, RefusesFileAsOutput) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/aligned_buffer.h"
+#include "base/file_version.h"
 #include "base/parallel.h"
 
 namespace rangesort::storage {
@@ -32,7 +33,8 @@ proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes,
 
 Result<proto::InputFile> pin_file(const std::string& url) {
   RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(url));
-  RS_ASSIGN_OR_RETURN(const FileInfo file, storage->get_file_info(url));
+  RS_ASSIGN_OR_RETURN(FileInfo file, storage->get_file_info(url));
+  file.version = remove_change_time(file.version);
   return make_input_file(file);
 }
 

@@ -19,7 +19,8 @@ proto::InputFile make_input_file(const FileInfo& file);
 
 proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes, uint64_t size_bytes);
 
-// Storage::get_file_info on the back end of `url`.
+// Storage::get_file_info on the back end of `url`, for a reader that verifies the content: the
+// version lacks the change time, so that a chmod or a hard link does not interrupt it.
 Result<proto::InputFile> pin_file(const std::string& url);
 
 // Storage::read_range on the back end of `file`.

@@ -29,9 +29,12 @@ class MemoryStorage::MemoryPendingFile final : public BufferedPendingFile {
     RS_RETURN_IF_ERROR(check_written_size(url_, content_.size(), size_bytes_));
     return storage_.run_operation(Operation::kWrite, url_, [&] {
       storage_.files_[url_] = storage_.make_file(std::move(content_));
+      version_ = make_file_info(url_, storage_.files_[url_]).version;
       return Status();
     });
   }
+
+  std::string get_version() const override { return version_; }
 
  private:
   MemoryStorage& storage_;
@@ -39,6 +42,7 @@ class MemoryStorage::MemoryPendingFile final : public BufferedPendingFile {
   uint64_t size_bytes_;
   std::span<std::byte> buffer_;
   std::string content_;
+  std::string version_;
 };
 
 MemoryStorage::Files MemoryStorage::get_files() const {

@@ -1,6 +1,6 @@
 #include "storage/object_storage.h"
 
-#include <set>
+#include <algorithm>
 
 #include "base/fault_injection.h"
 #include "storage/storage_errors.h"
@@ -30,18 +30,40 @@ std::string ObjectStorage::get_published_path(const std::string& output_url,
 }
 
 Status ObjectStorage::check_output_unused(const std::string& output_url) {
+  return list_staged_files(output_url, join_url(output_url, kDataDirectoryName)).status();
+}
+
+Result<std::vector<FileInfo>> ObjectStorage::list_staged_files(const std::string& output_url,
+                                                               const std::string& staging_url) {
   Status status = get_file_info(output_url).status();
   if (status.ok()) {
     return make_storage_error(StatusCode::kInvalidArgument, output_url,
                               "the output exists and is not a directory");
   }
   if (!absl::IsNotFound(status)) return status;
-  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, list_files(output_url));
+  RS_ASSIGN_OR_RETURN(std::vector<FileInfo> files, list_files(output_url));
   const std::string data_url = join_url(output_url, kDataDirectoryName);
   for (const FileInfo& file : files) {
     if (is_below_url(file.url, data_url)) continue;
     return make_storage_error(StatusCode::kAlreadyExists, output_url,
                               "the output is not empty: it contains url={}", file.url);
+  }
+  std::erase_if(files, [&](const FileInfo& file) { return !is_below_url(file.url, staging_url); });
+  return files;
+}
+
+Status ObjectStorage::check_publishable(const PublishRequest& request) {
+  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files,
+                      list_staged_files(request.output_url, request.staging_url));
+  for (const PublishRequest::DataFile& file : request.data_files) {
+    const auto listed = std::ranges::lower_bound(files, file.staged_url, {}, &FileInfo::url);
+    if (listed != files.end() && listed->url == file.staged_url &&
+        check_staged_version(file, *listed).ok()) {
+      continue;
+    }
+    // Some stores list another ETag for an encrypted object than they return for it.
+    RS_ASSIGN_OR_RETURN(const FileInfo current, get_file_info(file.staged_url));
+    RS_RETURN_IF_ERROR(check_staged_version(file, current));
   }
   return {};
 }
@@ -49,17 +71,11 @@ Status ObjectStorage::check_output_unused(const std::string& output_url) {
 Status ObjectStorage::publish(const PublishRequest& request) {
   RS_RETURN_IF_ERROR(inject_fault("publish.start", request.output_url));
   // Before any write: a stale publisher must not add files to a finished output.
+  if (!request.listing_expiry_time ||
+      std::chrono::steady_clock::now() > *request.listing_expiry_time) {
+    RS_RETURN_IF_ERROR(check_publishable(request));
+  }
   const std::string manifest_url = join_url(request.output_url, request.manifest.published_path);
-  RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, list_files(request.output_url));
-  std::set<std::string_view> present_urls;
-  for (const FileInfo& file : files) present_urls.insert(file.url);
-  if (present_urls.contains(manifest_url)) {
-    return make_storage_error(StatusCode::kAlreadyExists, manifest_url, "already exists");
-  }
-  for (const PublishRequest::DataFile& file : request.data_files) {
-    if (present_urls.contains(file.staged_url)) continue;
-    return make_storage_error(StatusCode::kNotFound, file.staged_url, "staged file is absent");
-  }
   RS_RETURN_IF_ERROR(inject_fault("publish.metadata", request.output_url));
   const auto ensure_file = [&](const std::string& path, const std::string& content) {
     Status status = create_if_absent(join_url(request.output_url, path), content);
@@ -81,16 +97,15 @@ Status ObjectStorage::publish(const PublishRequest& request) {
 Status ObjectStorage::sync_output(const std::string& /*output_url*/) { return {}; }
 
 Status ObjectStorage::delete_staging(const std::string& staging_url,
-                                     const std::vector<std::string>& retained_urls) {
+                                     const UrlPredicate& is_retained) {
   if (!is_staging_url(staging_url)) {
     return make_storage_error(StatusCode::kInvalidArgument, staging_url, "not a staging directory");
   }
   RS_RETURN_IF_ERROR(inject_fault("cleanup.delete", staging_url));
   RS_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, list_files(staging_url));
-  const std::set<std::string_view> retained(retained_urls.begin(), retained_urls.end());
   std::vector<std::string> urls;
   for (const FileInfo& file : files) {
-    if (!retained.contains(file.url)) urls.push_back(file.url);
+    if (!is_retained(file.url)) urls.push_back(file.url);
   }
   return delete_staged_files(urls);
 }

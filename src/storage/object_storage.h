@@ -12,16 +12,20 @@ class ObjectStorage : public Storage {
   std::string get_published_path(const std::string& output_url, const std::string& staged_url,
                                  const std::string& preferred_name) override;
   Status check_output_unused(const std::string& output_url) override;
+  Result<std::vector<FileInfo>> list_staged_files(const std::string& output_url,
+                                                  const std::string& staging_url) override;
   Status publish(const PublishRequest& request) override;
   Status sync_output(const std::string& output_url) override;
-  Status delete_staging(const std::string& staging_url,
-                        const std::vector<std::string>& retained_urls) override;
+  Status delete_staging(const std::string& staging_url, const UrlPredicate& is_retained) override;
 
  protected:
   static bool is_staging_url(const std::string& url);
 
   // Deletes staged files, and the unfinished writes that they stand for.
   virtual Status delete_staged_files(const std::vector<std::string>& urls) = 0;
+
+ private:
+  Status check_publishable(const PublishRequest& request);
 };
 
 }  // namespace rangesort::storage

@@ -5,6 +5,7 @@
 #include <functional>
 #include <span>
 #include <stop_token>
+#include <string>
 
 #include "base/status.h"
 
@@ -30,6 +31,9 @@ class PendingFile {
 
   // Makes content and name durable.
   virtual Status finish() = 0;
+
+  // Returns FileInfo::version of the written file. Requires: finish() has succeeded.
+  virtual std::string get_version() const = 0;
 };
 
 // A PendingFile that has each segment produced once, directly into its own buffer.

@@ -8,12 +8,20 @@
 #include <memory>
 
 #include "base/file_io.h"
+#include "base/file_version.h"
 
 namespace rangesort::storage {
 
 FileInfo make_file_info(std::string path, const struct stat& attributes) {
   return {std::move(path), static_cast<uint64_t>(attributes.st_size),
-          fmt::format("{}.{:09}", attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec)};
+          fmt::format("{}.{:09}{}{}", attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec,
+                      kVersionSeparator, attributes.st_ino)};
+}
+
+Result<FileInfo> read_file_info(const std::string& path) {
+  struct stat attributes {};
+  if (::stat(path.c_str(), &attributes) != 0) return make_errno_error(errno, "stat", path);
+  return make_file_info(path, attributes);
 }
 
 Result<std::vector<std::string>> read_directory(const std::string& path) {

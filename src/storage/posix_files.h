@@ -14,6 +14,9 @@ namespace rangesort::storage {
 
 FileInfo make_file_info(std::string path, const struct stat& attributes);
 
+// Calls stat(2).
+Result<FileInfo> read_file_info(const std::string& path);
+
 // Returns the names in a directory, or none if it is absent or is not a directory.
 Result<std::vector<std::string>> read_directory(const std::string& path);
 

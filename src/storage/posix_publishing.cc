@@ -5,7 +5,6 @@
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
-#include <set>
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
@@ -102,7 +101,10 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
                       copy_directory_rules(request.output_url, assembly_path));
   for (const PublishRequest::DataFile& file : request.data_files) {
     RS_RETURN_IF_ERROR(inject_fault("publish.link", file.staged_url));
-    RS_RETURN_IF_ERROR(link_file(file.staged_url, join_url(assembly_path, file.published_path)));
+    const std::string path = join_url(assembly_path, file.published_path);
+    RS_RETURN_IF_ERROR(link_file(file.staged_url, path));
+    RS_ASSIGN_OR_RETURN(const FileInfo linked_file, read_file_info(path));
+    RS_RETURN_IF_ERROR(check_staged_version(file, linked_file));
   }
   RS_RETURN_IF_ERROR(inject_fault("publish.metadata", assembly_path));
   for (const PublishRequest::MetadataFile& file : request.metadata_files) {
@@ -120,9 +122,9 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
   return sync_directory(assembly_path);
 }
 
-// Deletes all but `retained_paths` without following links. Returns whether `path` is gone.
-Result<bool> delete_tree(const std::string& path, const std::set<std::string>& retained_paths) {
-  if (retained_paths.contains(path)) return false;
+// Deletes all but the retained paths without following links. Returns whether `path` is gone.
+Result<bool> delete_tree(const std::string& path, const UrlPredicate& is_retained) {
+  if (is_retained(path)) return false;
   if (::unlink(path.c_str()) == 0 || errno == ENOENT) return true;
   if (errno != EISDIR) return make_errno_error(errno, "unlink", path);
   // A stale attempt may add an entry until the directory is gone, but cannot create it again.
@@ -138,7 +140,7 @@ Result<bool> delete_tree(const std::string& path, const std::set<std::string>& r
         has_renamed_entry = true;
         continue;
       }
-      RS_ASSIGN_OR_RETURN(const bool is_deleted, delete_tree(entry_path, retained_paths));
+      RS_ASSIGN_OR_RETURN(const bool is_deleted, delete_tree(entry_path, is_retained));
       has_retained_entry |= !is_deleted;
     }
     if (has_renamed_entry) continue;
@@ -226,11 +228,11 @@ Status PosixStorage::sync_output(const std::string& output_url) {
 }
 
 Status PosixStorage::delete_staging(const std::string& staging_url,
-                                    const std::vector<std::string>& retained_urls) {
+                                    const UrlPredicate& is_retained) {
   if (!is_staging_directory(staging_url)) {
     return make_storage_error(StatusCode::kInvalidArgument, staging_url, "not a staging directory");
   }
-  return delete_tree(staging_url, {retained_urls.begin(), retained_urls.end()}).status();
+  return delete_tree(staging_url, is_retained).status();
 }
 
 }  // namespace rangesort::storage

@@ -76,15 +76,19 @@ class PosixPendingFile final : public BufferedPendingFile {
     if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
       return make_errno_error(errno, "rename", path_);
     }
+    RS_ASSIGN_OR_RETURN(finished_file_, read_file_info(path_));
     RS_RETURN_IF_ERROR(inject_fault("output.sync_directory", path_));
     return sync_directory(get_parent_url(path_));
   }
+
+  std::string get_version() const override { return finished_file_.version; }
 
  private:
   std::string path_;
   std::string temporary_path_;
   uint64_t size_bytes_;
   std::unique_ptr<FileWriter> writer_;
+  FileInfo finished_file_;
 };
 
 }  // namespace

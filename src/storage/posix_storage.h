@@ -23,8 +23,7 @@ class PosixStorage final : public Storage {
   Status check_output_unused(const std::string& output_url) override;
   Status publish(const PublishRequest& request) override;
   Status sync_output(const std::string& output_url) override;
-  Status delete_staging(const std::string& staging_url,
-                        const std::vector<std::string>& retained_urls) override;
+  Status delete_staging(const std::string& staging_url, const UrlPredicate& is_retained) override;
 };
 
 }  // namespace rangesort::storage

@@ -1,5 +1,7 @@
 #include "storage/s3_upload.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <sstream>
 
@@ -59,6 +61,8 @@ class Upload final : public BufferedPendingFile {
     return upload_id_.empty() ? Status() : complete_upload();
   }
 
+  std::string get_version() const override { return absl::StrReplaceAll(etag_, {{"\"", ""}}); }
+
  private:
   struct Part {
     std::string etag;
@@ -83,7 +87,8 @@ class Upload final : public BufferedPendingFile {
       request.query = {{"partNumber", std::to_string(parts_.size() + 1)}, {"uploadId", upload_id_}};
     }
     RS_ASSIGN_OR_RETURN(const S3Response response, client_.send_request(request));
-    parts_.push_back({response.http.get_header("etag"), body.get_checksum()});
+    etag_ = response.http.get_header("etag");
+    parts_.push_back({etag_, body.get_checksum()});
     buffered_bytes_ = 0;
     return {};
   }
@@ -114,13 +119,18 @@ class Upload final : public BufferedPendingFile {
         .url = url_,
         .query = {{"uploadId", upload_id_}},
         .result_element = "CompleteMultipartUploadResult"};
-    Status status = client_.send_request(request).status();
+    const Result<S3Response> response = client_.send_request(request);
+    Status status = response.status();
+    if (response.ok()) etag_ = response->get_field("ETag");
     // The upload is also absent if an attempt whose reply was lost completed it.
     if (absl::IsNotFound(status)) {
       const Result<S3Response> object =
           client_.send_request({.http = {.method = "HEAD"}, .url = url_});
       if (absl::IsUnavailable(object.status())) return object.status();
-      if (object.ok() && object->http.get_header(kUploadTokenHeader) == token_) status = {};
+      if (object.ok() && object->http.get_header(kUploadTokenHeader) == token_) {
+        etag_ = object->http.get_header("etag");
+        status = {};
+      }
     }
     if (status.ok()) upload_id_.clear();
     return status;
@@ -149,6 +159,7 @@ class Upload final : public BufferedPendingFile {
   uint64_t written_bytes_ = 0;
   size_t buffered_bytes_ = 0;
   std::vector<Part> parts_;
+  std::string etag_;  // Of the object, once it is finished.
   std::string token_ = generate_random_id();
   std::string upload_id_;   // Empty unless there is an upload to abort.
   std::string marker_url_;  // Empty unless there is a marker to delete.

@@ -40,6 +40,12 @@ Status Storage::list_keys(const KeyQuery& query,
   return make_storage_error(StatusCode::kUnimplemented, query.url_prefix, "not an object store");
 }
 
+Result<std::vector<FileInfo>> Storage::list_staged_files(const std::string& output_url,
+                                                         const std::string& staging_url) {
+  RS_RETURN_IF_ERROR(check_output_unused(output_url));
+  return list_files(staging_url);
+}
+
 Result<Storage*> get_storage(std::string_view url) {
   if (is_s3_url(url)) {
     Result<Storage*> storage = get_s3_storage();

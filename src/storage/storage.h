@@ -4,10 +4,12 @@
 // means that the outcome is unknown.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -21,7 +23,7 @@ namespace rangesort::storage {
 struct FileInfo {
   std::string url;
   uint64_t size_bytes = 0;
-  std::string version;  // Modification time on POSIX, ETag on S3.
+  std::string version;  // See base/file_version.h.
 };
 
 // Selects the keys of an object store that start with `url_prefix`, which may end within a name.
@@ -36,6 +38,7 @@ struct PublishRequest {
   struct DataFile {
     std::string staged_url;
     std::string published_path;  // From Storage::get_published_path.
+    std::string version;         // From PendingFile::get_version.
   };
   struct MetadataFile {
     std::string published_path;
@@ -54,7 +57,11 @@ struct PublishRequest {
   std::vector<MetadataFile> metadata_files;
   std::vector<GeneratedFile> generated_files;
   MetadataFile manifest;
+  // Until this time, S3 relies on the caller's listing of the data files and makes none of its own.
+  std::optional<std::chrono::steady_clock::time_point> listing_expiry_time;
 };
+
+using UrlPredicate = std::function<bool(const std::string& url)>;
 
 class Storage {
  public:
@@ -116,17 +123,22 @@ class Storage {
   // if publish cannot create it (a regular file or a mount point). Call it before any work.
   virtual Status check_output_unused(const std::string& output_url) = 0;
 
+  // Combines check_output_unused and list_files of `staging_url`. S3 needs one listing for both.
+  virtual Result<std::vector<FileInfo>> list_staged_files(const std::string& output_url,
+                                                          const std::string& staging_url);
+
   // Atomically and durably makes the output visible, and never replaces one. Returns
-  // kAlreadyExists if an output is there, possibly from an earlier call with the same request.
+  // kAlreadyExists if an output is there, possibly from an earlier call with the same request;
+  // kNotFound if a data file is absent; and kFailedPrecondition if one has another version.
   virtual Status publish(const PublishRequest& request) = 0;
 
   // Makes a visible output durable: its publisher may have crashed before doing so.
   virtual Status sync_output(const std::string& output_url) = 0;
 
-  // Deletes unfinished writes and all files below `staging_url` except `retained_urls`, and on
-  // POSIX the staging directories that this leaves empty.
+  // Deletes unfinished writes and all files below `staging_url` but the retained ones, and on POSIX
+  // the staging directories that this leaves empty.
   virtual Status delete_staging(const std::string& staging_url,
-                                const std::vector<std::string>& retained_urls) = 0;
+                                const UrlPredicate& is_retained) = 0;
 };
 
 // Returns the process-wide back end for `url`.

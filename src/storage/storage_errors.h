@@ -5,6 +5,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/file_version.h"
 #include "base/status.h"
 #include "storage/storage.h"
 
@@ -19,11 +20,20 @@ Status make_storage_error(StatusCode code, std::string_view url, fmt::format_str
 }
 
 inline Status check_pinned_version(const FileInfo& pinned, const FileInfo& current) {
-  if (pinned.size_bytes == current.size_bytes && pinned.version == current.version) return {};
+  if (pinned.size_bytes == current.size_bytes && is_same_version(pinned.version, current.version)) {
+    return {};
+  }
   return make_storage_error(
       StatusCode::kFailedPrecondition, pinned.url,
       "file changed: size_bytes={} version={}, expected size_bytes={} version={}",
       current.size_bytes, current.version, pinned.size_bytes, pinned.version);
+}
+
+inline Status check_staged_version(const PublishRequest::DataFile& file, const FileInfo& current) {
+  if (is_same_version(remove_change_time(file.version), current.version)) return {};
+  return make_storage_error(StatusCode::kFailedPrecondition, file.staged_url,
+                            "staged file changed: version={}, expected version={}", current.version,
+                            file.version);
 }
 
 inline Status check_read_bounds(const FileInfo& file, uint64_t offset, uint64_t length) {

@@ -122,6 +122,7 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   RS_RETURN_IF_ERROR(file->finish());
   *result.mutable_range_file() = merger.get_summary();
   result.mutable_range_file()->set_url(url);
+  result.mutable_range_file()->set_version(file->get_version());
   return inject_fault("reduce.done", url);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/file_version.h"
 #include "proto/persistent_state.h"
 #include "scheduler/jobs/job_registry.h"
 
@@ -29,7 +30,7 @@ std::string describe_input_change(const proto::JobRecord& job, const Submission&
     const auto current = current_files.find(file.url());
     if (current == current_files.end()) return fmt::format("path={} no longer exists", file.url());
     if (current->second->size_bytes() != file.size_bytes() ||
-        current->second->version() != file.version()) {
+        !is_same_version(file.version(), current->second->version())) {
       return fmt::format("path={} has a different size or version", file.url());
     }
   }

@@ -1,0 +1,26 @@
+// The version of a file is its ETag on S3, and MTIME:INODE:CTIME on POSIX, where a program can
+// restore the modification time but not the change time. The device number is left out, because it
+// differs between the hosts of a shared mount.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace rangesort {
+
+inline constexpr char kVersionSeparator = ':';
+
+// `pinned` may lack trailing components, which are then not compared: rangesort 1.0 stored only the
+// modification time of an input file, and no version of a range file.
+inline bool is_same_version(std::string_view pinned, std::string_view current) {
+  return current.starts_with(pinned) && (pinned.empty() || current.size() == pinned.size() ||
+                                         current[pinned.size()] == kVersionSeparator);
+}
+
+// Returns a version that stays valid after link, unlink, rename and chmod.
+inline std::string remove_change_time(std::string_view version) {
+  const size_t inode_offset = version.find(kVersionSeparator) + 1;
+  return std::string(version.substr(0, version.find(kVersionSeparator, inode_offset)));
+}
+
+}  // namespace rangesort
