@@ -14,9 +14,10 @@ import time
 from pathlib import Path
 
 from dataset import Run, generate_dataset
+from figures import Figures, print_table
 from machine import prepare_cache, run_command
 from peers import measure_floor
-from run import BUILD_DIRECTORY, Figures, print_table
+from run import BUILD_DIRECTORY
 from workloads import GB, WORKLOADS, Workload, parse_size
 
 LOOKUP_COUNT = 20

@@ -11,7 +11,6 @@ import dataclasses
 import functools
 import json
 import signal
-import statistics
 import sys
 import tempfile
 from collections.abc import Callable
@@ -19,13 +18,13 @@ from pathlib import Path
 
 import peers
 from dataset import Dataset, Run, generate_dataset, verify_output
+from figures import Figures, print_table
 from local_cluster import PHASES, measure_rangesort
 from machine import build_tool, limit_cores, limit_memory, prepare_cache
 from workloads import GB, TEXT_DISTRIBUTION, WORKLOADS, Fault, Workload, parse_fault, parse_size
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
 FLOOR_MODES = ("buffered", "direct", "mixed")
-Figures = dict[str, float]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -162,25 +161,6 @@ class Benchmark:
 
 def format_fault(fault: Fault) -> str:
     return ":".join(str(value) for value in dataclasses.astuple(fault))
-
-
-def format_cell(runs: list[Figures], figure: str) -> str:
-    values = [figures[figure] for figures in runs if figure in figures]
-    if not values:
-        return ""
-    worst = min(values) if figure == "gb_per_second" else max(values)
-    precision = 0 if isinstance(worst, int) else 2
-    return f"{statistics.median(values):.{precision}f} ({worst:.{precision}f})"
-
-
-def print_table(results: dict[str, list[Figures]]) -> None:
-    figure_names = dict.fromkeys(name for runs in results.values() for name in runs[0])
-    rows = [["median (worst)", *results]]
-    rows += [[name, *(format_cell(runs, name) for runs in results.values())]
-             for name in figure_names]
-    widths = [max(map(len, column)) for column in zip(*rows)]
-    for row in rows:
-        print("  ".join(cell.ljust(width) for cell, width in zip(row, widths)).rstrip())
 
 
 def main() -> None:

@@ -122,13 +122,6 @@ void measure_exchange(const Options& options) {
   });
 }
 
-void delete_objects(const Options& options, storage::Storage& storage) {
-  const std::vector<storage::FileInfo> files = storage.list_files(options.url).value();
-  check_status(run_in_parallel(files.size(), 64, [&](size_t index, size_t) {
-    return storage.delete_file(files[index].url);
-  }));
-}
-
 }  // namespace
 }  // namespace rangesort
 
@@ -137,9 +130,9 @@ int main(int argc, char** argv) try {
   ::setenv("AWS_EC2_METADATA_DISABLED", "true", /*overwrite=*/1);
   Options options;
   CLI::App app("Measures this host's throughput to the store and to all other hosts");
-  app.add_option("action", options.action, "get reads what put wrote; delete removes all of --url")
+  app.add_option("action", options.action, "get reads what put wrote")
       ->required()
-      ->check(CLI::IsMember({"put", "get", "exchange", "delete"}));
+      ->check(CLI::IsMember({"put", "get", "exchange"}));
   app.add_option("hosts", options.hosts, "For exchange: all hosts, this one included");
   app.add_option("--url", options.url);
   app.add_option("--host-index", options.host_index);
@@ -150,8 +143,6 @@ int main(int argc, char** argv) try {
   if (options.action == "exchange") measure_exchange(options);
   if (options.action == "put") measure_put(options, *storage::get_storage(options.url).value());
   if (options.action == "get") measure_get(options, *storage::get_storage(options.url).value());
-  if (options.action == "delete")
-    delete_objects(options, *storage::get_storage(options.url).value());
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

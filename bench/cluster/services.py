@@ -1,0 +1,93 @@
+"""One build's coordinator and workers, which exist for one job, and its client commands."""
+
+import argparse
+import contextlib
+import json
+import shutil
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from cluster.host_group import HostGroup
+from cluster.store import Store
+from cluster.worker_cgroups import WorkerCgroups
+from machine import start_process
+
+COORDINATOR_PORT = 7400
+JOIN_TIMEOUT_SECONDS = 120
+# Holds the coordinator's state and the output, both of which are deleted after each job.
+TEMPORARY_PREFIX = "temporary"
+
+
+class Services(contextlib.ExitStack):
+    """A context manager that all hosts enter together. Logs stay in `log_directory`."""
+
+    def __init__(self, options: argparse.Namespace, group: HostGroup, store: Store, binary: Path,
+                 log_directory: Path) -> None:
+        super().__init__()
+        self._options = options
+        self._group = group
+        self._store = store
+        self._binary = binary
+        self._log_directory = log_directory
+        self._address = f"{group.hosts[0]}:{COORDINATOR_PORT}"
+        self.has_workers = group.index >= len(group.hosts) - options.worker_hosts
+        # MinIO caches listings, so a deleted prefix is not used again.
+        self.temporary_url = store.get_url(f"{TEMPORARY_PREFIX}/{time.time_ns()}")
+        self.supervisor_id = 0
+
+    def __enter__(self) -> "Services":
+        self._store.delete_prefix(TEMPORARY_PREFIX)
+        with contextlib.ExitStack() as stack:
+            self._start_processes(stack)
+            self.push(stack.pop_all())
+        return self
+
+    def call_client(self, command: str, *arguments: object) -> Any:
+        """Returns the command's JSON object. Raises RuntimeError unless it succeeds."""
+        result = subprocess.run(
+            [self._binary, command, "--json", "--coordinator", self._address, *map(str, arguments)],
+            capture_output=True, text=True)
+        if result.returncode != 0:
+            raise RuntimeError(f"{command} exited with status {result.returncode}: "
+                               f"{result.stdout[:600]}\n{result.stderr[-900:]}")
+        return json.loads(result.stdout)
+
+    def _start_processes(self, stack: contextlib.ExitStack) -> None:
+        options = self._options
+        self._log_directory.mkdir(parents=True, exist_ok=True)
+        scratch_directory = options.directory / "scratch"
+        stack.callback(shutil.rmtree, scratch_directory, ignore_errors=True)
+        # Charges the program's pages to this process, so that they do not count as scratch reads.
+        self._binary.read_bytes()
+        if self._group.index == 0:
+            stack.enter_context(start_process(
+                [self._binary, "coordinator", "--listen", f"0.0.0.0:{COORDINATOR_PORT}",
+                 "--state", f"{self.temporary_url}/state"],
+                self._log_directory / "coordinator.log"))
+            self.call_client("status", "--connect-timeout", f"{JOIN_TIMEOUT_SECONDS}s")
+        self._group.wait_for_all()
+        self.cgroups = stack.enter_context(WorkerCgroups(options.directory, options.scratch_reads))
+        if self.has_workers:
+            self.supervisor_id = stack.enter_context(start_process(
+                [self._binary, "cluster", "--directory", self._log_directory,
+                 "--scratch", scratch_directory, "--coordinator", self._address,
+                 "--workers", options.workers, "--memory", options.memory,
+                 *(["--threads", options.threads] if options.threads else []),
+                 "--first-worker-port", COORDINATOR_PORT + 1],
+                self._log_directory / "supervisor.log", stdout=subprocess.DEVNULL,
+                preexec_fn=self.cgroups.add_current_process)).pid
+        worker_count = options.workers * sum(self._group.gather_values(self.has_workers))
+        if self._group.index == 0:
+            self._wait_for_workers(worker_count)
+        self._group.wait_for_all()
+
+    def _wait_for_workers(self, expected_count: int) -> None:
+        deadline_seconds = time.monotonic() + JOIN_TIMEOUT_SECONDS
+        while (count := sum(worker["state"] == "alive"
+                            for worker in self.call_client("workers")["workers"])) < expected_count:
+            if time.monotonic() > deadline_seconds:
+                raise RuntimeError(f"{count} of {expected_count} workers joined: see "
+                                   f"{self._log_directory} on the other hosts")
+            time.sleep(0.2)

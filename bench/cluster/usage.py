@@ -1,0 +1,98 @@
+"""Samples of one host's CPU, network and disk counters, and their increase in each phase."""
+
+import bisect
+import contextlib
+import fcntl
+import os
+import socket
+import struct
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from cluster.worker_cgroups import WorkerCgroups, find_disk
+
+Counters = dict[str, float]
+# Resolves phases of a second, for about 0.5% of a core.
+SAMPLE_INTERVAL_SECONDS = 0.2
+SECTOR_BYTES = 512
+SIOCGIFADDR = 0x8915
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+
+
+def find_interface(ip_address: str) -> str:
+    with socket.socket() as descriptor:
+        for _, name in socket.if_nameindex():
+            with contextlib.suppress(OSError):
+                request = fcntl.ioctl(descriptor, SIOCGIFADDR, struct.pack("40s", name.encode()))
+                if socket.inet_ntoa(request[20:24]) == ip_address:
+                    return name
+    raise RuntimeError(f"no network interface has ip_address={ip_address}")
+
+
+@contextlib.contextmanager
+def call_periodically(function: Callable[[], None]) -> Iterator[None]:
+    stop_event = threading.Event()
+
+    def call_until_stop() -> None:
+        while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+            function()
+
+    thread = threading.Thread(target=call_until_stop)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+class UsageRecorder:
+    """Times are in seconds since its creation."""
+
+    def __init__(self, cgroups: WorkerCgroups, store_process_id: int, directory: Path,
+                 ip_address: str) -> None:
+        self._cgroups = cgroups
+        self._store_stat_path = Path(f"/proc/{store_process_id}/stat")
+        self._disk_stat_path = find_disk(directory) / "stat"
+        self._interface = find_interface(ip_address)
+        self._start_seconds = time.monotonic()
+        self._samples: list[Counters] = []
+        self.add_sample()
+
+    def add_sample(self) -> None:
+        user, nice, system, idle, iowait, irq, softirq, steal = map(
+            int, Path("/proc/stat").read_text().split(maxsplit=9)[1:9])
+        busy_ticks = user + nice + system + irq + softirq + steal
+        store_ticks = sum(map(int, self._store_stat_path.read_text().split()[13:15]))
+        disk = self._disk_stat_path.read_text().split()
+        network = Path("/proc/net/dev").read_text().split(f" {self._interface}:")[1].split()
+        read_count, read_bytes = self._cgroups.read_disk_reads()
+        seconds = time.monotonic() - self._start_seconds
+        previous = self._samples[-1] if self._samples else {"seconds": 0, "cache_byte_seconds": 0}
+        self._samples.append({
+            "seconds": seconds,
+            "available_cpu_seconds": (busy_ticks + idle + iowait) / TICKS_PER_SECOND,
+            "busy_cpu_seconds": busy_ticks / TICKS_PER_SECOND,
+            "worker_cpu_seconds": self._cgroups.read_cpu_seconds(),
+            "store_cpu_seconds": store_ticks / TICKS_PER_SECOND,
+            "received_bytes": int(network[0]),
+            "sent_bytes": int(network[8]),
+            "disk_read_bytes": int(disk[2]) * SECTOR_BYTES,
+            "disk_written_bytes": int(disk[6]) * SECTOR_BYTES,
+            "scratch_read_count": read_count,
+            "scratch_read_bytes": read_bytes,
+            "cache_byte_seconds": previous["cache_byte_seconds"] + (
+                seconds - previous["seconds"]) * self._cgroups.read_page_cache_bytes()})
+
+    def compute_increase(self, start_seconds: float, end_seconds: float) -> Counters:
+        start, end = self._interpolate_sample(start_seconds), self._interpolate_sample(end_seconds)
+        return {name: round(end[name] - start[name], 3) for name in start}
+
+    def _interpolate_sample(self, seconds: float) -> Counters:
+        index = bisect.bisect(self._samples, seconds, 1, len(self._samples) - 1,
+                              key=lambda sample: sample["seconds"])
+        before, after = self._samples[index - 1:index + 1]
+        weight = (seconds - before["seconds"]) / (after["seconds"] - before["seconds"])
+        return {name: before[name] + weight * (after[name] - before[name]) for name in before}

@@ -1,0 +1,29 @@
+"""Tables of the figures that a benchmark measures."""
+
+import statistics
+
+Figures = dict[str, float]
+# Of all other figures, the largest value is the worst.
+MAXIMIZED_FIGURES = ("gb_per_second", "mean_scratch_read_kib")
+
+
+def format_cell(runs: list[Figures], figure: str) -> str:
+    values = [figures[figure] for figures in runs if figure in figures]
+    if not values:
+        return ""
+    worst = min(values) if figure in MAXIMIZED_FIGURES else max(values)
+    precision = 0 if isinstance(worst, int) else 2
+    return f"{statistics.median(values):.{precision}f} ({worst:.{precision}f})"
+
+
+def print_rows(rows: list[list[str]]) -> None:
+    widths = [max(map(len, column)) for column in zip(*rows)]
+    for row in rows:
+        print("  ".join(cell.ljust(width) for cell, width in zip(row, widths)).rstrip())
+
+
+def print_table(results: dict[str, list[Figures]]) -> None:
+    figure_names = dict.fromkeys(name for runs in results.values() for name in runs[0])
+    print_rows([["median (worst)", *results],
+                *([name, *(format_cell(runs, name) for runs in results.values())]
+                  for name in figure_names)])

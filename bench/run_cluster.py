@@ -1,0 +1,220 @@
+#!/usr/bin/env python3
+"""Compares builds on a cluster with a distributed MinIO store, beside the floor of its transfers.
+
+Start it as root on every host, with the same options but for --host-index, and with minio and
+cluster_floor on PATH. Host 0 prints the results. The store, the dataset and the floor's rates stay
+in --directory for the next invocation.
+
+A job that fails, ends before its fault or has a wrong output is reported and left out, and the
+exit status of host 0 is then 1.
+
+Example: bench/run_cluster.py --host-index 0 --directory /mnt/bench --secret-file secret \\
+             --build old=bin/old --build new=bin/new --size 62.5GB host{0..15}
+"""
+
+import argparse
+import dataclasses
+import hmac
+import itertools
+import json
+import os
+import shlex
+import signal
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+from cluster.faults import Fault, parse_fault
+from cluster.host_group import HostGroup
+from cluster.job import measure_job
+from cluster.report import compute_figures, format_values, print_job
+from cluster.services import TEMPORARY_PREFIX, Services
+from cluster.store import Store, compute_floor_seconds
+from cluster.usage import Counters
+from figures import Figures, print_table
+from workloads import MIB, parse_size
+
+DATASET_PREFIX = "dataset"
+
+
+@dataclasses.dataclass(frozen=True)
+class Build:
+    name: str
+    binary: Path
+    submit_options: list[str]
+
+
+def parse_build(text: str) -> Build:
+    name, command = text.split("=", 1)
+    binary, *submit_options = shlex.split(command)
+    if not os.access(binary, os.X_OK):
+        raise argparse.ArgumentTypeError(f"binary={binary} is not an executable file")
+    return Build(name, Path(binary).resolve(), submit_options)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("hosts", nargs="+", help="at least two; the first runs the coordinator and the client")
+    add("--host-index", type=int, required=True, help="of this host in the list, from 0")
+    add("--directory", type=Path, required=True, help="holds the store, scratch and logs")
+    add("--secret-file", type=Path, required=True, help="the same on all hosts")
+    add("--build", type=parse_build, action="append", required=True,
+        metavar="'NAME=BINARY [SUBMIT_OPTION]...'", help="repeat to alternate builds")
+    add("--rounds", type=int, default=3, help="0 only prepares the store, dataset and floor")
+    add("--json", type=Path, metavar="FILE", help="receives one line for each job, on host 0")
+    add("--timeout", default="15m", help="of one job")
+    add("--refresh-floor", action="store_true", help="measures the floor's rates again")
+    add("--floor-seconds", type=int, default=12, help="duration of each rate's measurement")
+    add = parser.add_argument_group("dataset; another one replaces that in the store").add_argument
+    add("--size", type=parse_size, required=True)
+    add("--distribution", default="scan-events", help="one of `rangesort generate`")
+    add("--seed", type=int, default=1)
+    add = parser.add_argument_group("workers").add_argument
+    add("--worker-hosts", type=int, help="only this many hosts, the last ones, run workers")
+    add("--workers", type=int, default=8, help="per host")
+    add("--memory", type=parse_size, default=256 * MIB, help="per worker")
+    add("--threads", type=int, help="per worker")
+    add("--page-cache", type=parse_size, help="caps the page cache of one host's workers")
+    add("--scratch-reads", type=int, help="caps the disk reads per second of one host's workers")
+    add("--fault", type=parse_fault, action="append", metavar="ACTION:PROGRESS[:WORKERS[:HOSTS]]",
+        help="from the job's PROGRESS on (reduce starts at 0.45), WORKERS workers on each of the "
+             "last HOSTS hosts are killed with their scratch (kill), paused (pause) or slowed "
+             "20-fold (slow); repeat to alternate faults, with `none` for no fault")
+    add("--allow-lost-hosts", action="store_true",
+        help="continues without a host that disappears, other than the first")
+    options = parser.parse_args()
+    options.directory = options.directory.resolve()
+    options.worker_hosts = options.worker_hosts or len(options.hosts)
+    options.fault = options.fault or [None]
+    if len(options.hosts) < 2 or not 0 <= options.host_index < len(options.hosts):
+        parser.error("at least two hosts are required, and --host-index must select one of them")
+    if any(fault and fault.host_count > options.worker_hosts for fault in options.fault):
+        parser.error("--fault names more hosts than --worker-hosts")
+    return options
+
+
+def connect_hosts(options: argparse.Namespace) -> HostGroup:
+    """Also exports the cluster secret, and credentials for the store that derive from it."""
+    secret = options.secret_file.read_bytes()
+
+    def derive_token(purpose: str) -> str:
+        return hmac.new(secret, purpose.encode(), "sha256").hexdigest()[:32]
+
+    os.environ.update(RANGESORT_SECRET_FILE=str(options.secret_file.resolve()),
+                      AWS_ACCESS_KEY_ID="benchmark", AWS_SECRET_ACCESS_KEY=derive_token("store"))
+    common_options = {name: value for name, value in vars(options).items() if name != "host_index"}
+    return HostGroup(options.hosts, options.host_index, derive_token(repr(common_options)),
+                     options.allow_lost_hosts)
+
+
+class Benchmark:
+    """Every host calls the same methods in the same order. Only host 0 has results."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.results: dict[str, list[Figures]] = {}
+        self.failures: list[str] = []
+        self._options = options
+        self._start_seconds = time.monotonic()
+        self._group = connect_hosts(options)
+        self._store = Store(self._group, options.directory)
+        self._print_step("the store is ready")
+        self._dataset_path = options.directory / "dataset.json"
+        self._dataset = self._prepare_dataset()
+        self._print_step(f"the dataset is ready: {self._dataset['url']}")
+        self._rates = self._store.get_floor_rates(options.refresh_floor, options.floor_seconds)
+        self._print_step(f"MB/s per host: {format_values(self._rates)}")
+
+    def measure_rounds(self) -> None:
+        options = self._options
+        for index, fault, build in itertools.product(range(options.rounds), options.fault,
+                                                     options.build):
+            self._measure_build(build, fault, index)
+        self._store.delete_prefix(TEMPORARY_PREFIX)
+        if self.results:
+            floor_seconds = self._compute_floor_seconds()
+            print(f"\nfloor_seconds={sum(floor_seconds.values()):.1f}:",
+                  format_values(floor_seconds))
+            print_table(self.results)
+
+    def _print_step(self, text: str) -> None:
+        if self._group.index == 0:
+            print(f"[{time.monotonic() - self._start_seconds:.0f} s] {text}", flush=True)
+
+    def _start_services(self, build: Build, name: str) -> Services:
+        return Services(self._options, self._group, self._store, build.binary,
+                        self._options.directory / "logs" / name.replace(" ", "-"))
+
+    def _prepare_dataset(self) -> dict[str, Any]:
+        options = self._options
+        name = f"{options.distribution}-{options.size}-{options.seed}"
+        dataset = json.loads(self._dataset_path.read_text()) if self._dataset_path.exists() else {}
+        if self._group.share_first_value(dataset.get("name") != name):
+            self._dataset_path.unlink(missing_ok=True)
+            self._store.delete_prefix(DATASET_PREFIX)
+            url = self._store.get_url(f"{DATASET_PREFIX}/{name}-{int(time.time())}")
+            with self._start_services(options.build[0], "generate") as services:
+                if self._group.index == 0:
+                    dataset = {**services.call_client(
+                        "generate", "--output", url, "--size", options.size, "--seed", options.seed,
+                        "--distribution", options.distribution), "name": name, "url": url}
+                    self._dataset_path.write_text(json.dumps(dataset))
+                self._group.wait_for_all()
+        return dict(self._group.share_first_value(dataset))
+
+    def _compute_floor_seconds(self) -> dict[str, float]:
+        return compute_floor_seconds(self._rates, len(self._group.hosts), self._options.size,
+                                     self._dataset["shuffle_bytes"])
+
+    def _measure_build(self, build: Build, fault: Fault | None, round_index: int) -> None:
+        name = f"{build.name} {fault}" if fault else build.name
+        dataset = self._dataset
+        with self._start_services(build, f"{name} {round_index}") as services:
+            job, usage = measure_job(
+                self._options, self._group, self._store, services,
+                ["--input", dataset["url"], "--key", dataset["key"], "--stable",
+                 "--record-size", dataset["record_size"], "--timeout", self._options.timeout,
+                 *build.submit_options], fault)
+        if self._group.index == 0:
+            self._record_job(name, job, usage)
+
+    def _compare_with_first_job(self, job: dict[str, Any]) -> None:
+        """The first verified job fixes the dataset's checksum, and its runs' size in the floor."""
+        checksum = job["verification"]["checksum"]
+        if self._dataset.setdefault("output_checksum", checksum) != checksum:
+            job["error"] = f"checksum={checksum} differs from {self._dataset['output_checksum']}"
+        self._dataset.setdefault("shuffle_bytes", job["status"]["shuffle_bytes"])
+        self._dataset_path.write_text(json.dumps(self._dataset))
+
+    def _record_job(self, name: str, job: dict[str, Any], usage: dict[str, list[Counters]]) -> None:
+        if "error" not in job:
+            self._compare_with_first_job(job)
+        if "error" in job:
+            self.failures.append(f"{name}: no result: {job['error']}")
+            self._print_step(self.failures[-1])
+        else:
+            job["figures"] = compute_figures(job, usage,
+                                             sum(self._compute_floor_seconds().values()))
+            self.results.setdefault(name, []).append(job["figures"])
+            print_job(name, job, usage, job["figures"])
+            self._print_step(f"verified in {job['verify_seconds']:.0f} s")
+        if self._options.json:
+            with open(self._options.json, "a") as file:
+                print(json.dumps({"name": name, "options": vars(self._options), **job,
+                                  "floor_rates": self._rates, "usage": usage}, default=str),
+                      file=file)
+
+
+def main() -> None:
+    # Unwinding the stack kills the coordinator and the workers, and deletes their scratch.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    benchmark = Benchmark(parse_arguments())
+    benchmark.measure_rounds()
+    if benchmark.failures:
+        sys.exit("\n".join(benchmark.failures))
+
+
+if __name__ == "__main__":
+    main()
