@@ -1,12 +1,13 @@
 #pragma once
 
 #include <chrono>
-#include <condition_variable>
 #include <cstddef>
 #include <functional>
-#include <mutex>
-#include <thread>
+#include <memory>
+#include <optional>
 #include <utility>
+
+#include "base/runtime.h"
 
 namespace rangesort {
 
@@ -15,25 +16,60 @@ namespace rangesort {
 class BackgroundThreads {
  public:
   void start_thread(std::function<void()> function) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(&mutex_);
     ++running_count_;
-    std::thread([this, function = std::move(function)]() mutable {
+    start_detached_thread([this, function = std::move(function)]() mutable {
       std::exchange(function, nullptr)();
-      const std::lock_guard exit_lock(mutex_);
-      if (--running_count_ == 0) condition_.notify_all();
-    }).detach();
+      const MutexLock exit_lock(&mutex_);
+      --running_count_;
+      condition_.notify_all();
+    });
   }
 
   // Returns whether all functions returned within `timeout`.
   bool wait_for_threads(std::chrono::milliseconds timeout) {
-    std::unique_lock lock(mutex_);
-    return condition_.wait_for(lock, timeout, [&] { return running_count_ == 0; });
+    const MutexLock lock(&mutex_);
+    return wait_until(
+        condition_, mutex_,
+        [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return running_count_ == 0; },
+        get_steady_time() + timeout);
   }
 
  private:
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  size_t running_count_ = 0;
+  Mutex mutex_;
+  std::condition_variable_any condition_;
+  size_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+// A value that one thread computes and another awaits with a timeout. Copies share the value.
+template <typename Value>
+class AsyncValue {
+ public:
+  void set_value(Value value) const {
+    const MutexLock lock(&state_->mutex);
+    state_->value = std::move(value);
+    state_->condition.notify_all();
+  }
+
+  // Returns nothing if `timeout` passes first.
+  std::optional<Value> take_value(std::chrono::milliseconds timeout) const {
+    State& state = *state_;
+    const MutexLock lock(&state.mutex);
+    wait_until(
+        state.condition, state.mutex,
+        [&]() ABSL_SHARED_LOCKS_REQUIRED(state.mutex) { return state.value.has_value(); },
+        get_steady_time() + timeout);
+    return std::exchange(state.value, std::nullopt);
+  }
+
+ private:
+  struct State {
+    Mutex mutex;
+    std::condition_variable_any condition;
+    std::optional<Value> value ABSL_GUARDED_BY(mutex);
+  };
+
+  std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
 }  // namespace rangesort

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <chrono>
-#include <condition_variable>
 #include <functional>
-#include <mutex>
 #include <utility>
 #include <vector>
+
+#include "base/runtime.h"
 
 namespace rangesort::coordinator {
 
@@ -15,22 +14,24 @@ class EventQueue {
   using Event = std::function<void()>;
 
   void post_event(Event event) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(&mutex_);
     events_.push_back(std::move(event));
-    condition_.notify_one();
+    condition_.notify_all();
   }
 
   // Returns all queued events. Waits for one until `deadline`.
-  std::vector<Event> take_events(std::chrono::steady_clock::time_point deadline) {
-    std::unique_lock lock(mutex_);
-    condition_.wait_until(lock, deadline, [&] { return !events_.empty(); });
+  std::vector<Event> take_events(SteadyTime deadline) {
+    const MutexLock lock(&mutex_);
+    wait_until(
+        condition_, mutex_, [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return !events_.empty(); },
+        deadline);
     return std::exchange(events_, {});
   }
 
  private:
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  std::vector<Event> events_;
+  Mutex mutex_;
+  std::condition_variable_any condition_;
+  std::vector<Event> events_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::coordinator

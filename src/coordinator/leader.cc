@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <future>
 #include <utility>
 #include <variant>
 
@@ -20,26 +19,25 @@ namespace {
 // Late files are only reported, so unreachable input storage must not hold up a commit.
 constexpr std::chrono::seconds kLateFileTimeout{10};
 
-std::future<Result<input::InputChanges>> start_input_listing(const proto::JobRecord& job,
-                                                             BackgroundThreads& threads) {
-  auto task = std::make_shared<std::packaged_task<Result<input::InputChanges>()>>(
-      [request = job.request(),
-       inputs = std::vector<proto::InputFile>(
-           job.inputs().begin(), job.inputs().end())]() -> Result<input::InputChanges> {
-        RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
-        return input::find_input_changes(request, inputs);
+using InputListing = AsyncValue<Result<input::InputChanges>>;
+
+InputListing start_input_listing(const proto::JobRecord& job, BackgroundThreads& threads) {
+  InputListing listing;
+  threads.start_thread(
+      [listing, request = job.request(),
+       inputs = std::vector<proto::InputFile>(job.inputs().begin(), job.inputs().end())] {
+        const Status fault = inject_fault("coordinator.late_files");
+        listing.set_value(fault.ok() ? input::find_input_changes(request, inputs) : fault);
       });
-  auto future = task->get_future();
-  threads.start_thread([task] { (*task)(); });
-  return future;
+  return listing;
 }
 
 // Sets late_files and input_warning of `result`.
-void report_input_changes(const proto::JobRecord& job,
-                          std::future<Result<input::InputChanges>>& future,
+void report_input_changes(const proto::JobRecord& job, const InputListing& listing,
                           scheduler::OutputResult& result) {
-  Result<input::InputChanges> changes = absl::DeadlineExceededError("the listing timed out");
-  if (future.wait_for(kLateFileTimeout) == std::future_status::ready) changes = future.get();
+  Result<input::InputChanges> changes =
+      listing.take_value(kLateFileTimeout)
+          .value_or(absl::DeadlineExceededError("the listing timed out"));
   if (!changes.ok()) {
     result.late_files.assign(job.late_files().begin(), job.late_files().end());
     result.input_warning =
@@ -59,14 +57,14 @@ scheduler::OutputResult run_output_operation(const scheduler::OutputOperation& o
   const Result<storage::Storage*> storage =
       storage::get_storage(operation.job.request().output_url());
   if (!storage.ok()) return {.status = storage.status()};
-  std::future<Result<input::InputChanges>> input_changes;
+  std::optional<InputListing> input_changes;
   if (operation.kind == scheduler::OutputOperation::Kind::kCheck) {
     input_changes = start_input_listing(operation.job, threads);
   }
   scheduler::OutputResult result =
       execute_output_operation(**storage, operation, epoch_id, get_unix_ms());
-  if (input_changes.valid() && result.status.ok()) {
-    report_input_changes(operation.job, input_changes, result);
+  if (input_changes && result.status.ok()) {
+    report_input_changes(operation.job, *input_changes, result);
   }
   return result;
 }
@@ -179,8 +177,8 @@ void Leader::handle_client_closed(scheduler::SessionId session_id) {
   });
 }
 
-void Leader::apply_effects() {
-  for (scheduler::Effect& effect : scheduler_.take_effects()) {
+void Leader::apply_effects(std::vector<scheduler::Effect> effects) {
+  for (scheduler::Effect& effect : effects) {
     std::visit([this](auto& alternative) { apply_effect(alternative); }, effect);
   }
   if (!record_batch_.empty()) {

@@ -46,8 +46,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // Sends an interim reply for each request that has no final one yet.
   void send_interim_replies();
 
-  // Performs the effects of all events since the last call.
-  void apply_effects();
+  // Performs the result of Scheduler::take_effects.
+  void apply_effects(std::vector<scheduler::Effect> effects);
 
  private:
   using Continuation = std::function<void(Leader&)>;

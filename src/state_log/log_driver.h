@@ -4,15 +4,14 @@
 
 #include <array>
 #include <chrono>
-#include <condition_variable>
 #include <cstdint>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/background_threads.h"
+#include "base/runtime.h"
 #include "base/status.h"
 #include "state_log/state_log.h"
 
@@ -70,39 +69,47 @@ class LogDriver {
   LogProgress take_progress();
 
  private:
-  using Clock = std::chrono::steady_clock;
+  // What the next segment holds and confirms.
+  struct Write {
+    std::vector<proto::LogRecord> records;
+    uint64_t minimum_epoch = 0;
+    uint64_t confirmation = 0;
+  };
 
   Status run_roles();
   Status watch_leader(bool has_read_log);
   Status take_over();
   Status lead_epochs();
+  Result<Write> wait_for_write();
+  void finish_write(size_t record_count, uint64_t confirmation);
   Status write_records(std::vector<proto::LogRecord> records);
   Status retry_write(const std::function<Status()>& write);
   Status measure_write(const std::function<Status()>& write);
   uint32_t get_takeover_poll_count() const;
   void start_epoch();
   void start_compaction();
-  void update_progress(const std::function<void()>& update);
+  void report_error(const Status& error);
+  void become_standby(LogProgress progress);
   // Returns false if a stop was requested.
-  bool sleep_until(Clock::time_point deadline);
+  bool sleep_until(SteadyTime deadline);
 
-  StateLog log_;                                           // Used only by the driver's thread.
-  std::array<Clock::duration, 2> last_write_durations_{};  // Likewise.
+  StateLog log_;                                                // Used only by the driver's thread.
+  std::array<SteadyTime::duration, 2> last_write_durations_{};  // Likewise.
   const LogDriverOptions options_;
   BackgroundThreads& threads_;
   const std::function<void()> on_progress_;
 
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  LogProgress progress_;
-  std::vector<proto::LogRecord> queued_records_;
-  uint64_t minimum_epoch_ = 0;  // Nonzero: raise_epoch was called.
-  std::optional<Clock::time_point> write_start_time_;
-  uint64_t requested_confirmation_ = 0;
-  uint64_t completed_confirmation_ = 0;
-  bool is_standby_;
-  bool is_compacting_ = false;
-  bool is_stop_requested_ = false;
+  Mutex mutex_;
+  std::condition_variable_any condition_;
+  LogProgress progress_ ABSL_GUARDED_BY(mutex_);
+  std::vector<proto::LogRecord> queued_records_ ABSL_GUARDED_BY(mutex_);
+  uint64_t minimum_epoch_ ABSL_GUARDED_BY(mutex_) = 0;  // Nonzero: raise_epoch was called.
+  std::optional<SteadyTime> write_start_time_ ABSL_GUARDED_BY(mutex_);
+  uint64_t requested_confirmation_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t completed_confirmation_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_standby_ ABSL_GUARDED_BY(mutex_);
+  bool is_compacting_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_stop_requested_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace rangesort::state_log

@@ -1,0 +1,19 @@
+#include "base/runtime.h"
+
+#include <thread>
+#include <utility>
+
+namespace rangesort {
+
+SteadyTime get_steady_time() { return std::chrono::steady_clock::now(); }
+
+void start_detached_thread(std::function<void()> function) {
+  std::thread(std::move(function)).detach();
+}
+
+bool wait_until(std::condition_variable_any& condition, Mutex& mutex,
+                absl::FunctionRef<bool()> predicate, SteadyTime deadline) {
+  return condition.wait_until(mutex, deadline, predicate);
+}
+
+}  // namespace rangesort
