@@ -1,4 +1,4 @@
-// Order-independent checksums: the checksum of a concatenation is the sum of its parts' checksums.
+// Checksums of records: the checksum of a concatenation is the sum of its parts' checksums.
 // `records` holds whole records of `record_size` bytes.
 #pragma once
 
@@ -13,6 +13,16 @@ using CrcSum = unsigned __int128;
 
 // Returns the sum modulo 2^64 of XXH3-64 (seed 0) of each record.
 uint64_t compute_record_checksum(std::span<const std::byte> records, uint32_t record_size);
+
+struct RecordChecksums {
+  uint64_t unordered = 0;  // compute_record_checksum.
+  uint64_t ordered = 0;    // The sum of a mix of each record's hash and index; see docs/formats.md.
+};
+
+// Hashes each record once for both checksums. `first_index` is that of the first record in its
+// file.
+RecordChecksums compute_record_checksums(std::span<const std::byte> records, uint32_t record_size,
+                                         uint64_t first_index);
 
 // Returns valsort's checksum: the sum of the zlib CRC32 of each record.
 CrcSum compute_crc_sum(std::span<const std::byte> records, uint32_t record_size);

@@ -7,6 +7,7 @@
 #include "base/aligned_buffer.h"
 #include "base/file_version.h"
 #include "base/parallel.h"
+#include "storage/storage_errors.h"
 
 namespace rangesort::storage {
 
@@ -36,6 +37,23 @@ Result<proto::InputFile> pin_file(const std::string& url) {
   RS_ASSIGN_OR_RETURN(FileInfo file, storage->get_file_info(url));
   file.version = remove_change_time(file.version);
   return make_input_file(file);
+}
+
+std::vector<proto::InputFile> find_modified_files(const ExtentList& extents) {
+  std::vector<proto::InputFile> files(extents.size());
+  const auto compare_file = [&](size_t index, size_t) -> Status {
+    const proto::InputFile& pinned = extents[static_cast<int>(index)].file();
+    if (index > 0 && extents[static_cast<int>(index) - 1].file().url() == pinned.url()) return {};
+    RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(pinned.url()));
+    const Result<FileInfo> current = storage->get_file_info(pinned.url());
+    if (current.ok() && !check_pinned_version(make_file_info(pinned), *current).ok()) {
+      files[index] = make_input_file(*current);
+    }
+    return absl::IsUnavailable(current.status()) ? current.status() : Status();
+  };
+  run_in_parallel(files.size(), kStorageConcurrency, compare_file).IgnoreError();
+  std::erase_if(files, [](const proto::InputFile& file) { return file.url().empty(); });
+  return files;
 }
 
 Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,

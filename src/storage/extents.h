@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "proto/job.pb.h"
@@ -22,6 +23,10 @@ proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes, u
 // Storage::get_file_info on the back end of `url`, for a reader that verifies the content: the
 // version lacks the change time, so that a chmod or a hard link does not interrupt it.
 Result<proto::InputFile> pin_file(const std::string& url);
+
+// Returns the files of `extents` that have another size or version, as they are now. Omits a file
+// whose attributes cannot be read.
+std::vector<proto::InputFile> find_modified_files(const ExtentList& extents);
 
 // Storage::read_range on the back end of `file`.
 Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,

@@ -9,7 +9,7 @@
 #include "run/run_messages.h"
 #include "run/run_reader.h"
 #include "run/run_writer.h"
-#include "sort/checksum.h"
+#include "sort/extent_digester.h"
 #include "sort/record_merger.h"
 #include "sort/record_sorter.h"
 #include "storage/extents.h"
@@ -20,6 +20,8 @@ namespace {
 
 // Bounds the time between progress reports and checks for cancellation.
 constexpr uint64_t kMaxReadBytes = 96 * kMiB;
+// A serialized ContentDigest: three tagged 8-byte fields, a tag and a length.
+constexpr uint64_t kMaxAnnotationBytesPerExtent = 32;
 
 // Accounts for the time and the progress of the source of a run that is being written.
 class MonitoredSource final : public sort::RecordSource {
@@ -61,7 +63,8 @@ class SplitSorter {
             divide_rounding_up(record_count_, get_chunk_capacity(slot.size(), record_size_))),
         progress_per_record_(1.0 / (record_count_ + 1) / (chunk_count_ > 1 ? 3 : 2)),
         staging_(slot.first(get_staging_bytes(slot.size()))),
-        memory_(slot.subspan(staging_.size())) {}
+        memory_(slot.subspan(staging_.size())),
+        digester_(extents, record_size_) {}
 
   Result<SortedFile> sort_split() {
     if (chunk_count_ <= 1) return sort_chunk(*job_.plan, 0, record_count_);
@@ -88,7 +91,7 @@ class SplitSorter {
       context_.set_activity(Activity::kInputRead);
       RS_RETURN_IF_ERROR(storage::read_extents(extents_, offset_bytes, part));
       context_.set_activity(Activity::kSort);
-      checksum += sort::compute_record_checksum(part, record_size_);
+      checksum += digester_.add_records(offset_bytes, part);
       offset_bytes += part.size();
       RS_RETURN_IF_ERROR(context_.add_progress(progress_per_record_ * part.size() / record_size_));
     }
@@ -140,9 +143,17 @@ class SplitSorter {
     return write_file(std::move(file), *job_.plan, *merger, record_count_, checksum);
   }
 
+  std::string create_annotation() const {
+    proto::RunSummary summary;
+    summary.set_version_hash(sort::compute_version_hash(extents_));
+    *summary.mutable_extent_digests() = digester_.get_digests();
+    return summary.SerializeAsString();
+  }
+
   Result<ScratchFile> reserve_file(const run::RunPlan& plan, uint64_t record_count) {
     context_.set_activity(Activity::kScratchWrite);
-    return scratch_.reserve_file(run::get_max_run_file_bytes(plan, record_count));
+    return scratch_.reserve_file(run::get_max_run_file_bytes(plan, record_count) +
+                                 (extents_.size() + 1) * kMaxAnnotationBytesPerExtent);
   }
 
   Result<SortedFile> write_file(ScratchFile file, const run::RunPlan& plan,
@@ -159,7 +170,8 @@ class SplitSorter {
                                                                   ? run::kInMemoryStoredByteCost
                                                                   : run::kDefaultStoredByteCost,
                                           .use_direct_io = !is_cached,
-                                          .staging = staging_};
+                                          .staging = staging_,
+                                          .annotation = create_annotation()};
     RS_ASSIGN_OR_RETURN(const run::RunSummary summary,
                         run::write_run(plan, options, monitored_source));
     context_.set_activity(Activity::kSort);
@@ -182,6 +194,7 @@ class SplitSorter {
   const double progress_per_record_;  // In each pass: read, sort and any merge.
   const std::span<std::byte> staging_;
   const std::span<std::byte> memory_;
+  sort::ExtentDigester digester_;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/fault_injection.h"
+#include "input/content_digests.h"
 #include "storage/extents.h"
 #include "tools/generator.h"
 #include "tools/scan_task.h"
@@ -11,7 +12,7 @@
 namespace rangesort::worker {
 namespace {
 
-// Generate and scan tasks stream their data, so a larger buffer would only add page faults.
+// Generate, scan and digest tasks stream their data, so a larger buffer would only add page faults.
 constexpr size_t kMaxStreamBufferBytes = 32 * kMiB;
 
 Status execute_sample_task(const proto::SampleTask& task, std::span<std::byte> slot,
@@ -63,6 +64,14 @@ Status execute_storage_task(const proto::Task& task, BufferPool& slots, TaskCont
       return tools::execute_generate_task(task.generate(), stream_buffer, set_progress);
     case proto::Task::kScan:
       return tools::execute_scan_task(task.scan(), stream_buffer, result, set_progress);
+    case proto::Task::kDigest: {
+      RS_RETURN_IF_ERROR(inject_fault("digest.start"));
+      RS_ASSIGN_OR_RETURN(
+          *result.mutable_digests(),
+          input::compute_extent_digests(task.digest().extents(), task.digest().record_size(),
+                                        stream_buffer, set_progress));
+      return absl::OkStatus();
+    }
     default:
       return make_error(StatusCode::kUnimplemented, "task type={} is not supported",
                         static_cast<int>(task.body_case()));

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "storage/extents.h"
 #include "worker/map_task.h"
 #include "worker/query_task.h"
 #include "worker/reduce_task.h"
@@ -15,6 +16,11 @@ namespace {
 
 bool needs_job(const proto::Task& task) {
   return task.has_map() || task.has_reduce() || task.has_count_query() || task.has_sample_query();
+}
+
+const storage::ExtentList& get_input_extents(const proto::Task& task) {
+  if (task.has_sample()) return task.sample().extents();
+  return task.has_digest() ? task.digest().extents() : task.map().extents();
 }
 
 }  // namespace
@@ -88,6 +94,11 @@ void TaskExecutor::run_task(std::list<RunningTask>::iterator running) {
   *result.mutable_attempt() = attempt;
   const Status status = execute_task(*running, result);
   running->context.finish_result(status, result);
+  if (result.failure().cause() == proto::TaskFailure::INPUT_CHANGED) {
+    for (proto::InputFile& file : storage::find_modified_files(get_input_extents(running->task))) {
+      *result.mutable_failure()->add_modified_files() = std::move(file);
+    }
+  }
   if (!status.ok() && !absl::IsCancelled(status)) {
     log_warning("task_failed kind={} index={} attempt_id={}: {}",
                 proto::TaskKind_Name(attempt.kind()), attempt.index(), attempt.attempt_id(),

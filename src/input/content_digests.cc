@@ -1,0 +1,46 @@
+#include "input/content_digests.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/sizes.h"
+#include "storage/extents.h"
+
+namespace rangesort::input {
+namespace {
+
+// Amortizes the latency of a request, and keeps kStorageConcurrency comparisons within 64 MiB.
+constexpr uint64_t kComparisonBufferBytes = 4 * kMiB;
+
+}  // namespace
+
+Result<sort::ContentDigests> compute_extent_digests(
+    const sort::Extents& extents, uint32_t record_size, std::span<std::byte> buffer,
+    const std::function<Status(double)>& set_progress) {
+  sort::ExtentDigester digester(extents, record_size);
+  const uint64_t total_bytes = storage::get_total_bytes(extents);
+  const uint64_t read_size = storage::get_read_size(buffer.size(), record_size);
+  for (uint64_t offset_bytes = 0; offset_bytes < total_bytes; offset_bytes += read_size) {
+    if (set_progress) {
+      RS_RETURN_IF_ERROR(set_progress(static_cast<double>(offset_bytes) / total_bytes));
+    }
+    const std::span<std::byte> records =
+        buffer.first(std::min(read_size, total_bytes - offset_bytes));
+    RS_RETURN_IF_ERROR(storage::read_extents(extents, offset_bytes, records));
+    digester.add_records(offset_bytes, records);
+  }
+  return digester.get_digests();
+}
+
+Result<bool> has_same_content(const proto::InputFile& file, const proto::ContentDigest& digest,
+                              uint32_t record_size) {
+  sort::Extents extents;
+  *extents.Add() = storage::make_extent(file, 0, file.size_bytes());
+  std::vector<std::byte> buffer(
+      std::clamp<uint64_t>(file.size_bytes(), record_size, kComparisonBufferBytes));
+  RS_ASSIGN_OR_RETURN(const sort::ContentDigests digests,
+                      compute_extent_digests(extents, record_size, buffer));
+  return sort::is_same_content(digests[0], digest);
+}
+
+}  // namespace rangesort::input

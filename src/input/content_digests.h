@@ -1,0 +1,25 @@
+// Reads input files to find out whether another version has other content.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "base/status.h"
+#include "proto/job.pb.h"
+#include "sort/extent_digester.h"
+
+namespace rangesort::input {
+
+// Returns the digests that a map of `extents` would compute, or the error of a read or of
+// `set_progress`, which gets the fraction read. Requires: record_size <= buffer.size().
+Result<sort::ContentDigests> compute_extent_digests(
+    const sort::Extents& extents, uint32_t record_size, std::span<std::byte> buffer,
+    const std::function<Status(double)>& set_progress = {});
+
+// Reads all of `file`. Requires: `record_size` divides its size.
+Result<bool> has_same_content(const proto::InputFile& file, const proto::ContentDigest& digest,
+                              uint32_t record_size);
+
+}  // namespace rangesort::input
