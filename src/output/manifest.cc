@@ -160,17 +160,4 @@ Result<Manifest> read_required_manifest(const std::string& output_url) {
                      output_url);
 }
 
-Result<std::vector<proto::InputFile>> read_input_list(storage::Storage& storage,
-                                                      const std::string& output_url,
-                                                      const Manifest& manifest) {
-  return read_document(storage, storage::join_url(output_url, manifest.input_list_path),
-                       parse_input_list);
-}
-
-Result<std::vector<proto::InputFile>> read_input_list(const std::string& output_url,
-                                                      const Manifest& manifest) {
-  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
-  return read_input_list(*storage, output_url, manifest);
-}
-
 }  // namespace rangesort::output

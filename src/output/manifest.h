@@ -1,4 +1,4 @@
-// The manifest of a sorted output and its list of input files. See docs/formats.md.
+// The manifest of a sorted output. See docs/formats.md.
 #pragma once
 
 #include <cstdint>
@@ -74,23 +74,11 @@ std::string serialize_manifest(const Manifest& manifest);
 // `job_id`.
 Result<Manifest> parse_manifest(std::string_view content);
 
-// The result depends only on `files`.
-std::string serialize_input_list(const std::vector<proto::InputFile>& files);
-
-// Returns kDataLoss if `content` is malformed, and kInvalidArgument for a newer format_version.
-Result<std::vector<proto::InputFile>> parse_input_list(std::string_view content);
-
 // Returns kNotFound if `output_url` holds no manifest. Errors name the file.
 Result<Manifest> read_manifest(storage::Storage& storage, const std::string& output_url);
 Result<Manifest> read_manifest(const std::string& output_url);
 
 // As read_manifest, for a URL that a user gave as an output: absence is kInvalidArgument.
 Result<Manifest> read_required_manifest(const std::string& output_url);
-
-Result<std::vector<proto::InputFile>> read_input_list(storage::Storage& storage,
-                                                      const std::string& output_url,
-                                                      const Manifest& manifest);
-Result<std::vector<proto::InputFile>> read_input_list(const std::string& output_url,
-                                                      const Manifest& manifest);
 
 }  // namespace rangesort::output

@@ -1,4 +1,4 @@
-// The JSON form of the manifest and of the input list.
+// The JSON form of the manifest.
 #include <absl/strings/escaping.h>
 
 #include "base/units.h"
@@ -94,33 +94,6 @@ Result<Manifest> parse_manifest(std::string_view content) {
   RS_RETURN_IF_ERROR(error);
   RS_RETURN_IF_ERROR(validate_manifest(manifest));
   return manifest;
-}
-
-std::string serialize_input_list(const std::vector<proto::InputFile>& files) {
-  DocumentWriter writer;
-  writer.add_member("format_version", kManifestFormatVersion);
-  writer.add_array("files", files.size(), [&](size_t index) -> OutputJson {
-    return {{"url", encode_bytes(files[index].url())},
-            {"size_bytes", files[index].size_bytes()},
-            {"version", encode_bytes(files[index].version())}};
-  });
-  return std::move(writer).finish();
-}
-
-Result<std::vector<proto::InputFile>> parse_input_list(std::string_view content) {
-  std::vector<proto::InputFile> files;
-  const StreamedArray array = {"files", kMaxUrlCount, [&](const JsonField& element) {
-                                 proto::InputFile& file = files.emplace_back();
-                                 file.set_url(element["url"].get_bytes());
-                                 file.set_size_bytes(element["size_bytes"].get_unsigned());
-                                 file.set_version(element["version"].get_bytes());
-                               }};
-  Status error;
-  RS_ASSIGN_OR_RETURN(const InputJson document, parse_document(content, {&array, 1}, error));
-  RS_RETURN_IF_ERROR(check_format_version(document, kManifestFormatVersion));
-  JsonField(document, "", error)["files"].require_array();
-  RS_RETURN_IF_ERROR(error);
-  return files;
 }
 
 }  // namespace rangesort::output

@@ -17,7 +17,10 @@ TEST(ManifestTest, RoundTripsWithPathsThatAreNotUtf8) {
   EXPECT_EQ(parse_manifest(serialize_manifest(manifest)).value(), manifest);
 
   const proto::InputFile file = storage::make_input_file({"/latin-\xe9", 20, "etag"});
-  EXPECT_EQ(parse_input_list(serialize_input_list({file})).value().at(0).SerializeAsString(),
+  EXPECT_EQ(parse_input_list(serialize_input_list({{file}, {std::nullopt}}))
+                .value()
+                .files.at(0)
+                .SerializeAsString(),
             file.SerializeAsString());
 }
 

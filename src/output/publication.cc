@@ -1,6 +1,7 @@
 #include "output/publication.h"
 
 #include "base/version.h"
+#include "output/input_list.h"
 #include "output/manifest.h"
 #include "storage/url.h"
 
@@ -60,7 +61,7 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
                       manifest.record_count, input_bytes);
   }
   publication.metadata_files.push_back(
-      {manifest.input_list_path, serialize_input_list({job.inputs().begin(), job.inputs().end()})});
+      {manifest.input_list_path, serialize_input_list(make_input_list(job))});
   publication.manifest = {std::string(kManifestName), serialize_manifest(manifest)};
   return publication;
 }
@@ -70,8 +71,7 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
   const Result<Manifest> manifest = read_manifest(storage, output_url);
   if (absl::IsNotFound(manifest.status())) return std::nullopt;
   RS_RETURN_IF_ERROR(manifest.status());
-  RS_ASSIGN_OR_RETURN(std::vector<proto::InputFile> inputs,
-                      read_input_list(storage, output_url, *manifest));
+  RS_ASSIGN_OR_RETURN(InputList inputs, read_input_list(storage, output_url, *manifest));
 
   proto::JobRecord job;
   job.set_job_id(manifest->job_id);
@@ -79,10 +79,11 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
   job.set_submit_unix_ms(manifest->submit_unix_ms);
   job.set_end_unix_ms(manifest->commit_unix_ms);
   job.set_input_bytes(manifest->record_count * manifest->record_size);
-  for (proto::InputFile& file : inputs) *job.add_inputs() = std::move(file);
+  for (proto::InputFile& file : inputs.files) *job.add_inputs() = std::move(file);
   proto::JobRequest& request = *job.mutable_request();
   for (const std::string& url : manifest->input_urls) request.add_input_urls(url);
   request.set_output_url(output_url);
+  *request.mutable_input_options() = std::move(inputs.options);
   request.set_key(manifest->key);
   request.set_record_size(manifest->record_size);
   request.set_stable(manifest->stable);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/random_id.h"
+#include "output/input_list.h"
 #include "output/manifest.h"
 #include "sort/checksum.h"
 #include "storage/extents.h"
@@ -84,7 +85,8 @@ class DatasetTest : public testing::Test {
     }
     write_file("input.dat", input);
     write_file("output/_inputs.json",
-               serialize_input_list({storage::pin_file(get_url("input.dat")).value()}));
+               serialize_input_list({.files = {storage::pin_file(get_url("input.dat")).value()},
+                                     .digests = {std::nullopt}}));
     write_file("output/_manifest.json", serialize_manifest(manifest));
   }
 

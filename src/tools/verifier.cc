@@ -10,6 +10,7 @@
 #include "base/sizes.h"
 #include "input/input_listing.h"
 #include "input/url_expansion.h"
+#include "output/input_list.h"
 #include "output/manifest.h"
 #include "storage/extents.h"
 #include "storage/url.h"
@@ -175,7 +176,7 @@ Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options,
     report.notices = std::move(listing.notices);
     return std::vector<OptionalFile>(listing.files.begin(), listing.files.end());
   }
-  const Result<std::vector<proto::InputFile>> listed_files =
+  const Result<output::InputList> listed_files =
       output::read_input_list(options.output_url, manifest);
   if (absl::IsUnavailable(listed_files.status())) return listed_files.status();
   if (!listed_files.ok()) {
@@ -183,8 +184,10 @@ Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options,
     return std::vector<OptionalFile>();
   }
   return pin_files(
-      *listed_files,
-      [&](size_t index) { return pin_listed_input((*listed_files)[index], manifest.record_size); },
+      listed_files->files,
+      [&](size_t index) {
+        return pin_listed_input(listed_files->files[index], manifest.record_size);
+      },
       report);
 }
 

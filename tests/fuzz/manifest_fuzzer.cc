@@ -1,4 +1,5 @@
 // Input: a manifest or a list of input files.
+#include "output/input_list.h"
 #include "output/manifest.h"
 
 using namespace rangesort;

@@ -1,0 +1,30 @@
+#include "base/refusal_list.h"
+
+namespace rangesort {
+
+void RefusalList::add_error(Status error) {
+  ++count_;
+  if (shown_errors_.size() < kMaxShownCount) shown_errors_.push_back(std::move(error));
+}
+
+void RefusalList::add_list(const RefusalList& other) {
+  for (const Status& error : other.shown_errors_) add_error(error);
+  count_ += other.count_ - other.shown_errors_.size();
+}
+
+Status RefusalList::get_status() const {
+  if (count_ == 0) return absl::OkStatus();
+  std::string message = get_message(shown_errors_[0]);
+  if (count_ > 1) {
+    message = fmt::format("{} problems:", count_);
+    for (size_t index = 0; index < shown_errors_.size(); ++index) {
+      message += fmt::format(" ({}) {}.", index + 1, get_message(shown_errors_[index]));
+    }
+  }
+  if (count_ > shown_errors_.size()) {
+    message += fmt::format(" And {} more.", count_ - shown_errors_.size());
+  }
+  return attach_path(absl::InvalidArgumentError(message), get_attached_path(shown_errors_[0]));
+}
+
+}  // namespace rangesort

@@ -1,0 +1,225 @@
+#include "output/input_list.h"
+
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <array>
+
+#include "output/json_document.h"
+#include "storage/url.h"
+
+namespace rangesort::output {
+namespace {
+
+constexpr uint32_t kInputListFormatVersion = 1;
+constexpr uint64_t kMaxElementCount = kMaxInputListBytes / get_list_entry_bytes("");
+
+// By the values of proto::RecordTerminator and proto::SkippedFile::Reason.
+constexpr std::array<std::string_view, 4> kTerminatorNames = {"auto", "lf", "crlf", "none"};
+constexpr std::array<std::string_view, 3> kSkipReasonNames = {"hidden", "excluded", "unlisted"};
+
+using OptionalDigest = std::optional<proto::ContentDigest>;
+using Strings = google::protobuf::RepeatedPtrField<std::string>;
+
+// A run has one digest for each nonempty file that its split overlaps.
+std::vector<OptionalDigest> sum_extent_digests(const proto::JobRecord& job) {
+  const auto& split_ends = job.plan().split_ends();
+  std::vector<OptionalDigest> digests;
+  int run_id = 0;
+  int extent_index = 0;
+  uint64_t record_index = 0;
+  for (const proto::InputFile& file : job.inputs()) {
+    const uint64_t begin_index = record_index;
+    const uint64_t end_index = begin_index + file.size_bytes() / job.request().record_size();
+    OptionalDigest& digest = digests.emplace_back(proto::ContentDigest());
+    while (record_index < end_index && run_id < split_ends.size()) {
+      const auto run = job.runs().find(run_id);
+      if (run == job.runs().end() || extent_index >= run->second.extent_digests_size()) {
+        digest.reset();
+      } else if (digest && record_index == begin_index) {
+        digest = run->second.extent_digests(extent_index);
+      } else if (digest) {
+        digest->set_checksum(digest->checksum() +
+                             run->second.extent_digests(extent_index).checksum());
+      }
+      record_index = std::min<uint64_t>(end_index, split_ends[run_id]);
+      ++extent_index;
+      if (record_index == split_ends[run_id]) {
+        ++run_id;
+        extent_index = 0;
+      }
+    }
+    if (record_index < end_index) digest.reset();
+  }
+  return digests;
+}
+
+template <typename File>
+OutputJson encode_file(const File& file, const proto::ContentDigest* digest) {
+  OutputJson element = {{"url", encode_bytes(file.url())},
+                        {"size_bytes", file.size_bytes()},
+                        {"version", encode_bytes(file.version())}};
+  if (digest != nullptr) {
+    element["checksum"] = format_checksum(digest->checksum());
+    element["first_record_checksum"] = format_checksum(digest->first_record_checksum());
+  }
+  return element;
+}
+
+template <typename File>
+OptionalDigest decode_file(const JsonField& element, File& file) {
+  file.set_url(element["url"].get_bytes());
+  file.set_size_bytes(element["size_bytes"].get_unsigned());
+  file.set_version(element["version"].get_bytes());
+  if (!element.has_member("checksum")) return std::nullopt;
+  proto::ContentDigest digest;
+  digest.set_checksum(element["checksum"].get_checksum());
+  digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
+  return digest;
+}
+
+void add_strings(std::string_view name, const Strings& strings, DocumentWriter& writer) {
+  writer.add_array(name, strings.size(),
+                   [&](size_t index) { return encode_bytes(strings[static_cast<int>(index)]); });
+}
+
+StreamedArray stream_strings(std::string_view name, Strings& strings) {
+  return {name, kMaxElementCount,
+          [&strings](const JsonField& element) { strings.Add(element.get_bytes()); }};
+}
+
+void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer) {
+  writer.add_array("inherited_sources", provenance.inherited_sources_size(), [&](size_t index) {
+    const proto::SourceFile& source = provenance.inherited_sources(static_cast<int>(index));
+    return encode_file(source, source.has_digest() ? &source.digest() : nullptr);
+  });
+  add_strings("unknown_sources", provenance.unknown_source_urls(), writer);
+  writer.add_array(
+      "skipped_files", provenance.skipped_files_size(), [&](size_t index) -> OutputJson {
+        const proto::SkippedFile& file = provenance.skipped_files(static_cast<int>(index));
+        return {{"url", encode_bytes(file.url())}, {"reason", kSkipReasonNames.at(file.reason())}};
+      });
+}
+
+// A reason from a later release counts as an exclusion.
+void decode_skipped_file(const JsonField& element, proto::SkippedFile& file) {
+  file.set_url(element["url"].get_bytes());
+  const auto name = std::ranges::find(kSkipReasonNames, element["reason"].get_string());
+  file.set_reason(name == kSkipReasonNames.end()
+                      ? proto::SkippedFile::EXCLUDED
+                      : static_cast<proto::SkippedFile::Reason>(name - kSkipReasonNames.begin()));
+}
+
+Status check_digest_sum(const InputList& list, const Manifest& manifest) {
+  uint64_t checksum = 0;
+  for (const OptionalDigest& digest : list.digests) {
+    if (!digest) return absl::OkStatus();
+    checksum += digest->checksum();
+  }
+  if (checksum == manifest.checksum) return absl::OkStatus();
+  return make_error(StatusCode::kDataLoss,
+                    "its files have checksum={:016x}, but the manifest has checksum={:016x}",
+                    checksum, manifest.checksum);
+}
+
+}  // namespace
+
+InputList make_input_list(const proto::JobRecord& job) {
+  InputList list{.files = {job.inputs().begin(), job.inputs().end()},
+                 .digests = sum_extent_digests(job),
+                 .options = job.request().input_options()};
+  if (job.has_provenance()) list.provenance = job.provenance();
+  return list;
+}
+
+std::string_view get_terminator_name(proto::RecordTerminator terminator) {
+  return kTerminatorNames.at(terminator);
+}
+
+Result<proto::RecordTerminator> parse_terminator_name(std::string_view name) {
+  for (size_t index = 0; index < kTerminatorNames.size(); ++index) {
+    if (absl::EqualsIgnoreCase(std::string(name), std::string(kTerminatorNames[index]))) {
+      return static_cast<proto::RecordTerminator>(index);
+    }
+  }
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not auto, lf, crlf or none", name);
+}
+
+std::string serialize_input_list(const InputList& list) {
+  DocumentWriter writer;
+  writer.add_member("format_version", kInputListFormatVersion);
+  writer.add_member("record_terminator", get_terminator_name(list.options.record_terminator()));
+  add_strings("exclude", list.options.exclude_patterns(), writer);
+  add_strings("exclude_sorted", list.options.excluded_output_urls(), writer);
+  writer.add_array("files", list.files.size(), [&](size_t index) {
+    const proto::InputFile& file = list.files[index];
+    const OptionalDigest& digest = list.digests.at(index);
+    OutputJson element = encode_file(file, digest ? &*digest : nullptr);
+    if (!file.sorted_output_url().empty()) {
+      element["output"] = encode_bytes(file.sorted_output_url());
+    }
+    return element;
+  });
+  if (list.provenance) add_provenance(*list.provenance, writer);
+  return std::move(writer).finish();
+}
+
+Result<InputList> parse_input_list(std::string_view content) {
+  InputList list;
+  proto::Provenance provenance;
+  const auto add_file = [&](const JsonField& element) {
+    proto::InputFile& file = list.files.emplace_back();
+    list.digests.push_back(decode_file(element, file));
+    if (element.has_member("output")) file.set_sorted_output_url(element["output"].get_bytes());
+  };
+  const auto add_source = [&](const JsonField& element) {
+    proto::SourceFile& source = *provenance.add_inherited_sources();
+    if (const OptionalDigest digest = decode_file(element, source)) {
+      *source.mutable_digest() = *digest;
+    }
+  };
+  const auto add_skipped_file = [&](const JsonField& element) {
+    decode_skipped_file(element, *provenance.add_skipped_files());
+  };
+  const std::array<StreamedArray, 6> arrays = {
+      {{"files", kMaxElementCount, add_file},
+       {"inherited_sources", kMaxElementCount, add_source},
+       {"skipped_files", kMaxElementCount, add_skipped_file},
+       stream_strings("unknown_sources", *provenance.mutable_unknown_source_urls()),
+       stream_strings("exclude", *list.options.mutable_exclude_patterns()),
+       stream_strings("exclude_sorted", *list.options.mutable_excluded_output_urls())}};
+  Status error;
+  RS_ASSIGN_OR_RETURN(const InputJson document, parse_document(content, arrays, error));
+  RS_RETURN_IF_ERROR(check_format_version(document, kInputListFormatVersion));
+  const JsonField root(document, "", error);
+  root["files"].require_array();
+  if (root.has_member("inherited_sources")) {
+    root["inherited_sources"].require_array();
+    root["unknown_sources"].require_array();
+    list.provenance = std::move(provenance);
+  }
+  if (root.has_member("record_terminator")) {
+    const auto terminator = parse_terminator_name(root["record_terminator"].get_string());
+    if (!terminator.ok()) return absl::DataLossError(terminator.status().message());
+    list.options.set_record_terminator(*terminator);
+  }
+  RS_RETURN_IF_ERROR(error);
+  return list;
+}
+
+Result<InputList> read_input_list(storage::Storage& storage, const std::string& output_url,
+                                  const Manifest& manifest) {
+  const std::string url = storage::join_url(output_url, manifest.input_list_path);
+  RS_ASSIGN_OR_RETURN(const std::string content, storage.read_file(url, kMaxDocumentBytes));
+  Result<InputList> list = parse_input_list(content);
+  const Status status = list.ok() ? check_digest_sum(*list, manifest) : list.status();
+  if (status.ok()) return list;
+  return attach_path(make_error(status.code(), "file={}: {}", url, get_message(status)), url);
+}
+
+Result<InputList> read_input_list(const std::string& output_url, const Manifest& manifest) {
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
+  return read_input_list(*storage, output_url, manifest);
+}
+
+}  // namespace rangesort::output

@@ -1,0 +1,50 @@
+// The list of input files that is published with an output. See "Input list" in docs/formats.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/sizes.h"
+#include "base/status.h"
+#include "output/manifest.h"
+#include "proto/state.pb.h"
+#include "storage/storage.h"
+
+namespace rangesort::output {
+
+// Limits the sum of get_list_entry_bytes over a job's files, inherited sources and skipped names,
+// so that its input list stays below kMaxDocumentBytes. That is about 1.5 million files.
+inline constexpr uint64_t kMaxInputListBytes = 384 * kMiB;
+
+// Estimates the size of a file's entry, in the document and in memory.
+constexpr uint64_t get_list_entry_bytes(std::string_view url) { return url.size() + 200; }
+
+struct InputList {
+  std::vector<proto::InputFile> files;                       // In input order.
+  std::vector<std::optional<proto::ContentDigest>> digests;  // One for each file.
+  std::optional<proto::Provenance> provenance;               // Absent in a list of release 1.0.
+  proto::InputOptions options;
+};
+
+// A file has a digest if all runs with its records have extent digests.
+InputList make_input_list(const proto::JobRecord& job);
+
+// Returns auto, lf, crlf or none.
+std::string_view get_terminator_name(proto::RecordTerminator terminator);
+Result<proto::RecordTerminator> parse_terminator_name(std::string_view name);
+
+// The result depends only on `list`.
+std::string serialize_input_list(const InputList& list);
+
+// Returns kDataLoss if `content` is malformed, and kInvalidArgument for a newer format_version.
+Result<InputList> parse_input_list(std::string_view content);
+
+// Also returns kDataLoss if the digests of the files do not add up to the manifest's checksum.
+Result<InputList> read_input_list(storage::Storage& storage, const std::string& output_url,
+                                  const Manifest& manifest);
+Result<InputList> read_input_list(const std::string& output_url, const Manifest& manifest);
+
+}  // namespace rangesort::output

@@ -1,0 +1,46 @@
+// The source files of an output: those whose records it holds, directly or through earlier outputs.
+// See "Sources" in docs/formats.md.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/refusal_list.h"
+#include "base/status.h"
+#include "output/manifest.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::output {
+
+struct OutputSources {
+  std::string output_url;
+  std::vector<proto::SourceFile> files;  // None is empty.
+  // Earlier outputs whose sources cannot be found. Their range files stand in for them in `files`.
+  std::vector<std::string> unknown_urls;
+};
+
+// For an output of release 1.0, which records only its own input, also reads the earlier outputs.
+Result<OutputSources> read_sources(const std::string& output_url, const Manifest& manifest);
+
+// Returns the URL of the output that `url` would belong to, if it is named like a range file.
+std::optional<std::string> get_range_output_url(std::string_view url);
+
+// Adds a refusal for each source file that `outputs` hold more than once.
+void find_repeated_sources(std::span<const OutputSources> outputs, RefusalList& refusals);
+
+// Returns a line for standard error for each of `outputs` that has unknown sources.
+std::vector<std::string> format_unknown_sources(std::span<const OutputSources> outputs);
+
+struct SourceHolder {
+  std::string url;
+  const Manifest* manifest = nullptr;
+};
+
+// Returns kInvalidArgument, naming the files, if the outputs together hold a source file twice.
+// Otherwise returns format_unknown_sources.
+Result<std::vector<std::string>> check_disjoint_sources(std::span<const SourceHolder> holders);
+
+}  // namespace rangesort::output
