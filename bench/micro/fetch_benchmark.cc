@@ -57,7 +57,7 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
       &locations,        &interval,          record_count, TestRuns::kRecordSize,
       window.get_span(), staging.get_span(), return_false, return_false};
 
-  const auto slices = client->fetch_window(request).value();
+  const auto slices = client->fetch_window(request).value().value();
   for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {
     RS_CHECK(std::ranges::equal(slices[run_id], runs.get_slice(run_id, interval)));
   }

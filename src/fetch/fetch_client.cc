@@ -16,17 +16,11 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using Outcome = FetchSchedule::Outcome;
 
+// Well below FetchTimeouts::max_observed_interval, so that an idle wait counts in full.
 constexpr auto kPollInterval = 100ms;
-// While a run has no holder that responds, so that a new location is used promptly.
+// While a run has no holder that sends data, so that a new location is used promptly.
 constexpr auto kBlockedPollInterval = 20ms;
-constexpr auto kReportInterval = 1s;
 constexpr auto kLogInterval = 1s;
-// A silent connection is replaced after this long; later if responses have timed out before.
-constexpr auto kSilenceTimeout = 8s;
-// Bounds the bytes in flight. A transfer that is silent for kActivityTimeout does not count, so
-// that unresponsive holders do not delay the requests to others.
-constexpr size_t kMaxActiveTransferCount = 8;
-constexpr auto kActivityTimeout = 200ms;
 constexpr size_t kReceiveBufferBytes = 248 * kKiB;
 
 // What the reducers of one worker share.
@@ -34,7 +28,9 @@ struct ClientState {
   const FetchClientOptions options;
   RunSource& local_runs;
   const size_t max_transfer_count;
+  const size_t fan_out_count;
   FetchConnectionPool pool;
+  std::atomic<bool> is_fan_out_taken = false;  // One window at a time may use fan_out_count.
 };
 
 // Runs the transfers of one window, as its FetchSchedule directs.
@@ -44,23 +40,35 @@ class WindowFetch {
       : client_(client),
         request_(request),
         window_(request),
-        schedule_(window_, seed, Clock::now()) {
+        schedule_(window_,
+                  {.seed = seed,
+                   .max_request_count = client.max_transfer_count,
+                   .get_fan_out_count = [this] { return acquire_fan_out_count(); }},
+                  Clock::now()) {
     std::span<std::byte> staging = request.staging;
-    workspace_ = take_prefix(staging, run::kRunWorkspaceBytes);
-    receive_buffer_ = take_prefix(staging, kReceiveBufferBytes);
+    buffers_.workspace = take_prefix(staging, run::kRunWorkspaceBytes);
+    buffers_.receive = take_prefix(staging, kReceiveBufferBytes);
     do {
-      free_block_buffers_.push_back(take_prefix(staging, run::kMaxBlockBytes));
+      buffers_.free_blocks.push_back(take_prefix(staging, run::kMaxBlockBytes));
     } while (staging.size() >= run::kMaxBlockBytes &&
-             free_block_buffers_.size() < client.max_transfer_count);
+             buffers_.free_blocks.size() < client.max_transfer_count);
     schedule_.set_locations(request.locations->get_snapshot());
   }
 
-  Result<std::vector<std::span<const std::byte>>> fetch_slices() {
+  ~WindowFetch() { release_fan_out(); }
+
+  Result<std::optional<SliceList>> fetch_slices() {
     while (!window_.is_complete()) {
+      if (request_.is_cancelled()) {
+        return make_error(StatusCode::kCancelled,
+                          "the fetch was cancelled after {} of record_count={}", reported_count_,
+                          request_.record_count);
+      }
       update_assignments();
-      RS_RETURN_IF_ERROR(run_callbacks());
+      if (check_blocked_runs() && request_.should_yield()) return std::nullopt;
       start_transfers();
       RS_RETURN_IF_ERROR(advance_transfers());
+      report_progress();
     }
     return window_.get_slices();
   }
@@ -68,9 +76,17 @@ class WindowFetch {
  private:
   struct RunningTransfer {
     uint32_t holder_index;
-    Clock::duration response_timeout;
     std::unique_ptr<FetchTransfer> transfer;  // Null once finished.
   };
+
+  size_t acquire_fan_out_count() {
+    has_fan_out_ = has_fan_out_ || !client_.is_fan_out_taken.exchange(true);
+    return has_fan_out_ ? client_.fan_out_count : 0;
+  }
+
+  void release_fan_out() {
+    if (std::exchange(has_fan_out_, false)) client_.is_fan_out_taken = false;
+  }
 
   void update_assignments() {
     if (request_.locations->get_version() != schedule_.get_locations().version) {
@@ -80,45 +96,35 @@ class WindowFetch {
     next_check_time_ = {};
     for (RunningTransfer& running : transfers_) {
       if (!schedule_.is_request_current(running.holder_index,
-                                        running.transfer->get_decoder().get_unanswered_run_ids())) {
+                                        running.transfer->get_unanswered_run_ids())) {
         finish_transfer(running, Outcome::kCancelled);
       }
     }
     remove_finished_transfers();
   }
 
-  Status run_callbacks() {
-    if (request_.is_cancelled()) return make_error(StatusCode::kCancelled, "fetch cancelled");
+  // Once in each poll interval, sends any report and returns whether the window is blocked.
+  bool check_blocked_runs() {
     const Clock::time_point now = Clock::now();
-    if (now < next_check_time_) return {};
+    if (now < next_check_time_) return false;
     const bool is_blocked = schedule_.is_blocked();
     poll_interval_ = is_blocked ? kBlockedPollInterval : kPollInterval;
     next_check_time_ = now + poll_interval_;
-    if (now >= next_report_time_) {
-      const proto::FetchProblem problem = schedule_.get_problem(now);
-      if (problem.ByteSizeLong() > 0) {
-        client_.options.report_problem(problem);
-        next_report_time_ = now + kReportInterval;
-      }
-    }
-    if (is_blocked && request_.should_yield()) {
-      return make_error(StatusCode::kAborted, "fetch yielded its slot");
-    }
-    return {};
+    if (const auto problem = schedule_.take_report()) client_.options.report_problem(*problem);
+    return is_blocked;
+  }
+
+  void report_progress() {
+    const uint64_t count = std::min(window_.get_decoded_count(), request_.record_count);
+    if (count > reported_count_) request_.on_progress(count - reported_count_);
+    reported_count_ = count;
   }
 
   void start_transfers() {
-    const Clock::time_point now = Clock::now();
-    size_t active_count = std::ranges::count_if(transfers_, [&](const RunningTransfer& running) {
-      return now - running.transfer->get_progress_time() < kActivityTimeout;
-    });
-    for (; active_count < kMaxActiveTransferCount && !free_block_buffers_.empty(); ++active_count) {
-      const std::optional<FetchSchedule::Request> scheduled = schedule_.start_request(now);
-      if (!scheduled) return;
-      transfers_.push_back({scheduled->holder_index,
-                            kSilenceTimeout * (1 + scheduled->timeout_count),
-                            create_transfer(*scheduled)});
+    while (const std::optional<FetchSchedule::Request> scheduled = schedule_.start_request()) {
+      transfers_.push_back({scheduled->holder_index, create_transfer(*scheduled)});
     }
+    if (transfers_.size() <= client_.max_transfer_count) release_fan_out();
   }
 
   std::unique_ptr<FetchTransfer> create_transfer(const FetchSchedule::Request& scheduled) {
@@ -129,10 +135,8 @@ class WindowFetch {
     *request.mutable_interval() = *request_.interval;
     request.mutable_run_ids()->Add(scheduled.run_ids.begin(), scheduled.run_ids.end());
     request.set_verify_blocks(scheduled.verify_blocks);
-    auto transfer = std::make_unique<FetchTransfer>(
-        std::move(request), holder, window_, client_.pool,
-        TransferBuffers{workspace_, receive_buffer_, free_block_buffers_.back()});
-    free_block_buffers_.pop_back();
+    auto transfer = std::make_unique<FetchTransfer>(std::move(request), holder, window_,
+                                                    client_.pool, buffers_);
     if (holder.worker_id == client_.options.worker_id) transfer->use_local_runs(client_.local_runs);
     return transfer;
   }
@@ -142,52 +146,44 @@ class WindowFetch {
     bool has_runnable_transfer = false;
     for (const RunningTransfer& running : transfers_) {
       poll_entries_.push_back(running.transfer->get_poll_entry());
-      has_runnable_transfer |= poll_entries_.back().fd < 0;
+      has_runnable_transfer |= running.transfer->is_runnable();
     }
-    // Silence is measured up to the start of the poll, so a pause of this process adds none.
-    const Clock::time_point poll_time = Clock::now();
     if (::poll(poll_entries_.data(), poll_entries_.size(),
                has_runnable_transfer ? 0 : poll_interval_.count()) < 0) {
       return {};
     }
+    schedule_.advance_time(Clock::now());
     for (size_t index = 0; index < transfers_.size(); ++index) {
-      if (poll_entries_[index].fd < 0 || poll_entries_[index].revents != 0) {
-        schedule_.record_silence(transfers_[index].holder_index, {}, poll_time);
-        RS_RETURN_IF_ERROR(advance_transfer(transfers_[index]));
-      } else {
-        check_silence(transfers_[index], poll_time);
-      }
+      RS_RETURN_IF_ERROR(advance_transfer(transfers_[index], poll_entries_[index].revents != 0));
     }
     remove_finished_transfers();
     return {};
   }
 
-  Status advance_transfer(RunningTransfer& running) {
-    const Status status = running.transfer->advance_transfer();
-    const ResponseDecoder& decoder = running.transfer->get_decoder();
+  Status advance_transfer(RunningTransfer& running, bool has_event) {
+    FetchTransfer& transfer = *running.transfer;
+    const Status status =
+        has_event || transfer.is_runnable() ? transfer.advance_transfer() : Status();
     if (absl::IsOutOfRange(status)) return {StatusCode::kDataLoss, status.message()};
+    if (const auto signal = transfer.take_signal()) {
+      schedule_.record_signal(running.holder_index, *signal);
+    }
     if (!status.ok()) {
       log_failure(running, get_message(status));
       finish_transfer(running, absl::IsDataLoss(status) ? Outcome::kCorrupt : Outcome::kBroken);
-    } else if (decoder.is_complete()) {
-      finish_transfer(running, decoder.has_refused_run() ? Outcome::kRefused : Outcome::kDelivered);
+    } else if (const std::optional<Outcome> outcome = transfer.get_outcome()) {
+      finish_transfer(running, *outcome);
+    } else if (schedule_.has_timed_out(running.holder_index)) {
+      log_failure(running, fmt::format("no sign of life for at least timeout_ms={}",
+                                       proto::kFetchTimeouts.connection_timeout.count()));
+      finish_transfer(running, Outcome::kTimedOut);
     }
     return {};
   }
 
-  void check_silence(RunningTransfer& running, Clock::time_point now) {
-    const Clock::duration silence = now - running.transfer->get_progress_time();
-    const bool is_request_sent = running.transfer->is_request_sent();
-    schedule_.record_silence(running.holder_index, silence, now);
-    if (silence < (is_request_sent ? running.response_timeout : kSilenceTimeout)) return;
-    log_failure(running, fmt::format("no byte arrived for silence_ms={}", silence / 1ms));
-    finish_transfer(running, is_request_sent ? Outcome::kTimedOut : Outcome::kBroken);
-  }
-
   void finish_transfer(RunningTransfer& running, Outcome outcome) {
-    free_block_buffers_.push_back(running.transfer->get_buffers().partial_block);
     running.transfer.reset();
-    schedule_.finish_request(running.holder_index, outcome, Clock::now());
+    schedule_.finish_request(running.holder_index, outcome);
   }
 
   void remove_finished_transfers() {
@@ -206,15 +202,14 @@ class WindowFetch {
   const WindowRequest& request_;
   WindowSlices window_;
   FetchSchedule schedule_;
-  std::span<std::byte> workspace_;
-  std::span<std::byte> receive_buffer_;
-  std::vector<std::span<std::byte>> free_block_buffers_;
+  TransferBuffers buffers_;
   std::vector<RunningTransfer> transfers_;
   std::vector<pollfd> poll_entries_;
   std::chrono::milliseconds poll_interval_ = kPollInterval;
   Clock::time_point next_check_time_;
-  Clock::time_point next_report_time_;
   Clock::time_point next_log_time_;
+  uint64_t reported_count_ = 0;
+  bool has_fan_out_ = false;
 };
 
 class PooledFetchClient final : public FetchClient {
@@ -223,11 +218,11 @@ class PooledFetchClient final : public FetchClient {
                     RunSource& local_runs, const FetchLimits& limits)
       : state_{options,
                local_runs,
-               limits.get_transfer_count(options.slot_count),
+               limits.get_transfer_count(options.max_window_count),
+               limits.get_fan_out_count(),
                {secret, limits.get_persistent_connection_count()}} {}
 
-  Result<std::vector<std::span<const std::byte>>> fetch_window(
-      const WindowRequest& request) override {
+  Result<std::optional<SliceList>> fetch_window(const WindowRequest& request) override {
     state_.pool.close_expired_streams();
     const size_t seed =
         std::hash<std::string>()(fmt::format("{}/{}", state_.options.worker_id, window_count_++));

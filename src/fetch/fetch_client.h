@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,10 +22,10 @@ class Interval;
 namespace rangesort::fetch {
 
 struct FetchClientOptions {
-  std::string worker_id;       // Runs that this worker holds are read without a socket.
-  uint64_t serving_bytes = 0;  // As in FetchServerOptions.
-  uint32_t slot_count = 1;     // The largest number of concurrent fetch_window calls.
-  // Called on a thread inside fetch_window, about once a second while it waits for such holders.
+  std::string worker_id;          // Runs that this worker holds are read without a socket.
+  uint64_t serving_bytes = 0;     // As in FetchServerOptions.
+  uint32_t max_window_count = 1;  // The largest number of concurrent fetch_window calls.
+  // Called on a thread inside fetch_window, about once a second while a holder is unreachable.
   std::function<void(const proto::FetchProblem&)> report_problem;
 };
 
@@ -36,10 +37,15 @@ struct WindowRequest {
   std::span<std::byte> window;   // At least record_count * record_size bytes.
   std::span<std::byte> staging;  // At least 640 KiB; free again once fetch_window returns.
   // Both are polled on the calling thread about every 100 ms. should_yield is polled only while
-  // some run has no holder that responds.
+  // some run has no holder that sends data.
   std::function<bool()> is_cancelled;
   std::function<bool()> should_yield;
+  // Gets the number of newly decoded records. These add up to at most record_count.
+  std::function<void(uint64_t record_count)> on_progress = [](uint64_t) {};
 };
+
+// By run id: each run's records in the interval of a window.
+using SliceList = std::vector<std::span<const std::byte>>;
 
 // Fetches windows for all reducers of one worker, which share its connections. Thread-safe.
 class FetchClient {
@@ -51,14 +57,12 @@ class FetchClient {
 
   virtual ~FetchClient() = default;
 
-  // Returns, indexed by run id, each run's records in the interval: decoded, checksum-verified
-  // and stored in `request.window`. Works on the calling thread. Retries every fetch failure for
-  // as long as it takes, so the only errors are:
+  // Returns the slices, decoded, checksum-verified and stored in `request.window`; or nothing if
+  // should_yield returned true. Works on the calling thread. Retries every fetch failure for as
+  // long as it takes, so the only errors are:
   //   kCancelled  is_cancelled returned true
-  //   kAborted    should_yield returned true; the window must be fetched again from its start
   //   kDataLoss   the slices do not add up to `request.record_count`
-  virtual Result<std::vector<std::span<const std::byte>>> fetch_window(
-      const WindowRequest& request) = 0;
+  virtual Result<std::optional<SliceList>> fetch_window(const WindowRequest& request) = 0;
 };
 
 }  // namespace rangesort::fetch

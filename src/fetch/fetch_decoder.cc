@@ -42,12 +42,12 @@ void WindowSlices::complete_slice(uint32_t run_id) {
   --incomplete_count_;
 }
 
-Result<std::vector<std::span<const std::byte>>> WindowSlices::get_slices() const {
+Result<SliceList> WindowSlices::get_slices() const {
   if (!free_space_.empty()) {
     return make_error(StatusCode::kDataLoss, "the slices have record_count={}, expected {}",
                       record_count_ - free_space_.size() / record_size_, record_count_);
   }
-  return std::vector<std::span<const std::byte>>(slices_.begin(), slices_.end());
+  return SliceList(slices_.begin(), slices_.end());
 }
 
 Result<std::span<const std::byte>> ResponseDecoder::decode_bytes(std::span<const std::byte> bytes,
@@ -66,6 +66,7 @@ Result<std::span<const std::byte>> ResponseDecoder::decode_bytes(std::span<const
     RS_RETURN_IF_ERROR(
         run::decode_block(bytes, record_size, next_block_, unfilled_, workspace).status());
     bytes = bytes.subspan(block.block_bytes);
+    window_.add_decoded_records(block.record_count);
     next_block_.first_ordinal += block.record_count;
     unfilled_ = unfilled_.subspan(size_t{block.record_count} * record_size);
     complete_slice_if_filled();

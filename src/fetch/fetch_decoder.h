@@ -27,8 +27,12 @@ class WindowSlices {
 
   void complete_slice(uint32_t run_id);
 
+  // Counts records that have been stored in a slice, including those of a repeated fetch.
+  void add_decoded_records(uint64_t record_count) { decoded_count_ += record_count; }
+  uint64_t get_decoded_count() const { return decoded_count_; }
+
   // Returns kDataLoss if the slices do not fill the window. Requires is_complete().
-  Result<std::vector<std::span<const std::byte>>> get_slices() const;
+  Result<SliceList> get_slices() const;
 
  private:
   enum class State : uint8_t { kUnallocated, kAllocated, kComplete };
@@ -40,6 +44,7 @@ class WindowSlices {
   std::vector<std::span<std::byte>> slices_;
   std::vector<State> states_;
   size_t incomplete_count_;
+  uint64_t decoded_count_ = 0;
 };
 
 // Verifies the response to one request and decodes it into a window.

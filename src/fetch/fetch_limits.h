@@ -40,18 +40,22 @@ class FetchLimits {
                     descriptor_count_ / 4);
   }
 
-  // Returns the limit on concurrent requests of each of `slot_count` reducers.
-  uint64_t get_transfer_count(uint64_t slot_count) const {
+  // Returns the limit on concurrent requests of each of `window_count` reducers.
+  uint64_t get_transfer_count(uint64_t window_count) const {
     const uint64_t count_by_memory = std::max<uint64_t>(
-        memory_bytes_ / 16 / kReceivingConnectionBytes / slot_count, kMinTransferCount);
-    return std::clamp<uint64_t>(std::min(count_by_memory, descriptor_count_ / 4 / slot_count), 1,
+        memory_bytes_ / 16 / kReceivingConnectionBytes / window_count, kMinTransferCount);
+    return std::clamp<uint64_t>(std::min(count_by_memory, descriptor_count_ / 4 / window_count), 1,
                                 64);
   }
+
+  // Returns the limit on concurrent requests of the one reducer at a time that may ask all holders
+  // at once. The connections that this adds take about 12 MiB of the allowance above --memory.
+  uint64_t get_fan_out_count() const { return std::min<uint64_t>(descriptor_count_ / 2, 256); }
 
  private:
   // Heap memory of one TLS session.
   static constexpr uint64_t kIdleConnectionBytes = 14 * kKiB;
-  static constexpr uint64_t kSendingConnectionBytes = 32 * kKiB;
+  static constexpr uint64_t kSendingConnectionBytes = 48 * kKiB;
   static constexpr uint64_t kReceivingConnectionBytes = 80 * kKiB;
 
   static constexpr uint64_t kMinPersistentCount = 32;

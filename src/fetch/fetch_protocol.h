@@ -1,6 +1,10 @@
-// A fetch connection carries one request at a time: a frame with a proto::FetchRequest. For each
-// requested run, in order, the response has a SliceHeader followed by the blocks of that slice. A
-// holder that cannot complete a response closes the connection.
+// A fetch connection carries one request at a time: an rpc frame with a proto::FetchRequest. For
+// each requested run, in order, the response has a SliceHeader followed by the blocks of that
+// slice. A holder that cannot complete a response closes the connection.
+//
+// The response is divided, at arbitrary offsets, into frames: a FrameHeader and that many bytes.
+// Between frames, a holder confirms that the request is waiting for it. On a Unix socket, which no
+// network can cut, it may wait for a disk within a frame, so silence there has no meaning.
 #pragma once
 
 #include <cstddef>
@@ -13,6 +17,11 @@ namespace rangesort::fetch {
 
 inline constexpr size_t kMaxRunsPerRequest = 4096;
 inline constexpr size_t kMaxFetchRequestBytes = kMiB;
+
+using FrameHeader = uint32_t;
+inline constexpr FrameHeader kConfirmationFrame = 0;
+// Takes the place of the response; the holder then closes the connection.
+inline constexpr FrameHeader kOverloadedFrame = UINT32_MAX;
 
 enum class SliceState : uint16_t {
   kPresent = 1,

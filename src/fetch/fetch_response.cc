@@ -27,6 +27,7 @@ struct FetchResponse::ChunkBuilder {
   uint64_t skipped_bytes;  // Consumed bytes, counted from the start of the next part.
   ResponseChunk chunk;
   bool is_full = false;
+  bool is_run_replaced = false;  // Set with the error of append_slice if the file is not at fault.
 
   Status append_slice(PendingSlice& slice, const OpenSlice& source) {
     for (const Part part : {kHeader, kHeadBlock, kWholeBlocks, kTailBlock}) {
@@ -84,7 +85,10 @@ struct FetchResponse::ChunkBuilder {
     if (is_full) return {};
     RS_ASSIGN_OR_RETURN(const size_t size, reader.read_edge_block(edge, free_space, workspace));
     if (part_bytes != kUnknownBlockBytes && part_bytes != size) {
-      return make_error(StatusCode::kAborted, "path={} was replaced", reader.get_path());
+      is_run_replaced = true;
+      return make_error(StatusCode::kUnavailable,
+                        "path={} was replaced: a block has size_bytes={}, expected {}",
+                        reader.get_path(), size, part_bytes);
     }
     part_bytes = size;
     append_bytes(free_space.first(size));
@@ -150,7 +154,8 @@ Result<FetchResponse::OpenSlice> FetchResponse::reopen_slice(const PendingSlice&
   if (source.extent.size_bytes != slice.part_bytes[kWholeBlocks] ||
       source.extent.head.has_value() != (slice.part_bytes[kHeadBlock] > 0) ||
       source.extent.tail.has_value() != (slice.part_bytes[kTailBlock] > 0)) {
-    return make_error(StatusCode::kAborted, "run_id={} was replaced", slice.header.run_id);
+    return make_error(StatusCode::kUnavailable, "run_id={} was replaced during the response",
+                      slice.header.run_id);
   }
   return source;
 }
@@ -170,7 +175,7 @@ Result<ResponseChunk> FetchResponse::peek_chunk(std::span<std::byte> buffer,
       break;
     }
     if (Status status = builder.append_slice(slices_[index], source); !status.ok()) {
-      if (!absl::IsAborted(status)) {
+      if (!builder.is_run_replaced) {
         runs_.report_lost_run(request_.plan_hash(), slices_[index].header.run_id,
                               source.reader.get(), status);
       }

@@ -7,26 +7,77 @@
 namespace rangesort::fetch {
 namespace {
 
-using namespace std::chrono_literals;
-
-// After this silence, another copy of a run is preferred.
-constexpr auto kStallThreshold = 1s;
-constexpr auto kUnreachableThreshold = 3s;
-constexpr int kUnreachableErrorCount = 3;
-constexpr auto kSlowThreshold = 1s;
-// At most one holder for this many deliveries counts as slow; more mean a busy network.
-constexpr size_t kDeliveriesPerSlowHolder = 20;
-constexpr auto kFirstRetryDelay = 8ms;
-constexpr int kMaxRetryDelayDoublings = 6;
+// Bounds the bytes in flight. A request without data for activity_timeout does not count, so that
+// stalled holders do not delay the requests to others.
+constexpr size_t kMaxActiveRequestCount = 8;
 
 }  // namespace
 
+FetchSchedule::FetchSchedule(const WindowSlices& window, Options options, Time now)
+    : window_(window), options_(std::move(options)), random_(options_.seed), clock_time_(now) {}
+
 void FetchSchedule::set_locations(std::shared_ptr<const RunLocationSnapshot> locations) {
   for (size_t index = 0; index < holders_.size(); ++index) {
-    if (locations->holders[index] != locations_->holders[index]) holders_[index] = {};
+    if (locations->holders[index] == locations_->holders[index]) continue;
+    holders_[index] = {};
+    std::erase(requested_, index);
   }
   holders_.resize(locations->holders.size());
+  // A holder that has moved to the front of a run's list is tried even if it has failed before.
+  for (size_t run_id = 0; locations_ && run_id < locations->run_holders.size(); ++run_id) {
+    const std::vector<uint32_t>& previous = locations_->run_holders[run_id];
+    const std::vector<uint32_t>& current = locations->run_holders[run_id];
+    if (!current.empty() && (previous.empty() || previous.front() != current.front())) {
+      holders_[current.front()].failure_time = {};
+    }
+  }
   locations_ = std::move(locations);
+  needs_assignment_ = true;
+}
+
+void FetchSchedule::advance_time(Time now) {
+  const Duration elapsed = now - std::exchange(clock_time_, now);
+  const Duration observed = std::min<Duration>(elapsed, timeouts_.max_observed_interval);
+  now_ += observed;
+  if (elapsed >= timeouts_.stall_timeout) {
+    pause_time_ = now_;
+    return;
+  }
+  if (!requested_.empty()) silence_ += observed;
+  for (const uint32_t index : requested_) {
+    holders_[index].silence += observed;
+    check_request(index);
+  }
+}
+
+void FetchSchedule::check_request(uint32_t holder_index) {
+  Holder& holder = holders_[holder_index];
+  if (now_ - holder.signal_time < timeouts_.stall_timeout) {
+    // The wait doubles each time, so that a slow holder gets to finish if the others keep failing.
+    if ((now_ - holder.data_time) / (int64_t{1} << holder.return_count) >=
+        timeouts_.stall_timeout) {
+      retry_preferred_holders(holder_index);
+    }
+  } else if (holder.failure_time == Time()) {
+    // Only the first silence counts, or two holders behind slow links would cancel each other's
+    // requests forever.
+    holder.failure_time = now_;
+    needs_assignment_ = true;
+  }
+}
+
+// Makes the runs of a stalled holder go back to the failed holders that are listed before it.
+void FetchSchedule::retry_preferred_holders(uint32_t holder_index) {
+  bool has_preferred_holder = false;
+  for (const uint32_t run_id : holders_[holder_index].run_ids) {
+    for (const uint32_t index : locations_->run_holders[run_id]) {
+      if (index == holder_index) break;
+      holders_[index].failure_time = {};
+      has_preferred_holder = true;
+    }
+  }
+  if (!has_preferred_holder) return;
+  ++holders_[holder_index].return_count;
   needs_assignment_ = true;
 }
 
@@ -54,6 +105,9 @@ bool FetchSchedule::update_assignments() {
     }
   }
   std::shuffle(queue_.begin(), queue_.end(), random_);
+  // Holders that have not been tried go first, so that all of them are tried soon.
+  std::ranges::stable_partition(
+      queue_, [&](uint32_t index) { return holders_[index].retry_delay == Duration::zero(); });
   return true;
 }
 
@@ -64,83 +118,96 @@ bool FetchSchedule::is_request_current(uint32_t holder_index,
          });
 }
 
-std::optional<FetchSchedule::Request> FetchSchedule::start_request(Time now) {
+bool FetchSchedule::has_request_capacity() const {
+  if (silence_ >= timeouts_.fan_out_timeout) {
+    return requested_.size() < options_.max_request_count ||
+           requested_.size() < options_.get_fan_out_count();
+  }
+  const size_t active_count = std::ranges::count_if(requested_, [&](uint32_t index) {
+    return now_ - holders_[index].data_time < timeouts_.activity_timeout;
+  });
+  return requested_.size() < options_.max_request_count && active_count < kMaxActiveRequestCount;
+}
+
+std::optional<FetchSchedule::Request> FetchSchedule::start_request() {
   const auto entry = std::ranges::find_if(
-      queue_, [&](uint32_t index) { return holders_[index].retry_time <= now; });
-  if (entry == queue_.end()) return std::nullopt;
+      queue_, [&](uint32_t index) { return holders_[index].retry_time <= now_; });
+  if (entry == queue_.end() || !has_request_capacity()) return std::nullopt;
   const uint32_t index = *entry;
   queue_.erase(entry);
+  requested_.push_back(index);
   Holder& holder = holders_[index];
   holder.has_request = true;
-  holder.request_time = now;
+  holder.request_time = holder.signal_time = holder.data_time = now_;
   const size_t run_count = std::min(holder.run_ids.size(), kMaxRunsPerRequest);
   return Request{index,
                  {holder.run_ids.begin(), holder.run_ids.begin() + run_count},
-                 holder.sent_corrupt_block,
-                 holder.timeout_count};
+                 holder.sent_corrupt_block};
 }
 
-void FetchSchedule::record_silence(uint32_t holder_index, Duration silence, Time now) {
+void FetchSchedule::record_signal(uint32_t holder_index, Signal signal) {
   Holder& holder = holders_[holder_index];
-  holder.silence = silence;
-  // Only the first stall counts, or two slow holders would cancel each other's requests forever.
-  if (silence >= kStallThreshold && holder.failure_time == Time()) {
-    holder.failure_time = now;
-    needs_assignment_ = true;
-  }
+  if (!holder.has_request) return;  // The index has been redefined.
+  holder.has_answered = true;
+  holder.silence = silence_ = {};
+  holder.signal_time = now_;
+  if (signal == Signal::kData) holder.data_time = now_;
 }
 
-void FetchSchedule::finish_request(uint32_t holder_index, Outcome outcome, Time now) {
+bool FetchSchedule::has_timed_out(uint32_t holder_index) const {
+  const Holder& holder = holders_[holder_index];
+  return holder.has_request &&
+         now_ - holder.signal_time >= timeouts_.connection_timeout * (1 + holder.timeout_count);
+}
+
+void FetchSchedule::finish_request(uint32_t holder_index, Outcome outcome) {
   Holder& holder = holders_[holder_index];
-  if (!std::exchange(holder.has_request, false)) return;  // The index has been redefined.
-  holder.silence = {};
+  if (!holder.has_request) return;  // The index has been redefined.
+  const bool is_complete = outcome == Outcome::kDelivered || outcome == Outcome::kRefused;
+  if (is_complete) record_signal(holder_index, Signal::kData);
+  holder.has_request = holder.has_answered = false;
+  std::erase(requested_, holder_index);
   std::erase_if(holder.run_ids, [&](uint32_t run_id) { return window_.has_slice(run_id); });
   if (!holder.run_ids.empty()) queue_.push_back(holder_index);
-  if (outcome == Outcome::kCancelled) return;
-  if (outcome == Outcome::kDelivered) {
-    holder.failure_count = holder.error_count = 0;
-    last_delivery_time_ = now;
-    ++delivery_count_;
-    return;
-  }
-  holder.error_count = outcome == Outcome::kRefused ? 0 : holder.error_count + 1;
+  if (is_complete) holder.error_count = 0;
+  if (outcome == Outcome::kDelivered) holder.retry_delay = {};
+  if (outcome == Outcome::kDelivered || outcome == Outcome::kCancelled) return;
+  // A holder closes the connections of a reducer that has stopped reading.
+  if (outcome == Outcome::kBroken && holder.request_time < pause_time_) return;
+
+  if (!is_complete) ++holder.error_count;
   if (outcome == Outcome::kTimedOut) ++holder.timeout_count;
   if (outcome == Outcome::kCorrupt) holder.sent_corrupt_block = true;
-  holder.failure_time = now;
-  holder.retry_time =
-      now + kFirstRetryDelay * (1 << std::min(holder.failure_count++, kMaxRetryDelayDoublings));
+  holder.failure_time = now_;
+  holder.retry_delay = std::clamp<Duration>(2 * holder.retry_delay, timeouts_.min_retry_delay,
+                                            timeouts_.max_retry_delay);
+  holder.retry_time = now_ + holder.retry_delay;
   needs_assignment_ = true;
 }
 
 bool FetchSchedule::is_blocked() const {
-  return has_unassigned_run_ || std::ranges::any_of(holders_, [](const Holder& holder) {
+  return has_unassigned_run_ || std::ranges::any_of(holders_, [&](const Holder& holder) {
            return !holder.run_ids.empty() &&
-                  (holder.failure_count > 0 || holder.silence >= kStallThreshold);
+                  (holder.retry_delay > Duration::zero() ||
+                   (holder.has_request && now_ - holder.data_time >= timeouts_.stall_timeout));
          });
 }
 
-proto::FetchProblem FetchSchedule::get_problem(Time now) const {
+bool FetchSchedule::is_unreachable(const Holder& holder) const {
+  return holder.silence >= timeouts_.unreachable_timeout ||
+         (holder.error_count >= timeouts_.unreachable_error_count && !holder.has_answered);
+}
+
+std::optional<proto::FetchProblem> FetchSchedule::take_report() {
+  if (now_ < next_report_time_) return std::nullopt;
   proto::FetchProblem problem;
-  // One of the deliveries can be the reducer's own, which is no measure for a remote holder.
-  const bool is_delayed =
-      delivery_count_ >= 2 && !has_unassigned_run_ &&
-      now - last_delivery_time_ >
-          std::max<Duration>(kSlowThreshold, (last_delivery_time_ - start_time_) / 2);
-  size_t awaited_count = 0;
   for (size_t index = 0; index < holders_.size(); ++index) {
-    const Holder& holder = holders_[index];
-    if (holder.run_ids.empty()) continue;
-    ++awaited_count;
-    const std::string& worker_id = locations_->holders[index].worker_id;
-    if (holder.error_count >= kUnreachableErrorCount || holder.silence >= kUnreachableThreshold) {
-      problem.add_unreachable_worker_ids(worker_id);
-    } else if (is_delayed && holder.has_request && now - holder.request_time > kSlowThreshold) {
-      problem.add_slow_worker_ids(worker_id);
+    if (!holders_[index].run_ids.empty() && is_unreachable(holders_[index])) {
+      problem.add_unreachable_worker_ids(locations_->holders[index].worker_id);
     }
   }
-  if (awaited_count > std::max<size_t>(1, delivery_count_ / kDeliveriesPerSlowHolder)) {
-    problem.clear_slow_worker_ids();
-  }
+  if (problem.unreachable_worker_ids().empty()) return std::nullopt;
+  next_report_time_ = now_ + timeouts_.report_interval;
   return problem;
 }
 

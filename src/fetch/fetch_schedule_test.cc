@@ -1,7 +1,8 @@
 #include "fetch/fetch_schedule.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include <map>
 #include <set>
 
 #include "fetch/fetch_protocol.h"
@@ -10,93 +11,235 @@ namespace rangesort::fetch {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Duration = FetchSchedule::Duration;
 using Outcome = FetchSchedule::Outcome;
+using Signal = FetchSchedule::Signal;
 
-constexpr FetchSchedule::Time kStartTime(1h);
+constexpr auto kStep = 50ms;
+constexpr proto::FetchTimeouts kTimeouts;
 
-// A window of empty slices, in which run r is on holders r, r + 1, ... modulo `holder_count`.
+enum class Behavior { kDeliver, kConfirm, kStaySilent, kRefuseConnection, kRefuseRequest };
+
+// Runs a schedule for a window of empty slices against holders of the given behaviors. Run r is on
+// holders r, r + 1, ... modulo `holder_count`.
 struct ScheduledWindow {
-  ScheduledWindow(uint32_t run_count, uint32_t holder_count, uint32_t copy_count, uint32_t seed = 1)
-      : table(1, run_count), schedule(window, seed, kStartTime) {
-    auto locations = std::make_shared<RunLocationSnapshot>();
+  struct Report {
+    Duration time;
+    size_t holder_count;
+  };
+
+  ScheduledWindow(uint32_t run_count, uint32_t holder_count, uint32_t copy_count, Behavior behavior,
+                  FetchSchedule::Options options = {})
+      : behaviors(holder_count, behavior),
+        table(1, run_count),
+        schedule(window, std::move(options), {}) {
     for (uint32_t index = 0; index < holder_count; ++index) {
-      locations->holders.push_back({std::to_string(index)});
+      locations.holders.push_back({std::to_string(index)});
     }
     for (uint32_t run_id = 0; run_id < run_count; ++run_id) {
-      std::vector<uint32_t>& holders = locations->run_holders.emplace_back();
+      std::vector<uint32_t>& holders = locations.run_holders.emplace_back();
       while (holders.size() < copy_count) {
         holders.push_back((run_id + holders.size()) % holder_count);
       }
     }
-    schedule.set_locations(locations);
-    schedule.update_assignments();
+    schedule.set_locations(std::make_shared<RunLocationSnapshot>(locations));
   }
 
-  FetchSchedule::Request start_request(FetchSchedule::Time now = kStartTime) {
-    const std::optional<FetchSchedule::Request> request = schedule.start_request(now);
-    RS_CHECK(request.has_value());
-    return *request;
+  void set_holders(uint32_t run_id, std::vector<uint32_t> holder_indexes) {
+    locations.run_holders[run_id] = std::move(holder_indexes);
+    schedule.set_locations(std::make_shared<RunLocationSnapshot>(locations));
   }
 
-  FetchSchedule::Request deliver_request() {
-    FetchSchedule::Request request = start_request();
-    for (const uint32_t run_id : request.run_ids) {
-      EXPECT_TRUE(window.allocate_slice(run_id, 0).ok());
-      window.complete_slice(run_id);
+  void run_for(Duration duration, Duration step = kStep) {
+    for (const Duration end = elapsed + duration; elapsed < end && !window.is_complete();) {
+      schedule.update_assignments();
+      std::erase_if(requests, [&](const auto& entry) {
+        if (schedule.is_request_current(entry.first, entry.second)) return false;
+        schedule.finish_request(entry.first, Outcome::kCancelled);
+        return true;
+      });
+      if (const auto problem = schedule.take_report()) {
+        reports.push_back({elapsed, static_cast<size_t>(problem->unreachable_worker_ids_size())});
+      }
+      while (const auto request = schedule.start_request()) {
+        requests[request->holder_index] = request->run_ids;
+        requested_holders.push_back(request->holder_index);
+      }
+      peak_request_count = std::max(peak_request_count, requests.size());
+      schedule.advance_time(FetchSchedule::Time(elapsed += step));
+      std::erase_if(requests, [&](const auto& entry) {
+        const std::optional<Outcome> outcome = answer_request(entry.first, entry.second);
+        if (outcome) schedule.finish_request(entry.first, *outcome);
+        return outcome.has_value();
+      });
     }
-    schedule.finish_request(request.holder_index, Outcome::kDelivered, kStartTime);
-    return request;
   }
 
+  std::optional<Outcome> answer_request(uint32_t index, const std::vector<uint32_t>& run_ids) {
+    switch (behaviors[index]) {
+      case Behavior::kDeliver:
+        for (const uint32_t run_id : run_ids) {
+          EXPECT_TRUE(window.allocate_slice(run_id, 0).ok());
+          window.complete_slice(run_id);
+        }
+        return Outcome::kDelivered;
+      case Behavior::kRefuseConnection:
+        return Outcome::kBroken;
+      case Behavior::kRefuseRequest:
+        return Outcome::kRefused;
+      case Behavior::kConfirm:
+        if (elapsed % kTimeouts.confirmation_interval == 0s) {
+          schedule.record_signal(index, Signal::kConfirmation);
+        }
+        break;
+      case Behavior::kStaySilent:
+        break;
+    }
+    return schedule.has_timed_out(index) ? std::optional(Outcome::kTimedOut) : std::nullopt;
+  }
+
+  std::vector<Behavior> behaviors;
+  RunLocationSnapshot locations;
   RunLocationTable table;
   WindowSlices window{{.locations = &table, .record_size = 1}};
   FetchSchedule schedule;
+  Duration elapsed{};
+  std::map<uint32_t, std::vector<uint32_t>> requests;  // By holder index.
+  std::vector<uint32_t> requested_holders;
+  size_t peak_request_count = 0;
+  std::vector<Report> reports;
 };
 
 TEST(FetchScheduleTest, SendsOneRequestPerHolderInStaggeredOrder) {
   std::set<uint32_t> first_holders;
   for (uint32_t seed = 1; seed <= 20; ++seed) {
-    ScheduledWindow fetch(4000, 1000, 1, seed);
-    first_holders.insert(fetch.deliver_request().holder_index);
-    for (int count = 1; count < 1000; ++count) {
-      ASSERT_EQ(fetch.deliver_request().run_ids.size(), 4U);
-    }
+    ScheduledWindow fetch(4000, 1000, 1, Behavior::kDeliver, {.seed = seed});
+    fetch.run_for(1min);
     EXPECT_TRUE(fetch.window.is_complete());
+    EXPECT_EQ(fetch.requested_holders.size(), 1000U);
+    first_holders.insert(fetch.requested_holders.front());
   }
   EXPECT_GE(first_holders.size(), 18U);
 }
 
 TEST(FetchScheduleTest, DividesRequestsAboveTheRunLimit) {
-  ScheduledWindow fetch(kMaxRunsPerRequest + 1, 1, 1);
-  EXPECT_EQ(fetch.deliver_request().run_ids.size(), kMaxRunsPerRequest);
-  EXPECT_EQ(fetch.deliver_request().run_ids.size(), 1U);
+  ScheduledWindow fetch(kMaxRunsPerRequest + 1, 1, 1, Behavior::kDeliver);
+  fetch.run_for(kStep);
+  EXPECT_TRUE(fetch.window.has_slice(kMaxRunsPerRequest - 1));
+  EXPECT_FALSE(fetch.window.is_complete());
+  fetch.run_for(kStep);
   EXPECT_TRUE(fetch.window.is_complete());
 }
 
-TEST(FetchScheduleTest, StopsAlternatingBetweenTwoSlowHolders) {
-  ScheduledWindow fetch(1, 2, 2);
-  FetchSchedule::Time now = kStartTime;
-  for (const int attempt : {0, 1, 2}) {
-    const FetchSchedule::Request request = fetch.start_request(now);
-    EXPECT_EQ(request.holder_index, attempt % 2U);
-    fetch.schedule.record_silence(request.holder_index, 2s, now += 2s);
-    fetch.schedule.update_assignments();
-    EXPECT_EQ(fetch.schedule.is_request_current(request.holder_index, request.run_ids),
-              attempt == 2);
-    fetch.schedule.finish_request(request.holder_index, Outcome::kCancelled, now);
+TEST(FetchScheduleTest, WaitsForConfirmingHoldersWithoutReportOrRetry) {
+  ScheduledWindow fetch(250, 250, 1, Behavior::kConfirm, {.max_request_count = 12});
+  fetch.run_for(10min);
+  EXPECT_THAT(fetch.reports, IsEmpty());
+  EXPECT_EQ(fetch.requested_holders.size(), 12U);
+  EXPECT_TRUE(fetch.schedule.is_blocked());
+}
+
+TEST(FetchScheduleTest, RetriesOverloadedHolderWithoutReport) {
+  ScheduledWindow fetch(1, 1, 1, Behavior::kRefuseRequest);
+  fetch.run_for(1min);
+  EXPECT_THAT(fetch.reports, IsEmpty());
+  EXPECT_NEAR(fetch.requested_holders.size(), 1min / kTimeouts.max_retry_delay, 20);
+}
+
+TEST(FetchScheduleTest, ReportsSilentHolderEverySecondAcrossConnections) {
+  ScheduledWindow fetch(20, 20, 1, Behavior::kDeliver);
+  fetch.behaviors[7] = Behavior::kStaySilent;
+  fetch.run_for(30s);
+  EXPECT_EQ(std::ranges::count(fetch.requested_holders, 7), 3);  // At 0, 8 and 24 s.
+  ASSERT_EQ(fetch.reports.size(), 27U);
+  EXPECT_GE(fetch.reports.front().time, kTimeouts.unreachable_timeout);
+  for (const auto& report : fetch.reports) EXPECT_EQ(report.holder_count, 1U);
+}
+
+TEST(FetchScheduleTest, StopsReportingHolderThatConfirmsAgain) {
+  for (const Behavior failure : {Behavior::kStaySilent, Behavior::kRefuseConnection}) {
+    ScheduledWindow fetch(1, 1, 1, failure);
+    fetch.run_for(5s);
+    EXPECT_GE(fetch.reports.size(), 2U);
+    fetch.behaviors[0] = Behavior::kConfirm;
+    fetch.run_for(kTimeouts.max_retry_delay + kTimeouts.confirmation_interval);
+    fetch.reports.clear();
+    fetch.run_for(1min);
+    EXPECT_THAT(fetch.reports, IsEmpty());
   }
 }
 
-TEST(FetchScheduleTest, ReportsSlowHoldersOnlyIfTheyAreFew) {
-  for (const int slow_count : {1, 4, 30}) {
-    ScheduledWindow fetch(100, 100, 1);
-    for (int count = 0; count < slow_count; ++count) fetch.start_request();
-    for (int count = slow_count; count < 100; ++count) fetch.deliver_request();
-    EXPECT_EQ(fetch.schedule.get_problem(kStartTime + 500ms).slow_worker_ids_size(), 0);
-    EXPECT_EQ(fetch.schedule.get_problem(kStartTime + 2s).slow_worker_ids_size(),
-              slow_count == 30 ? 0 : slow_count);
-    EXPECT_FALSE(fetch.schedule.is_blocked());
+TEST(FetchScheduleTest, IsolatedReducerReportsAllHoldersPromptly) {
+  for (const Behavior failure : {Behavior::kStaySilent, Behavior::kRefuseConnection}) {
+    ScheduledWindow fetch(250, 250, 1, failure, {.max_request_count = 6});
+    fetch.run_for(kTimeouts.get_isolation_report_delay() + kStep,
+                  failure == Behavior::kStaySilent ? kStep : 5ms);
+    ASSERT_FALSE(fetch.reports.empty());
+    EXPECT_EQ(fetch.reports.back().holder_count, 250U);
   }
+}
+
+TEST(FetchScheduleTest, FanOutKeepsItsLimit) {
+  ScheduledWindow fetch(250, 250, 1, Behavior::kStaySilent,
+                        {.get_fan_out_count = [] { return 100; }});
+  fetch.run_for(1min);
+  EXPECT_EQ(fetch.peak_request_count, 100U);
+  EXPECT_EQ(fetch.reports.back().holder_count, 250U);
+}
+
+TEST(FetchScheduleTest, OwnPauseIsNoSilenceOfTheHolder) {
+  ScheduledWindow fetch(1, 2, 2, Behavior::kStaySilent);
+  fetch.run_for(3min, 1min);
+  fetch.run_for(kStep);
+  EXPECT_THAT(fetch.reports, IsEmpty());
+  EXPECT_THAT(fetch.requested_holders, ElementsAre(0));
+}
+
+TEST(FetchScheduleTest, ConnectionClosedDuringOwnPauseIsNoErrorOfTheHolder) {
+  ScheduledWindow fetch(1, 1, 1, Behavior::kRefuseConnection);
+  fetch.run_for(1min, 3s);
+  EXPECT_EQ(fetch.requested_holders.size(), 20U);
+  EXPECT_THAT(fetch.reports, IsEmpty());
+}
+
+TEST(FetchScheduleTest, StopsAlternatingBetweenTwoSilentHolders) {
+  ScheduledWindow fetch(1, 2, 2, Behavior::kStaySilent);
+  fetch.run_for(kTimeouts.connection_timeout);
+  EXPECT_THAT(fetch.requested_holders, ElementsAre(0, 1, 0));
+}
+
+TEST(FetchScheduleTest, LeavesStalledHolderOnceAnotherCopyIsListedFirst) {
+  ScheduledWindow fetch(1, 2, 2, Behavior::kDeliver);
+  fetch.behaviors[0] = Behavior::kConfirm;
+  fetch.run_for(1min);
+  EXPECT_FALSE(fetch.window.is_complete());
+  fetch.set_holders(0, {1, 0});
+  fetch.run_for(kStep);
+  EXPECT_TRUE(fetch.window.is_complete());
+}
+
+TEST(FetchScheduleTest, TriesFailedHolderAtOnceWhenItMovesToTheFront) {
+  ScheduledWindow fetch(1, 2, 2, Behavior::kConfirm);
+  fetch.behaviors[0] = Behavior::kRefuseConnection;
+  fetch.run_for(kStep);
+  fetch.set_holders(0, {1, 0});
+  fetch.run_for(1min);
+  fetch.behaviors[0] = Behavior::kDeliver;
+  fetch.set_holders(0, {0, 1});
+  fetch.run_for(kStep);
+  EXPECT_TRUE(fetch.window.is_complete());
+}
+
+TEST(FetchScheduleTest, ReturnsFromStalledHolderToTheFirstCopyAtGrowingIntervals) {
+  ScheduledWindow fetch(1, 2, 2, Behavior::kConfirm);
+  fetch.behaviors[0] = Behavior::kRefuseConnection;
+  fetch.run_for(20s);
+  EXPECT_EQ(std::ranges::count(fetch.requested_holders, 0), 5);  // At 0, 1, 3, 7 and 15 s.
+  fetch.behaviors[0] = Behavior::kDeliver;
+  fetch.run_for(20s);
+  EXPECT_TRUE(fetch.window.is_complete());
 }
 
 }  // namespace

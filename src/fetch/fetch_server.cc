@@ -2,21 +2,26 @@
 
 #include "fetch/fetch_limits.h"
 #include "fetch/fetch_serving_thread.h"
+#include "fetch/overload_responder.h"
 #include "net/acceptor.h"
+#include "proto/fetch_timeouts.h"
 
 namespace rangesort::fetch {
 namespace {
 
-constexpr std::chrono::milliseconds kPollTimeout(500);
+using Clock = std::chrono::steady_clock;
 
-// Authenticates connections on its own thread, so that no handshake waits for a disk read.
+// Each tick confirms the requests that have had no sign of life since the previous one.
+constexpr auto kTickInterval = proto::kFetchTimeouts.confirmation_interval / 2;
+
+// Authenticates connections and confirms requests on a thread that never waits for a disk.
 class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
  public:
   ThreadedFetchServer(const FetchServerOptions& options, const net::ClusterSecret& secret)
       : limits_(options.serving_bytes, net::raise_open_file_limit()),
         acceptor_(
             poller_, secret,
-            [this] { return limits_.get_transient_connection_count() - transient_count_; },
+            [this] { return get_free_connection_count() + overload_responder_.get_capacity(); },
             [this](std::unique_ptr<net::Stream> stream) { dispatch_stream(std::move(stream)); }) {}
 
   ~ThreadedFetchServer() override {
@@ -35,26 +40,41 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
     while (serving_threads_.size() < limits_.get_serving_thread_count(options.thread_count)) {
       RS_ASSIGN_OR_RETURN(AlignedBuffer buffer, AlignedBuffer::allocate(kServingThreadBytes));
       serving_threads_.push_back(std::make_unique<FetchServingThread>(
-          options.worker_id, runs, static_cast<ConnectionQuota&>(*this), std::move(buffer)));
+          options.worker_id, runs, static_cast<ConnectionQuota&>(*this), meter_,
+          std::move(buffer)));
     }
     accepting_thread_ = std::thread([this] { accept_connections(); });
     return {};
   }
 
   net::Address get_address() const override { return address_; }
+  ServingTotals get_totals() override { return meter_.get_totals(Clock::now()); }
 
  private:
   void accept_connections() {
+    Clock::time_point tick_time = Clock::now();
     while (!is_stopping_) {
-      for (const epoll_event& event : poller_.wait_for_events(kPollTimeout)) {
-        acceptor_.handle_event(event.data.u64);
+      const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(tick_time - Clock::now());
+      for (const epoll_event& event : poller_.wait_for_events(std::max(timeout, {}))) {
+        const uint64_t token = event.data.u64;
+        if (!acceptor_.handle_event(token)) overload_responder_.handle_event(token);
+      }
+      if (const Clock::time_point now = Clock::now(); now >= tick_time) {
+        tick_time = now + kTickInterval;
+        overload_responder_.record_backlog(has_waiting_peer(), now);
+        for (const auto& thread : serving_threads_) thread->confirm_requests(now - kTickInterval);
       }
       acceptor_.maintain_listeners();
     }
   }
 
+  uint64_t get_free_connection_count() const {
+    return limits_.get_transient_connection_count() - transient_count_;
+  }
+
   void dispatch_stream(std::unique_ptr<net::Stream> stream) {
     if (stream->get_role() != net::PeerRole::kFetch) return;
+    if (get_free_connection_count() == 0) return overload_responder_.add_stream(std::move(stream));
     poller_.remove_socket(stream->get_socket());
     ++transient_count_;
     serving_threads_[accepted_count_++ % serving_threads_.size()]->add_stream(std::move(stream));
@@ -79,7 +99,9 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
   uint64_t accepted_count_ = 0;
   net::Address address_;
   net::Poller poller_;
+  OverloadResponder overload_responder_{poller_};
   net::Acceptor acceptor_;
+  ServingMeter meter_;
   std::vector<std::unique_ptr<FetchServingThread>> serving_threads_;
   std::atomic<bool> is_stopping_ = false;
   std::thread accepting_thread_;

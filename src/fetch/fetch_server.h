@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "fetch/run_source.h"
+#include "fetch/serving_meter.h"
 #include "net/address.h"
 #include "net/cluster_secret.h"
 
@@ -36,6 +37,9 @@ class FetchServer {
 
   // Returns the listening address with its real port.
   virtual net::Address get_address() const = 0;
+
+  // Thread-safe, and never waits for a disk.
+  virtual ServingTotals get_totals() = 0;
 };
 
 }  // namespace rangesort::fetch

@@ -1,8 +1,7 @@
 #include "fetch/fetch_serving_thread.h"
 
-#include <sys/sendfile.h>
+#include <poll.h>
 
-#include <cerrno>
 #include <csignal>
 
 #include "base/signals.h"
@@ -19,14 +18,21 @@ constexpr auto kStallTimeout = 2s;
 // These two bound what one connection gets before the others are served.
 constexpr int kMaxChunksPerTurn = 8;
 constexpr uint64_t kMaxSendfileBytes = kMiB;
+// With shorter rounds, even 1,000 ready connections each get a turn in every confirmation interval.
+constexpr auto kLongRoundDuration = 60ms;
+// Fills whole TLS records, and leaves space for a frame header before it.
+constexpr size_t kChunkBytes =
+    kSendBufferBytes / net::Stream::kMaxRetryBytes * ResponseChannel::kMaxEncryptedPayloadBytes;
 
 }  // namespace
 
 FetchServingThread::FetchServingThread(std::string worker_id, RunSource& runs,
-                                       ConnectionQuota& quota, AlignedBuffer buffer)
+                                       ConnectionQuota& quota, ServingMeter& meter,
+                                       AlignedBuffer buffer)
     : worker_id_(std::move(worker_id)),
       runs_(runs),
       quota_(quota),
+      meter_(meter),
       buffer_(std::move(buffer)),
       thread_([this] { run_event_loop(); }) {}
 
@@ -38,39 +44,71 @@ FetchServingThread::~FetchServingThread() {
 
 void FetchServingThread::add_stream(std::unique_ptr<net::Stream> stream) {
   {
-    const std::lock_guard lock(mutex_);
-    new_streams_.push_back(std::move(stream));
+    const MutexLock lock(&mutex_);
+    const auto entry = channels_.try_emplace(next_token_++, std::move(stream)).first;
+    new_channels_.emplace_back(entry->first, &entry->second);
   }
   poller_.wake();
 }
 
-void FetchServingThread::run_event_loop() {
-  block_signal(SIGPIPE);  // sendfile(2) has no MSG_NOSIGNAL.
-  Clock::time_point maintenance_time;
-  while (!is_stopping_) {
-    for (const epoll_event& event : poller_.wait_for_events(kMaintenanceInterval)) {
-      if (event.data.u64 == net::Poller::kWakeToken) {
-        adopt_new_streams();
-      } else {
-        serve_connection(event.data.u64);
-      }
-    }
-    if (quota_.has_waiting_peer() && Clock::now() >= maintenance_time) {
-      maintenance_time = Clock::now() + kMaintenanceInterval;
-      close_stalled_connections();
-    }
+void FetchServingThread::confirm_requests(Clock::time_point oldest_time) {
+  if (!had_long_round_.exchange(false) &&
+      round_start_time_.load() > Clock::now() - kLongRoundDuration) {
+    return;
+  }
+  const MutexLock lock(&mutex_);
+  // A readable socket has a request that the serving thread has not seen yet.
+  std::vector<pollfd> poll_entries;
+  poll_entries.reserve(channels_.size());
+  for (const auto& [token, channel] : channels_) {
+    poll_entries.push_back({channel.get_socket(), POLLIN, 0});
+  }
+  ::poll(poll_entries.data(), poll_entries.size(), 0);
+  auto poll_entry = poll_entries.begin();
+  for (auto& [token, channel] : channels_) {
+    if (poll_entry++->revents != 0 || !channel.is_idle()) channel.confirm_request(oldest_time);
   }
 }
 
-void FetchServingThread::adopt_new_streams() {
-  std::unique_lock lock(mutex_);
-  std::vector<std::unique_ptr<net::Stream>> streams = std::exchange(new_streams_, {});
-  lock.unlock();
-  for (std::unique_ptr<net::Stream>& stream : streams) {
-    const uint64_t token = next_token_++;
-    const int socket = stream->get_socket();
-    connections_.emplace(token, Connection{std::move(stream), Clock::now()});
-    if (poller_.add_socket(socket, token, EPOLLIN)) {
+void FetchServingThread::run_event_loop() {
+  block_signal(SIGPIPE);  // sendfile(2) has no MSG_NOSIGNAL.
+  while (!is_stopping_) {
+    const std::span<const epoll_event> events = poller_.wait_for_events(kMaintenanceInterval);
+    if (events.empty() && !quota_.has_waiting_peer()) continue;
+    const Clock::time_point start_time = Clock::now();
+    round_start_time_ = start_time;
+    meter_.begin_work(start_time);
+    serve_events(events);
+    const Clock::time_point end_time = Clock::now();
+    meter_.end_work(end_time);
+    if (end_time - start_time >= kLongRoundDuration) had_long_round_ = true;
+    round_start_time_ = Clock::time_point::max();
+  }
+}
+
+void FetchServingThread::serve_events(std::span<const epoll_event> events) {
+  for (const epoll_event& event : events) {
+    if (event.data.u64 == net::Poller::kWakeToken) {
+      adopt_new_channels();
+    } else {
+      serve_connection(event.data.u64);
+    }
+  }
+  if (quota_.has_waiting_peer() && Clock::now() >= maintenance_time_) {
+    maintenance_time_ = Clock::now() + kMaintenanceInterval;
+    close_stalled_connections();
+  }
+}
+
+void FetchServingThread::adopt_new_channels() {
+  std::vector<std::pair<uint64_t, ResponseChannel*>> channels;
+  {
+    const MutexLock lock(&mutex_);
+    channels.swap(new_channels_);
+  }
+  for (const auto& [token, channel] : channels) {
+    connections_.emplace(token, Connection{channel, Clock::now()});
+    if (poller_.add_socket(channel->get_socket(), token, EPOLLIN)) {
       serve_connection(token);  // The handshake may have buffered the request.
     } else {
       close_connection(token);
@@ -87,6 +125,9 @@ void FetchServingThread::serve_connection(uint64_t token) {
     const Result<bool> is_writable = write_chunk(connection);
     if (!is_writable.ok()) return close_connection(token);
     if (connection.response->is_complete()) {
+      const Result<bool> is_finished = connection.channel->try_finish_response();
+      if (!is_finished.ok()) return close_connection(token);
+      if (!*is_finished) break;
       if (!connection.is_persistent) return close_connection(token);
       connection.response.reset();
     }
@@ -94,13 +135,17 @@ void FetchServingThread::serve_connection(uint64_t token) {
   }
   const uint32_t events = connection.response ? EPOLLOUT : EPOLLIN;
   if (std::exchange(connection.awaited_events, events) != events) {
-    poller_.modify_socket(connection.stream->get_socket(), token, events);
+    poller_.modify_socket(connection.channel->get_socket(), token, events);
   }
 }
 
 void FetchServingThread::close_connection(uint64_t token) {
   const bool is_persistent = connections_.at(token).is_persistent;
   connections_.erase(token);
+  {
+    const MutexLock lock(&mutex_);
+    channels_.erase(token);
+  }
   quota_.release_connection(is_persistent);
 }
 
@@ -120,8 +165,7 @@ void FetchServingThread::close_stalled_connections() {
 }
 
 Status FetchServingThread::read_request(Connection& connection) {
-  RS_ASSIGN_OR_RETURN(const std::optional<std::string> payload,
-                      connection.request_reader.read_frame(*connection.stream));
+  RS_ASSIGN_OR_RETURN(const std::optional<std::string> payload, connection.channel->read_request());
   if (!payload) return {};
   proto::FetchRequest request;
   if (!request.ParseFromString(*payload) || request.worker_id() != worker_id_ ||
@@ -135,41 +179,39 @@ Status FetchServingThread::read_request(Connection& connection) {
   }
   request.set_keep_alive(connection.is_persistent);
   connection.response = std::make_unique<FetchResponse>(std::move(request), runs_);
-  connection.use_sendfile = !connection.stream->is_encrypted();
+  connection.use_sendfile = !connection.channel->is_encrypted();
   return {};
 }
 
 // Returns whether the socket may accept more bytes.
 Result<bool> FetchServingThread::write_chunk(Connection& connection) {
   std::span<std::byte> workspace = buffer_.get_span();
-  const std::span<std::byte> buffer = take_prefix(workspace, kSendBufferBytes);
+  const std::span<std::byte> buffer = take_prefix(workspace, kSendBufferBytes).last(kChunkBytes);
   const auto record_progress = [&](size_t size_bytes) {
+    if (size_bytes == 0) return;
     connection.response->consume_bytes(size_bytes);
-    if (size_bytes > 0) connection.progress_time = Clock::now();
+    connection.progress_time = Clock::now();
+    meter_.add_served_bytes(size_bytes);
   };
   RS_ASSIGN_OR_RETURN(const ResponseChunk chunk,
                       connection.response->peek_chunk(buffer, workspace, connection.use_sendfile));
-  if (chunk.buffered_bytes > 0) {
-    RS_ASSIGN_OR_RETURN(const size_t size,
-                        connection.stream->write_some(buffer.first(chunk.buffered_bytes), false));
-    record_progress(size);
-    if (size < chunk.buffered_bytes) return false;
-  }
-  if (chunk.file_bytes == 0) return true;
+  const size_t file_bytes = std::min(chunk.file_bytes, kMaxSendfileBytes);
+  RS_ASSIGN_OR_RETURN(
+      const size_t taken_bytes,
+      connection.channel->write_bytes(buffer.first(chunk.buffered_bytes), file_bytes));
+  record_progress(taken_bytes);
+  if (taken_bytes < chunk.buffered_bytes) return false;
+  if (file_bytes == 0) return true;
 
-  auto file_offset = static_cast<off_t>(chunk.file_offset);
-  const size_t requested_bytes = std::min(chunk.file_bytes, kMaxSendfileBytes);
-  const ssize_t size =
-      ::sendfile(connection.stream->get_socket(), chunk.file_reader->get_file_descriptor(),
-                 &file_offset, requested_bytes);
-  if (size > 0) {
-    record_progress(size);
-    return std::cmp_equal(size, requested_bytes);
+  const std::optional<size_t> sent_bytes = connection.channel->write_file_range(
+      chunk.file_reader->get_file_descriptor(), chunk.file_offset, file_bytes);
+  if (!sent_bytes) {
+    // A separate read and write show whether the file or the socket failed.
+    connection.use_sendfile = false;
+    return true;
   }
-  if (size < 0 && errno == EAGAIN) return false;
-  // A separate read and write show whether the file or the socket failed.
-  connection.use_sendfile = false;
-  return true;
+  record_progress(*sent_bytes);
+  return *sent_bytes == file_bytes;
 }
 
 }  // namespace rangesort::fetch

@@ -5,16 +5,17 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "base/aligned_buffer.h"
+#include "base/mutex.h"
 #include "fetch/fetch_response.h"
+#include "fetch/response_channel.h"
+#include "fetch/serving_meter.h"
 #include "net/poller.h"
 #include "net/stream.h"
-#include "rpc/frame_reader.h"
 
 namespace rangesort::fetch {
 
@@ -33,21 +34,24 @@ class ConnectionQuota {
 // Answers the requests of any number of connections on one thread, with one buffer.
 class FetchServingThread {
  public:
+  using Clock = std::chrono::steady_clock;
+
   // `buffer` holds kServingThreadBytes.
   FetchServingThread(std::string worker_id, RunSource& runs, ConnectionQuota& quota,
-                     AlignedBuffer buffer);
+                     ServingMeter& meter, AlignedBuffer buffer);
   ~FetchServingThread();
 
   // Takes a stream that the quota counts as transient. Thread-safe.
   void add_stream(std::unique_ptr<net::Stream> stream);
 
- private:
-  using Clock = std::chrono::steady_clock;
+  // If the thread is behind, gives a sign of life on each connection that has a request and has had
+  // none since `oldest_time`. Called on another thread; never waits for a disk.
+  void confirm_requests(Clock::time_point oldest_time);
 
+ private:
   struct Connection {
-    std::unique_ptr<net::Stream> stream;
+    ResponseChannel* channel;  // Owned by `channels_`.
     Clock::time_point progress_time;
-    rpc::FrameReader request_reader{kMaxFetchRequestBytes};
     std::unique_ptr<FetchResponse> response;
     uint32_t awaited_events = EPOLLIN;
     bool is_persistent = false;
@@ -55,7 +59,8 @@ class FetchServingThread {
   };
 
   void run_event_loop();
-  void adopt_new_streams();
+  void serve_events(std::span<const epoll_event> events);
+  void adopt_new_channels();
   void serve_connection(uint64_t token);
   void close_connection(uint64_t token);
   void close_stalled_connections();
@@ -65,13 +70,21 @@ class FetchServingThread {
   const std::string worker_id_;
   RunSource& runs_;
   ConnectionQuota& quota_;
+  ServingMeter& meter_;
   const AlignedBuffer buffer_;
   net::Poller poller_;
   std::map<uint64_t, Connection> connections_;  // By token.
-  uint64_t next_token_ = net::Poller::kWakeToken + 1;
+  Clock::time_point maintenance_time_;
 
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<net::Stream>> new_streams_;
+  // A round is the work for one batch of events. The start time is Time::max() between rounds.
+  std::atomic<Clock::time_point> round_start_time_ = Clock::time_point::max();
+  std::atomic<bool> had_long_round_ = false;  // Since the last confirm_requests.
+
+  Mutex mutex_;
+  std::map<uint64_t, ResponseChannel> channels_ ABSL_GUARDED_BY(mutex_);  // By token.
+  std::vector<std::pair<uint64_t, ResponseChannel*>> new_channels_ ABSL_GUARDED_BY(mutex_);
+  uint64_t next_token_ ABSL_GUARDED_BY(mutex_) = net::Poller::kWakeToken + 1;
+
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
 };

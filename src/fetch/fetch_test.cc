@@ -1,171 +1,14 @@
-#include <gtest/gtest.h>
 #include <sys/resource.h>
 
 #include <fstream>
+#include <numeric>
 
-#include "base/memory_layout.h"
-#include "fetch/fetch_client.h"
 #include "fetch/fetch_limits.h"
-#include "fetch/fetch_protocol.h"
 #include "fetch/fetch_response.h"
-#include "fetch/fetch_server.h"
-#include "fetch/test_runs.h"
-#include "net/test_proxy.h"
-#include "net/unix_stream.h"
-#include "proto/fetch.pb.h"
-#include "rpc/frame.h"
+#include "fetch/test_fixture.h"
 
 namespace rangesort::test_records {
 namespace {
-
-using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
-
-constexpr auto kTimeout = 120s;
-constexpr uint64_t kServingBytes = compute_memory_layout(kMinWorkerMemoryBytes, 1).serving_bytes;
-
-// Each server has every run; the location table decides which one is asked.
-class FetchTest : public testing::Test {
- protected:
-  struct Server {
-    std::unique_ptr<TestRunSource> source;
-    std::unique_ptr<fetch::FetchServer> server;
-    fetch::RunHolder holder;
-  };
-
-  void create_runs(uint32_t run_count, size_t record_count,
-                   run::BlockCodec codec = run::BlockCodec::kNone) {
-    runs_ = std::make_unique<TestRuns>(run_count, record_count, 4, codec);
-    local_source_ = std::make_unique<TestRunSource>(*runs_);
-    locations_ = std::make_unique<fetch::RunLocationTable>(runs_->get_plan().plan_hash, run_count);
-    create_client(secret_);
-  }
-
-  void create_client(const net::ClusterSecret& secret) {
-    const auto record_problem = [this](const proto::FetchProblem& problem) {
-      const std::lock_guard lock(mutex_);
-      unreachable_ids_.insert(problem.unreachable_worker_ids().begin(),
-                              problem.unreachable_worker_ids().end());
-    };
-    client_ = fetch::FetchClient::create({"reducer", serving_bytes_, 4, record_problem}, secret,
-                                         *local_source_);
-  }
-
-  Server& start_server(const std::string& worker_id, uint16_t port = 0) {
-    Server& server = servers_.emplace_back(Server{std::make_unique<TestRunSource>(*runs_)});
-    server.server = fetch::FetchServer::start({{"127.0.0.1", port}, worker_id, serving_bytes_},
-                                              secret_, *server.source)
-                        .value();
-    server.holder = {worker_id, server.server->get_address()};
-    return server;
-  }
-
-  // A holder behind a proxy is reached over TLS.
-  fetch::RunHolder start_proxy(const Server& server, size_t corrupt_offset = SIZE_MAX) {
-    return {server.holder.worker_id,
-            proxies_.emplace_back(server.holder.address, corrupt_offset).get_address()};
-  }
-
-  // Gives each run all of `holders`, rotated by its run id if `rotate_by_run`.
-  void set_holders(const std::vector<fetch::RunHolder>& holders, bool rotate_by_run = false) {
-    proto::RunLocations update;
-    update.set_plan_hash(locations_->get_plan_hash());
-    for (const fetch::RunHolder& holder : holders) {
-      proto::RunLocations::Holder& entry = *update.add_holders();
-      entry.set_holder_index(update.holders_size() - 1);
-      entry.set_worker_id(holder.worker_id);
-      entry.set_address(net::format_address(holder.address));
-    }
-    for (uint32_t run_id = 0; run_id < runs_->get_run_count(); ++run_id) {
-      proto::RunLocations::Location& location = *update.add_locations();
-      location.set_run_id(run_id);
-      for (size_t index = 0; index < holders.size(); ++index) {
-        location.add_holder_indexes((index + (rotate_by_run ? run_id : 0)) % holders.size());
-      }
-    }
-    ASSERT_EQ(locations_->apply_update(update), Status());
-  }
-
-  // Fetches a window and, on success, compares it with the runs' records.
-  StatusCode fetch_window(const proto::Interval& interval = {}, int extra_record_count = 0) {
-    const uint64_t record_count = runs_->count_records(interval) + extra_record_count;
-    Bytes window(record_count * TestRuns::kRecordSize);
-    const AlignedBuffer staging = AlignedBuffer::allocate(kMiB).value();
-    const Clock::time_point deadline = Clock::now() + kTimeout;
-    const auto slices = client_->fetch_window(
-        {locations_.get(), &interval, record_count, TestRuns::kRecordSize, window,
-         staging.get_span(), [&] { return is_cancelled_ || Clock::now() > deadline; },
-         should_yield_});
-    for (uint32_t run_id = 0; slices.ok() && run_id < runs_->get_run_count(); ++run_id) {
-      EXPECT_TRUE(std::ranges::equal(slices->at(run_id), runs_->get_slice(run_id, interval)))
-          << "run_id=" << run_id;
-    }
-    return slices.status().code();
-  }
-
-  void expect_unreachable(const fetch::RunHolder& holder) {
-    set_holders({holder});
-    should_yield_ = [&] { return !unreachable_ids_.empty(); };
-    EXPECT_EQ(fetch_window(), StatusCode::kAborted);
-    EXPECT_EQ(unreachable_ids_, std::set{holder.worker_id});
-  }
-
-  void expect_lost_run(const fetch::RunHolder& holder, const TestRunSource& source,
-                       uint32_t run_id) {
-    set_holders({holder});
-    should_yield_ = [&] { return !source.get_lost_run_ids().empty(); };
-    EXPECT_EQ(fetch_window(), StatusCode::kAborted);
-    EXPECT_EQ(source.get_lost_run_ids(), std::set{run_id});
-    EXPECT_TRUE(unreachable_ids_.empty());
-  }
-
-  void expect_lost_run_on_every_transport(uint32_t run_id) {
-    expect_lost_run(local_holder_, *local_source_, run_id);
-    const Server& unix_server = start_server("unix");
-    expect_lost_run(unix_server.holder, *unix_server.source, run_id);
-    const Server& tls_server = start_server("tls");
-    expect_lost_run(start_proxy(tls_server), *tls_server.source, run_id);
-  }
-
-  proto::FetchRequest make_request(const std::string& worker_id) const {
-    proto::FetchRequest request;
-    request.set_worker_id(worker_id);
-    request.set_plan_hash(locations_->get_plan_hash());
-    for (uint32_t run_id = 0; run_id < runs_->get_run_count(); ++run_id) {
-      request.add_run_ids(run_id);
-    }
-    return request;
-  }
-
-  net::UnixEndpoint get_endpoint(const fetch::RunHolder& holder) const {
-    return net::make_unix_endpoint(
-        secret_.get_tls_context(),
-        fetch::format_endpoint_name(holder.worker_id, holder.address.port));
-  }
-
-  // Sends `prefix` and a request for all runs, without a handshake.
-  FileDescriptor send_plain_request(const net::SocketAddress& address, std::string prefix) const {
-    FileDescriptor socket = net::open_connecting_socket(address).value();
-    const std::string bytes = std::move(prefix) + *rpc::make_frame(make_request("holder"));
-    EXPECT_TRUE(net::wait_for_socket(socket.get(), POLLOUT, Clock::now() + kTimeout));
-    EXPECT_EQ(::send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
-    return socket;
-  }
-
-  const net::ClusterSecret secret_ = *net::ClusterSecret::create("0123456789abcdef");
-  const fetch::RunHolder local_holder_{"reducer", {"127.0.0.1", 0}};
-  uint64_t serving_bytes_ = kServingBytes;
-  std::unique_ptr<TestRuns> runs_;
-  std::unique_ptr<TestRunSource> local_source_;
-  std::unique_ptr<fetch::RunLocationTable> locations_;
-  std::list<Server> servers_;
-  std::list<net::TestProxy> proxies_;
-  std::unique_ptr<fetch::FetchClient> client_;
-  std::function<bool()> should_yield_ = [] { return false; };
-  bool is_cancelled_ = false;
-  std::mutex mutex_;
-  std::set<std::string> unreachable_ids_;
-};
 
 class FetchCodecTest : public FetchTest, public testing::WithParamInterface<run::BlockCodec> {};
 INSTANTIATE_TEST_SUITE_P(Codecs, FetchCodecTest,
@@ -233,6 +76,17 @@ TEST_F(FetchTest, ReusesOneConnectionAndShowsNoRecordBytesOnIt) {
   }
   ASSERT_EQ(fetch_window(), StatusCode::kOk);
   EXPECT_EQ(proxies_.front().get_connection_count(), 1);
+}
+
+TEST_F(FetchTest, ReportsProgressWithinOneResponseAndCountsNoRecordTwice) {
+  create_runs(1, 100'000);
+  set_holders({start_proxy(start_server("holder"), 5'000'000)});
+  std::vector<uint64_t> counts;
+  on_progress_ = [&](uint64_t record_count) { counts.push_back(record_count); };
+  ASSERT_EQ(fetch_window(), StatusCode::kOk);
+  EXPECT_EQ(proxies_.front().get_connection_count(), 2);
+  EXPECT_GE(counts.size(), 10U);
+  EXPECT_EQ(std::reduce(counts.begin(), counts.end()), 100'000U);
 }
 
 TEST_F(FetchTest, RefetchesAfterCorruptionInTransit) {
@@ -318,7 +172,7 @@ TEST_F(FetchTest, AvoidsAndReportsSilentHolder) {
 TEST_F(FetchTest, YieldsOrCancelsWhileRunHasNoHolder) {
   create_runs(1, 100);
   should_yield_ = [] { return true; };
-  EXPECT_EQ(fetch_window(), StatusCode::kAborted);
+  EXPECT_EQ(fetch_window(), kYielded);
   should_yield_ = [&] { return std::exchange(is_cancelled_, true); };
   EXPECT_EQ(fetch_window(), StatusCode::kCancelled);
 }

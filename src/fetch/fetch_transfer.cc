@@ -5,21 +5,48 @@
 namespace rangesort::fetch {
 namespace {
 
+using Signal = FetchSchedule::Signal;
+using Outcome = FetchSchedule::Outcome;
+
 constexpr int kMaxReadsPerTurn = 16;
 
 }  // namespace
 
 FetchTransfer::FetchTransfer(proto::FetchRequest request, RunHolder holder, WindowSlices& window,
-                             FetchConnectionPool& pool, const TransferBuffers& buffers)
+                             FetchConnectionPool& pool, TransferBuffers& buffers)
     : request_(std::move(request)),
       holder_(std::move(holder)),
       pool_(pool),
       buffers_(buffers),
       decoder_({request_.run_ids().begin(), request_.run_ids().end()}, window) {}
 
+FetchTransfer::~FetchTransfer() {
+  if (!block_buffer_.empty()) buffers_.free_blocks.push_back(block_buffer_);
+}
+
 void FetchTransfer::use_local_runs(RunSource& runs) {
   local_response_ = std::make_unique<FetchResponse>(request_, runs);
   enter_stage(Stage::kReceive);
+}
+
+bool FetchTransfer::needs_block_buffer() const {
+  return block_buffer_.empty() && (local_response_ != nullptr || open_frame_bytes_ > 0);
+}
+
+bool FetchTransfer::is_runnable() const {
+  return awaited_events_ == 0 && !(needs_block_buffer() && buffers_.free_blocks.empty());
+}
+
+std::optional<Signal> FetchTransfer::take_signal() {
+  if (needs_block_buffer()) signal_ = Signal::kData;
+  // See fetch_protocol.h.
+  if (!signal_ && open_frame_bytes_ > 0 && !stream_->is_encrypted()) return Signal::kConfirmation;
+  return std::exchange(signal_, std::nullopt);
+}
+
+std::optional<Outcome> FetchTransfer::get_outcome() const {
+  if (!is_refused_ && !decoder_.is_complete()) return std::nullopt;
+  return is_refused_ || decoder_.has_refused_run() ? Outcome::kRefused : Outcome::kDelivered;
 }
 
 pollfd FetchTransfer::get_poll_entry() const {
@@ -29,7 +56,6 @@ pollfd FetchTransfer::get_poll_entry() const {
 void FetchTransfer::enter_stage(Stage stage) {
   stage_ = stage;
   awaited_events_ = 0;
-  progress_time_ = Clock::now();
 }
 
 Status FetchTransfer::advance_transfer() {
@@ -63,41 +89,75 @@ Status FetchTransfer::acquire_stream() {
   }
   request_.set_keep_alive(pool_.has_capacity());
   request_frame_ = rpc::make_frame(request_);
-  sent_bytes_ = 0;
+  sent_bytes_ = frame_header_bytes_ = 0;
   enter_stage(may_be_stale_ ? Stage::kSend : Stage::kHandshake);
   return {};
 }
 
+// Reads frame headers until one announces bytes. Returns false if none has arrived.
+Result<bool> FetchTransfer::open_next_frame() {
+  while (local_response_ == nullptr && open_frame_bytes_ == 0) {
+    const auto header = std::as_writable_bytes(std::span(&frame_header_, 1));
+    RS_ASSIGN_OR_RETURN(const size_t size, stream_->read_some(header.subspan(frame_header_bytes_)));
+    if (size == 0) return false;
+    frame_header_bytes_ = (frame_header_bytes_ + size) % header.size();
+    if (frame_header_bytes_ > 0) continue;
+    may_be_stale_ = false;
+    if (!signal_) signal_ = Signal::kConfirmation;
+    is_refused_ = frame_header_ == kOverloadedFrame;
+    if (is_refused_) return false;
+    open_frame_bytes_ = frame_header_;
+  }
+  return true;
+}
+
+// Returns 0 if no byte of the response can be read now.
 Result<size_t> FetchTransfer::read_bytes(std::span<std::byte> buffer) {
-  if (local_response_ == nullptr) return stream_->read_some(buffer);
-  RS_ASSIGN_OR_RETURN(const ResponseChunk chunk,
-                      local_response_->peek_chunk(buffer, buffers_.workspace, false));
-  local_response_->consume_bytes(chunk.buffered_bytes);
-  return chunk.buffered_bytes;
+  if (local_response_ != nullptr) {
+    RS_ASSIGN_OR_RETURN(const ResponseChunk chunk,
+                        local_response_->peek_chunk(buffer, buffers_.workspace, false));
+    local_response_->consume_bytes(chunk.buffered_bytes);
+    return chunk.buffered_bytes;
+  }
+  RS_ASSIGN_OR_RETURN(const bool is_open, open_next_frame());
+  if (!is_open) return 0;
+  RS_ASSIGN_OR_RETURN(const size_t size,
+                      stream_->read_some(buffer.first(std::min(buffer.size(), open_frame_bytes_))));
+  open_frame_bytes_ -= size;
+  return size;
 }
 
 Status FetchTransfer::receive_response() {
+  RS_ASSIGN_OR_RETURN(const bool is_open, open_next_frame());
+  awaited_events_ = is_open ? 0 : POLLIN;
+  if (!is_open) return {};
+  if (block_buffer_.empty()) {
+    if (buffers_.free_blocks.empty()) return {};
+    block_buffer_ = buffers_.free_blocks.back();
+    buffers_.free_blocks.pop_back();
+  }
   const std::span<std::byte> buffer = buffers_.receive;
-  std::memcpy(buffer.data(), buffers_.partial_block.data(), partial_block_bytes_);
-  awaited_events_ = 0;
+  std::memcpy(buffer.data(), block_buffer_.data(), partial_block_bytes_);
   for (int count = 0; count < kMaxReadsPerTurn && !decoder_.is_complete(); ++count) {
     RS_ASSIGN_OR_RETURN(const size_t size, read_bytes(buffer.subspan(partial_block_bytes_)));
     if (size == 0) {
       awaited_events_ = POLLIN;
       break;
     }
-    may_be_stale_ = false;
-    progress_time_ = Clock::now();
+    signal_ = Signal::kData;
     RS_ASSIGN_OR_RETURN(
         const std::span<const std::byte> remainder,
         decoder_.decode_bytes(buffer.first(partial_block_bytes_ + size), buffers_.workspace));
     std::memmove(buffer.data(), remainder.data(), remainder.size());
     partial_block_bytes_ = remainder.size();
   }
-  std::memcpy(buffers_.partial_block.data(), buffer.data(), partial_block_bytes_);
-  if (decoder_.is_complete() && decoder_.is_keep_alive()) {
-    pool_.add_idle_stream(holder_, std::move(stream_));
+  std::memcpy(block_buffer_.data(), buffer.data(), partial_block_bytes_);
+  if (!decoder_.is_complete()) return {};
+  if (open_frame_bytes_ > 0) {
+    return make_error(StatusCode::kDataLoss, "a frame has size_bytes={} after the response",
+                      open_frame_bytes_);
   }
+  if (decoder_.is_keep_alive()) pool_.add_idle_stream(holder_, std::move(stream_));
   return {};
 }
 

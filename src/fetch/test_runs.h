@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "base/aligned_buffer.h"
 #include "base/random_id.h"
@@ -110,6 +111,9 @@ class TestRunSource final : public fetch::RunSource {
   explicit TestRunSource(const TestRuns& runs) : runs_(runs) {}
 
   Result<std::shared_ptr<const run::RunReader>> get_run_reader(uint64_t, uint32_t run_id) override {
+    while (access_count >= stalled_access_index) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
     if (++access_count <= busy_access_count) return Status(StatusCode::kUnavailable, "busy");
     if (get_lost_run_ids().contains(run_id)) return Status(StatusCode::kNotFound, "lost");
     return runs_.get_reader(run_id);
@@ -128,6 +132,8 @@ class TestRunSource final : public fetch::RunSource {
   std::atomic<uint64_t> access_count = 0;
   // This many accesses, counted from the first, fail with kUnavailable.
   std::atomic<uint64_t> busy_access_count = 0;
+  // The access with this index blocks, as on a stalled disk, until the value is raised.
+  std::atomic<uint64_t> stalled_access_index = UINT64_MAX;
 
  private:
   const TestRuns& runs_;

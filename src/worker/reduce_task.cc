@@ -45,10 +45,10 @@ class RangeMerger {
          .staging = staging,
          .is_cancelled = [&] { return stop_token.stop_requested(); },
          .should_yield = [&] { return resources_.slots.is_high_priority_blocked(); }});
-    if (absl::IsAborted(slices.status())) return false;
     RS_RETURN_IF_ERROR(slices.status());
+    if (!slices->has_value()) return false;
     RS_RETURN_IF_ERROR(context_.add_progress(window.record_count() * progress_per_record_));
-    RS_RETURN_IF_ERROR(merge_slices(*slices, staging, window.record_count() * record_size_));
+    RS_RETURN_IF_ERROR(merge_slices(**slices, staging, window.record_count() * record_size_));
     return true;
   }
 

@@ -92,7 +92,7 @@ Status WorkerService::create_components() {
   if (listen_address_) RS_RETURN_IF_ERROR(start_fetch_server(*listen_address_));
   fetch_client_ = fetch::FetchClient::create({.worker_id = scratch_->get_worker_id(),
                                               .serving_bytes = layout.serving_bytes,
-                                              .slot_count = layout.slot_count,
+                                              .max_window_count = layout.slot_count,
                                               .report_problem = report_fetch_problem},
                                              secret_, *runs_);
   executor_ = std::make_unique<TaskExecutor>(
@@ -161,6 +161,9 @@ proto::WorkerMessage WorkerService::create_heartbeat() const {
   heartbeat.set_scratch_used_bytes(scratch_->get_used_bytes());
   heartbeat.set_peak_rss_bytes(get_peak_rss_bytes());
   heartbeat.set_storage_error(storage::get_storage_retry_error());
+  const fetch::ServingTotals serving = fetch_server_->get_totals();
+  heartbeat.set_served_bytes(serving.served_bytes);
+  heartbeat.set_serving_busy_ms(serving.busy_time / std::chrono::milliseconds(1));
   executor_->add_progress(heartbeat);
   return message;
 }
