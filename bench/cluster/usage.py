@@ -4,6 +4,7 @@ import bisect
 import contextlib
 import fcntl
 import os
+import re
 import socket
 import struct
 import threading
@@ -67,7 +68,8 @@ class UsageRecorder:
         busy_ticks = user + nice + system + irq + softirq + steal
         store_ticks = sum(map(int, self._store_stat_path.read_text().split()[13:15]))
         disk = self._disk_stat_path.read_text().split()
-        network = Path("/proc/net/dev").read_text().split(f" {self._interface}:")[1].split()
+        network = re.split(rf"\s{re.escape(self._interface)}:",
+                           Path("/proc/net/dev").read_text())[1].split()
         read_count, read_bytes = self._cgroups.read_disk_reads()
         seconds = time.monotonic() - self._start_seconds
         previous = self._samples[-1] if self._samples else {"seconds": 0, "cache_byte_seconds": 0}
