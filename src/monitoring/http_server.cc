@@ -100,7 +100,8 @@ class BeastHttpServer final : public HttpServer {
     HttpResponse result =
         handler_({.method = is_head ? "GET" : std::string(request.method_string()),
                   .path = std::string(request.target().substr(0, request.target().find('?'))),
-                  .authorization = std::string(request[http::field::authorization])});
+                  .authorization = std::string(request[http::field::authorization]),
+                  .is_from_script = request.count("X-Requested-With") > 0});
     http::response<http::string_body> response;
     response.version(request.version());
     response.result(result.status_code);

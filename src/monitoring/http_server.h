@@ -16,6 +16,7 @@ struct HttpRequest {
   std::string method;  // HEAD is passed as GET.
   std::string path;    // Without the query; not percent-decoded.
   std::string authorization;
+  bool is_from_script = false;  // Has the header X-Requested-With.
 };
 
 struct HttpResponse {

@@ -21,6 +21,8 @@ struct PageAsset {
   const char* content;
 };
 
+constexpr const char* kScriptType = "text/javascript; charset=utf-8";
+
 // CMakeLists.txt converts each file in page/ to a string literal.
 constexpr PageAsset kPageAssets[] = {
     {
@@ -35,17 +37,37 @@ constexpr PageAsset kPageAssets[] = {
     },
     {
         "/format.js",
-        "text/javascript; charset=utf-8",
+        kScriptType,
 #include "page/format.js.inc"
     },
     {
         "/charts.js",
-        "text/javascript; charset=utf-8",
+        kScriptType,
 #include "page/charts.js.inc"
     },
     {
+        "/dom.js",
+        kScriptType,
+#include "page/dom.js.inc"
+    },
+    {
+        "/polling.js",
+        kScriptType,
+#include "page/polling.js.inc"
+    },
+    {
+        "/job.js",
+        kScriptType,
+#include "page/job.js.inc"
+    },
+    {
+        "/tables.js",
+        kScriptType,
+#include "page/tables.js.inc"
+    },
+    {
         "/main.js",
-        "text/javascript; charset=utf-8",
+        kScriptType,
 #include "page/main.js.inc"
     },
 };
@@ -124,7 +146,11 @@ HttpResponse route_request(const HttpRequest& request, std::string_view token,
   if (request.path != "/healthz" && !is_authorized(request.authorization, token)) {
     HttpResponse response = make_error_response(
         401, "send the content of --http-token-file as a bearer token, or as the password");
-    response.headers.emplace_back("WWW-Authenticate", R"(Basic realm="rangesort")");
+    // A browser answers a Basic challenge with a dialog, and the page would never see the status.
+    const bool is_refresh_rejected = request.is_from_script && !request.authorization.empty();
+    response.headers.emplace_back(
+        "WWW-Authenticate",
+        fmt::format(R"({} realm="rangesort")", is_refresh_rejected ? "Bearer" : "Basic"));
     return response;
   }
   if (request.method != "GET") {

@@ -1,33 +1,16 @@
 """The built-in status page, in headless Chromium."""
 
-import shutil
+import re
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
 from support.gated_job import RANGE_COUNT, GatedJob
 from support.http_api import HttpApi
 from support.process import wait_until
 from support.records import create_job, make_records
-
-CHROMIUM_ARGUMENTS = [
-    "--headless=new", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1280,1000",
-    "--disable-background-networking", "--no-proxy-server",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
-
-COUNT_PIXELS_SCRIPT = """
-const canvas = document.getElementById(arguments[0]);
-const color = parseInt(getColor(arguments[1]).trim().slice(1) + 'ff', 16);
-const image = canvas.getContext('2d').getImageData(0, 0, canvas.width, canvas.height);
-const pixels = new DataView(image.data.buffer);
-let count = 0;
-for (let offset = 0; offset < pixels.byteLength; offset += 4) {
-  count += pixels.getUint32(offset) === color;
-}
-return count;
-"""
+from support.status_page import start_browser
 
 # Replaces the only worker in each API response by 1,000 copies, of which w0777 is lost.
 COPY_WORKER_SCRIPT = """
@@ -43,47 +26,27 @@ fetchJson = async (path) => {
 """
 
 
-class StatusPage:
-    """Queries run as scripts, because each refresh of the page replaces its elements."""
+# Applies a function, given as source code, to each later API response.
+EDIT_RESPONSES_SCRIPT = """
+const fetchOriginal = fetchJson;
+fetchJson = async (path) => {{
+  const body = await fetchOriginal(path);
+  await ({function})(body);
+  return body;
+}};
+"""
 
-    def __init__(self, driver):
-        self.driver = driver
-
-    def open(self, api):
-        self.driver.get(f"http://operator:{api.token}@{api.address}/")
-
-    def evaluate_on_element(self, selector, expression):
-        return self.driver.execute_script(
-            f"return document.querySelector(arguments[0])?.{expression}", selector)
-
-    def get_text(self, selector):
-        is_visible = self.evaluate_on_element(selector, "checkVisibility()")
-        return self.evaluate_on_element(selector, "innerText") if is_visible else ""
-
-    def wait_for_text(self, selector, expected_text):
-        wait_until(lambda: expected_text in self.get_text(selector),
-                   f"selector={selector} shows text={expected_text}")
-
-    def count_elements(self, selector):
-        return len(self.driver.find_elements(By.CSS_SELECTOR, selector))
-
-    def count_pixels(self, canvas_id, color_name):
-        return self.driver.execute_script(COUNT_PIXELS_SCRIPT, canvas_id, color_name)
-
-    def take_console_errors(self):
-        return [entry for entry in self.driver.get_log("browser") if entry["level"] == "SEVERE"]
+PHONE_VIEWPORT = (390, 600)
 
 
 @pytest.fixture
 def page():
-    driver_path = shutil.which("chromedriver")
-    assert driver_path, "chromedriver is not on PATH; ./test.sh installs it"
-    options = webdriver.ChromeOptions()
-    options.ignore_local_proxy_environment_variables()
-    for argument in CHROMIUM_ARGUMENTS:
-        options.add_argument(argument)
-    with webdriver.Chrome(service=Service(driver_path), options=options) as driver:
-        yield StatusPage(driver)
+    with start_browser() as status_page:
+        yield status_page
+
+
+def edit_responses(page, function_source):
+    page.driver.execute_script(EDIT_RESPONSES_SCRIPT.format(function=function_source))
 
 
 def test_page_follows_job_through_worker_loss(cluster, page):
@@ -148,7 +111,7 @@ def test_page_selects_jobs_and_reports_coordinator_outage(cluster, storage, page
     second_job_id = cluster.submit_job(job.replace(output="second", options=()))
     page.open(api)
     page.wait_for_text("#job-alerts", "no worker is available")
-    page.wait_for_text("#job-alerts", "is at risk")
+    page.wait_for_text("#job-alerts", "was missed")
     assert page.get_text("#job-id") == first_job_id
 
     page.evaluate_on_element(f"#jobs a[href='#{second_job_id}']", "click()")
@@ -187,3 +150,187 @@ def test_lost_worker_is_visible_among_1000(cluster, storage, page):
     page.driver.find_element(By.ID, "worker-filter").send_keys("w077")
     page.wait_for_text("#timeline-caption", "on 10 workers")
     assert page.get_text("#worker-caption") == "1 lost, 9 alive"
+
+
+def open_finished_job(cluster, storage, page):
+    api = HttpApi(cluster)
+    cluster.start(1)
+    job_id = cluster.run_job(create_job(storage, make_records(1000)))["job_id"]
+    page.open(api)
+    page.wait_for_text("#events", "job_succeeded")
+    return api, job_id
+
+
+def submit_failing_job(cluster, storage):
+    """Returns the id of a job that fails once there is a worker."""
+    job_id = cluster.submit_job(create_job(storage, make_records(1000), directory="deleted",
+                                           output="failed"))
+    storage.delete_file("deleted/scans-000000.dat")
+    return job_id
+
+
+@pytest.mark.parametrize("fault, expected_reason", [("kill", "does not answer"),
+                                                    ("pause", "has not answered yet")])
+def test_age_of_stale_data_is_visible_on_a_scrolled_page(cluster, storage, page, fault,
+                                                         expected_reason):
+    page.set_viewport(*PHONE_VIEWPORT)
+    api, _ = open_finished_job(cluster, storage, page)
+    page.driver.execute_script("scrollTo(0, document.body.scrollHeight)")
+    assert page.driver.execute_script("return scrollY") > PHONE_VIEWPORT[1] / 2
+
+    getattr(api.coordinator, fault)()
+
+    # For a paused coordinator, this text is shown only until the request times out.
+    page.wait_for_text("#connection-alert", expected_reason)
+    assert page.get_bounds("#connection-alert")["top"] == 0
+    first_text = page.get_text("#connection-alert")
+    assert re.search(r"out of date by \d+ s", first_text)
+    wait_until(lambda: page.get_text("#connection-alert") != first_text, "the age increases")
+
+
+def test_one_slow_response_does_not_delay_later_refreshes(cluster, storage, page):
+    open_finished_job(cluster, storage, page)
+    page.driver.execute_script("""
+        const setTimeoutOriginal = setTimeout;
+        window.delaysMs = [];
+        window.setTimeout = (callback, delayMs) => {
+          if (window.hasResponded) delaysMs.push(delayMs);
+          return setTimeoutOriginal(callback, delayMs);
+        };""")
+    edit_responses(page, """async (body) => {
+        if (!body.workers || window.hasResponded) return;
+        await new Promise((resolve) => { window.releaseResponse = resolve; });
+        window.hasResponded = true;
+    }""")
+    page.wait_for_text("#connection-alert", "out of date")
+
+    page.driver.execute_script("releaseResponse()")
+
+    wait_until(lambda: not page.get_text("#connection-alert"), "the warning disappears")
+    assert page.driver.execute_script("return delaysMs[0]") <= 3000
+
+
+def test_slow_details_are_reported_and_do_not_stop_the_status(cluster, storage, page):
+    open_finished_job(cluster, storage, page)
+    edit_responses(page, "(body) => body.timeline && new Promise(() => {})")
+    page.wait_for_text("#details-alert", "events are out of date by")
+    page.wait_for_refresh()
+
+
+def test_rejected_token_is_not_reported_as_an_outage(cluster, storage, page):
+    api, _ = open_finished_job(cluster, storage, page)
+    (cluster.directory / "token-0").write_text("another-token-of-valid-length")
+    api.coordinator.restart()
+    page.wait_for_text("#connection-alert", "rejects the token")
+    assert "does not answer" not in page.get_text("#connection-alert")
+
+
+@pytest.mark.parametrize("width", [390, 768, 1280])
+def test_messages_and_problems_are_readable_at_any_width(cluster, storage, page, width):
+    page.set_viewport(width, 800)
+    open_finished_job(cluster, storage, page)
+    edit_responses(page, """(body) => body.workers?.forEach((worker) => {
+        worker.problem = 'its scratch disk fails: ' + '/long/path'.repeat(12);
+    })""")
+    page.wait_for_text("#workers", "its scratch disk fails")
+
+    for table_id in ("events", "workers"):
+        bounds = page.get_bounds(f"#{table_id} tr:nth-child(2) td:last-child")
+        assert bounds["width"] >= 230 and bounds["right"] <= width, table_id
+    assert page.evaluate_on_element("html", "scrollWidth") <= width
+
+
+def test_error_of_a_failed_job_is_shown_beside_a_later_job(cluster, storage, page):
+    api = HttpApi(cluster)
+    failed_job_id = submit_failing_job(cluster, storage)
+    gated_job = GatedJob(cluster)
+    gated_job.submit()
+    gated_job.add_workers(1)
+    error = cluster.wait_for_job(failed_job_id, expected_status=1)["error"]
+
+    page.open(api)
+
+    page.wait_for_text("#job-id", gated_job.job_id)
+    assert error["message"] in page.get_text("#failed-jobs")
+    assert error["message"] in page.get_text("#jobs")
+    page.driver.find_element(By.CSS_SELECTOR, "#failed-jobs a").click()
+    page.wait_for_text("#job-id", failed_job_id)
+    assert page.get_text("#failed-jobs") == ""
+
+
+def test_unknown_job_id_shows_no_other_job(cluster, storage, page):
+    api, job_id = open_finished_job(cluster, storage, page)
+    page.open(api, "#0123abcd")
+    page.wait_for_text("#selection-alert", "Job 0123abcd is unknown")
+    assert page.get_text("#job") == page.get_text("#events") == ""
+
+    page.driver.find_element(By.CSS_SELECTOR, "#selection-alert a").click()
+    page.wait_for_text("#job-id", job_id)
+
+
+@pytest.mark.parametrize("selector", ["#job-id", "#events td:last-child", "#workers td",
+                                      "#jobs td:nth-child(7)", "#job-figures dd"])
+def test_selection_survives_a_refresh(cluster, storage, page, selector):
+    open_finished_job(cluster, storage, page)
+    page.driver.execute_script("""
+        const text = document.querySelector(arguments[0]).firstChild;
+        getSelection().setBaseAndExtent(text, 0, text, text.length);""", selector)
+    selected_text = page.driver.execute_script("return getSelection().toString()")
+    assert selected_text
+
+    # New rows appear before the selected ones, and the selected worker moves to the end.
+    edit_responses(page, """(body) => {
+        body.events?.push({time: '2030-01-01T00:00:00Z', type: 'added', message: 'added'});
+        body.jobs?.unshift({...body.jobs[0], job_id: 'added'});
+        body.workers?.push({...body.workers[0], worker_id: 'added', state: 'lost'});
+    }""")
+    for table_id in ("events", "jobs", "workers"):
+        page.wait_for_text(f"#{table_id}", "added")
+    page.wait_for_refresh()
+
+    assert page.driver.execute_script("return getSelection().toString()") == selected_text
+
+
+def test_focus_and_a_click_survive_a_refresh(cluster, storage, page):
+    _, job_id = open_finished_job(cluster, storage, page)
+    link = page.driver.find_element(By.CSS_SELECTOR, "#jobs a")
+    page.driver.execute_script("arguments[0].scrollIntoView()", link)
+    ActionChains(page.driver).click_and_hold(link).perform()
+    page.wait_for_refresh()
+    assert page.driver.switch_to.active_element == link
+
+    ActionChains(page.driver).release().perform()
+    assert page.driver.execute_script("return location.hash") == f"#{job_id}"
+
+
+def test_worker_with_a_problem_is_not_shown_as_healthy(cluster, storage, page):
+    open_finished_job(cluster, storage, page)
+    get_color = "computedStyleMap().get('color').toString()"
+    healthy_color = page.evaluate_on_element("#workers .badge", get_color)
+    edit_responses(page, "(body) => body.workers?.forEach((worker) => worker.problem = 'full')")
+    page.wait_for_text("#workers", "full")
+    assert page.evaluate_on_element("#workers .badge", get_color) != healthy_color
+    assert page.get_text("#worker-caption") == "1 degraded"
+
+
+def test_deadline_is_at_risk_only_until_it_passes(cluster, storage, page):
+    api = HttpApi(cluster)
+    cluster.submit_job(create_job(storage, make_records(1000), "--deadline", "1ms"))
+    page.open(api)
+    page.wait_for_text("#job-alerts", "was missed")
+    assert "missed" in page.get_text("#job-figures")
+
+    edit_responses(page, "(body) => body.jobs && (body.jobs[0].deadline = '2999-01-01T00:00:00Z')")
+    page.wait_for_text("#job-alerts", "is at risk")
+
+
+def test_shortened_lists_give_their_count(cluster, storage, page):
+    open_finished_job(cluster, storage, page)
+    edit_responses(page, """(body) => {
+        const repeat = (entry, length) => Array.from({length}, () => structuredClone(entry));
+        body.events &&= repeat(body.events[0], 1234);
+        body.jobs &&= repeat({...body.jobs[0], late_files: repeat('late.dat', 25)}, 300);
+    }""")
+    page.wait_for_text("#events-card", "the newest 200 of 1,234")
+    page.wait_for_text("#jobs-card", "the newest 200 of 300")
+    assert "and 15 more" in page.get_text("#job-alerts")

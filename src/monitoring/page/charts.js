@@ -11,7 +11,10 @@ const TASK_CATEGORIES = [
   {label: 'rerun', color: 'rerun'},
   {label: 'failed or lost', color: 'bad'},
 ];
-const LABEL_WIDTH = 130;
+const MAX_LABEL_WIDTH = 130;  // Fits a worker id.
+const MAX_LABEL_WIDTH_RATIO = 0.3;  // Of a narrow canvas.
+const MIN_TICK_SPACING = 70;  // Fits "59 min 59 s".
+const MAX_TICK_COUNT = 10;
 const AXIS_HEIGHT = 20;
 const LABELLED_ROW_HEIGHT = 14;
 const MAX_ENLARGED_ROW_COUNT = 12;
@@ -71,22 +74,25 @@ function layOutRows(rows) {
 }
 
 function drawTimeAxis(context, durationMs, getX, height) {
-  const magnitude = 10 ** Math.floor(Math.log10(durationMs / 8));
+  const tickCount = Math.max(Math.min((getX(durationMs) - getX(0)) / MIN_TICK_SPACING, MAX_TICK_COUNT), 1);
+  const magnitude = 10 ** Math.floor(Math.log10(durationMs / tickCount));
   const stepsMs = [1, 2, 5, 10].map((factor) => factor * magnitude);
-  const stepMs = stepsMs.find((step) => durationMs / step <= 10);
-  for (let offsetMs = 0; offsetMs < durationMs * 0.96; offsetMs += stepMs) {
+  const stepMs = stepsMs.find((step) => durationMs / step <= tickCount) ?? stepsMs.at(-1);
+  for (let offsetMs = 0; offsetMs < durationMs; offsetMs += stepMs) {
     context.fillStyle = getColor('line');
     context.fillRect(getX(offsetMs), 2, 1, height);
     context.fillStyle = getColor('muted');
-    context.fillText(formatDuration(offsetMs / 1000), getX(offsetMs) + 4, 8);
+    const label = formatDuration(offsetMs / 1000);
+    const labelX = getX(offsetMs) + 4;
+    if (labelX + context.measureText(label).width <= getX(durationMs)) context.fillText(label, labelX, 8);
   }
 }
 
-function drawRowLabels(context, rows) {
+function drawRowLabels(context, rows, labelWidth) {
   const labelledRows = rows.filter((row) => row.height >= LABELLED_ROW_HEIGHT);
   for (const row of labelledRows) {
     context.fillStyle = getColor(row.failed ? 'bad' : 'muted');
-    context.fillText(row.workerId, 0, row.top + row.height / 2, LABEL_WIDTH - 8);
+    context.fillText(row.workerId, 0, row.top + row.height / 2, labelWidth - 8);
   }
   const otherCount = rows.length - labelledRows.length;
   if (otherCount === 0) return;
@@ -130,18 +136,19 @@ function drawTimeline(attempts, unhealthyWorkerIds, nowMs) {
   const durationMs = bars.reduce((time, bar) => Math.max(time, bar.endMs - startMs), 100);
   const height = layOutRows(rows);
   const context = prepareCanvas(canvas, height);
-  const plotWidth = canvas.clientWidth - LABEL_WIDTH;
-  const getX = (offsetMs) => LABEL_WIDTH + plotWidth * offsetMs / durationMs;
+  const labelWidth = Math.min(MAX_LABEL_WIDTH, MAX_LABEL_WIDTH_RATIO * canvas.clientWidth);
+  const plotWidth = canvas.clientWidth - labelWidth;
+  const getX = (offsetMs) => labelWidth + plotWidth * offsetMs / durationMs;
   drawTimeAxis(context, durationMs, getX, height);
-  drawRowLabels(context, rows);
+  drawRowLabels(context, rows, labelWidth);
   drawBars(context, rows, (timeMs) => getX(timeMs - startMs));
 
-  canvas.onpointermove = (event) => {
-    getElement('timeline-selection').textContent = describeBarAt(rows, event.offsetX, event.offsetY);
+  canvas.onpointermove = canvas.onpointerdown = (event) => {
+    renderContent('timeline-selection', describeBarAt(rows, event.offsetX, event.offsetY));
   };
-  getElement('timeline-caption').textContent =
-    `${formatQuantity(bars.length, 'attempt')} on ${formatQuantity(rows.length, 'worker')}`;
-  getElement('timeline-legend').replaceChildren(...TASK_CATEGORIES.map(({label, color}) => {
+  renderContent('timeline-caption',
+    `${formatQuantity(bars.length, 'attempt')} on ${formatQuantity(rows.length, 'worker')}`);
+  renderContent('timeline-legend', ...TASK_CATEGORIES.map(({label, color}) => {
     const swatch = createElement('i', '');
     swatch.style.background = getColor(color);
     const count = bars.filter((bar) => bar.category === label).length;
@@ -155,8 +162,8 @@ function drawRangeSizes(sizes) {
   const context = prepareCanvas(canvas, height);
   const mean = sizes.reduce((sum, size) => sum + size, 0) / sizes.length;
   const largest = sizes.reduce((a, b) => Math.max(a, b), 0);
-  getElement('range-caption').textContent = largest === 0 ? 'not yet known' :
-    `${formatCount(sizes.length)} × ${formatBytes(mean)}, largest ${(largest / mean).toFixed(2)} × mean`;
+  renderContent('range-caption', largest === 0 ? 'unknown' :
+    `${formatCount(sizes.length)} × ${formatBytes(mean)}, largest ${(largest / mean).toFixed(2)} × mean`);
   if (largest === 0) return;
 
   const getY = (size) => height * (1 - size / Math.max(largest, 1.3 * mean));

@@ -1,16 +1,5 @@
-// Formatting and DOM helpers. Server data enters the page only as text nodes, never as HTML.
+// Numbers and times as text.
 'use strict';
-
-function getElement(id) {
-  return document.getElementById(id);
-}
-
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
 
 function formatCount(count) {
   return count.toLocaleString('en-US');
@@ -38,8 +27,6 @@ function formatTime(timestamp) {
   return `${timestamp.slice(0, 10)} ${timestamp.slice(11, 19)}`;
 }
 
-function renderTable(id, headings, rows) {
-  const createRow = (tag, cells) =>
-    createElement('tr', '', ...cells.map((cell) => createElement(tag, '', cell)));
-  getElement(id).replaceChildren(createRow('th', headings), ...rows.map((row) => createRow('td', row)));
+function formatProgress(job) {
+  return `${Math.floor(100 * job.progress)}%`;
 }

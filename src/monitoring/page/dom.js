@@ -1,0 +1,99 @@
+// DOM helpers. Server data enters the page only as text nodes and attribute values, never as HTML.
+'use strict';
+
+function getElement(id) {
+  return document.getElementById(id);
+}
+
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+// `key` identifies `element` among its siblings from one refresh to the next.
+function setKey(element, key) {
+  element.dataset.key = key;
+  return element;
+}
+
+function getKey(node) {
+  return `${node.nodeName} ${node.dataset?.key ?? ''}`;
+}
+
+function isInUse(node) {
+  return node.contains(document.activeElement) || node.contains(getSelection().anchorNode);
+}
+
+function updateNode(node, model) {
+  if (node.isEqualNode(model)) return;
+  if (node.nodeType === Node.TEXT_NODE) {
+    node.data = model.data;
+    return;
+  }
+  for (const name of new Set([...node.getAttributeNames(), ...model.getAttributeNames()])) {
+    // The content security policy forbids setting the style attribute itself.
+    if (name === 'style') node.style.cssText = model.style.cssText;
+    else if (model.hasAttribute(name)) node.setAttribute(name, model.getAttribute(name));
+    else node.removeAttribute(name);
+  }
+  updateChildren(node, [...model.childNodes]);
+}
+
+// Makes the children of `parent` equal to `contents`, which are nodes or strings. Existing nodes
+// are reused, because replacing or moving one ends a selection, the focus and a click in progress.
+function updateChildren(parent, contents) {
+  const unusedNodesByKey = new Map();
+  for (const node of [...parent.childNodes].reverse()) {
+    if (!unusedNodesByKey.has(getKey(node))) unusedNodesByKey.set(getKey(node), []);
+    unusedNodesByKey.get(getKey(node)).push(node);
+  }
+  const nodes = contents.map((content) => {
+    const model = content instanceof Node ? content : new Text(content);
+    const node = unusedNodesByKey.get(getKey(model))?.pop();
+    if (node) updateNode(node, model);
+    return node ?? model;
+  });
+  for (const node of [...unusedNodesByKey.values()].flat()) node.remove();
+
+  let nextNode = parent.firstChild;
+  for (const node of nodes) {
+    if (node === nextNode) {
+      nextNode = node.nextSibling;
+    } else if (node.parentNode === parent && isInUse(node)) {
+      // The nodes in between are inserted again later.
+      while (nextNode !== node) {
+        nextNode = nextNode.nextSibling;
+        nextNode.previousSibling.remove();
+      }
+      nextNode = node.nextSibling;
+    } else {
+      parent.insertBefore(node, nextNode);
+    }
+  }
+}
+
+function renderContent(id, ...contents) {
+  updateChildren(getElement(id), contents);
+}
+
+// Shows `contents` in the element `id`, or hides it if there are none.
+function renderOptionalContent(id, ...contents) {
+  getElement(id).hidden = contents.length === 0;
+  renderContent(id, ...contents);
+}
+
+// Each column is {heading, getContent, className}; `getRowKey` identifies an entry's row.
+function renderTable(id, columns, entries, getRowKey) {
+  const createCell = ({heading, getContent, className = ''}, entry) => {
+    const content = getContent(entry) ?? '';
+    const cell = createElement('td', className, ...(content === '' ? [] : [content]));
+    cell.dataset.heading = heading;
+    return cell;
+  };
+  renderContent(id,
+    createElement('tr', 'headings', ...columns.map(({heading}) => createElement('th', '', heading))),
+    ...entries.map((entry) =>
+      setKey(createElement('tr', '', ...columns.map((column) => createCell(column, entry))), getRowKey(entry))));
+}
