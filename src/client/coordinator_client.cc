@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/backoff.h"
 #include "proto/worker_state.h"
 
 namespace rangesort::client {
@@ -59,7 +60,7 @@ CoordinatorClient::CoordinatorClient(const ClientOptions& options,
 Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest request) {
   request.set_has_other_coordinators(addresses_.size() > 1);
   std::optional<Clock::time_point> outage_start;
-  for (milliseconds delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
+  for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
     const Clock::time_point round_start = Clock::now();
     std::string causes;
     std::string storage_error;
@@ -88,7 +89,7 @@ Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest 
     if (!outage_start) outage_start = storage_error.empty() ? Clock::now() : round_start;
     if (connect_timeout_ && Clock::now() - *outage_start >= *connect_timeout_) return outage;
     if (!check_deadline().ok()) return outage;
-    RS_RETURN_IF_ERROR(stop_->wait_for_stop(delay));
+    RS_RETURN_IF_ERROR(stop_->wait_for_stop(backoff.take_delay()));
   }
 }
 
@@ -100,10 +101,10 @@ Result<uint32_t> CoordinatorClient::count_alive_workers() {
 }
 
 Status CoordinatorClient::wait_for_workers(uint32_t worker_count) {
-  for (milliseconds delay = kMinRetryDelay;; delay = std::min(delay * 2, kMaxRetryDelay)) {
+  for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
     RS_ASSIGN_OR_RETURN(const uint32_t alive_count, count_alive_workers());
     if (alive_count >= worker_count) return {};
-    RS_RETURN_IF_ERROR(stop_->wait_for_stop(delay));
+    RS_RETURN_IF_ERROR(stop_->wait_for_stop(backoff.take_delay()));
   }
 }
 

@@ -21,8 +21,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kMinRestartDelay{100};
-constexpr int kMaxDelayDoublings = 6;
 // A child that ran for this long has started successfully.
 constexpr milliseconds kStableRunTime{10'000};
 constexpr milliseconds kStopTimeout{10'000};
@@ -174,11 +172,11 @@ void Supervisor::handle_exit(Child& child, int wait_status, const std::string& d
   const Clock::time_point now = Clock::now();
   if (now - child.start_time >= kStableRunTime) {
     child.has_been_stable = true;
-    child.exit_count = child.error_count = 0;
+    child.error_count = 0;
+    child.restart_backoff.reset_delay();
   }
   child.error_count = is_error_exit(wait_status) ? child.error_count + 1 : 0;
-  child.next_start_time =
-      now + kMinRestartDelay * (1 << std::min(child.exit_count++, kMaxDelayDoublings));
+  child.next_start_time = now + child.restart_backoff.take_delay();
   if (!has_group_failed(child.options.group)) return options_.on_exit(description + "; restarting");
   const bool is_usage_error =
       wait_status == W_EXITCODE(static_cast<int>(console::ExitStatus::kInvalidUsage), 0);

@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/backoff.h"
 #include "base/status.h"
 
 namespace rangesort::launcher {
@@ -50,13 +51,17 @@ class Supervisor {
  private:
   using Clock = std::chrono::steady_clock;
 
+  // A killed child is back at once; one that always fails costs little.
+  static constexpr std::chrono::milliseconds kMinRestartDelay{100};
+  static constexpr std::chrono::milliseconds kMaxRestartDelay{6400};
+
   struct Child {
     ChildOptions options;
     pid_t process_id = 0;  // 0: not running.
     Clock::time_point start_time;
     std::optional<Clock::time_point> next_start_time;
     // Both count consecutive short runs; an error is any exit but success or SIGKILL.
-    int exit_count = 0;
+    Backoff restart_backoff{kMinRestartDelay, kMaxRestartDelay};
     int error_count = 0;
     bool has_been_stable = false;
   };
