@@ -6,8 +6,21 @@ install(FILES deploy/rangesort-coordinator.service deploy/rangesort-worker.servi
   DESTINATION lib/systemd/system)
 install(FILES deploy/sysusers.conf DESTINATION lib/sysusers.d RENAME rangesort.conf)
 install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/rangesort)
-install(DIRECTORY deploy docs examples python DESTINATION share/doc/rangesort
-  REGEX "/(__pycache__|python/build|[^/]*\\.egg-info|deploy/debian)$" EXCLUDE)
+install(DIRECTORY deploy docs examples DESTINATION share/doc/rangesort
+  REGEX "\\.(sh|py)$" PERMISSIONS
+    OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE
+  REGEX "/(__pycache__|deploy/debian)$" EXCLUDE)
+
+# pip builds inside a source directory, which only root could write, but unpacks an archive.
+set(reader_archive ${PROJECT_BINARY_DIR}/python-reader.tar.gz)
+file(GLOB reader_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}
+  python/pyproject.toml python/rangesort/*.py python/rangesort/py.typed)
+add_custom_command(OUTPUT ${reader_archive} DEPENDS ${reader_files}
+  COMMAND ${CMAKE_COMMAND} -E tar czf ${reader_archive} ${reader_files}
+  WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} VERBATIM)
+add_custom_target(python_reader_archive DEPENDS ${reader_archive})
+add_dependencies(rangesort python_reader_archive)
+install(FILES ${reader_archive} DESTINATION share/rangesort)
 
 set(CPACK_GENERATOR DEB TGZ)
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Fault-tolerant distributed external sort")

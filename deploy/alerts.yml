@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: No coordinator leads. Start one with the same --state; jobs resume by themselves.
 
+      - alert: RangesortSeveralLeaders
+        expr: count(rangesort_leader == 1) > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} coordinators lead. Check that all have the same --state and reach it."
+
       - alert: RangesortCoordinatorDown
         expr: up{job="rangesort"} == 0
         for: 5m
@@ -51,8 +58,12 @@ groups:
         annotations:
           summary: "Job {{ $labels.job_id }} makes no progress. See its events."
 
+      # Before a first success the timestamp is 0, and the 26 hours start at the first scrape.
       - alert: RangesortNoRecentSuccess
-        expr: time() - (rangesort_last_success_timestamp_seconds > 0) > 26 * 3600
+        expr: >-
+          time() - max(rangesort_last_success_timestamp_seconds) > 26 * 3600 and
+          (max(rangesort_last_success_timestamp_seconds) > 0 or
+           count(last_over_time(rangesort_build_info[7d] offset 26h)))
         labels: {severity: critical}
         annotations:
           summary: No job has succeeded for 26 hours. Check that the nightly job was submitted.

@@ -25,26 +25,45 @@ is_package_installed() {
   [[ $(dpkg-query --show --showformat='${Status}\n' "${alternatives[@]}" 2>/dev/null) == *"ok installed"* ]]
 }
 
+run_apt_get() {
+  local apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
+  ((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+  "${apt_get[@]}" "$@"
+}
+
 install_packages() {
-  local package missing_packages=() apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
+  local package missing_packages=()
   for package in "$@"; do
     is_package_installed "$package" || missing_packages+=("$package")
   done
   ((${#missing_packages[@]} > 0)) || return 0
   echo "Installing missing packages with apt-get: ${missing_packages[*]}"
-  ((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
-  "${apt_get[@]}" update
-  "${apt_get[@]}" satisfy --yes --no-install-recommends "${missing_packages[@]}"
+  run_apt_get update
+  run_apt_get satisfy --yes --no-install-recommends "${missing_packages[@]}"
 }
 
 install_build_dependencies() {
   install_packages "${build_packages[@]}"
 }
 
-# Also installs the packages in the arguments, and puts the S3 server `minio` on PATH.
+# The package is only unpacked, because installing it would start a Prometheus server.
+install_promtool() {
+  local prefix=$repository/build-tools/promtool package=prometheus
+  export PATH=$PATH:$prefix/usr/bin
+  ! command -v promtool >/dev/null || return 0
+  echo "Unpacking promtool into $prefix"
+  apt-cache show "$package" &>/dev/null || run_apt_get update
+  # Ubuntu 24.04 has it in a package of its own.
+  ! apt-cache show promtool 2>/dev/null | grep -q '^Package:' || package=promtool
+  mkdir -p "$prefix"
+  (cd "$prefix" && apt-get -qq download "$package" && dpkg-deb --extract ./*.deb . && rm ./*.deb)
+}
+
+# Also installs the packages in the arguments, and puts `promtool` and the S3 server `minio` on PATH.
 # shellcheck disable=SC2120
 install_test_dependencies() {
   install_packages "${build_packages[@]}" "${test_packages[@]}" "$@"
+  install_promtool
   local prefix=$repository/build-tools/minio
   export PATH=$PATH:$prefix/bin
   if command -v minio >/dev/null; then

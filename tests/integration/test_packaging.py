@@ -5,6 +5,7 @@ import json
 import os
 import re
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -77,6 +78,17 @@ def test_installed_package_runs_the_nightly_job_without_root(install_package):
             stack.callback(process.kill)
             return process.start()
 
+        pip = start_process("pip", [
+            sys.executable, "-m", "pip", "install", "--no-index", "--no-deps",
+            "--no-build-isolation", "--target", "site",
+            f"{root}/usr/share/rangesort/python-reader.tar.gz[s3]"])
+        assert pip.wait_for_exit() == 0, pip.read_log()
+        assert {path.name for path in (home / "site/rangesort").glob("*.py")} == {
+            path.name for path in (REPOSITORY / "python/rangesort").glob("*.py")}
+        start_host = start_process("start_host",
+                                   [root / "usr/share/doc/rangesort/deploy/start_host.sh"])
+        assert start_host.wait_for_exit() == 2 and "usage:" in start_host.read_log()
+
         address, http_address = (stack.enter_context(reserve_address()) for _ in range(2))
         for name in ("coordinator", "worker"):
             start_process(name, read_unit_arguments(
@@ -88,6 +100,32 @@ def test_installed_package_runs_the_nightly_job_without_root(install_package):
         assert nightly.wait_for_exit() == 0, nightly.read_log()
         check_output(job)
         assert (home / "output/part-00000.dat").stat().st_uid != 0
+
+
+@pytest.mark.parametrize("name", ["coordinator", "worker"])
+def test_unit_with_the_documented_drop_in_requires_its_mounts(tmp_path, name):
+    unit_path = tmp_path / f"rangesort-{name}.service"
+    unit_path.write_text((REPOSITORY / "deploy" / unit_path.name).read_text().replace(
+        "ExecStart=rangesort", f"ExecStart={BINARY}"))
+    drop_in_path = tmp_path / f"{unit_path.name}.d/override.conf"
+    drop_in_path.parent.mkdir()
+    drop_in_path.write_text(re.search(
+        r"```ini\n(.*?)```", (REPOSITORY / "docs/installation.md").read_text(), re.DOTALL)[1])
+    (tmp_path / "mnt-nvme.mount").write_text("[Mount]\nWhat=tmpfs\nWhere=/mnt/nvme\nType=tmpfs\n")
+
+    # At this log level, systemd prints each unit with its resolved dependencies.
+    unit_dump = run_tool("env", "SYSTEMD_LOG_LEVEL=debug", "SYSTEMD_LOG_TARGET=null",
+                         "systemd-analyze", "verify", "--man=no", unit_path)
+
+    assert "Requires: mnt-nvme.mount" in unit_dump and "After: mnt-nvme.mount" in unit_dump
+    assert "RequiresMountsFor: /var/lib/rangesort " in unit_dump
+
+
+@pytest.mark.parametrize("page_name", ["installation.md", "deployment.md"])
+def test_documented_coordinators_serve_the_metrics(page_name):
+    commands = re.findall(r"^(?:COORDINATOR_OPTIONS=|rangesort coordinator ).*",
+                          (REPOSITORY / "docs" / page_name).read_text(), re.MULTILINE)
+    assert commands and all(" --http " in command for command in commands)
 
 
 @pytest.mark.all_storages

@@ -1,0 +1,50 @@
+"""The rules in deploy/alerts.yml, evaluated by Prometheus's promtool on synthetic series."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+
+from support.cluster import REPOSITORY
+
+SCRAPE_COUNT = 30 * 60  # One each minute.
+
+
+def check_alert(tmp_path, alert_name, series_by_name, expected_firing_by_time):
+    assert shutil.which("promtool"), "promtool is not on PATH; ./test.sh installs it"
+    test = {
+        "interval": "1m",
+        "input_series": [{"series": name, "values": values}
+                         for name, values in series_by_name.items()],
+        "promql_expr_test": [
+            {"expr": f'count(ALERTS{{alertname="{alert_name}",alertstate="firing"}})',
+             "eval_time": time, "exp_samples": [{"labels": "{}", "value": 1}] if is_firing else []}
+            for time, is_firing in expected_firing_by_time.items()]}
+    test_path = tmp_path / "test.yml"
+    test_path.write_text(json.dumps({"rule_files": [str(REPOSITORY / "deploy/alerts.yml")],
+                                     "evaluation_interval": "1m", "tests": [test]}))
+    result = subprocess.run(["promtool", "test", "rules", test_path], text=True,
+                            capture_output=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("timestamps, expected_firing_by_time", [
+    # The first scrape is at 2 h, and no job ever succeeds.
+    (f"_x120 0x{SCRAPE_COUNT}", {"27h": False, "29h": True}),
+    # A job succeeded at 1 s, before the first scrape.
+    (f"_x120 1x{SCRAPE_COUNT}", {"25h": False, "27h": True}),
+    # A job succeeds at 10 h.
+    (f"_x120 0x480 36000x{SCRAPE_COUNT}", {"29h": False})])
+def test_no_recent_success(tmp_path, timestamps, expected_firing_by_time):
+    check_alert(tmp_path, "RangesortNoRecentSuccess",
+                {'rangesort_build_info{instance="a"}': f"_x120 1x{SCRAPE_COUNT}",
+                 'rangesort_last_success_timestamp_seconds{instance="a"}': timestamps},
+                expected_firing_by_time)
+
+
+def test_several_leaders_but_not_a_takeover(tmp_path):
+    check_alert(tmp_path, "RangesortSeveralLeaders",
+                {'rangesort_leader{instance="a"}': "1 1 1 0 0 1 1 1",
+                 'rangesort_leader{instance="b"}': "0 0 1 1 1 1 1 1"},
+                {"1m": False, "2m": False, "3m": False, "7m": True})
