@@ -6,12 +6,11 @@
 #include <cstdint>
 #include <system_error>
 
-#include "base/sizes.h"
+#include "base/memory_layout.h"
 
 namespace rangesort {
 namespace {
 
-constexpr size_t kPageBytes = 4 * kKiB;
 constexpr size_t kHugePageBytes = 2 * kMiB;
 
 }  // namespace

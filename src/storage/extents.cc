@@ -6,6 +6,7 @@
 
 #include "base/aligned_buffer.h"
 #include "base/file_version.h"
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "storage/storage_errors.h"
 
@@ -74,7 +75,8 @@ uint64_t get_total_bytes(const ExtentList& extents) {
   return total_bytes;
 }
 
-Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<std::byte> buffer) {
+Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<std::byte> buffer,
+                    const std::function<Status(uint64_t size_bytes)>& on_read) {
   struct Read {
     const proto::InputFile* file;
     uint64_t offset_bytes;
@@ -93,8 +95,12 @@ Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<
     offset_bytes = 0;
   }
   RS_CHECK(buffer.empty());
+  Mutex callback_mutex;
   return run_in_parallel(reads.size(), kStorageConcurrency, [&](size_t index, size_t) {
-    return read_file_range(*reads[index].file, reads[index].offset_bytes, reads[index].buffer);
+    const Read& read = reads[index];
+    RS_RETURN_IF_ERROR(read_file_range(*read.file, read.offset_bytes, read.buffer));
+    const MutexLock lock(&callback_mutex);
+    return on_read ? on_read(read.buffer.size()) : Status();
   });
 }
 

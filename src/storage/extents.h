@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -41,6 +42,8 @@ uint64_t get_total_bytes(const ExtentList& extents);
 // Fills `buffer` with the concatenated extents, starting `offset_bytes` into the concatenation.
 // Reads several extents concurrently. Returns the errors of Storage::read_range.
 // Requires: offset_bytes + buffer.size() <= get_total_bytes(extents).
-Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<std::byte> buffer);
+// `on_read` gets the size of each completed read, on one thread at a time. Its error ends the call.
+Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<std::byte> buffer,
+                    const std::function<Status(uint64_t size_bytes)>& on_read = {});
 
 }  // namespace rangesort::storage

@@ -98,7 +98,9 @@ class CoordinatorLink {
     proto::CoordinatorMessage first_message;
     RS_RETURN_IF_ERROR(connection.receive_message(first_message, kWelcomeTimeout));
     if (!first_message.has_welcome()) {
-      return make_error(StatusCode::kDataLoss, "the session does not start with Welcome");
+      return make_error(StatusCode::kDataLoss,
+                        "the session starts with message type={}, expected Welcome",
+                        static_cast<int>(first_message.body_case()));
     }
     const proto::Welcome& welcome = first_message.welcome();
     if (welcome.epoch() < highest_epoch_) {

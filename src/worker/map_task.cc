@@ -26,21 +26,23 @@ constexpr uint64_t kMaxAnnotationBytesPerExtent = 32;
 // Accounts for the time and the progress of the source of a run that is being written.
 class MonitoredSource final : public sort::RecordSource {
  public:
-  MonitoredSource(sort::RecordSource& source, TaskContext& context, double progress_per_record)
-      : source_(source), context_(context), progress_per_record_(progress_per_record) {}
+  MonitoredSource(sort::RecordSource& source, TaskContext& context, uint32_t record_size)
+      : source_(source), context_(context), record_size_(record_size) {}
 
   Result<size_t> read_records(std::span<std::byte> output) override {
     context_.set_activity(Activity::kSort);
-    RS_ASSIGN_OR_RETURN(const size_t record_count, source_.read_records(output));
+    RS_ASSIGN_OR_RETURN(
+        const size_t record_count,
+        attach_failure_cause(source_.read_records(output), ErrorSource::kComputation));
     context_.set_activity(Activity::kScratchWrite);
-    RS_RETURN_IF_ERROR(context_.add_progress(record_count * progress_per_record_));
+    RS_RETURN_IF_ERROR(context_.add_progress(record_count * record_size_));
     return record_count;
   }
 
  private:
   sort::RecordSource& source_;
   TaskContext& context_;
-  const double progress_per_record_;
+  const uint32_t record_size_;
 };
 
 struct SortedFile {
@@ -51,7 +53,7 @@ struct SortedFile {
 class SplitSorter {
  public:
   SplitSorter(const storage::ExtentList& extents, uint32_t run_id, const ActiveJob& job,
-              ScratchSpace& scratch, std::span<std::byte> slot, TaskContext& context)
+              ScratchSpace& scratch, std::span<std::byte> memory, TaskContext& context)
       : extents_(extents),
         run_id_(run_id),
         job_(job),
@@ -60,13 +62,14 @@ class SplitSorter {
         record_size_(job.plan->layout.get_record_size()),
         record_count_(storage::get_total_bytes(extents) / record_size_),
         chunk_count_(
-            divide_rounding_up(record_count_, get_chunk_capacity(slot.size(), record_size_))),
-        progress_per_record_(1.0 / (record_count_ + 1) / (chunk_count_ > 1 ? 3 : 2)),
-        staging_(slot.first(get_staging_bytes(slot.size()))),
-        memory_(slot.subspan(staging_.size())),
+            divide_rounding_up(record_count_, get_chunk_capacity(memory.size(), record_size_))),
+        staging_(memory.first(get_staging_bytes(memory.size()))),
+        memory_(memory.subspan(staging_.size())),
         digester_(extents, record_size_) {}
 
   Result<SortedFile> sort_split() {
+    // The passes are read, sort and any merge.
+    context_.set_remaining_bytes(record_count_ * record_size_ * (chunk_count_ > 1 ? 3 : 2));
     if (chunk_count_ <= 1) return sort_chunk(*job_.plan, 0, record_count_);
     // Chunks are only scanned, so they need no partitions.
     const auto chunk_plan =
@@ -84,16 +87,19 @@ class SplitSorter {
  private:
   // Fills `records` from the split and returns their checksum.
   Result<uint64_t> read_input(uint64_t offset_bytes, std::span<std::byte> records) {
+    const auto add_progress = [&](uint64_t size_bytes) {
+      return context_.add_progress(size_bytes);
+    };
     uint64_t checksum = 0;
     while (!records.empty()) {
       const std::span<std::byte> part = take_prefix(
           records, std::min(records.size(), storage::get_read_size(kMaxReadBytes, record_size_)));
       context_.set_activity(Activity::kInputRead);
-      RS_RETURN_IF_ERROR(storage::read_extents(extents_, offset_bytes, part));
+      RS_RETURN_IF_ERROR(attach_failure_cause(
+          storage::read_extents(extents_, offset_bytes, part, add_progress), ErrorSource::kInput));
       context_.set_activity(Activity::kSort);
       checksum += digester_.add_records(offset_bytes, part);
       offset_bytes += part.size();
-      RS_RETURN_IF_ERROR(context_.add_progress(progress_per_record_ * part.size() / record_size_));
     }
     return checksum;
   }
@@ -126,8 +132,10 @@ class SplitSorter {
     uint64_t checksum = 0;
     for (const SortedFile& chunk : chunks) {
       ChunkScan& scan = scans.emplace_back();
-      RS_ASSIGN_OR_RETURN(scan.reader, run::RunReader::open(chunk.file.get_path(), chunk_plan,
-                                                            run_id_, unused_cache));
+      RS_ASSIGN_OR_RETURN(
+          scan.reader, attach_failure_cause(run::RunReader::open(chunk.file.get_path(), chunk_plan,
+                                                                 run_id_, unused_cache),
+                                            ErrorSource::kScratch));
       scan.buffer = take_prefix(memory, run::kMaxBlockRecordBytes);
       checksum += chunk.summary.checksum;
     }
@@ -135,8 +143,8 @@ class SplitSorter {
       ChunkScan& scan = scans[index];
       context_.set_activity(Activity::kScratchRead);
       auto records = scan.reader->read_next_block(scan.cursor, scan.buffer, workspace);
-      if (records.ok()) context_.set_activity(Activity::kSort);
-      return records;
+      context_.set_activity(Activity::kSort);
+      return attach_failure_cause(std::move(records), ErrorSource::kScratch);
     };
     const std::unique_ptr<sort::RecordSource> merger =
         sort::make_record_merger(chunk_plan->layout, scans.size(), read_block);
@@ -152,15 +160,17 @@ class SplitSorter {
 
   Result<ScratchFile> reserve_file(const run::RunPlan& plan, uint64_t record_count) {
     context_.set_activity(Activity::kScratchWrite);
-    return scratch_.reserve_file(run::get_max_run_file_bytes(plan, record_count) +
-                                 (extents_.size() + 1) * kMaxAnnotationBytesPerExtent);
+    return attach_failure_cause(
+        scratch_.reserve_file(run::get_max_run_file_bytes(plan, record_count) +
+                              (extents_.size() + 1) * kMaxAnnotationBytesPerExtent),
+        ErrorSource::kScratch);
   }
 
   Result<SortedFile> write_file(ScratchFile file, const run::RunPlan& plan,
                                 sort::RecordSource& source, uint64_t record_count,
                                 uint64_t expected_checksum) {
     context_.set_activity(Activity::kScratchWrite);
-    MonitoredSource monitored_source(source, context_, progress_per_record_);
+    MonitoredSource monitored_source(source, context_, record_size_);
     // Runs beyond the share would evict earlier ones. Half of it is left for reading those runs.
     const bool is_cached = scratch_.get_used_bytes() <= estimate_cache_share_bytes() / 2;
     const run::RunWriteOptions options = {.path = file.get_path(),
@@ -173,7 +183,8 @@ class SplitSorter {
                                           .staging = staging_,
                                           .annotation = create_annotation()};
     RS_ASSIGN_OR_RETURN(const run::RunSummary summary,
-                        run::write_run(plan, options, monitored_source));
+                        attach_failure_cause(run::write_run(plan, options, monitored_source),
+                                             ErrorSource::kScratch));
     context_.set_activity(Activity::kSort);
     if (summary.checksum != expected_checksum) {
       return make_error(StatusCode::kDataLoss,
@@ -191,7 +202,6 @@ class SplitSorter {
   const uint32_t record_size_;
   const uint64_t record_count_;
   const uint64_t chunk_count_;
-  const double progress_per_record_;  // In each pass: read, sort and any merge.
   const std::span<std::byte> staging_;
   const std::span<std::byte> memory_;
   sort::ExtentDigester digester_;
@@ -204,14 +214,17 @@ Status execute_map_task(const proto::MapTask& task, const ActiveJob& job,
                         proto::TaskResult& result) {
   RS_RETURN_IF_ERROR(inject_fault("map.start"));
   RS_ASSIGN_OR_RETURN(
-      BufferPool::Lease slot,
-      resources.slots.acquire_buffer(BufferPool::Priority::kHigh, context.get_stop_token()));
+      TaskArena::Lease memory,
+      resources.arena.acquire_memory(context.get_memory().memory_bytes, TaskArena::Priority::kHigh,
+                                     context.get_stop_token()));
   SplitSorter sorter(task.extents(), result.attempt().index(), job, resources.scratch,
-                     slot->get_span(), context);
+                     memory->get_span(), context);
   RS_ASSIGN_OR_RETURN(SortedFile run, sorter.sort_split());
-  slot.reset();
+  memory.reset();
   context.set_activity(Activity::kScratchWrite);
-  RS_RETURN_IF_ERROR(resources.runs.add_run(job.plan->plan_hash, run.summary, std::move(run.file)));
+  RS_RETURN_IF_ERROR(attach_failure_cause(
+      resources.runs.add_run(job.plan->plan_hash, run.summary, std::move(run.file)),
+      ErrorSource::kScratch));
   *result.mutable_run() = run::make_run_message(run.summary);
   return inject_fault("map.done");
 }

@@ -21,7 +21,8 @@ Status visit_runs(const google::protobuf::RepeatedField<uint32_t>& run_ids,
                   TaskContext& context, const RunVisitor& visit_run) {
   RS_RETURN_IF_ERROR(inject_fault("query.start"));
   if (!std::ranges::is_sorted(cuts)) {
-    return make_error(StatusCode::kInvalidArgument, "the query's cuts are not increasing");
+    return make_error(StatusCode::kInvalidArgument,
+                      "the query's cuts are not increasing: cut_count={}", cuts.size());
   }
   std::vector<std::byte> workspace(run::kRunWorkspaceBytes);
   context.set_activity(Activity::kScratchRead);
@@ -36,9 +37,9 @@ Status visit_runs(const google::protobuf::RepeatedField<uint32_t>& run_ids,
       if (!absl::IsUnavailable(status)) {
         runs.report_lost_run(plan_hash, run_id, reader.get(), status);
       }
-      return status;
+      return attach_failure_cause(status, ErrorSource::kStoredRun);
     }
-    RS_RETURN_IF_ERROR(context.add_progress(1.0 / run_ids.size()));
+    RS_RETURN_IF_ERROR(context.set_progress(context.get_progress() + 1.0 / run_ids.size()));
   }
   return absl::OkStatus();
 }

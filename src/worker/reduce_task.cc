@@ -24,31 +24,38 @@ class RangeMerger {
         context_(context),
         file_(file),
         record_size_(job.plan->layout.get_record_size()),
-        progress_per_record_(0.5 / (record_count + 1)),
+        unwritten_bytes_(record_count * record_size_),
         checker_(job.plan->layout) {}
 
-  // Returns false, having written nothing, if it gave up its slot before the window was complete.
+  // Returns false, having written nothing, if it released its memory before the window was
+  // complete.
   Result<bool> try_write_window(const proto::Window& window) {
     const std::stop_token stop_token = context_.get_stop_token();
     context_.set_activity(Activity::kOther);
-    RS_ASSIGN_OR_RETURN(const BufferPool::Lease slot,
-                        resources_.slots.acquire_buffer(BufferPool::Priority::kLow, stop_token));
-    std::span<std::byte> memory = slot->get_span();
-    const std::span<std::byte> staging = take_prefix(memory, get_staging_bytes(slot->size()));
+    RS_ASSIGN_OR_RETURN(const TaskArena::Lease lease,
+                        resources_.arena.acquire_memory(context_.get_memory().memory_bytes,
+                                                        TaskArena::Priority::kLow, stop_token));
+    std::span<std::byte> memory = lease->get_span();
+    const std::span<std::byte> staging = take_prefix(memory, get_staging_bytes(memory.size()));
+    const uint64_t size_bytes = window.record_count() * record_size_;
+    context_.set_remaining_bytes(2 * unwritten_bytes_);  // The passes are fetch and merge.
     context_.set_activity(Activity::kFetch);
-    const auto slices = resources_.fetch_client.fetch_window(
-        {.locations = job_.locations.get(),
-         .interval = &window.interval(),
-         .record_count = window.record_count(),
-         .record_size = record_size_,
-         .window = take_prefix(memory, window.record_count() * record_size_),
-         .staging = staging,
-         .is_cancelled = [&] { return stop_token.stop_requested(); },
-         .should_yield = [&] { return resources_.slots.is_high_priority_blocked(); }});
-    RS_RETURN_IF_ERROR(slices.status());
-    if (!slices->has_value()) return false;
-    RS_RETURN_IF_ERROR(context_.add_progress(window.record_count() * progress_per_record_));
-    RS_RETURN_IF_ERROR(merge_slices(**slices, staging, window.record_count() * record_size_));
+    const fetch::WindowRequest request = {
+        .locations = job_.locations.get(),
+        .interval = &window.interval(),
+        .record_count = window.record_count(),
+        .record_size = record_size_,
+        .window = take_prefix(memory, size_bytes),
+        .staging = staging,
+        .is_cancelled = [&] { return stop_token.stop_requested(); },
+        .should_yield = [&] { return resources_.arena.is_high_priority_blocked(); },
+        .on_progress =
+            [&](uint64_t count) { context_.add_progress(count * record_size_).IgnoreError(); }};
+    RS_ASSIGN_OR_RETURN(const std::optional<fetch::SliceList> slices,
+                        resources_.fetch_client.fetch_window(request));
+    if (!slices) return false;
+    RS_RETURN_IF_ERROR(merge_slices(*slices, staging, size_bytes));
+    unwritten_bytes_ -= size_bytes;
     return true;
   }
 
@@ -58,7 +65,6 @@ class RangeMerger {
   Status merge_slices(const std::vector<std::span<const std::byte>>& slices,
                       std::span<std::byte> workspace, uint64_t size_bytes) {
     const proto::RangeFile initial_summary = checker_.get_summary();
-    const double initial_progress = context_.get_progress();
     std::unique_ptr<sort::RecordSource> merger;
     const auto produce_records = [&](uint64_t offset_bytes,
                                      std::span<std::byte> space) -> Result<size_t> {
@@ -66,7 +72,7 @@ class RangeMerger {
       if (offset_bytes == 0) {
         merger = sort::make_record_merger(job_.plan->layout, slices, workspace);
         checker_.restore_summary(initial_summary);
-        RS_RETURN_IF_ERROR(context_.add_progress(initial_progress - context_.get_progress()));
+        context_.set_remaining_bytes(2 * unwritten_bytes_ - size_bytes);
       }
       RS_ASSIGN_OR_RETURN(const size_t record_count,
                           merger->read_records(space.first(std::min(space.size(), kBatchBytes))));
@@ -74,11 +80,16 @@ class RangeMerger {
       RS_CHECK(!records.empty() && offset_bytes + records.size() <= size_bytes);
       RS_RETURN_IF_ERROR(checker_.add_records(records));
       context_.set_activity(Activity::kOutputWrite);
-      RS_RETURN_IF_ERROR(context_.add_progress(record_count * progress_per_record_));
+      RS_RETURN_IF_ERROR(context_.add_progress(records.size()));
       return records.size();
     };
     context_.set_activity(Activity::kOutputWrite);
-    return file_.append_segment({size_bytes, produce_records, context_.get_stop_token()});
+    const auto produce_bytes = [&](uint64_t offset_bytes, std::span<std::byte> space) {
+      return attach_failure_cause(produce_records(offset_bytes, space), ErrorSource::kComputation);
+    };
+    return attach_failure_cause(
+        file_.append_segment({size_bytes, produce_bytes, context_.get_stop_token()}),
+        ErrorSource::kOutput);
   }
 
   const ActiveJob& job_;
@@ -86,7 +97,7 @@ class RangeMerger {
   TaskContext& context_;
   storage::PendingFile& file_;
   const uint32_t record_size_;
-  const double progress_per_record_;  // In each of fetch and merge.
+  uint64_t unwritten_bytes_;  // Of the current window and the later ones.
   RangeChecker checker_;
 };
 
@@ -99,15 +110,18 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   RS_RETURN_IF_ERROR(inject_fault("reduce.start", url));
   uint64_t record_count = 0;
   for (const proto::Window& window : task.range().windows()) record_count += window.record_count();
-  RS_ASSIGN_OR_RETURN(const BufferPool::Lease output_buffer,
-                      resources.output_buffers.acquire_buffer(BufferPool::Priority::kLow,
-                                                              context.get_stop_token()));
+  RS_ASSIGN_OR_RETURN(
+      const TaskArena::Lease output_buffer,
+      resources.arena.acquire_output_buffer(context.get_memory(), context.get_stop_token()));
   context.set_activity(Activity::kOutputWrite);
-  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage,
+                      attach_failure_cause(storage::get_storage(url), ErrorSource::kOutput));
   RS_ASSIGN_OR_RETURN(
       const std::unique_ptr<storage::PendingFile> file,
-      storage->create_pending_file(url, record_count * job.plan->layout.get_record_size(),
-                                   output_buffer->get_span()));
+      attach_failure_cause(
+          storage->create_pending_file(url, record_count * job.plan->layout.get_record_size(),
+                                       output_buffer->get_span()),
+          ErrorSource::kOutput));
 
   RangeMerger merger(job, resources, context, *file, record_count);
   for (const proto::Window& window : task.range().windows()) {
@@ -115,11 +129,11 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
     while (true) {
       RS_ASSIGN_OR_RETURN(const bool is_written, merger.try_write_window(window));
       if (is_written) break;
-      log_info("slot_yielded range_index={}", result.attempt().index());
+      log_info("memory_yielded range_index={}", result.attempt().index());
     }
   }
   context.set_activity(Activity::kOutputWrite);
-  RS_RETURN_IF_ERROR(file->finish());
+  RS_RETURN_IF_ERROR(attach_failure_cause(file->finish(), ErrorSource::kOutput));
   *result.mutable_range_file() = merger.get_summary();
   result.mutable_range_file()->set_url(url);
   result.mutable_range_file()->set_version(file->get_version());

@@ -15,13 +15,16 @@ namespace {
 // Generate, scan and digest tasks stream their data, so a larger buffer would only add page faults.
 constexpr size_t kMaxStreamBufferBytes = 32 * kMiB;
 
-Status execute_sample_task(const proto::SampleTask& task, std::span<std::byte> slot,
-                           proto::TaskResult& result) {
+Status execute_sample_task(const proto::SampleTask& task, std::span<std::byte> memory,
+                           TaskContext& context, proto::TaskResult& result) {
   RS_RETURN_IF_ERROR(inject_fault("sample.start"));
   RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
                       sort::RecordLayout::parse(task.key(), task.record_size()));
-  const std::span<std::byte> records = take_prefix(slot, storage::get_total_bytes(task.extents()));
-  RS_RETURN_IF_ERROR(storage::read_extents(task.extents(), 0, records));
+  const std::span<std::byte> records =
+      take_prefix(memory, storage::get_total_bytes(task.extents()));
+  context.set_remaining_bytes(records.size());
+  const auto add_progress = [&](uint64_t size_bytes) { return context.add_progress(size_bytes); };
+  RS_RETURN_IF_ERROR(storage::read_extents(task.extents(), 0, records, add_progress));
   const size_t record_count = records.size() / task.record_size();
   std::string& keys = *result.mutable_sampled_keys();
   keys.resize(record_count * layout.get_key_size());
@@ -32,46 +35,55 @@ Status execute_sample_task(const proto::SampleTask& task, std::span<std::byte> s
   return absl::OkStatus();
 }
 
-Status execute_probe_task(const proto::ProbeTask& task, TaskContext& context) {
+Status list_output(const std::string& url) {
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
+  return storage->list_files(url).status();
+}
+
+Status execute_probe_task(const proto::ProbeTask& task) {
   if (task.input().size_bytes() > 0) {
-    context.set_activity(Activity::kInputRead);
-    RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(task.input().url()));
     std::array<std::byte, 1> first_byte{};
-    RS_RETURN_IF_ERROR(storage->read_range(storage::make_file_info(task.input()), 0, first_byte));
+    RS_RETURN_IF_ERROR(attach_failure_cause(storage::read_file_range(task.input(), 0, first_byte),
+                                            ErrorSource::kInput));
   }
-  context.set_activity(Activity::kOutputWrite);
-  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(task.output_url()));
-  return storage->list_files(task.output_url()).status();
+  return attach_failure_cause(list_output(task.output_url()), ErrorSource::kOutput);
+}
+
+Status execute_digest_task(const proto::DigestTask& task, std::span<std::byte> buffer,
+                           const tools::ProgressCallback& on_progress, proto::TaskResult& result) {
+  RS_RETURN_IF_ERROR(inject_fault("digest.start"));
+  RS_ASSIGN_OR_RETURN(
+      *result.mutable_digests(),
+      input::compute_extent_digests(task.extents(), task.record_size(), buffer, on_progress));
+  return absl::OkStatus();
 }
 
 }  // namespace
 
-Status execute_storage_task(const proto::Task& task, BufferPool& slots, TaskContext& context,
+Status execute_storage_task(const proto::Task& task, TaskArena& arena, TaskContext& context,
                             proto::TaskResult& result) {
-  if (task.has_probe()) return execute_probe_task(task.probe(), context);
-  RS_ASSIGN_OR_RETURN(const BufferPool::Lease slot,
-                      slots.acquire_buffer(BufferPool::Priority::kHigh, context.get_stop_token()));
-  const std::span<std::byte> stream_buffer =
-      slot->get_span().first(std::min(slot->size(), kMaxStreamBufferBytes));
-  const auto set_progress = [&](double fraction) {
-    return context.add_progress(fraction - context.get_progress());
-  };
+  if (task.has_probe()) return execute_probe_task(task.probe());
+  RS_ASSIGN_OR_RETURN(const TaskArena::Lease lease,
+                      arena.acquire_memory(context.get_memory().memory_bytes,
+                                           TaskArena::Priority::kHigh, context.get_stop_token()));
+  const std::span<std::byte> memory = lease->get_span();
+  const std::span<std::byte> buffer = memory.first(std::min(memory.size(), kMaxStreamBufferBytes));
+  const auto set_progress = [&](double fraction) { return context.set_progress(fraction); };
   context.set_activity(task.has_generate() ? Activity::kOutputWrite : Activity::kInputRead);
   switch (task.body_case()) {
     case proto::Task::kSample:
-      return execute_sample_task(task.sample(), slot->get_span(), result);
+      return attach_failure_cause(execute_sample_task(task.sample(), memory, context, result),
+                                  ErrorSource::kInput);
     case proto::Task::kGenerate:
-      return tools::execute_generate_task(task.generate(), stream_buffer, set_progress);
+      return attach_failure_cause(
+          tools::execute_generate_task(task.generate(), buffer, set_progress),
+          ErrorSource::kOutput);
     case proto::Task::kScan:
-      return tools::execute_scan_task(task.scan(), stream_buffer, result, set_progress);
-    case proto::Task::kDigest: {
-      RS_RETURN_IF_ERROR(inject_fault("digest.start"));
-      RS_ASSIGN_OR_RETURN(
-          *result.mutable_digests(),
-          input::compute_extent_digests(task.digest().extents(), task.digest().record_size(),
-                                        stream_buffer, set_progress));
-      return absl::OkStatus();
-    }
+      return attach_failure_cause(
+          tools::execute_scan_task(task.scan(), buffer, result, set_progress), ErrorSource::kInput);
+    case proto::Task::kDigest:
+      return attach_failure_cause(execute_digest_task(task.digest(), buffer, set_progress, result),
+                                  ErrorSource::kInput);
     default:
       return make_error(StatusCode::kUnimplemented, "task type={} is not supported",
                         static_cast<int>(task.body_case()));

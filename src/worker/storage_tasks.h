@@ -7,8 +7,8 @@
 
 namespace rangesort::worker {
 
-// Runs a sample, generate or scan task in one of `slots`, or a probe task without one.
-Status execute_storage_task(const proto::Task& task, BufferPool& slots, TaskContext& context,
+// Runs a sample, generate, scan or digest task in memory from `arena`, or a probe task without any.
+Status execute_storage_task(const proto::Task& task, TaskArena& arena, TaskContext& context,
                             proto::TaskResult& result);
 
 }  // namespace rangesort::worker

@@ -1,37 +1,23 @@
 #include "worker/task_context.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace rangesort::worker {
-namespace {
 
-proto::TaskFailure::Cause get_failure_cause(const Status& status, Activity activity,
-                                            proto::TaskKind kind) {
-  using Failure = proto::TaskFailure;
-  if (absl::IsCancelled(status)) return Failure::ABORTED;
-  switch (activity) {
-    case Activity::kInputRead:
-      if (absl::IsFailedPrecondition(status)) return Failure::INPUT_CHANGED;
-      return absl::IsUnavailable(status) ? Failure::STORAGE_UNAVAILABLE : Failure::INPUT_UNREADABLE;
-    case Activity::kOutputWrite:
-      return absl::IsUnavailable(status) ? Failure::STORAGE_UNAVAILABLE
-                                         : Failure::OUTPUT_UNWRITABLE;
-    case Activity::kScratchWrite:
-      return absl::IsResourceExhausted(status) ? Failure::SCRATCH_FULL : Failure::SCRATCH_FAILED;
-    case Activity::kScratchRead:
-      return kind == proto::QUERY_TASK && !absl::IsUnavailable(status) ? Failure::RUN_MISSING
-                                                                       : Failure::SCRATCH_FAILED;
-    default:
-      return Failure::OTHER;
-  }
+void TaskContext::set_remaining_bytes(uint64_t size_bytes) {
+  progress_per_byte_ = (1 - progress_) / static_cast<double>(size_bytes + 1);
 }
 
-}  // namespace
+Status TaskContext::add_progress(uint64_t size_bytes) {
+  return set_progress(progress_ + progress_per_byte_ * static_cast<double>(size_bytes));
+}
 
-Status TaskContext::add_progress(double fraction) {
-  progress_ += fraction;
+Status TaskContext::set_progress(double fraction) {
+  progress_ = std::clamp(fraction, progress_.load(), 1.0);
   if (!stop_source_.stop_requested()) return absl::OkStatus();
-  return make_error(StatusCode::kCancelled, "the task was aborted");
+  return make_error(StatusCode::kCancelled, "the task was aborted at fraction={:.3f}",
+                    progress_.load());
 }
 
 void TaskContext::set_activity(Activity activity) {
@@ -41,12 +27,7 @@ void TaskContext::set_activity(Activity activity) {
 }
 
 void TaskContext::finish_result(const Status& status, proto::TaskResult& result) {
-  if (!status.ok()) {
-    proto::TaskFailure& failure = *result.mutable_failure();
-    failure.set_cause(get_failure_cause(status, activity_, result.attempt().kind()));
-    failure.set_message(get_message(status));
-    failure.set_path(get_attached_path(status));
-  }
+  if (!status.ok()) *result.mutable_failure() = make_task_failure(status);
   set_activity(Activity::kOther);
   constexpr std::array<const char*, kActivityCount> kNames = {
       "", "input_read", "sort", "scratch_write", "scratch_read", "fetch", "merge", "output_write"};

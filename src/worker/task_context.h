@@ -1,4 +1,4 @@
-// What a running task can use, and what it tells about itself.
+// The resources, the progress and the profile of a running task.
 #pragma once
 
 #include <array>
@@ -12,9 +12,10 @@
 #include "fetch/run_location_table.h"
 #include "proto/worker.pb.h"
 #include "run/run_plan.h"
-#include "worker/buffer_pool.h"
+#include "worker/failure_cause.h"
 #include "worker/run_store.h"
 #include "worker/scratch_space.h"
+#include "worker/task_arena.h"
 
 namespace rangesort::worker {
 
@@ -22,8 +23,8 @@ namespace rangesort::worker {
 struct WorkerResources {
   ScratchSpace& scratch;
   RunStore& runs;
-  BufferPool& slots;
-  BufferPool& output_buffers;
+  TaskArena& arena;
+  TaskMemory default_memory;  // For a task that names no size.
   fetch::FetchClient& fetch_client;
 };
 
@@ -34,6 +35,7 @@ struct ActiveJob {
   bool is_shuffle_local = false;  // Whether only this host can fetch this worker's runs.
 };
 
+// What a task spends its time on. Affects only TaskResult.activity_seconds.
 enum class Activity {
   kOther,
   kInputRead,
@@ -45,18 +47,27 @@ enum class Activity {
   kOutputWrite,
 };
 
-// The progress of one attempt. request_stop and get_progress are thread-safe; the other methods
-// belong to the task's thread.
+// The state of one attempt. request_stop and get_progress are thread-safe; the other methods are
+// called by one of the task's threads at a time.
 class TaskContext {
  public:
+  explicit TaskContext(const TaskMemory& memory) : memory_(memory) {}
+
+  const TaskMemory& get_memory() const { return memory_; }
   void request_stop() { stop_source_.request_stop(); }
   std::stop_token get_stop_token() const { return stop_source_.get_token(); }
-  float get_progress() const { return progress_; }
 
-  // Adds to the completed fraction of the task. Returns kCancelled after request_stop.
-  Status add_progress(double fraction);
+  // Returns the completed fraction of the task, which never decreases.
+  double get_progress() const { return progress_; }
 
-  // Attributes the time from now on, and any error that ends the task, to `activity`.
+  // States how many bytes the task has yet to move: at its start, and when it has to repeat work.
+  void set_remaining_bytes(uint64_t size_bytes);
+
+  // Both return kCancelled after request_stop.
+  Status add_progress(uint64_t size_bytes);
+  Status set_progress(double fraction);
+
+  // Attributes the time from now on to `activity`.
   void set_activity(Activity activity);
 
   // Stores the time of each activity in `result`, and `status` if it is an error.
@@ -66,8 +77,10 @@ class TaskContext {
   using Clock = std::chrono::steady_clock;
   static constexpr size_t kActivityCount = static_cast<size_t>(Activity::kOutputWrite) + 1;
 
+  const TaskMemory memory_;
   std::stop_source stop_source_;
   std::atomic<double> progress_ = 0;
+  double progress_per_byte_ = 0;
   Activity activity_ = Activity::kOther;
   Clock::time_point activity_start_time_ = Clock::now();
   std::array<std::chrono::duration<double>, kActivityCount> durations_{};

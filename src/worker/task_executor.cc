@@ -37,7 +37,10 @@ TaskExecutor::~TaskExecutor() {
 
 void TaskExecutor::start_task(proto::Task task, std::shared_ptr<const ActiveJob> job) {
   const std::lock_guard lock(mutex_);
-  const auto running = tasks_.emplace(tasks_.end());
+  const auto running = tasks_.emplace(
+      tasks_.end(), task.memory_bytes() == 0
+                        ? resources_.default_memory
+                        : TaskMemory{task.memory_bytes(), task.output_buffer_bytes()});
   if (needs_job(task)) running->job = std::move(job);
   running->task = std::move(task);
   running->thread = std::jthread([this, running] { run_task(running); });
@@ -69,7 +72,7 @@ void TaskExecutor::add_progress(proto::Heartbeat& heartbeat) const {
 Status TaskExecutor::execute_task(RunningTask& running, proto::TaskResult& result) const {
   const proto::Task& task = running.task;
   TaskContext& context = running.context;
-  if (!needs_job(task)) return execute_storage_task(task, resources_.slots, context, result);
+  if (!needs_job(task)) return execute_storage_task(task, resources_.arena, context, result);
   if (running.job == nullptr) {
     return make_error(StatusCode::kInternal, "job_id={} has no context on this worker",
                       task.attempt().job_id());

@@ -16,7 +16,7 @@ namespace rangesort::worker {
 // Runs each task on a thread of its own. Thread-safe; only the destructor waits for a task.
 class TaskExecutor {
  public:
-  // `on_result` gets the one result of each task, after the task has released its buffers.
+  // `on_result` gets the one result of each task, after the task has released its memory.
   TaskExecutor(const WorkerResources& resources, std::function<void(proto::TaskResult)> on_result);
 
   // Aborts all tasks and waits for them.
@@ -32,6 +32,8 @@ class TaskExecutor {
 
  private:
   struct RunningTask {
+    explicit RunningTask(const TaskMemory& memory) : context(memory) {}
+
     proto::Task task;
     std::shared_ptr<const ActiveJob> job;  // Null unless the task uses it.
     TaskContext context;

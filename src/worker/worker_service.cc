@@ -86,9 +86,7 @@ Status WorkerService::create_components() {
       *scratch_, RunStore::Options{.index_cache_bytes = layout.index_cache_bytes,
                                    .max_open_run_count = net::raise_open_file_limit() / 8,
                                    .on_run_lost = report_lost_run});
-  RS_ASSIGN_OR_RETURN(slots_, BufferPool::create(layout.slot_count, layout.slot_bytes));
-  RS_ASSIGN_OR_RETURN(output_buffers_,
-                      BufferPool::create(layout.slot_count, layout.output_buffer_bytes));
+  RS_ASSIGN_OR_RETURN(arena_, TaskArena::create(layout.arena_bytes));
   if (listen_address_) RS_RETURN_IF_ERROR(start_fetch_server(*listen_address_));
   fetch_client_ = fetch::FetchClient::create({.worker_id = scratch_->get_worker_id(),
                                               .serving_bytes = layout.serving_bytes,
@@ -96,12 +94,16 @@ Status WorkerService::create_components() {
                                               .report_problem = report_fetch_problem},
                                              secret_, *runs_);
   executor_ = std::make_unique<TaskExecutor>(
-      WorkerResources{*scratch_, *runs_, *slots_, *output_buffers_, *fetch_client_},
+      WorkerResources{*scratch_,
+                      *runs_,
+                      *arena_,
+                      {layout.slot_bytes, layout.output_buffer_bytes},
+                      *fetch_client_},
       [this](proto::TaskResult result) { outbox_.add_result(std::move(result)); });
   maintenance_thread_ =
       std::make_unique<MaintenanceThread>(kMaintenancePeriod, [this] { maintain_scratch(); });
-  log_info("worker_started worker_id={} slot_count={} slot_bytes={} scratch_used_bytes={}",
-           scratch_->get_worker_id(), layout.slot_count, layout.slot_bytes,
+  log_info("worker_started worker_id={} arena_bytes={} max_task_count={} scratch_used_bytes={}",
+           scratch_->get_worker_id(), layout.arena_bytes, layout.slot_count,
            scratch_->get_used_bytes());
   return absl::OkStatus();
 }
@@ -144,8 +146,7 @@ Result<proto::Hello> WorkerService::create_hello(const net::Address& local_addre
   hello.set_process_id(::getpid());
   hello.set_memory_bytes(options_.memory_bytes);
   hello.set_thread_count(options_.thread_count);
-  hello.set_arena_bytes(memory_layout_.slot_count *
-                        (memory_layout_.slot_bytes + memory_layout_.output_buffer_bytes));
+  hello.set_arena_bytes(memory_layout_.arena_bytes);
   hello.set_max_task_count(memory_layout_.slot_count);
   hello.set_scratch_free_bytes(scratch_->get_free_bytes());
   if (!options_.scratch_limit_bytes) hello.set_shared_scratch_id(scratch_->get_file_system_id());

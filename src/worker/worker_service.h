@@ -60,8 +60,7 @@ class WorkerService final : private SessionHandler {
   Outbox outbox_;
   std::unique_ptr<ScratchSpace> scratch_;
   std::unique_ptr<RunStore> runs_;
-  std::unique_ptr<BufferPool> slots_;
-  std::unique_ptr<BufferPool> output_buffers_;
+  std::unique_ptr<TaskArena> arena_;
   std::unique_ptr<fetch::FetchServer> fetch_server_;
   std::unique_ptr<fetch::FetchClient> fetch_client_;
   std::unique_ptr<TaskExecutor> executor_;

@@ -1,0 +1,57 @@
+#include "worker/failure_cause.h"
+
+#include <absl/strings/cord.h>
+
+namespace rangesort::worker {
+namespace {
+
+using Failure = proto::TaskFailure;
+
+constexpr char kPayloadName[] = "rangesort/failure_cause";
+
+Failure::Cause select_cause(const Status& error, ErrorSource source) {
+  const bool is_transient = absl::IsUnavailable(error);
+  switch (source) {
+    case ErrorSource::kInput:
+      if (absl::IsFailedPrecondition(error)) return Failure::INPUT_CHANGED;
+      return is_transient ? Failure::STORAGE_UNAVAILABLE : Failure::INPUT_UNREADABLE;
+    case ErrorSource::kOutput:
+      return is_transient ? Failure::STORAGE_UNAVAILABLE : Failure::OUTPUT_UNWRITABLE;
+    case ErrorSource::kScratch:
+      return absl::IsResourceExhausted(error) ? Failure::SCRATCH_FULL : Failure::SCRATCH_FAILED;
+    case ErrorSource::kStoredRun:
+      return is_transient ? Failure::SCRATCH_FAILED : Failure::RUN_MISSING;
+    case ErrorSource::kComputation:
+      break;
+  }
+  return Failure::OTHER;
+}
+
+}  // namespace
+
+Status attach_failure_cause(Status status, Failure::Cause cause) {
+  if (!status.ok() && !status.GetPayload(kPayloadName)) {
+    status.SetPayload(kPayloadName, absl::Cord(Failure::Cause_Name(cause)));
+  }
+  return status;
+}
+
+Status attach_failure_cause(Status status, ErrorSource source) {
+  if (status.ok()) return status;
+  const Failure::Cause cause = select_cause(status, source);
+  return attach_failure_cause(std::move(status), cause);
+}
+
+Failure make_task_failure(const Status& error) {
+  Failure::Cause cause = Failure::OTHER;
+  if (const auto name = error.GetPayload(kPayloadName)) {
+    RS_CHECK(Failure::Cause_Parse(std::string(*name), &cause));
+  }
+  Failure failure;
+  failure.set_cause(absl::IsCancelled(error) ? Failure::ABORTED : cause);
+  failure.set_message(get_message(error));
+  failure.set_path(get_attached_path(error));
+  return failure;
+}
+
+}  // namespace rangesort::worker

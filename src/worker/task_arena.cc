@@ -1,0 +1,150 @@
+#include "worker/task_arena.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+namespace rangesort::worker {
+namespace {
+
+size_t round_up_to_pages(size_t size_bytes) {
+  return divide_rounding_up(size_bytes, kPageBytes) * kPageBytes;
+}
+
+Status make_abort_error(size_t size_bytes) {
+  return make_error(StatusCode::kCancelled,
+                    "the task was aborted while it waited for size_bytes={} of memory", size_bytes);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TaskArena>> TaskArena::create(size_t size_bytes) {
+  RS_CHECK(size_bytes > 0 && size_bytes % kPageBytes == 0);
+  RS_ASSIGN_OR_RETURN(AlignedBuffer buffer, AlignedBuffer::allocate(size_bytes));
+  return std::unique_ptr<TaskArena>(new TaskArena(std::move(buffer)));
+}
+
+TaskArena::TaskArena(AlignedBuffer buffer)
+    : buffer_(std::move(buffer)),
+      free_ranges_{{buffer_.data(), buffer_.size()}},
+      free_bytes_(buffer_.size()) {}
+
+Status TaskArena::check_size(size_t size_bytes) const {
+  if (size_bytes <= buffer_.size()) return {};
+  return make_error(StatusCode::kInvalidArgument,
+                    "the task needs size_bytes={} of memory, but the worker has arena_bytes={}",
+                    size_bytes, buffer_.size());
+}
+
+Result<TaskArena::Lease> TaskArena::acquire_memory(size_t size_bytes, Priority priority,
+                                                   const std::stop_token& stop_token) {
+  RS_RETURN_IF_ERROR(check_size(size_bytes));
+  size_bytes = round_up_to_pages(size_bytes);
+  Lease lease;
+  {
+    const MutexLock lock(&mutex_);
+    const bool is_high = priority == Priority::kHigh;
+    if (is_high) high_priority_sizes_.insert(size_bytes);
+    state_changed_.wait(mutex_, stop_token, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      return free_bytes_ >= size_bytes + (is_high ? 0 : get_claimed_bytes());
+    });
+    if (is_high) {
+      high_priority_sizes_.erase(high_priority_sizes_.find(size_bytes));
+      state_changed_.notify_all();
+    }
+    if (stop_token.stop_requested()) return make_abort_error(size_bytes);
+    lease = allocate_pages(size_bytes, End::kBottom);
+  }
+  return make_contiguous(std::move(lease), size_bytes);
+}
+
+Result<TaskArena::Lease> TaskArena::acquire_output_buffer(const TaskMemory& task,
+                                                          const std::stop_token& stop_token) {
+  const size_t size_bytes = round_up_to_pages(task.output_buffer_bytes);
+  const size_t task_bytes = size_bytes + round_up_to_pages(task.memory_bytes);
+  RS_RETURN_IF_ERROR(check_size(task_bytes));
+  Lease lease;
+  {
+    const MutexLock lock(&mutex_);
+    state_changed_.wait(mutex_, stop_token, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      return high_priority_sizes_.empty() && free_bytes_ >= size_bytes &&
+             admitted_bytes_ + task_bytes <= buffer_.size();
+    });
+    if (stop_token.stop_requested()) return make_abort_error(size_bytes);
+    lease = allocate_pages(size_bytes, End::kTop);
+    lease->output_bytes_ = size_bytes;
+    lease->admitted_bytes_ = task_bytes;
+    output_bytes_ += size_bytes;
+    admitted_bytes_ += task_bytes;
+  }
+  return make_contiguous(std::move(lease), size_bytes);
+}
+
+// A caller that needs output buffers to be released has no claim, since their holders need memory
+// to finish.
+size_t TaskArena::get_claimed_bytes() const {
+  size_t claimed_bytes = 0;
+  for (const size_t size_bytes : high_priority_sizes_) {
+    if (size_bytes + output_bytes_ <= buffer_.size()) claimed_bytes += size_bytes;
+  }
+  return claimed_bytes;
+}
+
+bool TaskArena::is_high_priority_blocked() const {
+  const MutexLock lock(&mutex_);
+  return get_claimed_bytes() > free_bytes_;
+}
+
+// Takes one range if any is large enough, and otherwise several.
+TaskArena::Lease TaskArena::allocate_pages(size_t size_bytes, End end) {
+  std::vector<std::pair<std::byte*, size_t>> ranges(free_ranges_.begin(), free_ranges_.end());
+  if (end == End::kTop) std::ranges::reverse(ranges);
+  auto range =
+      std::ranges::find_if(ranges, [&](const auto& entry) { return entry.second >= size_bytes; });
+  if (range == ranges.end()) range = ranges.begin();
+  Lease lease(new Allocation, {this});
+  free_bytes_ -= size_bytes;
+  for (; size_bytes > 0; ++range) {
+    const std::span<std::byte> whole(range->first, range->second);
+    const size_t taken_bytes = std::min(size_bytes, whole.size());
+    const size_t kept_bytes = whole.size() - taken_bytes;
+    lease->ranges_.push_back(end == End::kTop ? whole.last(taken_bytes) : whole.first(taken_bytes));
+    free_ranges_.erase(whole.data());
+    if (kept_bytes > 0)
+      free_ranges_[whole.data() + (end == End::kTop ? 0 : taken_bytes)] = kept_bytes;
+    size_bytes -= taken_bytes;
+  }
+  return lease;
+}
+
+Result<TaskArena::Lease> TaskArena::make_contiguous(Lease lease, size_t size_bytes) {
+  if (lease->ranges_.size() == 1) return lease;
+  for (const std::span<std::byte> range : lease->ranges_) {
+    RS_CHECK(::madvise(range.data(), range.size(), MADV_DONTNEED) == 0);
+  }
+  RS_ASSIGN_OR_RETURN(lease->separate_mapping_, AlignedBuffer::allocate(size_bytes));
+  return lease;
+}
+
+void TaskArena::release_allocation(std::unique_ptr<Allocation> allocation) {
+  allocation->separate_mapping_ = AlignedBuffer();
+  const MutexLock lock(&mutex_);
+  for (const std::span<std::byte> range : allocation->ranges_) {
+    size_t size_bytes = range.size();
+    if (const auto next = free_ranges_.extract(range.data() + range.size())) {
+      size_bytes += next.mapped();
+    }
+    const auto entry = free_ranges_.emplace(range.data(), size_bytes).first;
+    free_bytes_ += range.size();
+    if (entry == free_ranges_.begin()) continue;
+    if (auto& [start, previous_bytes] = *std::prev(entry); start + previous_bytes == range.data()) {
+      previous_bytes += size_bytes;
+      free_ranges_.erase(entry);
+    }
+  }
+  output_bytes_ -= allocation->output_bytes_;
+  admitted_bytes_ -= allocation->admitted_bytes_;
+  state_changed_.notify_all();
+}
+
+}  // namespace rangesort::worker
