@@ -30,14 +30,14 @@ Result<std::unique_ptr<net::Stream>> FetchConnectionPool::open_stream(
 
 std::unique_ptr<net::Stream> FetchConnectionPool::take_idle_stream(const RunHolder& holder) {
   const std::string key = format_pool_key(holder);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   const auto node = idle_streams_.extract(key);
   return node.empty() ? nullptr : std::move(node.mapped().stream);
 }
 
 void FetchConnectionPool::add_idle_stream(const RunHolder& holder,
                                           std::unique_ptr<net::Stream> stream) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   if (idle_streams_.size() >= max_idle_count_) return;
   idle_streams_.emplace(
       format_pool_key(holder),
@@ -45,13 +45,13 @@ void FetchConnectionPool::add_idle_stream(const RunHolder& holder,
 }
 
 bool FetchConnectionPool::has_capacity() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   return idle_streams_.size() < max_idle_count_;
 }
 
 void FetchConnectionPool::close_expired_streams() {
   const auto now = std::chrono::steady_clock::now();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   std::erase_if(idle_streams_, [&](const auto& entry) { return entry.second.expiry_time < now; });
 }
 

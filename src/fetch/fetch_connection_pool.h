@@ -3,9 +3,9 @@
 #include <chrono>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "fetch/run_location_table.h"
 #include "net/cluster_secret.h"
 #include "net/stream.h"
@@ -41,8 +41,8 @@ class FetchConnectionPool {
 
   const net::ClusterSecret secret_;
   const size_t max_idle_count_;
-  mutable std::mutex mutex_;
-  std::multimap<std::string, IdleStream> idle_streams_;
+  mutable Mutex mutex_;
+  std::multimap<std::string, IdleStream> idle_streams_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::fetch

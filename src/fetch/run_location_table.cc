@@ -29,7 +29,7 @@ Status RunLocationTable::apply_update(const proto::RunLocations& update) {
     new_holders[holder.holder_index()] = {holder.worker_id(), *address};
   }
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   std::vector<RunHolder>& holders = current_.holders;
   for (const proto::RunLocations::Location& location : update.locations()) {
     if (location.run_id() >= run_count_) {
@@ -58,7 +58,7 @@ Status RunLocationTable::apply_update(const proto::RunLocations& update) {
 }
 
 std::shared_ptr<const RunLocationSnapshot> RunLocationTable::get_snapshot() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   if (snapshot_ == nullptr) snapshot_ = std::make_shared<RunLocationSnapshot>(current_);
   return snapshot_;
 }

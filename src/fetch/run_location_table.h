@@ -3,10 +3,10 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/status.h"
 #include "net/address.h"
 
@@ -52,9 +52,10 @@ class RunLocationTable {
   const uint64_t plan_hash_;
   const uint32_t run_count_;
   std::atomic<uint64_t> version_ = 0;
-  mutable std::mutex mutex_;
-  RunLocationSnapshot current_;
-  mutable std::shared_ptr<const RunLocationSnapshot> snapshot_;  // A copy made on demand.
+  mutable Mutex mutex_;
+  RunLocationSnapshot current_ ABSL_GUARDED_BY(mutex_);
+  mutable std::shared_ptr<const RunLocationSnapshot> snapshot_
+      ABSL_GUARDED_BY(mutex_);  // A copy made on demand.
 };
 
 }  // namespace rangesort::fetch

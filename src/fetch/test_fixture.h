@@ -6,6 +6,7 @@
 #include <list>
 
 #include "base/memory_layout.h"
+#include "base/mutex.h"
 #include "fetch/fetch_client.h"
 #include "fetch/fetch_protocol.h"
 #include "fetch/fetch_server.h"
@@ -45,7 +46,7 @@ class FetchTest : public testing::Test {
 
   void create_client(const net::ClusterSecret& secret) {
     const auto record_problem = [this](const proto::FetchProblem& problem) {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(&mutex_);
       ++report_count_;
       unreachable_ids_.insert(problem.unreachable_worker_ids().begin(),
                               problem.unreachable_worker_ids().end());
@@ -168,7 +169,7 @@ class FetchTest : public testing::Test {
   std::function<bool()> should_yield_ = [] { return false; };
   std::function<void(uint64_t)> on_progress_ = [](uint64_t) {};
   bool is_cancelled_ = false;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::set<std::string> unreachable_ids_;
   int report_count_ = 0;
 };

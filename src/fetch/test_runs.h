@@ -4,11 +4,11 @@
 #include <atomic>
 #include <filesystem>
 #include <map>
-#include <mutex>
 #include <set>
 #include <thread>
 
 #include "base/aligned_buffer.h"
+#include "base/mutex.h"
 #include "base/random_id.h"
 #include "fetch/run_source.h"
 #include "proto/worker.pb.h"
@@ -120,12 +120,12 @@ class TestRunSource final : public fetch::RunSource {
   }
 
   void report_lost_run(uint64_t, uint32_t run_id, const run::RunReader*, const Status&) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(&mutex_);
     lost_run_ids_.insert(run_id);
   }
 
   std::set<uint32_t> get_lost_run_ids() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(&mutex_);
     return lost_run_ids_;
   }
 
@@ -137,8 +137,8 @@ class TestRunSource final : public fetch::RunSource {
 
  private:
   const TestRuns& runs_;
-  mutable std::mutex mutex_;
-  std::set<uint32_t> lost_run_ids_;
+  mutable Mutex mutex_;
+  std::set<uint32_t> lost_run_ids_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::test_records

@@ -13,7 +13,7 @@ constexpr size_t kEntryOverheadBytes = 192;
 }  // namespace
 
 bool RunIndexCache::read_value(const Key& key, size_t offset, std::span<std::byte> output) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(&mutex_);
   const auto found = entries_by_key_.find(key);
   if (found == entries_by_key_.end()) return false;
   const std::vector<std::byte>& value = found->second->value;
@@ -24,7 +24,7 @@ bool RunIndexCache::read_value(const Key& key, size_t offset, std::span<std::byt
 }
 
 void RunIndexCache::insert_value(const Key& key, std::span<const std::byte> value) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(&mutex_);
   const auto [position, is_new] = entries_by_key_.try_emplace(key);
   if (!is_new) return;
   entries_.push_front({key, {value.begin(), value.end()}});
@@ -38,7 +38,7 @@ void RunIndexCache::insert_value(const Key& key, std::span<const std::byte> valu
 }
 
 size_t RunIndexCache::get_used_bytes() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(&mutex_);
   return used_bytes_;
 }
 

@@ -6,9 +6,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <list>
-#include <mutex>
 #include <span>
 #include <vector>
+
+#include "base/mutex.h"
 
 namespace rangesort::run {
 
@@ -35,10 +36,10 @@ class RunIndexCache {
   };
 
   const size_t limit_bytes_;
-  mutable std::mutex mutex_;
-  size_t used_bytes_ = 0;
-  std::list<Entry> entries_;  // Most recently used first.
-  absl::flat_hash_map<Key, std::list<Entry>::iterator> entries_by_key_;
+  mutable Mutex mutex_;
+  size_t used_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::list<Entry> entries_ ABSL_GUARDED_BY(mutex_);  // Most recently used first.
+  absl::flat_hash_map<Key, std::list<Entry>::iterator> entries_by_key_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::run

@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "base/aligned_buffer.h"
+#include "base/file_io.h"
 
 namespace rangesort::run {
 namespace {
@@ -142,18 +143,7 @@ Status RunReader::read_annotation(uint64_t size_bytes) {
 }
 
 Status RunReader::read_bytes(uint64_t file_offset, std::span<std::byte> output) const {
-  while (!output.empty()) {
-    const ssize_t size = pread(file_.get(), output.data(), output.size(), file_offset);
-    if (size < 0 && errno == EINTR) continue;
-    if (size < 0) return make_errno_error(errno, "pread", path_);
-    if (size == 0) {
-      return annotate_error(
-          make_error(StatusCode::kDataLoss, "run file is truncated at offset={}", file_offset));
-    }
-    output = output.subspan(size);
-    file_offset += size;
-  }
-  return absl::OkStatus();
+  return read_fully(file_.get(), output, file_offset, path_);
 }
 
 Result<BlockBoundary> RunReader::read_index_entry(uint64_t entry_index) const {

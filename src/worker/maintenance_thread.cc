@@ -11,26 +11,33 @@ MaintenanceThread::MaintenanceThread(std::chrono::milliseconds period,
       thread_([this](const std::stop_token& stop_token) { run_work(stop_token); }) {}
 
 void MaintenanceThread::post_work(std::function<void()> work) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   queue_.push_back(std::move(work));
   work_posted_.notify_one();
+}
+
+std::function<void()> MaintenanceThread::take_work(std::chrono::steady_clock::time_point deadline,
+                                                   const std::stop_token& stop_token) {
+  const MutexLock lock(&mutex_);
+  work_posted_.wait_until(mutex_, stop_token, deadline,
+                          [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return !queue_.empty(); });
+  if (queue_.empty()) return {};
+  std::function<void()> work = std::move(queue_.front());
+  queue_.pop_front();
+  return work;
 }
 
 void MaintenanceThread::run_work(const std::stop_token& stop_token) {
   auto deadline = std::chrono::steady_clock::now() + period_;
   while (true) {
-    std::function<void()> work = periodic_work_;
-    std::unique_lock lock(mutex_);
-    if (work_posted_.wait_until(lock, stop_token, deadline, [&] { return !queue_.empty(); })) {
-      work = std::move(queue_.front());
-      queue_.pop_front();
+    if (const std::function<void()> work = take_work(deadline, stop_token)) {
+      work();
     } else if (stop_token.stop_requested()) {
       return;
     } else {
       deadline = std::chrono::steady_clock::now() + period_;
+      periodic_work_();
     }
-    lock.unlock();
-    work();
   }
 }
 

@@ -4,8 +4,9 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <thread>
+
+#include "base/mutex.h"
 
 namespace rangesort::worker {
 
@@ -19,12 +20,15 @@ class MaintenanceThread {
 
  private:
   void run_work(const std::stop_token& stop_token);
+  // Returns an empty function if no work is posted until `deadline` or a stop request.
+  std::function<void()> take_work(std::chrono::steady_clock::time_point deadline,
+                                  const std::stop_token& stop_token);
 
   const std::chrono::milliseconds period_;
   const std::function<void()> periodic_work_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any work_posted_;
-  std::deque<std::function<void()>> queue_;
+  std::deque<std::function<void()>> queue_ ABSL_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 

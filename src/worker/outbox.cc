@@ -5,7 +5,7 @@
 namespace rangesort::worker {
 
 void Outbox::open_session(proto::Hello hello) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   for (const auto& [id, attempt] : running_attempts_) *hello.add_running_attempts() = attempt;
   for (const auto& [id, result] : unacknowledged_results_) {
     *hello.add_unacknowledged_results() = result;
@@ -17,7 +17,7 @@ void Outbox::open_session(proto::Hello hello) {
 }
 
 void Outbox::close_session() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   has_session_ = false;
   queue_.clear();
 }
@@ -29,17 +29,17 @@ void Outbox::enqueue_message(proto::WorkerMessage message) {
 }
 
 void Outbox::add_message(proto::WorkerMessage message) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   enqueue_message(std::move(message));
 }
 
 void Outbox::add_running_attempt(const proto::Attempt& attempt) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   running_attempts_[attempt.attempt_id()] = attempt;
 }
 
 void Outbox::add_result(proto::TaskResult result) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   running_attempts_.erase(result.attempt().attempt_id());
   if (result.attempt().kind() == proto::REDUCE_TASK && !result.has_failure()) {
     unacknowledged_results_[result.attempt().attempt_id()] = result;
@@ -50,14 +50,16 @@ void Outbox::add_result(proto::TaskResult result) {
 }
 
 void Outbox::acknowledge_result(const std::string& attempt_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   unacknowledged_results_.erase(attempt_id);
 }
 
 std::optional<proto::WorkerMessage> Outbox::take_message(
     std::chrono::steady_clock::time_point deadline, const std::stop_token& stop_token) {
-  std::unique_lock lock(mutex_);
-  if (!message_added_.wait_until(lock, stop_token, deadline, [&] { return !queue_.empty(); })) {
+  const MutexLock lock(&mutex_);
+  if (!message_added_.wait_until(
+          mutex_, stop_token, deadline,
+          [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return !queue_.empty(); })) {
     return std::nullopt;
   }
   proto::WorkerMessage message = std::move(queue_.front());

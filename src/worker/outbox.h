@@ -4,11 +4,11 @@
 #include <condition_variable>
 #include <deque>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
 
+#include "base/mutex.h"
 #include "proto/worker.pb.h"
 
 namespace rangesort::worker {
@@ -37,14 +37,14 @@ class Outbox {
                                                    const std::stop_token& stop_token);
 
  private:
-  void enqueue_message(proto::WorkerMessage message);  // Requires `mutex_`.
+  void enqueue_message(proto::WorkerMessage message) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable_any message_added_;
-  bool has_session_ = false;
-  std::deque<proto::WorkerMessage> queue_;
-  std::map<std::string, proto::Attempt> running_attempts_;
-  std::map<std::string, proto::TaskResult> unacknowledged_results_;
+  bool has_session_ ABSL_GUARDED_BY(mutex_) = false;
+  std::deque<proto::WorkerMessage> queue_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, proto::Attempt> running_attempts_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, proto::TaskResult> unacknowledged_results_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::worker

@@ -84,12 +84,17 @@ class RangeMerger {
       return records.size();
     };
     context_.set_activity(Activity::kOutputWrite);
+    // The storage may wrap an error of the merge in one of its own.
+    Status merge_status;
     const auto produce_bytes = [&](uint64_t offset_bytes, std::span<std::byte> space) {
-      return attach_failure_cause(produce_records(offset_bytes, space), ErrorSource::kComputation);
+      Result<size_t> size = produce_records(offset_bytes, space);
+      merge_status = size.status();
+      return size;
     };
-    return attach_failure_cause(
-        file_.append_segment({size_bytes, produce_bytes, context_.get_stop_token()}),
-        ErrorSource::kOutput);
+    const Status write_status =
+        file_.append_segment({size_bytes, produce_bytes, context_.get_stop_token()});
+    RS_RETURN_IF_ERROR(merge_status);
+    return attach_failure_cause(write_status, ErrorSource::kOutput);
   }
 
   const ActiveJob& job_;

@@ -61,14 +61,14 @@ const ScratchFile* RunStore::find_file(uint64_t plan_hash, uint32_t run_id) cons
 
 void RunStore::activate_plan(std::shared_ptr<const run::RunPlan> plan) {
   ReadersByRun closed_readers;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   if (!is_active(plan->plan_hash)) closed_readers.swap(open_readers_);
   plans_[plan->plan_hash].last_use_time = Clock::now();
   active_plan_ = std::move(plan);
 }
 
 std::vector<uint64_t> RunStore::get_plan_hashes() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   std::vector<uint64_t> plan_hashes;
   for (const auto& [plan_hash, plan] : plans_) {
     if (!plan.files.empty() || is_active(plan_hash)) plan_hashes.push_back(plan_hash);
@@ -78,7 +78,7 @@ std::vector<uint64_t> RunStore::get_plan_hashes() const {
 
 std::vector<run::RunSummary> RunStore::read_inventory(uint64_t plan_hash) {
   std::vector<uint32_t> run_ids;
-  if (const std::lock_guard lock(mutex_); is_active(plan_hash)) {
+  if (const MutexLock lock(&mutex_); is_active(plan_hash)) {
     for (const auto& [run_id, file] : plans_.at(plan_hash).files) run_ids.push_back(run_id);
   }
   std::vector<run::RunSummary> summaries;
@@ -93,7 +93,7 @@ Status RunStore::add_run(uint64_t plan_hash, const run::RunSummary& summary, Scr
   RS_RETURN_IF_ERROR(file.rename_to_run(plan_hash, summary.run_id, summary.stored_bytes));
   FilesByRun::node_type replaced_file;
   ReadersByRun::node_type replaced_reader;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   if (!is_active(plan_hash)) {
     return make_error(StatusCode::kCancelled, "plan_hash={:016x} is no longer active", plan_hash);
   }
@@ -108,7 +108,7 @@ Status RunStore::add_run(uint64_t plan_hash, const run::RunSummary& summary, Scr
 std::vector<ScratchFile> RunStore::remove_plan(uint64_t plan_hash) {
   std::vector<ScratchFile> files;
   ReadersByRun closed_readers;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   if (is_active(plan_hash)) {
     active_plan_.reset();
     closed_readers.swap(open_readers_);
@@ -122,38 +122,41 @@ std::vector<ScratchFile> RunStore::remove_plan(uint64_t plan_hash) {
 void RunStore::delete_unused_runs(ScratchSpace::TimePoint cutoff) {
   std::vector<FilesByRun> expired_files;
   ReadersByRun closed_readers;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   for (auto& [plan_hash, plan] : plans_) {
     if (plan.last_use_time >= cutoff) continue;
     expired_files.emplace_back().swap(plan.files);
     if (is_active(plan_hash)) closed_readers.swap(open_readers_);
   }
-  std::erase_if(plans_, [&](const auto& entry) {
+  std::erase_if(plans_, [&](const auto& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return entry.second.files.empty() && !is_active(entry.first);
   });
 }
 
 Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t plan_hash,
                                                                        uint32_t run_id) {
-  std::unique_lock lock(mutex_);
-  const ScratchFile* file = find_file(plan_hash, run_id);
-  if (file == nullptr) {
-    return make_error(StatusCode::kNotFound, "run_id={} of plan_hash={:016x} is not in scratch",
-                      run_id, plan_hash);
+  std::shared_ptr<const run::RunReader> reader;
+  std::shared_ptr<const run::RunPlan> plan;
+  std::string path;
+  {
+    const MutexLock lock(&mutex_);
+    const ScratchFile* file = find_file(plan_hash, run_id);
+    if (file == nullptr) {
+      return make_error(StatusCode::kNotFound, "run_id={} of plan_hash={:016x} is not in scratch",
+                        run_id, plan_hash);
+    }
+    if (!is_active(plan_hash)) {
+      return make_error(StatusCode::kUnavailable, "plan_hash={:016x} is not active", plan_hash);
+    }
+    plans_.at(plan_hash).last_use_time = Clock::now();
+    if (const auto entry = open_readers_.find(run_id); entry != open_readers_.end()) {
+      reader = entry->second;
+    } else {
+      plan = active_plan_;
+      path = file->get_path();
+    }
   }
-  if (!is_active(plan_hash)) {
-    return make_error(StatusCode::kUnavailable, "plan_hash={:016x} is not active", plan_hash);
-  }
-  plans_.at(plan_hash).last_use_time = Clock::now();
-  const auto open_reader = open_readers_.find(run_id);
-  if (open_reader == open_readers_.end()) {
-    const std::shared_ptr<const run::RunPlan> plan = active_plan_;
-    const std::string path = file->get_path();
-    lock.unlock();
-    return open_run(plan, run_id, path);
-  }
-  std::shared_ptr<const run::RunReader> reader = open_reader->second;
-  lock.unlock();
+  if (reader == nullptr) return open_run(plan, run_id, path);
   const Status status = check_file_unchanged(*reader);
   if (status.ok()) return reader;
   discard_copy(plan_hash, run_id, reader->get_path(), status);
@@ -167,7 +170,7 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(
   if (reader.ok()) {
     // Read-ahead would load slices that are evicted before their reducers ask for them.
     disable_read_ahead((*reader)->get_file_descriptor());
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(&mutex_);
     const ScratchFile* file = find_file(plan->plan_hash, run_id);
     if (is_active(plan->plan_hash) && file != nullptr && file->get_path() == path &&
         open_readers_.size() < options_.max_open_run_count) {
@@ -189,7 +192,7 @@ void RunStore::discard_copy(uint64_t plan_hash, uint32_t run_id, const std::stri
   FilesByRun::node_type lost_file;
   ReadersByRun::node_type lost_reader;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(&mutex_);
     if (const ScratchFile* file = find_file(plan_hash, run_id)) {
       if (file->get_path() != path) return;
       lost_file = plans_.at(plan_hash).files.extract(run_id);

@@ -4,9 +4,9 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/status.h"
 #include "fetch/run_source.h"
 #include "run/run_index_cache.h"
@@ -22,7 +22,7 @@ class RunStore final : public fetch::RunSource {
  public:
   struct Options {
     size_t index_cache_bytes = 0;
-    // Further runs are opened for each use. Access is cyclic, so eviction would never pay.
+    // Further runs are opened for each use. Access is cyclic, so eviction would gain no hit.
     size_t max_open_run_count = 0;
     // Called for each loss, before a replacement of the run can be added. Must not block.
     std::function<void(uint64_t plan_hash, uint32_t run_id, const Status& reason)> on_run_lost;
@@ -43,7 +43,7 @@ class RunStore final : public fetch::RunSource {
   // Stores `file`, replacing any copy of the run. Returns kCancelled unless the plan is active.
   Status add_run(uint64_t plan_hash, const run::RunSummary& summary, ScratchFile file);
 
-  // Forgets a plan without waiting for a disk. Destroying the result deletes its runs.
+  // Removes a plan without waiting for a disk. Destroying the result deletes its runs.
   std::vector<ScratchFile> remove_plan(uint64_t plan_hash);
 
   // Deletes the runs of the plans that were last activated, read or written before `cutoff`.
@@ -63,9 +63,9 @@ class RunStore final : public fetch::RunSource {
     FilesByRun files;
   };
 
-  // Both require `mutex_`.
-  bool is_active(uint64_t plan_hash) const;
-  const ScratchFile* find_file(uint64_t plan_hash, uint32_t run_id) const;
+  bool is_active(uint64_t plan_hash) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  const ScratchFile* find_file(uint64_t plan_hash, uint32_t run_id) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Result<std::shared_ptr<const run::RunReader>> open_run(
       const std::shared_ptr<const run::RunPlan>& plan, uint32_t run_id, const std::string& path);
@@ -76,10 +76,10 @@ class RunStore final : public fetch::RunSource {
   const Options options_;
   run::RunIndexCache index_cache_;
 
-  mutable std::mutex mutex_;
-  std::map<uint64_t, StoredPlan> plans_;
-  std::shared_ptr<const run::RunPlan> active_plan_;
-  ReadersByRun open_readers_;  // Of the active plan.
+  mutable Mutex mutex_;
+  std::map<uint64_t, StoredPlan> plans_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const run::RunPlan> active_plan_ ABSL_GUARDED_BY(mutex_);
+  ReadersByRun open_readers_ ABSL_GUARDED_BY(mutex_);  // Of the active plan.
 };
 
 }  // namespace rangesort::worker

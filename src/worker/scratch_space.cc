@@ -130,6 +130,7 @@ Status ScratchFile::rename_to_run(uint64_t plan_hash, uint32_t run_id, uint64_t 
 Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::string>& root_paths,
                                                          std::optional<uint64_t> limit_bytes) {
   std::unique_ptr<ScratchSpace> space(new ScratchSpace);
+  const MutexLock lock(&space->mutex_);
   space->limit_bytes_ = limit_bytes.value_or(UINT64_MAX);
   for (const std::string& text : root_paths) {
     RS_ASSIGN_OR_RETURN(const std::string root_path, storage::normalize_url(text));
@@ -166,7 +167,7 @@ Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
 }
 
 std::vector<ScratchSpace::RecoveredRun> ScratchSpace::recover_files() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   std::vector<RecoveredRun> runs;
   for (const LockedDirectory& directory : directories_) {
     for (const OwnedFile& owned : list_owned_files(directory.path)) {
@@ -190,7 +191,7 @@ size_t ScratchSpace::choose_directory(uint64_t size_bytes) {
 }
 
 Result<ScratchFile> ScratchSpace::reserve_file(uint64_t size_bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   const size_t index = choose_directory(size_bytes);
   if (const uint64_t used_bytes = used_bytes_; used_bytes + size_bytes > limit_bytes_) {
     return attach_path(make_error(StatusCode::kResourceExhausted,
@@ -224,7 +225,7 @@ void ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {
 
 void ScratchSpace::delete_all_files() {
   delete_abandoned_files(TimePoint::max());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   for (const LockedDirectory& directory : directories_) {
     for (const OwnedFile& file : list_owned_files(directory.path)) ::unlink(file.path.c_str());
   }

@@ -9,12 +9,12 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "base/mutex.h"
 #include "base/status.h"
 
 namespace rangesort::worker {
@@ -95,7 +95,7 @@ class ScratchSpace {
 
   ScratchSpace() = default;
   static Result<LockedDirectory> lock_subdirectory(const std::string& root_path);
-  size_t choose_directory(uint64_t size_bytes);
+  size_t choose_directory(uint64_t size_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::vector<std::string> root_paths_;
   uint64_t limit_bytes_ = 0;
@@ -104,9 +104,9 @@ class ScratchSpace {
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;
 
-  std::mutex mutex_;
-  std::vector<LockedDirectory> directories_;  // One for each root path.
-  size_t next_directory_index_ = 0;
+  Mutex mutex_;  // Held during file system calls, so nothing that a heartbeat needs may take it.
+  std::vector<LockedDirectory> directories_ ABSL_GUARDED_BY(mutex_);  // One for each root path.
+  size_t next_directory_index_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace rangesort::worker

@@ -30,13 +30,13 @@ TaskExecutor::TaskExecutor(const WorkerResources& resources,
     : resources_(resources), on_result_(std::move(on_result)) {}
 
 TaskExecutor::~TaskExecutor() {
-  std::unique_lock lock(mutex_);
+  const MutexLock lock(&mutex_);
   for (RunningTask& running : tasks_) running.context.request_stop();
-  task_ended_.wait(lock, [&] { return tasks_.empty(); });
+  task_ended_.wait(mutex_, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return tasks_.empty(); });
 }
 
 void TaskExecutor::start_task(proto::Task task, std::shared_ptr<const ActiveJob> job) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   const auto running = tasks_.emplace(
       tasks_.end(), task.memory_bytes() == 0
                         ? resources_.default_memory
@@ -47,21 +47,21 @@ void TaskExecutor::start_task(proto::Task task, std::shared_ptr<const ActiveJob>
 }
 
 void TaskExecutor::abort_attempt(const std::string& attempt_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   for (RunningTask& running : tasks_) {
     if (running.task.attempt().attempt_id() == attempt_id) running.context.request_stop();
   }
 }
 
 void TaskExecutor::abort_job_tasks(const ActiveJob& job) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   for (RunningTask& running : tasks_) {
     if (running.job.get() == &job) running.context.request_stop();
   }
 }
 
 void TaskExecutor::add_progress(proto::Heartbeat& heartbeat) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   for (const RunningTask& running : tasks_) {
     proto::Heartbeat::Progress& progress = *heartbeat.add_progress();
     progress.set_attempt_id(running.task.attempt().attempt_id());
@@ -110,7 +110,7 @@ void TaskExecutor::run_task(std::list<RunningTask>::iterator running) {
   on_result_(std::move(result));
 
   std::jthread previous_thread;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   previous_thread = std::exchange(last_ended_thread_, std::move(running->thread));
   tasks_.erase(running);
   task_ended_.notify_all();

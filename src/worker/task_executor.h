@@ -4,10 +4,10 @@
 #include <functional>
 #include <list>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <thread>
 
+#include "base/mutex.h"
 #include "proto/worker.pb.h"
 #include "worker/task_context.h"
 
@@ -46,10 +46,10 @@ class TaskExecutor {
   const WorkerResources resources_;
   const std::function<void(proto::TaskResult)> on_result_;
 
-  mutable std::mutex mutex_;
-  std::condition_variable task_ended_;
-  std::list<RunningTask> tasks_;
-  std::jthread last_ended_thread_;  // Joined by the next task that ends.
+  mutable Mutex mutex_;
+  std::condition_variable_any task_ended_;
+  std::list<RunningTask> tasks_ ABSL_GUARDED_BY(mutex_);
+  std::jthread last_ended_thread_ ABSL_GUARDED_BY(mutex_);  // Joined by the next task that ends.
 };
 
 }  // namespace rangesort::worker
