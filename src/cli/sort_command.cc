@@ -1,4 +1,3 @@
-#include "base/memory_layout.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "client/job_monitor.h"
@@ -36,14 +35,13 @@ Status cancel_unfinished_jobs(client::CoordinatorClient& client) {
 
 // A resumed job keeps its plan. No larger worker will join, so it would otherwise wait forever.
 Status check_worker_memory(const worker::WorkerOptions& worker, const proto::JobStatus& job) {
-  const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
-  if (client::has_ended(job) || layout.slot_bytes >= job.slot_bytes()) return {};
+  if (client::has_ended(job) || worker.memory_bytes >= job.min_worker_memory_bytes()) return {};
   return make_error(
       StatusCode::kInvalidArgument,
-      "unfinished job {} was planned for --memory {}, and its tasks do not fit in --memory {} with "
-      "--threads {}: use the earlier values, or add --restart to discard it",
+      "the tasks of unfinished job {} need --memory {}, and do not fit in --memory {}: "
+      "raise it, or add --restart to discard the job",
       job.job_id(), format_binary_size(job.min_worker_memory_bytes()),
-      format_binary_size(worker.memory_bytes), worker.thread_count);
+      format_binary_size(worker.memory_bytes));
 }
 
 // One execution of `sort`.

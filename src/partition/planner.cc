@@ -20,6 +20,13 @@ constexpr uint64_t kMinSliceBytes = 4 * kKiB;  // Smaller slices cost more than 
 constexpr uint64_t kMaxRangeCount = 1'000'000;
 constexpr uint64_t kMaxDefaultRangeCount = 2048;  // Or four per slot, if that is more.
 
+// Workers may join after the plan, so a job has this many maps and ranges whatever the cluster's
+// size, as long as each is large enough to amortize its requests.
+constexpr uint64_t kMinTaskCount = 64;
+constexpr uint64_t kMinPreferredTaskBytes = 16 * kMiB;
+// A map's message lists its files, and stays below about 1 MiB with this many.
+constexpr uint64_t kMaxFilesPerSplit = 4096;
+
 // n samples per part give a relative size error of 1 / sqrt(n).
 constexpr uint64_t kPreferredSamplesPerPart = 2500;
 constexpr uint64_t kMinSamplesPerPart = 40;
@@ -56,28 +63,33 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers) {
   return total;
 }
 
+uint64_t get_min_task_count(uint64_t input_bytes) {
+  return std::min(kMinTaskCount, input_bytes / kMinPreferredTaskBytes);
+}
+
 // Returns at least `required_count`: enough tasks to occupy every slot if the input is large
 // enough for that, and a whole number for each thread.
 uint64_t choose_task_count(uint64_t required_count, uint64_t input_bytes,
                            const ClusterCapacity& cluster) {
-  const uint64_t useful_count =
+  const uint64_t max_parallel_count =
       std::min({cluster.slot_count, input_bytes / kMinTaskBytes,
                 static_cast<uint64_t>(std::sqrt(input_bytes / (2 * kMinSliceBytes)))});
   const uint64_t unit = cluster.thread_count;
-  if (useful_count < unit && required_count <= unit) return std::max(required_count, useful_count);
-  return std::max(divide_rounding_up(required_count, unit), useful_count / unit) * unit;
+  if (max_parallel_count < unit && required_count <= unit)
+    return std::max(required_count, max_parallel_count);
+  return std::max(divide_rounding_up(required_count, unit), max_parallel_count / unit) * unit;
 }
 
 uint64_t choose_sample_count(uint64_t part_count, uint64_t record_count,
                              const sort::RecordLayout& layout) {
   // Sort entries dominate the memory of a shorter key.
   const uint64_t key_size = std::max<uint64_t>(layout.get_key_size(), kSortBytesPerRecord);
-  const uint64_t affordable_count =
+  const uint64_t max_count_by_memory =
       std::min(std::max(kPreferredSampleBytes / key_size, part_count * kMinSamplesPerPart),
                kMaxSampleBytes / key_size);
-  const uint64_t readable_count = std::max(record_count / 32, kMiB / layout.get_record_size());
-  return std::min(
-      {part_count * kPreferredSamplesPerPart, affordable_count, readable_count, record_count});
+  const uint64_t max_count_by_reads = std::max(record_count / 32, kMiB / layout.get_record_size());
+  return std::min({part_count * kPreferredSamplesPerPart, max_count_by_memory, max_count_by_reads,
+                   record_count});
 }
 
 // Returns a count that leaves each window four standard errors of the sample below its capacity.
@@ -107,7 +119,8 @@ uint64_t choose_split_count(uint64_t record_count, const sort::RecordLayout& lay
   if (slice_bytes < kMinSliceBytes) fan_in = std::max(fan_in, kPreferredSliceBytes / slice_bytes);
   if (force_map_merge) fan_in = chunk_count;
   fan_in = std::min(fan_in, get_max_merge_fan_in(cluster.slot_bytes));
-  const uint64_t required_count = divide_rounding_up(chunk_count, fan_in);
+  const uint64_t required_count =
+      std::max(divide_rounding_up(chunk_count, fan_in), get_min_task_count(input_bytes));
   return std::min(record_count, choose_task_count(required_count, input_bytes, cluster));
 }
 
@@ -132,7 +145,8 @@ Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window
   }
   const uint64_t record_count = job.input_bytes() / request.record_size();
   const uint64_t default_count = std::min(
-      {window_count, std::max(kMaxDefaultRangeCount, 4 * cluster.slot_count),
+      {std::max(window_count, get_min_task_count(job.input_bytes())),
+       std::max(kMaxDefaultRangeCount, 4 * cluster.slot_count),
        record_count / kMinBalancedRecordCount / cluster.thread_count * cluster.thread_count});
   const uint64_t range_count = std::min(
       record_count, requested_count != 0 ? requested_count
@@ -143,6 +157,36 @@ Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window
                       range_count, kMaxRangeCount);
   }
   return range_count;
+}
+
+// Adds split ends until no split has more than kMaxFilesPerSplit nonempty files.
+void limit_files_per_split(const proto::JobRecord& job, std::set<uint64_t>& split_ends) {
+  uint64_t file_end = 0;
+  uint64_t file_count = 0;
+  auto split_end = split_ends.begin();
+  for (const proto::InputFile& file : job.inputs()) {
+    if (file.size_bytes() == 0) continue;
+    file_end += file.size_bytes() / job.request().record_size();
+    ++file_count;
+    if (*split_end <= file_end) {
+      split_end = split_ends.upper_bound(file_end);
+      file_count = *std::prev(split_end) == file_end ? 0 : 1;
+    } else if (file_count == kMaxFilesPerSplit) {
+      split_ends.insert(file_end);
+      file_count = 0;
+    }
+  }
+}
+
+// Returns the least memory, in whole MiB, whose arena holds `task_bytes`.
+uint64_t find_min_worker_memory(uint64_t task_bytes) {
+  uint64_t memory_bytes = std::max(kMinWorkerMemoryBytes, task_bytes / kMiB * kMiB);
+  for (;; memory_bytes += kMiB) {
+    const MemoryLayout layout = compute_memory_layout(memory_bytes, 1);
+    if (layout.slot_count * (layout.slot_bytes + layout.output_buffer_bytes) >= task_bytes) {
+      return memory_bytes;
+    }
+  }
 }
 
 void plan_sample(uint64_t record_count, const sort::RecordLayout& layout,
@@ -176,6 +220,7 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
   for (uint64_t index = 1; index <= split_count; ++index) {
     split_ends.insert(static_cast<uint64_t>(__uint128_t{record_count} * index / split_count));
   }
+  limit_files_per_split(job, split_ends);
   const uint64_t window_capacity = get_window_capacity(cluster.slot_bytes, record_size,
                                                        layout.get_key_size(), split_ends.size());
   if (window_capacity * record_size < cluster.slot_bytes / 2) {
@@ -189,7 +234,9 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
 
   plan.mutable_split_ends()->Add(split_ends.begin(), split_ends.end());
   plan.set_slot_bytes(cluster.slot_bytes);
-  plan.set_min_worker_memory_bytes(cluster.min_memory_bytes);
+  plan.set_output_buffer_bytes(cluster.output_buffer_bytes);
+  plan.set_min_worker_memory_bytes(
+      find_min_worker_memory(cluster.slot_bytes + cluster.output_buffer_bytes));
   plan.set_range_count(range_count);
   plan.set_partitions_per_range(divide_rounding_up(window_count, range_count));
   plan.set_window_capacity(window_capacity);

@@ -15,8 +15,9 @@ struct WorkerCapacity {
   uint32_t thread_count;
 };
 
-// Returns kInvalidArgument if the job cannot run in the workers' memory. Workers with less than
-// half of the median slot size are left out. Requires: `workers` or the input is nonempty.
+// Returns kInvalidArgument if the job cannot run in the workers' memory. Tasks are sized for the
+// smallest equal share of an arena that is at least half of the median.
+// Requires: `workers` or the input is nonempty.
 Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordLayout& layout,
                                 const std::vector<WorkerCapacity>& workers,
                                 bool force_map_merge = false);

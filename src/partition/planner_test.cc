@@ -96,7 +96,7 @@ TEST(PlannerTest, LeavesOutAMuchSmallerWorker) {
       partition::create_plan(make_job({10'000'000}), make_layout(),
                              {{16 * kMiB, 1}, {200 * kMiB, 1}, {256 * kMiB, 1}})
           .value();
-  EXPECT_EQ(plan.min_worker_memory_bytes(), 200 * kMiB);
+  EXPECT_EQ(plan.slot_bytes(), compute_memory_layout(200 * kMiB, 1).slot_bytes);
 }
 
 TEST(PlannerTest, RefusesJobsBeyondALimit) {

@@ -5,8 +5,8 @@
 namespace rangesort::scheduler {
 namespace {
 
+// Every snapshot of the log repeats the events of all retained jobs.
 constexpr int kMaxEventsPerJob = 2000;
-constexpr int64_t kOutputRetryDelayMs = 500;
 
 }  // namespace
 
@@ -41,7 +41,7 @@ void Context::record_event(const proto::JobRecord& job, std::string type, std::s
   if (job.events_size() >= kMaxEventsPerJob && !type.starts_with("job_")) return;
   proto::JobRecord update;
   proto::JobEvent& event = *update.add_events();
-  event.set_unix_ms(now_ms_);
+  event.set_unix_ms(convert_to_unix_ms(now_));
   event.set_type(std::move(type));
   event.set_message(std::move(message));
   update_job(job, std::move(update));
@@ -68,7 +68,7 @@ std::optional<OutputResult> Context::poll_output_operation(const proto::JobRecor
   if (state.result && state.kind == kind) {
     return std::move(output_states_.extract(job.job_id()).mapped().result);
   }
-  if (state.in_flight || now_ms_ < state.retry_ms) return std::nullopt;
+  if (state.in_flight || now_ < state.retry_time) return std::nullopt;
   state.kind = kind;
   state.in_flight = true;
   state.result.reset();
@@ -90,7 +90,7 @@ void Context::handle_output_result(const std::string& job_id, const OutputResult
   state.in_flight = false;
   if (result.status.code() == StatusCode::kUnavailable) {
     state.last_error = result.status;
-    state.retry_ms = now_ms_ + kOutputRetryDelayMs;
+    state.retry_time = now_ + get_policy().output_retry_delay;
   } else {
     state.result.emplace(result).was_repeated = !state.last_error.ok();
   }

@@ -19,12 +19,14 @@ namespace rangesort::scheduler {
 class Context {
  public:
   Context(SchedulerOptions options, proto::PersistentState state, int64_t now_ms)
-      : options_(std::move(options)), state_(std::move(state)), now_ms_(now_ms) {}
+      : options_(std::move(options)), state_(std::move(state)), now_(Duration(now_ms)) {}
 
   const SchedulerOptions& get_options() const { return options_; }
   const proto::PersistentState& get_state() const { return state_; }
-  int64_t get_time() const { return now_ms_; }
-  void set_time(int64_t now_ms) { now_ms_ = now_ms; }
+  const FailurePolicy& get_policy() const { return options_.policy; }
+  Instant get_now() const { return now_; }
+  int64_t get_time() const { return convert_to_unix_ms(now_); }
+  void set_time(int64_t now_ms) { now_ = Instant(Duration(now_ms)); }
 
   void add_effect(Effect effect) { effects_.push_back(std::move(effect)); }
   std::vector<Effect> take_effects() { return std::exchange(effects_, {}); }
@@ -59,14 +61,14 @@ class Context {
   struct OutputState {
     OutputOperation::Kind kind{};
     bool in_flight = false;
-    int64_t retry_ms = 0;
+    Instant retry_time;
     std::optional<OutputResult> result;
     Status last_error;
   };
 
   SchedulerOptions options_;
   proto::PersistentState state_;
-  int64_t now_ms_;
+  Instant now_;
   std::vector<Effect> effects_;
   uint64_t last_sequence_ = 0;
   uint64_t durable_sequence_ = 0;

@@ -2,49 +2,79 @@
 
 #include <algorithm>
 
+#include "base/memory_layout.h"
+
 namespace rangesort::scheduler {
 namespace {
 
+// A timeline takes megabytes, and operators look at the last few nights.
 constexpr size_t kJobsWithDetails = 8;
-// A longer gap between ticks means that the coordinator itself was paused or busy.
-constexpr int64_t kMaxTickGapMs = 750;
-// During a longer gap, healthy workers may time out, close their sessions and open new ones.
-constexpr int64_t kLongPauseMs = 2500;
+
+// Returns the type of the event that reports a worker's arrival in `state`.
+const char* get_event_type(HealthState state) {
+  switch (state) {
+    case HealthState::kSuspect:
+      return "worker_suspected";
+    case HealthState::kIsolated:
+      return "worker_isolated";
+    case HealthState::kUnreachable:
+    case HealthState::kStalled:
+      return "holder_degraded";
+    case HealthState::kSlow:
+    case HealthState::kUnstable:
+      return "worker_avoided";
+    default:
+      return "worker_recovered";
+  }
+}
 
 }  // namespace
 
-Dispatcher::Dispatcher(Context& context, WorkerTable& workers, JobRegistry& registry)
-    : context_(context), workers_(workers), registry_(registry), last_tick_ms_(context.get_time()) {
+Dispatcher::Dispatcher(Context& context, Cluster& cluster, JobRegistry& registry)
+    : context_(context),
+      cluster_(cluster),
+      registry_(registry),
+      last_tick_time_(context.get_now()) {
   advance_jobs();  // The first Hello already reports attempts to adopt.
 }
 
 void Dispatcher::handle_worker_message(SessionId session_id, const proto::WorkerMessage& message) {
-  Worker* worker = workers_.find_by_session(session_id);
+  Worker* worker = cluster_.workers.find_by_session(session_id);
   if (worker == nullptr) {
     if (message.has_hello()) handle_hello(session_id, message.hello());
     return;
   }
-  worker->last_message_ms = context_.get_time();
-  set_suspect(*worker, false);
-  if (message.has_heartbeat()) return workers_.store_heartbeat(*worker, message.heartbeat());
+  if (const auto change = cluster_.health.handle_message(*worker, message)) {
+    handle_health_changed(*change);
+  }
+  if (message.has_heartbeat()) {
+    worker->heartbeat = message.heartbeat();
+    return cluster_.attempts.store_progress(*worker, message.heartbeat());
+  }
   if (message.has_result()) handle_result(*worker, message.result());
   if (execution_) execution_->handle_worker_message(*worker, message);
 }
 
 void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
-  const bool is_valid = !hello.worker_id().empty() && hello.thread_count() > 0 &&
-                        hello.memory_bytes() >= kMinWorkerMemoryBytes;
-  if (!is_valid) return context_.add_effect(CloseSession{session_id});
+  if (hello.worker_id().empty() || hello.thread_count() == 0 || hello.max_task_count() == 0 ||
+      hello.memory_bytes() < kMinWorkerMemoryBytes) {
+    context_.add_effect(WriteLogLine{fmt::format(
+        "worker_refused worker_id={} thread_count={} max_task_count={} memory_bytes={}",
+        hello.worker_id(), hello.thread_count(), hello.max_task_count(), hello.memory_bytes())});
+    return context_.add_effect(CloseSession{session_id});
+  }
   if (hello.highest_epoch() > context_.get_options().epoch) {
     context_.add_effect(CloseSession{session_id});
     return context_.add_effect(RaiseEpoch{hello.highest_epoch()});
   }
-  if (Worker* previous = workers_.find_by_id(hello.worker_id());
+  if (Worker* previous = cluster_.workers.find_by_id(hello.worker_id());
       previous != nullptr && previous->is_connected()) {
     context_.add_effect(CloseSession{previous->session_id});
     remove_worker(*previous, "it opened a new session");
   }
-  Worker& worker = workers_.connect_worker(session_id, hello);
+  Worker& worker = cluster_.workers.connect_worker(session_id, hello);
+  cluster_.health.handle_connected(worker);
+  ++cluster_.capacity_version;
   report_worker_event("worker_joined",
                       fmt::format("worker_id={} address={}", worker.get_id(), hello.address()));
   registry_.send_released_plans(worker);
@@ -53,10 +83,10 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
     handle_result(worker, result);
   }
   for (const proto::Attempt& identity : hello.running_attempts()) {
-    if (workers_.has_attempt(identity.attempt_id())) continue;
-    const RunningAttempt& attempt = workers_.add_attempt(worker, identity);
-    if (!execution_ || !execution_->adopt_attempt(attempt)) {
-      workers_.abort_attempt(identity.attempt_id());
+    if (cluster_.attempts.has_attempt(identity.attempt_id())) continue;
+    Attempt& attempt = cluster_.attempts.add_attempt(worker, identity);
+    if (!execution_ || !execution_->try_adopt_attempt(attempt)) {
+      cluster_.attempts.abort_attempt(attempt);
     }
   }
 }
@@ -72,7 +102,7 @@ void Dispatcher::handle_result(Worker& worker, const proto::TaskResult& result) 
     execution_->handle_range_accepted(identity.index());
   }
   context_.run_when_durable([this, session_id = worker.session_id, id = identity.attempt_id()] {
-    if (workers_.find_by_session(session_id) == nullptr) return;
+    if (cluster_.workers.find_by_session(session_id) == nullptr) return;
     proto::CoordinatorMessage message;
     message.set_acknowledged_attempt_id(id);
     context_.send_message(session_id, std::move(message));
@@ -81,8 +111,9 @@ void Dispatcher::handle_result(Worker& worker, const proto::TaskResult& result) 
 
 void Dispatcher::end_attempt(Worker& worker, const std::string& attempt_id,
                              const proto::TaskResult* result) {
-  const std::optional<RunningAttempt> attempt = workers_.remove_attempt(worker, attempt_id);
+  const std::optional<Attempt> attempt = cluster_.attempts.remove_attempt(worker, attempt_id);
   if (!attempt) return;
+  ++cluster_.capacity_version;
   const std::string& owner_id = attempt->identity.job_id();
   if (const auto pending = batches_.find(owner_id); pending != batches_.end()) {
     pending->second.batch->handle_attempt_end(*attempt, result);
@@ -101,68 +132,96 @@ void Dispatcher::report_worker_event(std::string type, std::string message) {
   }
 }
 
-void Dispatcher::set_suspect(Worker& worker, bool suspect) {
-  if (std::exchange(worker.suspect, suspect) == suspect) return;
-  worker.responsive_since_ms = context_.get_time();
-  report_worker_event(suspect ? "worker_suspected" : "worker_recovered",
-                      fmt::format("worker_id={}", worker.get_id()));
+void Dispatcher::handle_health_changed(const WorkerHealth::Change& change) {
+  const Worker& worker = cluster_.workers.get_worker(change.index);
+  const HealthState state = cluster_.health.get_health(change.index).state;
+  ++cluster_.capacity_version;
+  if (state != change.previous.state) {
+    const std::string problem = cluster_.health.describe_problem(change.index);
+    report_worker_event(get_event_type(state), fmt::format("worker_id={}{}{}", worker.get_id(),
+                                                           problem.empty() ? "" : " ", problem));
+  }
   if (execution_) execution_->handle_worker_changed(worker);
-  for (auto& [batch_id, pending] : batches_)
-    pending.batch->get_tasks().handle_worker_changed(worker);
+  for (auto& [batch_id, pending] : batches_) {
+    pending.batch->get_tasks().handle_health_changed(change.index);
+  }
+}
+
+void Dispatcher::start_draining(Worker& worker) {
+  worker.draining = true;
+  if (execution_) execution_->handle_worker_changed(worker);
 }
 
 void Dispatcher::remove_worker(Worker& worker, std::string_view reason) {
-  while (!worker.attempt_ids.empty()) {
-    end_attempt(worker, std::string(*worker.attempt_ids.begin()), nullptr);
+  while (!cluster_.attempts.get_attempts_on(worker.index).empty()) {
+    const Attempt& attempt = *cluster_.attempts.get_attempts_on(worker.index).front();
+    end_attempt(worker, std::string(attempt.identity.attempt_id()), nullptr);
   }
-  const int64_t now_ms = context_.get_time();
-  const bool is_reconnecting =
-      worker.is_responsive() && !worker.draining &&
-      (now_ms - last_tick_ms_ > kLongPauseMs || now_ms < reconnections_end_ms_);
-  workers_.disconnect_worker(worker, is_reconnecting);
+  const Instant now = context_.get_now();
+  const bool is_reconnecting = cluster_.is_responsive(worker.index) && !worker.draining &&
+                               (now - last_tick_time_ > context_.get_policy().long_tick_gap ||
+                                now < reconnections_end_time_);
+  cluster_.workers.disconnect_worker(worker, is_reconnecting);
+  cluster_.health.handle_disconnected(worker);
+  ++cluster_.capacity_version;
   if (execution_) execution_->handle_worker_disconnected(worker);
   if (is_reconnecting) return;
   report_worker_event(
-      worker.draining ? "worker_drained" : "worker_lost",
+      worker.was_told_to_exit ? "worker_drained" : "worker_lost",
       fmt::format("worker_id={} address={}: {}", worker.get_id(), worker.hello.address(), reason));
-  if (execution_ && !worker.draining) execution_->record_lost_worker();
+  if (execution_ && !worker.was_told_to_exit) execution_->record_lost_worker();
 }
 
 void Dispatcher::handle_session_closed(SessionId session_id) {
-  if (Worker* worker = workers_.find_by_session(session_id)) {
+  if (Worker* worker = cluster_.workers.find_by_session(session_id)) {
     remove_worker(*worker, "its connection closed");
   }
 }
 
+// Ends the session of a worker that is silent or drained.
+void Dispatcher::check_session(Worker& worker) {
+  const Duration silence = cluster_.health.get_silence(worker.index);
+  if (silence > context_.get_policy().session_timeout) {
+    context_.add_effect(CloseSession{worker.session_id});
+    remove_worker(worker, fmt::format("no heartbeat for {} ms", silence.count()));
+  } else if (worker.draining && !worker.was_told_to_exit && cluster_.is_responsive(worker.index) &&
+             cluster_.attempts.get_attempts_on(worker.index).empty() &&
+             !(execution_ && execution_->needs_worker(worker))) {
+    worker.was_told_to_exit = true;
+    proto::CoordinatorMessage message;
+    message.set_exit(true);
+    context_.send_message(worker.session_id, std::move(message));
+  }
+}
+
 void Dispatcher::handle_tick() {
-  const int64_t now_ms = context_.get_time();
-  if (now_ms - last_tick_ms_ > kLongPauseMs) reconnections_end_ms_ = now_ms + kMaxTickGapMs;
-  if (now_ms - std::exchange(last_tick_ms_, now_ms) > kMaxTickGapMs) workers_.restart_timeouts();
-  workers_.send_pings();
-  for (const std::string& worker_id : workers_.take_overdue_worker_ids()) {
+  const FailurePolicy& policy = context_.get_policy();
+  const Instant now = context_.get_now();
+  const Duration tick_gap = now - std::exchange(last_tick_time_, now);
+  if (tick_gap > policy.long_tick_gap) reconnections_end_time_ = now + policy.max_tick_gap;
+  if (tick_gap > policy.max_tick_gap) {
+    cluster_.health.restart_timeouts();
+    cluster_.workers.extend_arrival_timeout();
+    if (execution_) execution_->restart_timeouts();
+  }
+  cluster_.workers.send_pings();
+  for (const std::string& worker_id : cluster_.workers.take_overdue_worker_ids()) {
     report_worker_event("worker_lost",
                         fmt::format("worker_id={}: it did not reconnect", worker_id));
     if (execution_) execution_->record_lost_worker();
   }
-  const bool can_suspect = !workers_.is_majority_silent();
-  for (WorkerIndex index = 0; index < workers_.get_workers().size(); ++index) {
-    Worker& worker = workers_.get_worker(index);
-    if (!worker.is_connected()) continue;
-    const int64_t silence_ms = now_ms - worker.last_message_ms;
-    if (silence_ms > WorkerTable::kLossTimeoutMs) {
-      context_.add_effect(CloseSession{worker.session_id});
-      remove_worker(worker, fmt::format("no heartbeat for {} ms", silence_ms));
-    } else if (can_suspect && silence_ms > workers_.get_suspicion_timeout_ms()) {
-      set_suspect(worker, true);
-    } else if (worker.draining && worker.attempt_ids.empty() &&
-               !(execution_ && execution_->needs_worker(worker))) {
-      proto::CoordinatorMessage message;
-      message.set_exit(true);
-      context_.send_message(worker.session_id, std::move(message));
-    }
+  for (const Worker& worker : cluster_.workers.get_workers()) {
+    if (worker.is_connected()) check_session(cluster_.workers.get_worker(worker.index));
   }
+  const auto holds_runs = [this](WorkerIndex index) {
+    return execution_ && execution_->count_runs_on(index) > 0;
+  };
+  for (const WorkerHealth::Change& change : cluster_.health.update_states(holds_runs)) {
+    handle_health_changed(change);
+  }
+  ++cluster_.capacity_version;  // Retry delays and penalties expire.
   if (execution_) execution_->handle_tick();
-  for (auto& [batch_id, pending] : batches_) pending.batch->get_tasks().find_stragglers(0);
+  for (auto& [batch_id, pending] : batches_) pending.batch->get_tasks().handle_tick();
 }
 
 void Dispatcher::dispatch_work() {
@@ -186,12 +245,12 @@ void Dispatcher::advance_jobs() {
   while (true) {
     const proto::JobRecord* next = execution_ ? nullptr : registry_.find_next_job();
     if (next != nullptr) {
-      execution_ = std::make_unique<JobExecution>(context_, workers_, *next,
+      execution_ = std::make_unique<JobExecution>(context_, cluster_, *next,
                                                   get_or_add_details(next->job_id()));
       registry_.start_job(*next);
     }
     if (!execution_) return;
-    execution_->advance_phases();
+    execution_->advance_stages();
     if (execution_->is_published()) {
       end_job(execution_->get_job(), proto::SUCCEEDED);
     } else if (const std::optional<proto::JobError> error = execution_->get_error()) {
@@ -214,7 +273,7 @@ std::string Dispatcher::get_batch_id(RequestId request_id) const {
 
 void Dispatcher::start_batch(RequestId request_id, const proto::BatchRequest& request) {
   const std::string batch_id = get_batch_id(request_id);
-  batches_[batch_id] = {request_id, std::make_unique<Batch>(context_, workers_, batch_id, request)};
+  batches_[batch_id] = {request_id, std::make_unique<Batch>(context_, cluster_, batch_id, request)};
 }
 
 double Dispatcher::compute_batch_progress(RequestId request_id) const {

@@ -15,13 +15,14 @@ namespace rangesort::scheduler {
 // starts and ends job executions.
 class Dispatcher {
  public:
-  Dispatcher(Context& context, WorkerTable& workers, JobRegistry& registry);
+  Dispatcher(Context& context, Cluster& cluster, JobRegistry& registry);
 
   void handle_worker_message(SessionId session_id, const proto::WorkerMessage& message);
   void handle_session_closed(SessionId session_id);
   void handle_tick();
   // Starts all work that the last events made possible.
   void dispatch_work();
+  void start_draining(Worker& worker);
 
   void start_batch(RequestId request_id, const proto::BatchRequest& request);
   double compute_batch_progress(RequestId request_id) const;
@@ -45,20 +46,21 @@ class Dispatcher {
   void handle_hello(SessionId session_id, const proto::Hello& hello);
   void handle_result(Worker& worker, const proto::TaskResult& result);
   void end_attempt(Worker& worker, const std::string& attempt_id, const proto::TaskResult* result);
-  void set_suspect(Worker& worker, bool suspect);
+  void handle_health_changed(const WorkerHealth::Change& change);
+  void check_session(Worker& worker);
   void remove_worker(Worker& worker, std::string_view reason);
   void report_worker_event(std::string type, std::string message);
   void advance_jobs();
   proto::JobDetails& get_or_add_details(const std::string& job_id);
 
   Context& context_;
-  WorkerTable& workers_;
+  Cluster& cluster_;
   JobRegistry& registry_;
   std::deque<std::pair<std::string, proto::JobDetails>> recent_details_;
   std::unique_ptr<JobExecution> execution_;
   std::map<std::string, PendingBatch> batches_;
-  int64_t last_tick_ms_;
-  int64_t reconnections_end_ms_ = 0;  // Until then, sessions close because of a long pause.
+  Instant last_tick_time_;
+  Instant reconnections_end_time_;  // Until then, sessions close because of a long pause.
 };
 
 }  // namespace rangesort::scheduler

@@ -14,9 +14,11 @@ class Scheduler::Implementation {
  public:
   Implementation(SchedulerOptions options, proto::PersistentState state, int64_t now_ms)
       : context(std::move(options), std::move(state), now_ms),
-        workers(context),
-        registry(context, workers),
-        dispatcher(context, workers, registry) {}
+        cluster(context),
+        registry(context, cluster),
+        dispatcher(context, cluster, registry) {
+    RS_CHECK(context.get_policy().validate().ok());
+  }
 
   // Returns an error unless the job exists durably.
   Result<const proto::JobRecord*> find_durable_job(const std::string& job_id) const {
@@ -26,10 +28,10 @@ class Scheduler::Implementation {
   }
 
   proto::JobStatus get_job_status(const proto::JobRecord& job) const {
-    const int64_t now_ms = context.get_time();
+    const int64_t now_ms = convert_to_unix_ms(context.get_now());
     proto::JobStatus status =
         build_job_status(job, registry.get_durable_state(job).value_or(proto::QUEUED), now_ms);
-    status.mutable_workers()->set_alive(workers.get_connected_count());
+    status.mutable_workers()->set_alive(cluster.workers.get_connected_count());
     JobExecution* execution = dispatcher.get_execution();
     if (execution != nullptr && &execution->get_job() == &job) {
       execution->fill_status(status);
@@ -64,11 +66,11 @@ class Scheduler::Implementation {
   }
 
   Status drain_worker(const std::string& worker_id) {
-    Worker* worker = workers.find_by_id(worker_id);
+    Worker* worker = cluster.workers.find_by_id(worker_id);
     if (worker == nullptr || !worker->is_connected()) {
       return make_error(StatusCode::kNotFound, "worker_id={} is not connected", worker_id);
     }
-    worker->draining = true;
+    dispatcher.start_draining(*worker);
     proto::LogRecord record;
     (*record.mutable_drained_incarnations())[worker_id] = worker->hello.incarnation();
     context.append_record(std::move(record));
@@ -80,7 +82,7 @@ class Scheduler::Implementation {
       const proto::JobRecord* job = proto::find_job(context.get_state(), entry.second.job_id);
       if (job == nullptr) {
         context.send_error(entry.first, find_durable_job(entry.second.job_id).status());
-      } else if (registry.is_settled(*job) || context.get_time() >= entry.second.deadline_ms) {
+      } else if (registry.is_settled(*job) || context.get_now() >= entry.second.deadline) {
         send_job_status(entry.first, *job);
       } else {
         return false;
@@ -91,11 +93,11 @@ class Scheduler::Implementation {
 
   struct Waiter {
     std::string job_id;
-    int64_t deadline_ms;
+    Instant deadline;
   };
 
   Context context;
-  WorkerTable workers;
+  Cluster cluster;
   JobRegistry registry;
   Dispatcher dispatcher;
   std::map<RequestId, Waiter> waiters;
@@ -149,7 +151,7 @@ void Scheduler::handle_request(RequestId request_id, const proto::ClientRequest&
       case Request::kWait:
         RS_RETURN_IF_ERROR(self.find_durable_job(request.wait().job_id()).status());
         self.waiters[request_id] = {request.wait().job_id(),
-                                    self.context.get_time() + request.wait().timeout_ms()};
+                                    self.context.get_now() + Duration(request.wait().timeout_ms())};
         return false;
       case Request::kEventsJobId: {
         RS_ASSIGN_OR_RETURN(const auto* job, self.find_durable_job(request.events_job_id()));
@@ -171,7 +173,7 @@ void Scheduler::handle_request(RequestId request_id, const proto::ClientRequest&
       case Request::kCancelJobId: {
         RS_ASSIGN_OR_RETURN(const auto* job, self.find_durable_job(request.cancel_job_id()));
         RS_RETURN_IF_ERROR(self.cancel_job(*job));
-        self.waiters[request_id] = {job->job_id(), INT64_MAX};
+        self.waiters[request_id] = {job->job_id(), Instant::max()};
         return false;
       }
       case Request::kBatch:
@@ -217,7 +219,7 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
   RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
                       sort::RecordLayout::parse(request.key(), request.record_size()));
   const std::vector<partition::WorkerCapacity> capacities =
-      get_worker_capacities(implementation_->workers);
+      get_worker_capacities(implementation_->cluster.workers);
   if (capacities.empty()) {
     return make_error(StatusCode::kFailedPrecondition, "no worker is connected to plan for");
   }
@@ -231,7 +233,7 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
   reply.set_input_file_count(submission.inputs->size());
   reply.set_input_bytes(job.input_bytes());
   reply.set_scratch_needed_bytes(job.input_bytes());
-  reply.set_scratch_free_bytes(sum_scratch_free_bytes(implementation_->workers, reply.plan()));
+  reply.set_scratch_free_bytes(sum_scratch_bytes(implementation_->cluster.workers, reply.plan()));
   reply.set_worker_count(capacities.size());
   return reply;
 }
@@ -251,13 +253,13 @@ std::vector<proto::JobStatus> Scheduler::get_job_statuses() const {
 }
 
 std::vector<proto::WorkerStatus> Scheduler::get_worker_statuses() const {
-  constexpr int64_t kLostWorkerRetentionMs = int64_t{24} * 3600 * 1000;
-  const int64_t now_ms = implementation_->context.get_time();
+  const Cluster& cluster = implementation_->cluster;
+  const Duration retention = implementation_->context.get_policy().lost_worker_retention;
   JobExecution* execution = implementation_->dispatcher.get_execution();
   std::vector<proto::WorkerStatus> statuses;
-  for (const Worker& worker : implementation_->workers.get_workers()) {
-    if (now_ms - worker.last_message_ms > kLostWorkerRetentionMs) continue;
-    statuses.push_back(build_worker_status(worker, now_ms));
+  for (const Worker& worker : cluster.workers.get_workers()) {
+    if (cluster.health.get_silence(worker.index) > retention) continue;
+    statuses.push_back(build_worker_status(cluster, worker));
     if (execution != nullptr) execution->fill_worker_status(worker, statuses.back());
   }
   return statuses;
@@ -270,6 +272,13 @@ std::optional<proto::JobDetails> Scheduler::get_job_details(const std::string& j
   proto::JobDetails details = recent == nullptr ? proto::JobDetails() : *recent;
   *details.mutable_events() = (*job)->events();
   return details;
+}
+
+void Scheduler::check_invariants() const {
+  implementation_->cluster.attempts.check_invariants();
+  if (JobExecution* execution = implementation_->dispatcher.get_execution()) {
+    execution->check_invariants();
+  }
 }
 
 }  // namespace rangesort::scheduler

@@ -12,7 +12,7 @@
 namespace rangesort::scheduler {
 
 // Interval at which the host calls Scheduler::handle_tick.
-inline constexpr int64_t kTickIntervalMs = 50;
+inline constexpr int64_t kTickIntervalMs = FailurePolicy().tick_interval.count();
 
 // A request together with what the host found in storage for it.
 struct Submission {
@@ -70,6 +70,10 @@ class Scheduler {
   std::vector<proto::JobStatus> get_job_statuses() const;
   std::vector<proto::WorkerStatus> get_worker_statuses() const;
   std::optional<proto::JobDetails> get_job_details(const std::string& job_id) const;
+
+  // Aborts the process if the indexes of attempts and tasks contradict each other. For tests: it
+  // takes time linear in the number of tasks.
+  void check_invariants() const;
 
  private:
   class Implementation;

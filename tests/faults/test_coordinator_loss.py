@@ -285,9 +285,10 @@ def test_drain_survives_a_crash_and_ends_with_the_worker_process(cluster):
     gated = GatedJob(cluster)
     worker, _ = gated.add_workers(2)
     gated.run_to_gate()
+    moved_run_count = gated.count_runs([worker])
     cluster.run_client("drain", cluster.get_worker_status(worker)["worker_id"])
     cluster.coordinators[0].restart()
-    gated.check_repeated_work(gated.run_to_success())
+    gated.check_repeated_work(gated.run_to_success(), moved_run_count)
     assert worker.wait_for_exit() == 0
     worker.start()
     cluster.wait_for_workers()

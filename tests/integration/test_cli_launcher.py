@@ -123,7 +123,7 @@ def test_resuming_with_less_memory_is_refused(cluster, job):
     larger_job = job.replace(options=("--memory", "64MiB"))
     start_blocked_sort(cluster, larger_job, "--workers", 2)[0].terminate()
     error = run_sort(cluster, job, expected_status=2)["error"]
-    assert "planned for --memory 64 MiB" in error["message"]
+    assert "need --memory 32 MiB, and do not fit in --memory 16 MiB" in error["message"]
     assert run_sort(cluster, larger_job, "--workers", 1)["job_id"] in error["message"]
     check_output(job)
 

@@ -17,8 +17,8 @@ constexpr int64_t kCleanupRetryDelayMs = 30'000;
 
 }  // namespace
 
-JobRegistry::JobRegistry(Context& context, WorkerTable& workers)
-    : context_(context), workers_(workers) {
+JobRegistry::JobRegistry(Context& context, Cluster& cluster)
+    : context_(context), cluster_(cluster) {
   for (const proto::JobRecord& job : context.get_state().jobs()) {
     durable_states_[job.job_id()] = job.state();
     if (!job.released()) continue;
@@ -92,8 +92,8 @@ void JobRegistry::release_job(const proto::JobRecord& job) {
   if (!job.has_partitioning()) return;
   context_.run_when_durable([this, plan_hash = job.partitioning().plan_hash()] {
     released_plan_hashes_.insert(plan_hash);
-    for (const Worker& worker : workers_.get_workers()) {
-      if (worker.is_connected()) send_released_plans(workers_.get_worker(worker.index));
+    for (const Worker& worker : cluster_.workers.get_workers()) {
+      if (worker.is_connected()) send_released_plans(cluster_.workers.get_worker(worker.index));
     }
   });
 }
@@ -149,7 +149,7 @@ bool JobRegistry::continue_cleanup(const proto::JobRecord& job, Cleanup& cleanup
   const int64_t age_ms = context_.get_time() - cleanup.start_ms;
   if (!cleanup.is_started &&
       (!context_.is_durable(cleanup.barrier_sequence) || age_ms < 0 ||
-       (age_ms < kAbortTimeoutMs && workers_.has_reduce_attempts(job.job_id())))) {
+       (age_ms < kAbortTimeoutMs && cluster_.has_reduce_attempts(job.job_id())))) {
     return false;
   }
   cleanup.is_started = true;

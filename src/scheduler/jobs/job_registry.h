@@ -6,7 +6,7 @@
 #include <set>
 #include <string>
 
-#include "scheduler/cluster/worker_table.h"
+#include "scheduler/cluster/cluster.h"
 #include "scheduler/scheduler.h"
 
 namespace rangesort::scheduler {
@@ -15,7 +15,7 @@ namespace rangesort::scheduler {
 // expiry and cleanup.
 class JobRegistry {
  public:
-  JobRegistry(Context& context, WorkerTable& workers);
+  JobRegistry(Context& context, Cluster& cluster);
 
   // Returns the job that the submission attaches to, resumes or starts, or the refusal. A job that
   // is known only from its manifest is entered as succeeded. Adds to `submission.notices`.
@@ -66,7 +66,7 @@ class JobRegistry {
   void continue_sweeps();
 
   Context& context_;
-  WorkerTable& workers_;
+  Cluster& cluster_;
   std::map<std::string, proto::JobState> durable_states_;
   std::set<uint64_t> released_plan_hashes_;  // Durably released.
   std::map<std::string, Cleanup> cleanups_;

@@ -6,13 +6,14 @@
 
 namespace rangesort::scheduler {
 
-JobStatistics::JobStatistics(Context& context, const proto::JobRecord& job,
+JobStatistics::JobStatistics(Context& context, Cluster& cluster, const proto::JobRecord& job,
                              proto::JobDetails& details)
     : context_(context),
+      cluster_(cluster),
       job_(job),
       details_(details),
       phase_(proto::get_phase(job)),
-      phase_start_ms_(context.get_time()) {
+      phase_start_time_(context.get_now()) {
   *counters_.mutable_maps() = job.maps();
   *counters_.mutable_reduces() = job.reduces();
   *counters_.mutable_phase_ms() = job.phase_ms();
@@ -21,20 +22,29 @@ JobStatistics::JobStatistics(Context& context, const proto::JobRecord& job,
   counters_.set_reexecuted_bytes(job.reexecuted_bytes());
 }
 
-proto::TimelineEntry& JobStatistics::add_timeline_entry(const RunningAttempt& attempt,
-                                                        const Worker& worker) {
-  timeline_indexes_[attempt.identity.attempt_id()] = details_.timeline_size();
+JobStatistics::~JobStatistics() {
+  for (const Worker& worker : cluster_.workers.get_workers()) {
+    for (Attempt* attempt : cluster_.attempts.get_attempts_on(worker.index)) {
+      record_end(*attempt, nullptr);
+      attempt->timeline_index = -1;
+    }
+  }
+  has_changed_ = true;
+  append_changes();
+}
+
+proto::TimelineEntry& JobStatistics::add_timeline_entry(Attempt& attempt) {
+  attempt.timeline_index = details_.timeline_size();
   proto::TimelineEntry& entry = *details_.add_timeline();
-  entry.set_worker_id(worker.get_id());
+  entry.set_worker_id(cluster_.workers.get_worker(attempt.worker_index).get_id());
   entry.set_kind(attempt.identity.kind());
   entry.set_index(attempt.identity.index());
-  entry.set_start_unix_ms(attempt.start_ms);
+  entry.set_start_unix_ms(convert_to_unix_ms(attempt.start_time));
   return entry;
 }
 
-void JobStatistics::record_start(const RunningAttempt& attempt, const Worker& worker, bool is_rerun,
-                                 bool is_backup) {
-  proto::TimelineEntry& entry = add_timeline_entry(attempt, worker);
+void JobStatistics::record_start(Attempt& attempt, bool is_rerun, bool is_backup) {
+  proto::TimelineEntry& entry = add_timeline_entry(attempt);
   entry.set_rerun(is_rerun);
   entry.set_backup(is_backup);
   if (entry.kind() == proto::SAMPLE_TASK) return;
@@ -45,16 +55,18 @@ void JobStatistics::record_start(const RunningAttempt& attempt, const Worker& wo
   has_changed_ = true;
 }
 
-void JobStatistics::record_adoption(const RunningAttempt& attempt, const Worker& worker) {
-  add_timeline_entry(attempt, worker);
-}
-
-void JobStatistics::record_end(const RunningAttempt& attempt, const proto::TaskResult* result) {
-  const auto index = timeline_indexes_.extract(attempt.identity.attempt_id());
-  if (!index) return;
-  proto::TimelineEntry& entry = *details_.mutable_timeline(index.mapped());
-  entry.set_end_unix_ms(context_.get_time());
-  if (attempt.aborted) {
+void JobStatistics::record_end(const Attempt& attempt, const proto::TaskResult* result) {
+  if (attempt.timeline_index < 0) return;
+  if (attempt.repeated_bytes > 0) {
+    const double fraction =
+        result != nullptr && !result->has_failure() ? 1 : attempt.progress.fraction;
+    counters_.set_reexecuted_bytes(counters_.reexecuted_bytes() +
+                                   static_cast<uint64_t>(attempt.repeated_bytes * fraction));
+    has_changed_ = true;
+  }
+  proto::TimelineEntry& entry = *details_.mutable_timeline(attempt.timeline_index);
+  entry.set_end_unix_ms(convert_to_unix_ms(context_.get_now()));
+  if (attempt.is_aborted()) {
     entry.set_outcome(proto::TimelineEntry::SUPERSEDED);
   } else if (result == nullptr) {
     entry.set_outcome(proto::TimelineEntry::LOST);
@@ -72,17 +84,12 @@ void JobStatistics::record_lost_worker() {
   has_changed_ = true;
 }
 
-void JobStatistics::add_reexecuted_bytes(uint64_t size_bytes) {
-  counters_.set_reexecuted_bytes(counters_.reexecuted_bytes() + size_bytes);
-  has_changed_ = true;
-}
-
-void JobStatistics::append_changes(bool is_final) {
+void JobStatistics::append_changes() {
   const proto::Phase phase = proto::get_phase(job_);
-  if (!has_changed_ && !is_final && phase == phase_) return;
-  (*counters_.mutable_phase_ms())[phase_] += context_.get_time() - phase_start_ms_;
+  if (!has_changed_ && phase == phase_) return;
+  (*counters_.mutable_phase_ms())[phase_] += (context_.get_now() - phase_start_time_).count();
   phase_ = phase;
-  phase_start_ms_ = context_.get_time();
+  phase_start_time_ = context_.get_now();
   // Starts that an earlier coordinator did not log show up as results.
   proto::TaskCounters& maps = *counters_.mutable_maps();
   proto::TaskCounters& reduces = *counters_.mutable_reduces();
@@ -90,11 +97,6 @@ void JobStatistics::append_changes(bool is_final) {
   reduces.set_attempts(std::max<uint64_t>(reduces.attempts(), job_.accepted_files_size()));
   context_.update_job(job_, counters_);
   has_changed_ = false;
-  if (!is_final) return;
-  for (const auto& [attempt_id, index] : timeline_indexes_) {
-    details_.mutable_timeline(index)->set_end_unix_ms(context_.get_time());
-    details_.mutable_timeline(index)->set_outcome(proto::TimelineEntry::SUPERSEDED);
-  }
 }
 
 }  // namespace rangesort::scheduler

@@ -1,10 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
-#include <string>
 
-#include "scheduler/cluster/worker_table.h"
+#include "scheduler/cluster/cluster.h"
 
 namespace rangesort::scheduler {
 
@@ -13,30 +11,33 @@ namespace rangesort::scheduler {
 class JobStatistics {
  public:
   // `details` receives the timeline. It and `job` must outlive this object.
-  JobStatistics(Context& context, const proto::JobRecord& job, proto::JobDetails& details);
+  JobStatistics(Context& context, Cluster& cluster, const proto::JobRecord& job,
+                proto::JobDetails& details);
+  JobStatistics(const JobStatistics&) = delete;
+  JobStatistics& operator=(const JobStatistics&) = delete;
+  // Logs the final counters, and ends the timeline entries of the attempts that still run.
+  ~JobStatistics();
 
-  void record_start(const RunningAttempt& attempt, const Worker& worker, bool is_rerun,
-                    bool is_backup);
-  void record_adoption(const RunningAttempt& attempt, const Worker& worker);
+  void record_start(Attempt& attempt, bool is_rerun, bool is_backup);
+  void record_adoption(Attempt& attempt) { add_timeline_entry(attempt); }
   // `result` is null if the session ended.
-  void record_end(const RunningAttempt& attempt, const proto::TaskResult* result);
+  void record_end(const Attempt& attempt, const proto::TaskResult* result);
   void record_lost_worker();
-  void add_reexecuted_bytes(uint64_t size_bytes);
 
-  // Logs the counters if they or the phase changed, or if `is_final`.
-  void append_changes(bool is_final);
+  // Logs the counters if they or the phase changed.
+  void append_changes();
 
  private:
-  proto::TimelineEntry& add_timeline_entry(const RunningAttempt& attempt, const Worker& worker);
+  proto::TimelineEntry& add_timeline_entry(Attempt& attempt);
 
   Context& context_;
+  Cluster& cluster_;
   const proto::JobRecord& job_;
   proto::JobDetails& details_;
-  std::map<std::string, int> timeline_indexes_;  // Of running attempts, by attempt id.
   proto::JobRecord counters_;
   bool has_changed_ = false;
   proto::Phase phase_;
-  int64_t phase_start_ms_;
+  Instant phase_start_time_;
 };
 
 }  // namespace rangesort::scheduler

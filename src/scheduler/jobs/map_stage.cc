@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "proto/job_error.h"
+#include "proto/persistent_state.h"
+#include "scheduler/jobs/plan_stage.h"
 
 namespace rangesort::scheduler {
 namespace {
 
-constexpr int64_t kInventoryTimeoutMs = 10'000;
-constexpr uint32_t kMaxLossesPerRun = 16;
+// Below this multiple of the input, scratch must also have space for reruns and for uneven
+// placement, so maps compress even where that costs time.
+constexpr uint64_t kAmpleScratchFactor = 2;
 
 std::shared_ptr<const proto::CoordinatorMessage> create_context_message(
     const proto::JobRecord& job) {
@@ -26,179 +29,193 @@ std::shared_ptr<const proto::CoordinatorMessage> create_context_message(
 
 }  // namespace
 
-MapStage::MapStage(Context& context, WorkerTable& workers, const proto::JobRecord& job,
-                   const partition::InputIndex& input, JobStatistics& statistics)
-    : context_(context),
-      workers_(workers),
-      job_(job),
-      input_(input),
-      statistics_(statistics),
-      run_count_(job.plan().split_ends_size()),
-      context_message_(create_context_message(job)),
-      health_(context, workers),
-      runs_(context, workers, health_, run_count_, job.partitioning().plan_hash()),
-      tasks_(context, workers, run_count_, create_policy()) {
-  for (const Worker& worker : workers.get_workers()) {
-    if (worker.is_connected()) handle_worker_joined(workers.get_worker(worker.index));
+MapStage::MapStage(JobContext& job)
+    : job_(job),
+      run_count_(job.job.plan().split_ends_size()),
+      context_message_(create_context_message(job.job)),
+      ledger_(job),
+      runs_(job.context, job.cluster, run_count_, job.job.partitioning().plan_hash()),
+      tasks_(job.context, job.cluster, run_count_, create_policy()) {
+  for (const Worker& worker : job.cluster.workers.get_workers()) {
+    if (worker.is_connected()) handle_worker_joined(job.cluster.workers.get_worker(worker.index));
   }
-  update_needed_maps();
-  update_surplus_workers();
+  for (uint32_t run_id = 0; run_id < run_count_; ++run_id) {
+    job.budget.add_task(get_split_bytes(run_id));
+  }
+  update_needs();
+  update_placement();
 }
 
 TaskSet::Policy MapStage::create_policy() {
-  return {.create_task =
-              [this](uint32_t run_id) {
-                proto::Task task;
-                task.mutable_attempt()->set_job_id(job_.job_id());
-                task.mutable_attempt()->set_kind(proto::MAP_TASK);
-                task.mutable_attempt()->set_index(run_id);
-                task.mutable_attempt()->set_task_hash(job_.partitioning().plan_hash());
-                input_.append_split_extents(run_id, *task.mutable_map()->mutable_extents());
-                return task;
+  return {.job_id = job_.job.job_id(),
+          .kind = proto::MAP_TASK,
+          .memory = {job_.job.plan().slot_bytes()},
+          .fill_task =
+              [this](proto::Task& task) {
+                task.mutable_attempt()->set_task_hash(job_.job.partitioning().plan_hash());
+                task.mutable_map()->set_needs_compression(needs_compression_);
+                job_.input.append_split_extents(task.attempt().index(),
+                                                *task.mutable_map()->mutable_extents());
               },
           .rate_worker = [this](const Worker& worker,
                                 uint32_t run_id) { return rate_worker(worker, run_id); },
           .handle_start =
-              [this](const RunningAttempt& attempt, bool is_backup) {
+              [this](Attempt& attempt, bool is_backup) {
                 const uint32_t run_id = attempt.identity.index();
-                const bool is_rerun = job_.runs().contains(run_id);
-                statistics_.record_start(attempt, workers_.get_worker(attempt.worker_index),
-                                         is_rerun, is_backup);
-                if (is_rerun) statistics_.add_reexecuted_bytes(get_split_bytes(run_id));
+                const bool is_rerun = job_.job.runs().contains(run_id);
+                job_.statistics.record_start(attempt, is_rerun, is_backup);
+                if (is_rerun || is_backup) attempt.repeated_bytes = get_split_bytes(run_id);
               },
-          .preempts_reducers = true};
+          .try_charge_budget =
+              [this](uint32_t run_id) { return job_.budget.try_charge(get_split_bytes(run_id)); }};
 }
 
 uint64_t MapStage::get_split_bytes(uint32_t run_id) const {
-  return input_.get_split_record_count(run_id) * job_.request().record_size();
+  return job_.input.get_split_record_count(run_id) * job_.job.request().record_size();
 }
 
 Rating MapStage::rate_worker(const Worker& worker, uint32_t run_id) const {
-  if (!has_memory_for_plan(worker, job_.plan()) || runs_.has_copy(run_id, worker.index)) {
+  if (!has_memory_for_plan(worker, job_.job.plan()) ||
+      std::ranges::count(runs_.get_holders(run_id), worker.index) != 0) {
     return Rating::kUnable;
   }
-  const bool is_avoided = surplus_workers_.contains(worker.index) ||
-                          health_.is_degraded(worker.index) || health_.is_isolated(worker.index) ||
-                          worker.heartbeat.scratch_free_bytes() < get_split_bytes(run_id);
+  const Health& health = job_.cluster.health.get_health(worker.index);
+  // The new run would be lost from the start, and its map would run again.
+  if (health.runs == Availability::kLost) return Rating::kSuspended;
+  if (health.runs == Availability::kAtRisk || job_.cluster.workers.has_unroutable_address(worker)) {
+    return Rating::kLastResort;
+  }
+  const bool is_avoided =
+      (worker.index < is_oversubscribed_.size() && is_oversubscribed_[worker.index]) ||
+      worker.heartbeat.scratch_free_bytes() < get_split_bytes(run_id);
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
 }
 
-void MapStage::update_surplus_workers() {
-  surplus_workers_ = workers_.find_surplus_workers([this](const Worker& worker) {
-    return run_count_ > 0 && has_memory_for_plan(worker, job_.plan()) &&
+void MapStage::update_placement() {
+  const proto::JobRecord& job = job_.job;
+  is_oversubscribed_ = find_oversubscribed_workers(job_.cluster, [&](const Worker& worker) {
+    return run_count_ > 0 && has_memory_for_plan(worker, job.plan()) &&
            worker.heartbeat.scratch_free_bytes() >= get_split_bytes(0);
   });
+  needs_compression_ =
+      sum_scratch_bytes(job_.cluster.workers, job.plan()) < kAmpleScratchFactor * job.input_bytes();
+}
+
+void MapStage::handle_tick() {
+  if (tasks_.has_queued_tasks()) update_placement();
+  tasks_.handle_tick();
 }
 
 void MapStage::handle_worker_joined(Worker& worker) {
-  if (!has_memory_for_plan(worker, job_.plan())) return;
-  context_.add_effect(SendMessage{worker.session_id, context_message_});
+  if (!has_memory_for_plan(worker, job_.job.plan())) return;
+  job_.context.add_effect(SendMessage{worker.session_id, context_message_});
   runs_.subscribe_worker(worker.index);
-  if (!worker.plan_hashes.insert(job_.partitioning().plan_hash()).second) {
-    inventory_deadlines_ms_[worker.index] = context_.get_time() + kInventoryTimeoutMs;
+  if (!worker.plan_hashes.insert(job_.job.partitioning().plan_hash()).second) {
+    inventory_deadlines_[worker.index] =
+        job_.context.get_now() + job_.context.get_policy().inventory_timeout;
   }
 }
 
 void MapStage::handle_worker_lost(const Worker& worker) {
   runs_.remove_worker(worker.index);
-  health_.forget_worker(worker.index);
-  inventory_deadlines_ms_.erase(worker.index);
+  inventory_deadlines_.erase(worker.index);
 }
 
 bool MapStage::is_awaiting_runs() const {
-  return workers_.is_awaiting_workers() ||
-         std::ranges::any_of(inventory_deadlines_ms_, [&](const auto& entry) {
-           return context_.get_time() < entry.second &&
-                  workers_.get_worker(entry.first).is_responsive();
+  return job_.cluster.workers.is_awaiting_workers() ||
+         std::ranges::any_of(inventory_deadlines_, [&](const auto& entry) {
+           return job_.context.get_now() < entry.second && job_.cluster.is_responsive(entry.first);
          });
 }
 
-bool MapStage::matches_recorded_run(const proto::RunSummary& run) const {
-  const auto recorded = job_.runs().find(run.run_id());
-  return run.run_id() < run_count_ &&
-         run.record_count() == input_.get_split_record_count(run.run_id()) &&
-         (recorded == job_.runs().end() || recorded->second.checksum() == run.checksum());
-}
-
-void MapStage::add_copy(const Worker& worker, const proto::RunSummary& run) {
-  runs_.add_copy(run.run_id(), worker.index);
-  if (job_.runs().contains(run.run_id())) return;
-  proto::JobRecord update;
-  (*update.mutable_runs())[run.run_id()] = run;
-  update.set_shuffle_bytes(job_.shuffle_bytes() + run.stored_bytes());
-  context_.update_job(job_, std::move(update));
-}
-
 void MapStage::handle_inventory(const Worker& worker, const proto::RunInventory& inventory) {
-  if (inventory.plan_hash() != job_.partitioning().plan_hash()) return;
-  inventory_deadlines_ms_.erase(worker.index);
+  if (inventory.plan_hash() != job_.job.partitioning().plan_hash()) return;
+  inventory_deadlines_.erase(worker.index);
   size_t adopted_count = 0;
   for (const proto::RunSummary& run : inventory.runs()) {
-    if (!matches_recorded_run(run)) continue;
-    add_copy(worker, run);
+    if (!ledger_.try_adopt_run(run)) continue;
+    runs_.add_copy(run.run_id(), worker.index);
     ++adopted_count;
   }
   if (adopted_count == 0) return;
-  context_.record_event(job_, "runs_adopted",
-                        fmt::format("worker_id={} run_count={}", worker.get_id(), adopted_count));
+  job_.context.record_event(
+      job_.job, "runs_adopted",
+      fmt::format("worker_id={} run_count={}", worker.get_id(), adopted_count));
 }
 
 void MapStage::handle_run_stored(const Worker& worker, const proto::RunSummary& run) {
-  if (run.run_id() >= run_count_) return;
-  if (matches_recorded_run(run)) return add_copy(worker, run);
-  partition::InputIndex::Extents extents;
-  input_.append_split_extents(run.run_id(), extents);
-  const std::string& url = extents.Get(0).file().url();
-  error_ = proto::create_job_error(
-      "input_changed",
-      fmt::format("input changed: run_id={}, which starts in path={} at offset={}, now has "
-                  "record_count={} checksum={:016x}, unlike when it was first read",
-                  run.run_id(), url, extents.Get(0).offset_bytes(), run.record_count(),
-                  run.checksum()),
-      url);
-  error_->set_worker(worker.get_id());
-  error_->set_retryable(false);
+  if (ledger_.try_accept_run(run, worker)) runs_.add_copy(run.run_id(), worker.index);
 }
 
 void MapStage::handle_run_lost(const Worker& worker, uint32_t run_id, const std::string& reason) {
   if (run_id >= run_count_ || !runs_.remove_copy(run_id, worker.index)) return;
   const std::string message =
       fmt::format("run_id={} worker_id={}: {}", run_id, worker.get_id(), reason);
-  context_.record_event(job_, "run_lost", message);
+  job_.context.record_event(job_.job, "run_lost", message);
   tasks_.record_failure(worker.index, run_id);
-  const int accepted_count = job_.accepted_files_size();
+  const int accepted_count = job_.job.accepted_files_size();
   if (std::exchange(last_accepted_count_, accepted_count) != accepted_count) loss_counts_.clear();
-  if (++loss_counts_[run_id] < kMaxLossesPerRun) return;
-  error_ = proto::create_job_error(
-      "scratch_failed", fmt::format("scratch lost a run {} times: {}", kMaxLossesPerRun, message),
+  const uint32_t max_loss_count = job_.context.get_policy().max_losses_per_run;
+  if (++loss_counts_[run_id] < max_loss_count) return;
+  job_.error = proto::create_job_error(
+      "scratch_failed", fmt::format("scratch lost a run {} times: {}", max_loss_count, message),
       worker.hello.scratch_path());
-  error_->set_worker(worker.get_id());
+  job_.error->set_worker(worker.get_id());
 }
 
-void MapStage::set_runs_required(bool required) {
-  if (std::exchange(runs_required_, required) == required) return;
-  for (uint32_t run_id = 0; run_id < run_count_; ++run_id) update_needed_map(run_id);
+bool MapStage::has_lasting_copy(uint32_t run_id) const {
+  return std::ranges::any_of(runs_.get_holders(run_id), [&](WorkerIndex holder) {
+    return job_.cluster.health.get_health(holder).runs != Availability::kLost &&
+           !job_.cluster.workers.get_worker(holder).draining;
+  });
 }
 
-void MapStage::update_needed_map(uint32_t run_id) {
-  const bool is_needed = runs_required_ && !runs_.has_healthy_copy(run_id);
-  if (is_needed && runs_.find_best_holder(run_id)) {
-    if (!active_copies_.contains(run_id)) queued_copies_.insert(run_id);
-    return;
+bool MapStage::needs_holder(const Worker& worker) const {
+  return are_runs_required_ &&
+         std::ranges::any_of(runs_.get_runs_on(worker.index), [&](uint32_t run_id) {
+           return runs_.find_best_holder(run_id) == worker.index;
+         });
+}
+
+bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder) {
+  const std::optional<double> rate = job_.cluster.health.get_serving().get_slow_rate(holder);
+  if (!rate) return true;  // It does not answer at all.
+  const proto::JobRecord& job = job_.job;
+  const double unread_bytes = static_cast<double>(job.shuffle_bytes()) /
+                              std::max(job.runs_size(), 1) * runs_.get_runs_on(holder).size() *
+                              (1 - 1.0 * job.accepted_files_size() / job.plan().range_count());
+  const std::chrono::duration<double> rerun_time =
+      tasks_.get_stragglers().get_median_duration().value_or(Duration());
+  return unread_bytes > *rate * rerun_time.count();
+}
+
+Need MapStage::compute_need(uint32_t run_id) {
+  if (!are_runs_required_) return Need::kNone;
+  if (!has_lasting_copy(run_id)) return Need::kRequired;
+  const std::vector<WorkerIndex>& holders = runs_.get_holders(run_id);
+  const bool is_optional = holders.size() == 1 &&
+                           runs_.get_availability(run_id) == Availability::kAtRisk &&
+                           is_rerun_faster_than_waiting(holders[0]);
+  return is_optional ? Need::kOptional : Need::kNone;
+}
+
+void MapStage::update_need(uint32_t run_id) {
+  tasks_.set_need(run_id, compute_need(run_id));
+  const std::optional<WorkerIndex> holder = runs_.find_best_holder(run_id);
+  if (runs_.get_availability(run_id) == Availability::kLost ||
+      (holder && job_.cluster.health.get_health(*holder).state >= HealthState::kUnreachable)) {
+    delayed_run_ids_.insert(run_id);
+  } else {
+    delayed_run_ids_.erase(run_id);
   }
-  queued_copies_.erase(run_id);
-  active_copies_.erase(run_id);
-  tasks_.set_needed(run_id, is_needed);
 }
 
-void MapStage::update_needed_maps() {
-  for (const uint32_t run_id : runs_.take_changed_runs()) update_needed_map(run_id);
-  const size_t max_copy_count = std::max<size_t>(4, workers_.get_connected_count() / 4);
-  while (!queued_copies_.empty() && active_copies_.size() < max_copy_count) {
-    const uint32_t run_id = queued_copies_.extract(queued_copies_.begin()).value();
-    active_copies_.insert(run_id);
-    tasks_.set_needed(run_id, true);
+void MapStage::update_needs() {
+  const bool are_required = proto::get_phase(job_.job) != proto::COMMIT;
+  if (std::exchange(are_runs_required_, are_required) != are_required) {
+    for (uint32_t run_id = 0; run_id < run_count_; ++run_id) update_need(run_id);
   }
+  for (const uint32_t run_id : runs_.take_changed_runs()) update_need(run_id);
 }
 
 }  // namespace rangesort::scheduler

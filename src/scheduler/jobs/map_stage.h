@@ -3,30 +3,26 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
+#include <vector>
 
-#include "partition/planner.h"
-#include "scheduler/cluster/fetch_health.h"
-#include "scheduler/jobs/job_statistics.h"
-#include "scheduler/tasks/run_table.h"
+#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/run_ledger.h"
+#include "scheduler/jobs/run_table.h"
 #include "scheduler/tasks/task_set.h"
 
 namespace rangesort::scheduler {
 
-// Keeps a healthy copy of every run available. A map runs when its run has none: for the first
-// time, after a loss, or because its only holder is suspect, unreachable or slow.
-// Requires: the job's partitioning is durable. All arguments outlive this object.
+// Keeps every run available until all ranges are accepted. A map is required while its run has no
+// copy, or only lost or draining ones. It is optional if the one copy is at risk.
+// Requires: the job's partitioning is durable.
 class MapStage {
  public:
-  MapStage(Context& context, WorkerTable& workers, const proto::JobRecord& job,
-           const partition::InputIndex& input, JobStatistics& statistics);
+  explicit MapStage(JobContext& job);
 
   TaskSet& get_tasks() { return tasks_; }
   RunTable& get_runs() { return runs_; }
-  FetchHealth& get_health() { return health_; }
-  // Set once the job cannot continue.
-  const std::optional<proto::JobError>& get_error() const { return error_; }
+  RunLedger& get_ledger() { return ledger_; }
 
   // Sends the job's context to a worker with enough memory.
   void handle_worker_joined(Worker& worker);
@@ -34,48 +30,41 @@ class MapStage {
   void handle_inventory(const Worker& worker, const proto::RunInventory& inventory);
   void handle_run_stored(const Worker& worker, const proto::RunSummary& run);
   void handle_run_lost(const Worker& worker, uint32_t run_id, const std::string& reason);
+  void handle_tick();
 
-  // Runs are not required once every range is accepted.
-  void set_runs_required(bool required);
   // Decides which maps are needed.
-  void update_needed_maps();
-  // Decides which workers get maps; see surplus_workers_.
-  void update_surplus_workers();
+  void update_needs();
   // True while a worker that may hold runs has not listed them.
   bool is_awaiting_runs() const;
+  // Whether some run is missing, or only on a holder that does not answer.
+  bool is_delaying_reducers() const { return !delayed_run_ids_.empty(); }
+  // Whether `worker` holds the best copy of a run that reducers may still read.
+  bool needs_holder(const Worker& worker) const;
 
  private:
   TaskSet::Policy create_policy();
   Rating rate_worker(const Worker& worker, uint32_t run_id) const;
   uint64_t get_split_bytes(uint32_t run_id) const;
-  bool matches_recorded_run(const proto::RunSummary& run) const;
-  void add_copy(const Worker& worker, const proto::RunSummary& run);
-  void update_needed_map(uint32_t run_id);
+  void update_placement();
+  bool has_lasting_copy(uint32_t run_id) const;
+  bool is_rerun_faster_than_waiting(WorkerIndex holder);
+  Need compute_need(uint32_t run_id);
+  void update_need(uint32_t run_id);
 
-  Context& context_;
-  WorkerTable& workers_;
-  const proto::JobRecord& job_;
-  const partition::InputIndex& input_;
-  JobStatistics& statistics_;
-  uint32_t run_count_;
-  std::shared_ptr<const proto::CoordinatorMessage> context_message_;
-  FetchHealth health_;
+  JobContext& job_;
+  const uint32_t run_count_;
+  const std::shared_ptr<const proto::CoordinatorMessage> context_message_;
+  RunLedger ledger_;
   RunTable runs_;
   TaskSet tasks_;
-  bool runs_required_ = true;
-  // Runs that a degraded holder still serves. Only the active ones are being copied.
-  std::set<uint32_t> queued_copies_;
-  std::set<uint32_t> active_copies_;
-  // Maps avoid these, because each window costs one request per holder.
-  std::set<WorkerIndex> surplus_workers_;
-  std::map<WorkerIndex, int64_t> inventory_deadlines_ms_;
+  bool are_runs_required_ = true;
+  std::set<uint32_t> delayed_run_ids_;
+  // By worker. Maps avoid these, because each window costs one request per holder.
+  std::vector<bool> is_oversubscribed_;
+  bool needs_compression_ = false;
+  std::map<WorkerIndex, Instant> inventory_deadlines_;
   std::map<uint32_t, uint32_t> loss_counts_;  // By run, since a range was last accepted.
   int last_accepted_count_ = 0;
-  std::optional<proto::JobError> error_;
 };
-
-inline bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan) {
-  return worker.layout.slot_bytes >= plan.slot_bytes();
-}
 
 }  // namespace rangesort::scheduler

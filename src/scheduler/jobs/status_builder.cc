@@ -5,18 +5,55 @@
 #include <algorithm>
 
 #include "proto/persistent_state.h"
+#include "proto/worker_state.h"
+#include "scheduler/jobs/plan_stage.h"
 
 namespace rangesort::scheduler {
+namespace {
+
+// Returns why no worker can take a task of the job, or an empty string.
+std::string describe_missing_workers(const Cluster& cluster, const proto::Plan& plan) {
+  size_t suspect_count = 0;
+  size_t draining_count = 0;
+  size_t small_count = 0;
+  for (const Worker& worker : cluster.workers.get_workers()) {
+    if (!worker.is_connected()) continue;
+    if (worker.draining) {
+      ++draining_count;
+    } else if (!has_memory_for_plan(worker, plan)) {
+      ++small_count;
+    } else if (!cluster.is_responsive(worker.index)) {
+      ++suspect_count;
+    } else {
+      return {};
+    }
+  }
+  if (suspect_count > 0) {
+    return fmt::format("no worker sends heartbeats: suspect_count={} may be paused or cut off",
+                       suspect_count);
+  }
+  if (small_count > 0) {
+    return fmt::format("no worker with at least memory={} bytes is available",
+                       plan.min_worker_memory_bytes());
+  }
+  return draining_count > 0 ? "no worker is available: all are draining" : "no worker is available";
+}
+
+}  // namespace
 
 double compute_job_progress(const proto::JobRecord& job, double running_map_count,
                             double running_reduce_count) {
+  // As measured on one machine and on clusters.
   constexpr double kMapShareOfTime = 0.45;
   const auto get_fraction = [](double task_count, uint64_t total) {
     return total == 0 ? 0 : std::min(1.0, task_count / total);
   };
-  return kMapShareOfTime * get_fraction(job.runs_size() + running_map_count, job.maps().total()) +
-         (1 - kMapShareOfTime) *
-             get_fraction(job.accepted_files_size() + running_reduce_count, job.reduces().total());
+  return kMapShareOfTime *
+             get_fraction(job.maps().completed() + job.runs_size() + running_map_count,
+                          job.maps().total()) +
+         (1 - kMapShareOfTime) * get_fraction(job.reduces().completed() +
+                                                  job.accepted_files_size() + running_reduce_count,
+                                              job.reduces().total());
 }
 
 proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState durable_state,
@@ -52,7 +89,6 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   status.set_input_warning(job.input_warning());
   status.set_reexecuted_bytes(job.reexecuted_bytes());
   status.set_shuffle_bytes(job.shuffle_bytes());
-  status.set_slot_bytes(job.plan().slot_bytes());
   status.set_min_worker_memory_bytes(job.plan().min_worker_memory_bytes());
   status.set_cleaned_up(job.cleaned_up());
 
@@ -69,26 +105,56 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   return status;
 }
 
-proto::WorkerStatus build_worker_status(const Worker& worker, int64_t now_ms) {
+std::string describe_blocked_job(const JobContext& job, const std::vector<TaskSet*>& task_sets) {
+  const Cluster& cluster = job.cluster;
+  if (const Status error = job.context.get_storage_error(job.job.job_id()); !error.ok()) {
+    return fmt::format("{}storage is unavailable: {}", job.context.is_log_blocked() ? "state " : "",
+                       get_message(error));
+  }
+  if (proto::get_phase(job.job) == proto::COMMIT) return {};
+  for (const Worker& worker : cluster.workers.get_workers()) {
+    if (cluster.is_responsive(worker.index) && !worker.heartbeat.storage_error().empty()) {
+      return "storage is unavailable: " + worker.heartbeat.storage_error();
+    }
+  }
+  if (std::string reason = describe_missing_workers(cluster, job.job.plan()); !reason.empty()) {
+    return reason;
+  }
+  for (const TaskSet* tasks : task_sets) {
+    if (!tasks->get_outage_message().empty()) {
+      return "storage is unavailable: " + tasks->get_outage_message();
+    }
+  }
+  if (cluster.health.get_links().is_failure_widespread()) {
+    return "most workers cannot reach each other at their advertised addresses";
+  }
+  return job.shortage;
+}
+
+proto::WorkerStatus build_worker_status(const Cluster& cluster, const Worker& worker) {
   proto::WorkerStatus status;
   status.set_worker_id(worker.get_id());
   status.set_address(worker.hello.address());
   status.set_process_id(worker.hello.process_id());
+  status.set_version(worker.hello.program_version());
+  status.set_cpu_count(worker.hello.host_cpu_count());
   if (!worker.is_connected()) {
-    status.set_state(worker.draining ? "drained" : "lost");
-  } else if (worker.suspect) {
-    status.set_state("suspect");
+    status.set_state(worker.was_told_to_exit ? proto::kWorkerDrained : proto::kWorkerLost);
+  } else if (!cluster.is_responsive(worker.index)) {
+    status.set_state(proto::kWorkerSuspect);
   } else {
-    status.set_state(worker.draining ? "draining" : "alive");
+    status.set_state(worker.draining ? proto::kWorkerDraining : proto::kWorkerAlive);
   }
   status.set_problem(worker.heartbeat.storage_error());
+  if (status.problem().empty()) status.set_problem(cluster.health.describe_problem(worker.index));
   status.set_memory_bytes(worker.hello.memory_bytes());
   status.set_thread_count(worker.hello.thread_count());
-  status.set_running_task_count(worker.attempt_ids.size());
+  status.set_running_task_count(cluster.attempts.get_attempts_on(worker.index).size());
   status.set_scratch_free_bytes(worker.heartbeat.scratch_free_bytes());
   status.set_scratch_used_bytes(worker.heartbeat.scratch_used_bytes());
   status.set_peak_rss_bytes(worker.heartbeat.peak_rss_bytes());
-  status.set_heartbeat_age_seconds((now_ms - worker.last_message_ms) / 1000.0);
+  status.set_heartbeat_age_seconds(
+      std::chrono::duration<double>(cluster.health.get_silence(worker.index)).count());
   return status;
 }
 

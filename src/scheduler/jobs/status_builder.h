@@ -1,7 +1,11 @@
 // Converts scheduler state to what clients see.
 #pragma once
 
-#include "scheduler/cluster/worker_table.h"
+#include <string>
+#include <vector>
+
+#include "scheduler/jobs/job_context.h"
+#include "scheduler/tasks/task_set.h"
 
 namespace rangesort::scheduler {
 
@@ -13,6 +17,9 @@ double compute_job_progress(const proto::JobRecord& job, double running_map_coun
 proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState durable_state,
                                   int64_t now_ms);
 
-proto::WorkerStatus build_worker_status(const Worker& worker, int64_t now_ms);
+// Returns why the running job makes no progress, or an empty string.
+std::string describe_blocked_job(const JobContext& job, const std::vector<TaskSet*>& task_sets);
+
+proto::WorkerStatus build_worker_status(const Cluster& cluster, const Worker& worker);
 
 }  // namespace rangesort::scheduler

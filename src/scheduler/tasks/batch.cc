@@ -21,47 +21,47 @@ uint32_t count_tasks(const proto::BatchRequest& request, const std::vector<Worke
 
 }  // namespace
 
-Batch::Batch(Context& context, WorkerTable& workers, std::string batch_id,
-             proto::BatchRequest request)
-    : workers_(workers),
+Batch::Batch(Context& context, Cluster& cluster, std::string batch_id, proto::BatchRequest request)
+    : cluster_(cluster),
       batch_id_(std::move(batch_id)),
       request_(std::move(request)),
-      targets_(find_targets(workers, request_)),
-      surplus_workers_(workers.find_surplus_workers([](const Worker&) { return true; })),
-      tasks_(context, workers, count_tasks(request_, targets_), create_policy()) {
+      targets_(find_targets(cluster.workers, request_)),
+      is_oversubscribed_(find_oversubscribed_workers(cluster, [](const Worker&) { return true; })),
+      tasks_(context, cluster, count_tasks(request_, targets_), create_policy()) {
   for (uint32_t index = 0; index < count_tasks(request_, targets_); ++index) {
     reply_.add_results();
     reply_.add_worker_ids();
-    tasks_.set_needed(index, true);
-    if (targets_.empty()) continue;
-    tasks_.adopt_attempt(workers.start_attempt(workers.get_worker(targets_[index]),
-                                               create_policy().create_task(index)));
+    tasks_.set_need(index, Need::kRequired);
+    if (!targets_.empty()) tasks_.start_attempt(cluster.workers.get_worker(targets_[index]), index);
   }
 }
 
 TaskSet::Policy Batch::create_policy() {
-  return {[this](uint32_t index) {
-            proto::Task task = request_.tasks(targets_.empty() ? static_cast<int>(index) : 0);
-            task.mutable_attempt()->set_job_id(batch_id_);
-            task.mutable_attempt()->set_kind(proto::BATCH_TASK);
-            task.mutable_attempt()->set_index(index);
-            return task;
-          },
-          [this](const Worker& worker, uint32_t) {
-            if (!targets_.empty()) return Rating::kUnable;
-            return surplus_workers_.contains(worker.index) ? Rating::kAvoided : Rating::kPreferred;
-          }};
+  return {.job_id = batch_id_,
+          .kind = proto::BATCH_TASK,
+          .fill_task =
+              [this](proto::Task& task) {
+                const auto index = static_cast<int>(task.attempt().index());
+                task.MergeFrom(request_.tasks(targets_.empty() ? index : 0));
+              },
+          .rate_worker =
+              [this](const Worker& worker, uint32_t) {
+                if (!targets_.empty()) return Rating::kUnable;
+                return worker.index < is_oversubscribed_.size() && is_oversubscribed_[worker.index]
+                           ? Rating::kAvoided
+                           : Rating::kPreferred;
+              }};
 }
 
 void Batch::store_result(uint32_t index, const Worker& worker, const proto::TaskResult& result) {
   *reply_.mutable_results(static_cast<int>(index)) = result;
   reply_.set_worker_ids(static_cast<int>(index), worker.get_id());
-  tasks_.set_needed(index, false);
+  tasks_.set_need(index, Need::kNone);
 }
 
-void Batch::handle_attempt_end(const RunningAttempt& attempt, const proto::TaskResult* result) {
-  if (attempt.aborted) return;
-  const Worker& worker = workers_.get_worker(attempt.worker_index);
+void Batch::handle_attempt_end(const Attempt& attempt, const proto::TaskResult* result) {
+  if (!tasks_.owns_attempt(attempt)) return;
+  const Worker& worker = cluster_.workers.get_worker(attempt.worker_index);
   const uint32_t index = attempt.identity.index();
   if (result != nullptr && !result->has_failure()) {
     tasks_.handle_success(attempt);
@@ -80,12 +80,12 @@ void Batch::handle_attempt_end(const RunningAttempt& attempt, const proto::TaskR
 }
 
 double Batch::compute_progress() const {
-  const double remaining_count = tasks_.get_needed_count() - tasks_.sum_progress();
+  const double remaining_count = tasks_.get_required_count() - tasks_.sum_progress();
   return reply_.results().empty() ? 1 : 1 - remaining_count / reply_.results_size();
 }
 
 std::optional<proto::BatchReply> Batch::take_reply() {
-  if (!has_failed_ && tasks_.get_needed_count() > 0) return std::nullopt;
+  if (!has_failed_ && tasks_.get_required_count() > 0) return std::nullopt;
   return std::move(reply_);
 }
 

@@ -1,296 +1,306 @@
 #include "scheduler/tasks/task_set.h"
 
 #include <algorithm>
-#include <tuple>
 
 namespace rangesort::scheduler {
 namespace {
 
-constexpr uint32_t kMaxFailures = 3;
-constexpr size_t kMaxFailedWorkers = 32;
-constexpr int64_t kMaxOutageMs = int64_t{15} * 60 * 1000;
-constexpr int64_t kAvoidAfterFailuresMs = 30'000;
+// A worker is unable to run few tasks, those that it already runs or holds, so a short prefix of
+// the queue finds it one. The limit keeps assignment independent of the queue's length.
 constexpr size_t kMaxTasksConsidered = 16;
-
-constexpr size_t kMaxConcurrentAttempts = 3;
-constexpr int64_t kMinBackupLimit = 20;
-constexpr size_t kDurationHistorySize = 255;
-constexpr int64_t kMinStragglerAgeMs = 2000;
-constexpr int64_t kStallTimeoutMs = 30'000;
 
 }  // namespace
 
-TaskSet::TaskSet(Context& context, WorkerTable& workers, uint32_t task_count, Policy policy)
-    : context_(context), workers_(workers), policy_(std::move(policy)), needed_(task_count) {}
-
-TaskSet::~TaskSet() {
-  for (const auto& [task_index, ids] : attempt_ids_) {
-    for (const std::string& attempt_id : ids) {
-      if (workers_.has_attempt(attempt_id)) workers_.abort_attempt(attempt_id);
-    }
-  }
+TaskSet::TaskSet(Context& context, Cluster& cluster, uint32_t task_count, Policy policy)
+    : context_(context),
+      cluster_(cluster),
+      policy_(std::move(policy)),
+      group_id_(cluster.attempts.create_group()),
+      attempts_(cluster.attempts.get_group(group_id_)),
+      slots_(cluster, policy_.kind, policy_.memory),
+      stragglers_(context, cluster),
+      needs_(task_count),
+      has_used_optional_attempt_(task_count) {
+  cluster.health.clear_histories(policy_.kind);
 }
 
-void TaskSet::set_needed(uint32_t task_index, bool needed) {
-  if (needed_[task_index] == needed) return;
-  needed_[task_index] = needed;
-  needed_count_ += needed ? 1 : -1;
-  if (auto running = attempt_ids_.extract(task_index)) {
-    for (const std::string& attempt_id : running.mapped()) {
-      const RunningAttempt& attempt = workers_.get_attempt(attempt_id);
-      const int64_t age_ms = context_.get_time() - attempt.start_ms;
-      // A worker that was overtaken by a wide margin would also delay its next task.
-      if (age_ms > std::max(kMinStragglerAgeMs, 2 * median_duration_ms_) &&
-          attempt.progress < 0.5) {
-        histories_[attempt.worker_index].avoid_until_ms = context_.get_time() + 4 * age_ms;
-      }
-      workers_.abort_attempt(attempt_id);
+TaskSet::~TaskSet() { cluster_.attempts.delete_group(group_id_); }
+
+const AttemptTable::AttemptList& TaskSet::get_attempts(uint32_t task_index) const {
+  static const AttemptTable::AttemptList kEmpty;
+  const auto match = attempts_.find(task_index);
+  return match == attempts_.end() ? kEmpty : match->second;
+}
+
+void TaskSet::set_need(uint32_t task_index, Need need) {
+  const Need previous = std::exchange(needs_[task_index], need);
+  if (previous == need) return;
+  required_count_ += int{need == Need::kRequired} - int{previous == Need::kRequired};
+  const FailurePolicy& policy = context_.get_policy();
+  while (need == Need::kNone && attempts_.contains(task_index)) {
+    Attempt& attempt = *get_attempts(task_index).front();
+    if (stragglers_.is_late(attempt) && attempt.progress.fraction < policy.max_slow_progress) {
+      cluster_.health.mark_slow(attempt.worker_index, (context_.get_now() - attempt.start_time) *
+                                                          policy.slow_penalty_factor);
     }
+    cluster_.attempts.abort_attempt(attempt);
   }
   update_queues(task_index);
 }
 
 double TaskSet::sum_progress() const {
   double sum = 0;
-  for (const auto& [task_index, ids] : attempt_ids_) {
+  for (const auto& [task_index, attempts] : attempts_) {
     double best = 0;
-    for (const std::string& id : ids) best = std::max(best, workers_.get_attempt(id).progress);
+    for (const Attempt* attempt : attempts) best = std::max(best, attempt->progress.fraction);
     sum += best;
   }
   return sum;
 }
 
+bool TaskSet::needs_required_attempt(uint32_t task_index) const {
+  return needs_[task_index] == Need::kRequired &&
+         std::ranges::all_of(get_attempts(task_index), [&](const Attempt* attempt) {
+           return attempt->is_stalled ||
+                  cluster_.health.get_health(attempt->worker_index).attempts == Availability::kLost;
+         });
+}
+
 void TaskSet::update_queues(uint32_t task_index) {
-  const auto running = attempt_ids_.find(task_index);
-  const bool has_responsive_attempt =
-      running != attempt_ids_.end() && std::ranges::any_of(running->second, [&](const auto& id) {
-        return workers_.get_worker(workers_.get_attempt(id).worker_index).is_responsive();
-      });
-  stragglers_.erase(task_index);
-  if (needed_[task_index] && !has_responsive_attempt) {
-    pending_.insert(task_index);
+  required_queue_.erase(task_index);
+  optional_queue_.erase(task_index);
+  if (needs_required_attempt(task_index)) {
+    required_queue_.insert(task_index);
+  } else if (needs_[task_index] == Need::kOptional && !attempts_.contains(task_index) &&
+             !has_used_optional_attempt_[task_index]) {
+    optional_queue_.insert(task_index);
   } else {
-    pending_.erase(task_index);
+    return;
   }
-}
-
-const TaskSet::WorkerHistory& TaskSet::get_history(WorkerIndex worker_index) const {
-  static const WorkerHistory kEmpty;
-  const auto match = histories_.find(worker_index);
-  return match == histories_.end() ? kEmpty : match->second;
-}
-
-std::string TaskSet::get_worker_problem(WorkerIndex worker_index) const {
-  return get_history(worker_index).last_error;
+  searched_capacity_version_.reset();
 }
 
 Rating TaskSet::rate_worker(const Worker& worker, uint32_t task_index) const {
-  if (!worker.is_responsive() || worker.draining) return Rating::kUnable;
-  if (const auto running = attempt_ids_.find(task_index); running != attempt_ids_.end()) {
-    for (const std::string& attempt_id : running->second) {
-      if (worker.attempt_ids.contains(attempt_id)) return Rating::kUnable;
-    }
+  const Health& health = cluster_.health.get_health(worker.index);
+  if (!health.is_responsive() || worker.draining || !slots_.fits_arena(worker) ||
+      std::ranges::count(get_attempts(task_index), worker.index, &Attempt::worker_index) != 0) {
+    return Rating::kUnable;
   }
   Rating rating = Rating::kPreferred;
-  if (context_.get_time() < get_history(worker.index).avoid_until_ms) rating = Rating::kAvoided;
+  if (health.state != HealthState::kHealthy ||
+      context_.get_now() < cluster_.health.get_history(worker.index, policy_.kind).avoided_until) {
+    rating = Rating::kAvoided;
+  }
   const auto failures = failures_.find(task_index);
   if (failures != failures_.end() && failures->second.workers.contains(worker.index)) {
-    rating = Rating::kFailedBefore;
+    rating = Rating::kLastResort;
   }
   return std::max(rating, policy_.rate_worker(worker, task_index));
 }
 
-bool TaskSet::has_free_slot(const Worker& worker) const {
-  const uint32_t yielding_count = policy_.preempts_reducers ? worker.reduce_count : 0;
-  return worker.is_responsive() &&
-         worker.used_slot_count - yielding_count < worker.layout.slot_count &&
-         context_.get_time() >= get_history(worker.index).retry_ms;
-}
-
 void TaskSet::assign_tasks() {
-  if ((pending_.empty() && stragglers_.empty()) || workers_.is_awaiting_workers()) return;
-  std::vector<Worker*> candidates;
-  const auto add_candidate = [&](WorkerIndex index) {
-    if (Worker& worker = workers_.get_worker(index); has_free_slot(worker)) {
-      candidates.push_back(&worker);
-    }
-  };
-  if (policy_.preempts_reducers) {
-    for (const Worker& worker : workers_.get_workers()) add_candidate(worker.index);
-  } else {
-    for (const WorkerIndex index : workers_.get_workers_with_free_slot()) add_candidate(index);
+  if (!has_queued_tasks() || searched_capacity_version_ == cluster_.capacity_version ||
+      cluster_.workers.is_awaiting_workers()) {
+    return;
   }
-  // Least loaded first, then one worker of each host before a second.
-  std::ranges::sort(candidates, {}, [](const Worker* worker) {
-    return std::tuple(worker->used_slot_count - worker->reduce_count, worker->reduce_count,
-                      worker->index_on_host, worker->index);
+  std::vector<const Worker*> candidates = slots_.list_candidates();
+  std::erase_if(candidates, [&](const Worker* worker) {
+    return context_.get_now() < cluster_.health.get_history(worker->index, policy_.kind).retry_time;
   });
+  std::map<uint32_t, Rating> best_ratings;
   while (!candidates.empty()) {
-    size_t kept_count = 0;
-    for (Worker* worker : candidates) {
-      const bool assigned =
-          assign_one_task(*worker, pending_) || assign_one_task(*worker, stragglers_);
-      if (assigned && has_free_slot(*worker)) candidates[kept_count++] = worker;
-    }
-    candidates.resize(kept_count);
+    std::erase_if(candidates, [&](const Worker* worker) {
+      const bool is_assigned =
+          try_assign_required_task(*worker, best_ratings) || try_assign_optional_task(*worker);
+      return !is_assigned || !slots_.has_free_slot(*worker);
+    });
   }
+  searched_capacity_version_ = cluster_.capacity_version;
 }
 
-bool TaskSet::assign_one_task(Worker& worker, std::set<uint32_t>& queue) {
+// `best_ratings` caches, by task, the best rating of any worker, busy or not.
+bool TaskSet::try_assign_required_task(const Worker& worker,
+                                       std::map<uint32_t, Rating>& best_ratings) {
   size_t considered_count = 0;
-  for (const uint32_t task_index : queue) {
+  for (const uint32_t task_index : required_queue_) {
     if (++considered_count > kMaxTasksConsidered) break;
     const Rating rating = rate_worker(worker, task_index);
-    if (rating == Rating::kUnable) continue;
-    if (rating != Rating::kPreferred &&
-        std::ranges::any_of(workers_.get_workers(), [&](const Worker& other) {
-          return rate_worker(other, task_index) < rating;
-        })) {
-      if (rating == Rating::kAvoided) return false;  // For the other tasks too.
-      continue;
+    if (rating >= Rating::kSuspended) continue;
+    if (rating != Rating::kPreferred) {
+      const auto [best, is_new] = best_ratings.try_emplace(task_index, rating);
+      for (const Worker& other : cluster_.workers.get_workers()) {
+        if (!is_new || best->second == Rating::kPreferred) break;
+        best->second = std::min(best->second, rate_worker(other, task_index));
+      }
+      // The reason for which a worker is avoided holds for the other tasks too.
+      if (best->second < rating && rating == Rating::kAvoided) return false;
+      if (best->second < rating) continue;
     }
-    const bool is_backup = attempt_ids_.contains(task_index);
-    const RunningAttempt& attempt = workers_.start_attempt(worker, policy_.create_task(task_index));
-    adopt_attempt(attempt);
-    policy_.handle_start(attempt, is_backup);
+    abort_least_advanced_attempt(task_index);
+    start_attempt(worker, task_index);
     return true;
   }
   return false;
 }
 
-bool TaskSet::is_straggler(const RunningAttempt& attempt, int64_t since_ms) const {
-  const int64_t now_ms = context_.get_time();
-  const int64_t idle_ms = now_ms - std::max(attempt.last_progress_ms, since_ms);
-  if (median_duration_ms_ < 0) return idle_ms > kStallTimeoutMs;
-  const int64_t age_ms = now_ms - std::max(attempt.start_ms, since_ms);
-  if (age_ms < std::max(kMinStragglerAgeMs, median_duration_ms_ * 3 / 2)) return false;
-  // Progress made before a worker slowed down says nothing about the remaining time.
-  const bool has_backup = attempt_ids_.at(attempt.identity.index()).size() > 1;
-  if (!has_backup && age_ms > kMinStragglerAgeMs + 2 * median_duration_ms_) return true;
-  // A backup helps if it would finish first: remaining time = age * (1 - progress) / progress.
-  return age_ms * (1 - attempt.progress) > median_duration_ms_ * attempt.progress ||
-         idle_ms > kMinStragglerAgeMs + 3 * median_duration_ms_;
+bool TaskSet::try_assign_optional_task(const Worker& worker) {
+  size_t considered_count = 0;
+  for (const uint32_t task_index : optional_queue_) {
+    if (++considered_count > kMaxTasksConsidered) break;
+    if (rate_worker(worker, task_index) != Rating::kPreferred) continue;
+    if (!policy_.try_charge_budget(task_index)) break;
+    start_attempt(worker, task_index, /*is_optional=*/true);
+    return true;
+  }
+  return false;
 }
 
-void TaskSet::find_stragglers(int64_t since_ms) {
-  stragglers_.clear();
-  if (!recent_durations_ms_.empty()) {
-    std::vector<int64_t> durations(recent_durations_ms_.begin(), recent_durations_ms_.end());
-    const auto middle = durations.begin() + std::ssize(durations) / 2;
-    std::ranges::nth_element(durations, middle);
-    median_duration_ms_ = *middle;
+// Keeps a further attempt within max_attempts_per_task. On a tie the newest is aborted, so that the
+// oldest can finish.
+void TaskSet::abort_least_advanced_attempt(uint32_t task_index) {
+  const AttemptTable::AttemptList& attempts = get_attempts(task_index);
+  if (attempts.size() < context_.get_policy().max_attempts_per_task) return;
+  cluster_.attempts.abort_attempt(**std::min_element(
+      attempts.rbegin(), attempts.rend(), [](const Attempt* left, const Attempt* right) {
+        return left->progress.fraction < right->progress.fraction;
+      }));
+}
+
+void TaskSet::start_attempt(const Worker& worker, uint32_t task_index, bool is_optional) {
+  proto::Task task;
+  proto::Attempt& identity = *task.mutable_attempt();
+  identity.set_attempt_id(cluster_.attempts.create_attempt_id());
+  identity.set_job_id(policy_.job_id);
+  identity.set_kind(policy_.kind);
+  identity.set_index(task_index);
+  task.set_memory_bytes(policy_.memory.memory_bytes);
+  task.set_output_buffer_bytes(policy_.memory.output_buffer_bytes);
+  policy_.fill_task(task);
+  const bool is_backup = attempts_.contains(task_index);
+  Attempt& attempt = cluster_.attempts.start_attempt(group_id_, worker, std::move(task));
+  attempt.is_optional = is_optional;
+  if (is_optional) has_used_optional_attempt_[task_index] = true;
+  stragglers_.record_start(attempt);
+  update_queues(task_index);
+  policy_.handle_start(attempt, is_backup);
+}
+
+void TaskSet::handle_tick() {
+  const StragglerDetector::Verdicts verdicts = stragglers_.inspect_attempts(attempts_);
+  for (Attempt* attempt : verdicts.stalled) {
+    attempt->is_stalled = true;
+    cluster_.health.mark_slow(attempt->worker_index, context_.get_policy().verdict_lifetime);
+    update_queues(attempt->identity.index());
   }
-  if (!pending_.empty()) return;
-  // If most attempts are slow, the cluster is overloaded and backups would add to the load.
-  auto backup_count = std::ranges::count_if(
-      attempt_ids_, [](const auto& entry) { return entry.second.size() > 1; });
-  const auto max_backup_count =
-      std::max<int64_t>(kMinBackupLimit, workers_.get_connected_count() / 8);
-  for (const auto& [task_index, ids] : attempt_ids_) {
-    const auto get_attempt = [&](const std::string& id) -> auto& {
-      return workers_.get_attempt(id);
-    };
-    if (!std::ranges::all_of(
-            ids, [&](const auto& id) { return is_straggler(get_attempt(id), since_ms); }))
-      continue;
-    if (ids.size() == 1 && backup_count++ >= max_backup_count) continue;
-    if (ids.size() >= kMaxConcurrentAttempts) {
-      // All of them may be on hung workers, so the least advanced gives way to another worker.
-      const RunningAttempt& last = get_attempt(*std::ranges::min_element(
-          ids, {}, [&](const auto& id) { return get_attempt(id).progress; }));
-      const int64_t age_ms = context_.get_time() - std::max(last.start_ms, since_ms);
-      if (age_ms < kStallTimeoutMs) continue;
-      histories_[last.worker_index].avoid_until_ms = context_.get_time() + 4 * age_ms;
-      forget_attempt(last);
-      workers_.abort_attempt(last.identity.attempt_id());
+  std::erase_if(optional_queue_, [&](uint32_t index) { return needs_[index] == Need::kRequired; });
+  // A backup would take the slot of a task that has not started at all.
+  if (!required_queue_.empty()) return;
+  const auto queue_backup = [&](const Attempt& attempt) {
+    const uint32_t index = attempt.identity.index();
+    if (needs_[index] == Need::kRequired && get_attempts(index).size() == 1 &&
+        !has_used_optional_attempt_[index]) {
+      optional_queue_.insert(index);
     }
-    stragglers_.insert(task_index);
+  };
+  for (const Attempt* attempt : verdicts.overdue) queue_backup(*attempt);
+  for (const auto& [task_index, attempts] : attempts_) {
+    if (cluster_.health.get_health(attempts[0]->worker_index).attempts == Availability::kAtRisk) {
+      queue_backup(*attempts[0]);
+    }
   }
 }
 
-void TaskSet::adopt_attempt(const RunningAttempt& attempt) {
-  attempt_ids_[attempt.identity.index()].insert(attempt.identity.attempt_id());
+void TaskSet::adopt_attempt(Attempt& attempt) {
+  attempt.memory = policy_.memory;
+  // Its origin is unknown, and only a task's sole attempt must be able to fail the job.
+  attempt.is_optional = attempts_.contains(attempt.identity.index());
+  cluster_.attempts.add_to_group(group_id_, attempt);
+  stragglers_.record_start(attempt);
   update_queues(attempt.identity.index());
 }
 
-void TaskSet::abort_attempts_on(const Worker& worker) {
-  for (const std::string& attempt_id : worker.attempt_ids) {
-    if (forget_attempt(workers_.get_attempt(attempt_id))) workers_.abort_attempt(attempt_id);
+void TaskSet::abort_attempts_on(WorkerIndex worker_index) {
+  for (Attempt* attempt : cluster_.attempts.get_attempts_on(worker_index)) {
+    if (!owns_attempt(*attempt)) continue;
+    cluster_.attempts.abort_attempt(*attempt);
+    update_queues(attempt->identity.index());
   }
 }
 
-void TaskSet::handle_worker_changed(const Worker& worker) {
-  for (const std::string& attempt_id : worker.attempt_ids) {
-    const uint32_t task_index = workers_.get_attempt(attempt_id).identity.index();
-    if (attempt_ids_.contains(task_index)) update_queues(task_index);
+void TaskSet::handle_health_changed(WorkerIndex worker_index) {
+  for (const Attempt* attempt : cluster_.attempts.get_attempts_on(worker_index)) {
+    if (owns_attempt(*attempt)) update_queues(attempt->identity.index());
   }
 }
 
-bool TaskSet::forget_attempt(const RunningAttempt& attempt) {
-  const auto running = attempt_ids_.find(attempt.identity.index());
-  if (running == attempt_ids_.end() || running->second.erase(attempt.identity.attempt_id()) == 0) {
-    return false;
-  }
-  if (running->second.empty()) attempt_ids_.erase(running);
-  update_queues(attempt.identity.index());
-  return true;
-}
-
-void TaskSet::handle_success(const RunningAttempt& attempt) {
-  if (!forget_attempt(attempt)) return;
-  histories_[attempt.worker_index] = {.has_succeeded = true};
+void TaskSet::handle_success(const Attempt& attempt) {
+  cluster_.health.record_success(attempt.worker_index, policy_.kind);
   outage_message_.clear();
-  recent_durations_ms_.push_back(context_.get_time() - attempt.start_ms);
-  if (recent_durations_ms_.size() > kDurationHistorySize) recent_durations_ms_.pop_front();
+  stragglers_.record_success(attempt);
+  update_queues(attempt.identity.index());
 }
-
-void TaskSet::handle_loss(const RunningAttempt& attempt) { forget_attempt(attempt); }
 
 void TaskSet::record_failure(WorkerIndex worker_index, uint32_t task_index) {
   failures_[task_index].workers.insert(worker_index);
   ++failures_[task_index].count;
 }
 
-bool TaskSet::handle_failure(const RunningAttempt& attempt, const proto::TaskFailure& failure) {
+bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& failure) {
   using Failure = proto::TaskFailure;
-  if (!forget_attempt(attempt) || failure.cause() == Failure::ABORTED) return false;
-  if (failure.cause() == Failure::INPUT_CHANGED) return true;
-  const int64_t now_ms = context_.get_time();
-  WorkerHistory& history = histories_[attempt.worker_index];
-  history.retry_ms = now_ms + (int64_t{100} << std::min(history.consecutive_failure_count, 5U));
-  history.last_error = failure.message();
-  if (++history.consecutive_failure_count >= kMaxFailures) {
-    history.avoid_until_ms = now_ms + kAvoidAfterFailuresMs;
-  }
+  const FailurePolicy& policy = context_.get_policy();
   const uint32_t task_index = attempt.identity.index();
+  update_queues(task_index);
+  if (failure.cause() == Failure::ABORTED) return false;
+  const bool has_succeeded =
+      cluster_.health.get_history(attempt.worker_index, policy_.kind).has_succeeded;
+  if (failure.cause() != Failure::INPUT_CHANGED) {
+    cluster_.health.record_failure(attempt.worker_index, policy_.kind, failure);
+  }
+  if (attempt.is_optional || needs_[task_index] != Need::kRequired) return false;
+  if (failure.cause() == Failure::INPUT_CHANGED) return true;
   if (failure.cause() == Failure::STORAGE_UNAVAILABLE) {
-    // Only this worker may be cut off from storage, so the next attempt prefers another one.
-    history.avoid_until_ms = now_ms + kAvoidAfterFailuresMs;
-    if (outage_message_.empty()) outage_start_ms_ = now_ms;
+    if (outage_message_.empty()) outage_start_time_ = context_.get_now();
     outage_message_ = failure.message();
-    return now_ms - outage_start_ms_ > kMaxOutageMs;
+    return context_.get_now() - outage_start_time_ > policy.storage_outage_timeout;
   }
   record_failure(attempt.worker_index, task_index);
   if (failure.cause() != Failure::SCRATCH_FULL && failure.cause() != Failure::SCRATCH_FAILED) {
     TaskFailures& failures = failures_[task_index];
-    if (history.has_succeeded) failures.proven_workers.insert(attempt.worker_index);
-    if (failures.proven_workers.size() >= kMaxFailures) return true;
-    if (failures.workers.size() >= kMaxFailedWorkers) return true;
+    if (has_succeeded) failures.workers_with_prior_success.insert(attempt.worker_index);
+    if (failures.workers_with_prior_success.size() >= policy.max_task_failures) return true;
+    if (failures.workers.size() >= policy.max_failed_workers) return true;
   }
-  return is_hopeless(task_index);
+  return has_failed_on_all_workers(task_index);
 }
 
 // Returns true if every worker has failed at this task, or at each of its last tasks. A suspect
 // worker still counts, because it may only be paused.
-bool TaskSet::is_hopeless(uint32_t task_index) const {
+bool TaskSet::has_failed_on_all_workers(uint32_t task_index) const {
+  const FailurePolicy& policy = context_.get_policy();
   const TaskFailures& failures = failures_.at(task_index);
-  return failures.count >= kMaxFailures && !attempt_ids_.contains(task_index) &&
-         std::ranges::all_of(workers_.get_workers(), [&](const Worker& worker) {
-           return !worker.is_connected() || worker.draining ||
+  return failures.count >= policy.max_task_failures && !attempts_.contains(task_index) &&
+         std::ranges::all_of(cluster_.workers.get_workers(), [&](const Worker& worker) {
+           return !worker.is_connected() || worker.draining || !slots_.fits_arena(worker) ||
                   failures.workers.contains(worker.index) ||
-                  get_history(worker.index).consecutive_failure_count >= kMaxFailures ||
+                  cluster_.health.get_history(worker.index, policy_.kind)
+                          .consecutive_failure_count >= policy.max_consecutive_failures ||
                   policy_.rate_worker(worker, task_index) == Rating::kUnable;
          });
+}
+
+void TaskSet::check_invariants() const {
+  size_t queued_count = 0;
+  for (uint32_t index = 0; index < needs_.size(); ++index) {
+    if (!needs_required_attempt(index)) continue;
+    RS_CHECK(required_queue_.contains(index));
+    ++queued_count;
+  }
+  RS_CHECK(queued_count == required_queue_.size());
+  RS_CHECK(std::cmp_equal(std::ranges::count(needs_, Need::kRequired), required_count_));
+  for (const uint32_t index : optional_queue_) {
+    RS_CHECK(needs_[index] != Need::kNone && !has_used_optional_attempt_[index]);
+  }
+  for (const auto& [index, attempts] : attempts_) RS_CHECK(needs_[index] != Need::kNone);
 }
 
 }  // namespace rangesort::scheduler

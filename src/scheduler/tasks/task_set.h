@@ -7,101 +7,120 @@
 #include <string>
 #include <vector>
 
-#include "scheduler/cluster/worker_table.h"
+#include "scheduler/tasks/slot_allocator.h"
+#include "scheduler/tasks/straggler_detector.h"
 
 namespace rangesort::scheduler {
 
-// How well a worker suits a task. A worker gets a task only if no other worker rates better.
-enum class Rating { kPreferred, kAvoided, kFailedBefore, kUnable };
+// How well a worker suits a task. A worker gets a task only if no other worker rates better, and
+// optional work only if it is preferred.
+enum class Rating {
+  kPreferred,
+  kAvoided,
+  kLastResort,
+  kSuspended,  // It gets no such task now, but may later, so the task has not failed everywhere.
+  kUnable,
+};
 
-// Runs the tasks of one kind: assignment, retries and backup attempts. The owner says which tasks
-// are needed, and a needed task without an attempt on a responsive worker gets one.
+enum class Need : uint8_t {
+  kNone,
+  kOptional,  // One attempt at most, within the budget, and its failure has no effect.
+  kRequired,
+};
+
+// Runs the tasks of one kind. The owner says which tasks are needed. A required task gets attempts
+// until it has one that is neither stalled nor lost, and at most one optional backup.
 class TaskSet {
  public:
   struct Policy {
-    // Fills in all but the attempt id.
-    std::function<proto::Task(uint32_t task_index)> create_task;
+    std::string job_id;
+    proto::TaskKind kind;
+    TaskMemory memory;
+    // Adds the body and the task hash to a task that has the rest of its `attempt`.
+    std::function<void(proto::Task&)> fill_task;
     std::function<Rating(const Worker&, uint32_t task_index)> rate_worker;
-    std::function<void(const RunningAttempt&, bool is_backup)> handle_start = [](auto&, bool) {};
-    // Whether tasks may take slots from reducers.
-    bool preempts_reducers = false;
+    std::function<void(Attempt&, bool is_backup)> handle_start = [](auto&, bool) {};
+    // Returns false if the budget does not cover an optional attempt, and otherwise charges it.
+    std::function<bool(uint32_t task_index)> try_charge_budget = [](uint32_t) { return true; };
   };
 
-  TaskSet(Context& context, WorkerTable& workers, uint32_t task_count, Policy policy);
+  TaskSet(Context& context, Cluster& cluster, uint32_t task_count, Policy policy);
   TaskSet(const TaskSet&) = delete;
   TaskSet& operator=(const TaskSet&) = delete;
   // Aborts all attempts.
   ~TaskSet();
 
   // A task that is no longer needed has its attempts aborted.
-  void set_needed(uint32_t task_index, bool needed);
-  bool is_needed(uint32_t task_index) const {
-    return task_index < needed_.size() && needed_[task_index];
+  void set_need(uint32_t task_index, Need need);
+  Need get_need(uint32_t task_index) const {
+    return task_index < needs_.size() ? needs_[task_index] : Need::kNone;
   }
-  size_t get_needed_count() const { return needed_count_; }
+  size_t get_required_count() const { return required_count_; }
+  proto::TaskKind get_kind() const { return policy_.kind; }
+  bool has_queued_tasks() const { return !required_queue_.empty() || !optional_queue_.empty(); }
   // Returns the sum of the progress fractions of the running tasks.
   double sum_progress() const;
+  StragglerDetector& get_stragglers() { return stragglers_; }
 
   void assign_tasks();
-  // Once no task is pending, queues a backup for each slow one. Time before `since_ms` is ignored.
-  void find_stragglers(int64_t since_ms);
+  void start_attempt(const Worker& worker, uint32_t task_index, bool is_optional = false);
+  // Queues backups of overdue attempts and replacements of stalled ones.
+  void handle_tick();
 
   // Takes over an attempt from an earlier session. Requires: its task is needed.
-  void adopt_attempt(const RunningAttempt& attempt);
-  void abort_attempts_on(const Worker& worker);
-  // Call when the worker becomes or stops being suspect.
-  void handle_worker_changed(const Worker& worker);
+  void adopt_attempt(Attempt& attempt);
+  void abort_attempts_on(WorkerIndex worker_index);
+  void handle_health_changed(WorkerIndex worker_index);
 
-  // Each of these takes an attempt that was removed from the worker table, and ignores an aborted
-  // one. handle_failure returns true if the task cannot succeed anywhere.
-  void handle_success(const RunningAttempt& attempt);
-  void handle_loss(const RunningAttempt& attempt);
-  bool handle_failure(const RunningAttempt& attempt, const proto::TaskFailure& failure);
+  // Whether `attempt` belongs to this set and has not been aborted.
+  bool owns_attempt(const Attempt& attempt) const { return attempt.group_id == group_id_; }
+  // Each of these takes an owned attempt that was removed from the attempt table. handle_failure
+  // returns true if the task cannot succeed on any present worker.
+  void handle_success(const Attempt& attempt);
+  void handle_loss(const Attempt& attempt) { update_queues(attempt.identity.index()); }
+  bool handle_failure(const Attempt& attempt, const proto::TaskFailure& failure);
   // Counts a failure found after an attempt succeeded.
   void record_failure(WorkerIndex worker_index, uint32_t task_index);
 
   // Returns the message of the storage outage that tasks are failing on, if there is one.
   const std::string& get_outage_message() const { return outage_message_; }
-  // Returns the last failure's message if the worker has not succeeded since.
-  std::string get_worker_problem(WorkerIndex worker_index) const;
+
+  // Aborts the process unless the queues agree with the needs and the attempts.
+  void check_invariants() const;
 
  private:
   struct TaskFailures {
     uint32_t count = 0;
     std::set<WorkerIndex> workers;
-    std::set<WorkerIndex> proven_workers;  // Those that have succeeded at another task.
-  };
-  struct WorkerHistory {
-    bool has_succeeded = false;
-    uint32_t consecutive_failure_count = 0;
-    int64_t retry_ms = 0;
-    int64_t avoid_until_ms = 0;
-    std::string last_error;
+    std::set<WorkerIndex> workers_with_prior_success;
   };
 
-  Rating rate_worker(const Worker& worker, uint32_t task_index) const;
-  bool has_free_slot(const Worker& worker) const;
-  bool assign_one_task(Worker& worker, std::set<uint32_t>& queue);
-  bool is_straggler(const RunningAttempt& attempt, int64_t since_ms) const;
-  bool is_hopeless(uint32_t task_index) const;
-  bool forget_attempt(const RunningAttempt& attempt);
+  const AttemptTable::AttemptList& get_attempts(uint32_t task_index) const;
+  bool needs_required_attempt(uint32_t task_index) const;
   void update_queues(uint32_t task_index);
-  const WorkerHistory& get_history(WorkerIndex worker_index) const;
+  Rating rate_worker(const Worker& worker, uint32_t task_index) const;
+  bool try_assign_required_task(const Worker& worker, std::map<uint32_t, Rating>& best_ratings);
+  bool try_assign_optional_task(const Worker& worker);
+  void abort_least_advanced_attempt(uint32_t task_index);
+  bool has_failed_on_all_workers(uint32_t task_index) const;
 
   Context& context_;
-  WorkerTable& workers_;
-  Policy policy_;
-  std::vector<bool> needed_;
-  size_t needed_count_ = 0;
-  std::set<uint32_t> pending_;
-  std::set<uint32_t> stragglers_;
-  std::map<uint32_t, std::set<std::string>> attempt_ids_;  // Of attempts not aborted, by task.
+  Cluster& cluster_;
+  const Policy policy_;
+  const GroupId group_id_;
+  const AttemptTable::Group& attempts_;
+  SlotAllocator slots_;
+  StragglerDetector stragglers_;
+  std::vector<Need> needs_;
+  size_t required_count_ = 0;
+  std::set<uint32_t> required_queue_;
+  std::set<uint32_t> optional_queue_;
+  std::vector<bool> has_used_optional_attempt_;
+  // Nothing can be assigned until a task is queued or Cluster::capacity_version changes.
+  std::optional<uint64_t> searched_capacity_version_;
   std::map<uint32_t, TaskFailures> failures_;
-  std::map<WorkerIndex, WorkerHistory> histories_;
-  std::deque<int64_t> recent_durations_ms_;
-  int64_t median_duration_ms_ = -1;
   std::string outage_message_;
-  int64_t outage_start_ms_ = 0;
+  Instant outage_start_time_;
 };
 
 }  // namespace rangesort::scheduler

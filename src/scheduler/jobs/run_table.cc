@@ -1,16 +1,11 @@
-#include "scheduler/tasks/run_table.h"
+#include "scheduler/jobs/run_table.h"
 
 #include <algorithm>
 
 namespace rangesort::scheduler {
 
-RunTable::RunTable(Context& context, WorkerTable& workers, const FetchHealth& health,
-                   uint32_t run_count, uint64_t plan_hash)
-    : context_(context),
-      workers_(workers),
-      health_(health),
-      plan_hash_(plan_hash),
-      holders_(run_count) {
+RunTable::RunTable(Context& context, const Cluster& cluster, uint32_t run_count, uint64_t plan_hash)
+    : context_(context), cluster_(cluster), plan_hash_(plan_hash), holders_(run_count) {
   for (uint32_t run_id = 0; run_id < run_count; ++run_id) mark_changed(run_id);
 }
 
@@ -43,46 +38,33 @@ void RunTable::handle_holder_changed(WorkerIndex holder) {
   for (const uint32_t run_id : runs_by_holder_[holder]) mark_changed(run_id);
 }
 
-bool RunTable::has_copy(uint32_t run_id, WorkerIndex holder) const {
-  return std::ranges::count(holders_[run_id], holder) != 0;
-}
-
-size_t RunTable::count_copies_on(WorkerIndex holder) const {
+const std::set<uint32_t>& RunTable::get_runs_on(WorkerIndex holder) const {
+  static const std::set<uint32_t> kEmpty;
   const auto match = runs_by_holder_.find(holder);
-  return match == runs_by_holder_.end() ? 0 : match->second.size();
+  return match == runs_by_holder_.end() ? kEmpty : match->second;
 }
 
-int RunTable::rank_holder(WorkerIndex holder) const {
-  if (!workers_.get_worker(holder).is_responsive()) return 2;
-  return health_.is_degraded(holder) ? 1 : 0;
+std::pair<Availability, bool> RunTable::rank_holder(WorkerIndex holder) const {
+  return {cluster_.health.get_health(holder).runs, cluster_.workers.get_worker(holder).draining};
 }
 
 std::optional<WorkerIndex> RunTable::find_best_holder(uint32_t run_id) const {
-  const auto best = std::ranges::min_element(
-      holders_[run_id], {}, [&](WorkerIndex holder) { return rank_holder(holder); });
-  if (best == holders_[run_id].end() || rank_holder(*best) == 2) return std::nullopt;
-  return *best;
+  if (holders_[run_id].empty()) return std::nullopt;
+  return std::ranges::min(holders_[run_id], {},
+                          [&](WorkerIndex holder) { return rank_holder(holder); });
 }
 
-bool RunTable::has_healthy_copy(uint32_t run_id) const {
-  return std::ranges::any_of(holders_[run_id],
-                             [&](WorkerIndex holder) { return rank_holder(holder) == 0; });
-}
-
-bool RunTable::is_indispensable(WorkerIndex holder) const {
-  const auto match = runs_by_holder_.find(holder);
-  return match != runs_by_holder_.end() && std::ranges::any_of(match->second, [&](uint32_t run_id) {
-           return std::ranges::none_of(holders_[run_id], [&](WorkerIndex other) {
-             return other != holder && rank_holder(other) == 0;
-           });
-         });
+Availability RunTable::get_availability(uint32_t run_id) const {
+  const std::optional<WorkerIndex> holder = find_best_holder(run_id);
+  return holder ? rank_holder(*holder).first : Availability::kLost;
 }
 
 void RunTable::send_locations() {
-  // Each update goes to every worker, so larger clusters collect changes for longer.
-  if (!unsent_runs_.empty() && context_.get_time() >= next_update_ms_) {
+  if (!unsent_runs_.empty() && context_.get_now() >= next_update_time_) {
     send_update(std::exchange(unsent_runs_, {}), subscribers_);
-    next_update_ms_ = context_.get_time() + std::ssize(subscribers_) / 8;
+    const std::chrono::duration<double> delay(static_cast<double>(subscribers_.size()) /
+                                              context_.get_policy().location_messages_per_second);
+    next_update_time_ = context_.get_now() + std::chrono::floor<Duration>(delay);
   }
   if (new_subscribers_.empty()) return;
   std::set<uint32_t> run_ids;
@@ -110,11 +92,11 @@ void RunTable::send_update(const std::set<uint32_t>& run_ids,
   for (const WorkerIndex index : named_holders) {
     proto::RunLocations::Holder& holder = *update.add_holders();
     holder.set_holder_index(index);
-    holder.set_worker_id(workers_.get_worker(index).get_id());
-    holder.set_address(workers_.get_worker(index).hello.address());
+    holder.set_worker_id(cluster_.workers.get_worker(index).get_id());
+    holder.set_address(cluster_.workers.get_worker(index).hello.address());
   }
   for (const WorkerIndex index : recipients) {
-    context_.add_effect(SendMessage{workers_.get_worker(index).session_id, message});
+    context_.add_effect(SendMessage{cluster_.workers.get_worker(index).session_id, message});
   }
 }
 

@@ -1,0 +1,98 @@
+#include "scheduler/cluster/link_monitor.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace rangesort::scheduler {
+
+void LinkMonitor::add_report(WorkerIndex reducer, WorkerIndex holder) {
+  if (reducer == holder) return;
+  Reports& reports = reports_[{reducer, holder}];
+  if (!is_current(reports)) reports.first_time = context_.get_now();
+  reports.last_time = context_.get_now();
+}
+
+void LinkMonitor::remove_worker(WorkerIndex index) {
+  std::erase_if(reports_, [&](const auto& entry) {
+    return entry.first.first == index || entry.first.second == index;
+  });
+  isolated_reducers_.erase(index);
+  unreachable_since_.erase(index);
+  unavailable_holders_.erase(index);
+}
+
+bool LinkMonitor::is_current(const Reports& reports) const {
+  return context_.get_now() - reports.last_time <= context_.get_policy().report_lifetime;
+}
+
+void LinkMonitor::update_verdicts(size_t worker_count) {
+  const FailurePolicy& policy = context_.get_policy();
+  const Instant now = context_.get_now();
+  if (now - last_update_time_ < policy.blame_interval) return;
+  last_update_time_ = now;
+  std::erase_if(reports_, [&](const auto& entry) {
+    return entry.second.is_retained ? now - entry.second.last_time > policy.verdict_lifetime
+                                    : !is_current(entry.second);
+  });
+  if (const std::optional<Blame> blame = find_blame(worker_count)) {
+    apply_blame(*blame);
+  } else {
+    unreachable_since_.clear();
+  }
+}
+
+std::optional<Blame> LinkMonitor::find_blame(size_t worker_count) {
+  std::vector<FailedConnection> connections;
+  std::map<WorkerIndex, size_t> failure_counts;
+  for (const auto& [ends, reports] : reports_) {
+    connections.push_back({ends.first, ends.second});
+    ++failure_counts[ends.first];
+    ++failure_counts[ends.second];
+  }
+  Blame blame = assign_blame(connections);
+  if (2 * blame.count_workers() > worker_count && !connections.empty()) {
+    // A partition makes both sides look isolated. Keep the side of the best-connected worker.
+    const auto best = std::ranges::min_element(failure_counts, {},
+                                               [](const auto& entry) { return entry.second; });
+    blame = assign_blame(connections, best->first);
+  }
+  if (2 * blame.count_workers() <= worker_count) {
+    widespread_since_.reset();
+    return blame;
+  }
+  if (!widespread_since_) widespread_since_ = context_.get_now();
+  if (context_.get_now() - *widespread_since_ < context_.get_policy().widespread_fault_timeout) {
+    return std::nullopt;
+  }
+  return blame;
+}
+
+void LinkMonitor::apply_blame(const Blame& blame) {
+  const FailurePolicy& policy = context_.get_policy();
+  const Instant now = context_.get_now();
+  std::map<WorkerIndex, Instant> unreachable_since;
+  const auto is_unblamed_in = [](const std::set<WorkerIndex>& blamed) {
+    return [&blamed](WorkerIndex index) { return !blamed.contains(index); };
+  };
+  std::erase_if(isolated_reducers_, is_unblamed_in(blame.reducers));
+  std::erase_if(unavailable_holders_, is_unblamed_in(blame.holders));
+  for (const auto& [ends, reports] : reports_) {
+    const auto [reducer, holder] = ends;
+    if (!is_current(reports)) continue;
+    if (blame.holders.contains(holder)) {
+      const Instant start_time = unreachable_since_.try_emplace(holder, now).first->second;
+      unreachable_since[holder] = start_time;
+      if (reports.last_time - start_time >= policy.work_loss_timeout) {
+        unavailable_holders_.insert(holder);
+      }
+    } else if (reports.last_time - reports.first_time >= policy.isolation_timeout) {
+      isolated_reducers_.insert(reducer);
+    }
+  }
+  unreachable_since_ = std::move(unreachable_since);
+  for (auto& [ends, reports] : reports_) {
+    reports.is_retained |= is_isolated(ends.first) || is_unavailable(ends.second);
+  }
+}
+
+}  // namespace rangesort::scheduler

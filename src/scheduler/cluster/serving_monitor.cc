@@ -1,0 +1,96 @@
+#include "scheduler/cluster/serving_monitor.h"
+
+#include <algorithm>
+
+namespace rangesort::scheduler {
+
+void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& heartbeat) {
+  const FailurePolicy& policy = context_.get_policy();
+  const Sample last{context_.get_now(), heartbeat.served_bytes(),
+                    Duration(heartbeat.serving_busy_ms())};
+  Holder& holder = holders_[index];
+  std::deque<Sample>& samples = holder.samples;
+  // A gap means that the whole worker or the coordinator was paused.
+  if (samples.empty() || last.time - samples.back().time > policy.serving_window) {
+    samples.clear();
+    holder.last_delivery_time = holder.last_adequate_time = last.time;
+  } else if (last.served_bytes > samples.back().served_bytes) {
+    holder.last_delivery_time = last.time;
+    holder.stalled_until = {};
+  }
+  samples.push_back(last);
+  while (samples.size() > 1 && last.time - samples[1].time >= policy.serving_window) {
+    samples.pop_front();
+  }
+  const Sample& first = samples.front();
+  const std::chrono::duration<double> busy_time = last.busy_time - first.busy_time;
+  const Duration window = std::max(last.time - first.time, policy.serving_window);
+  holder.is_saturated = busy_time >= window * policy.saturated_busy_fraction;
+  if (!holder.is_saturated) holder.last_delivery_time = last.time;
+  const uint64_t served_bytes = last.served_bytes - first.served_bytes;
+  if (busy_time.count() > 0 || served_bytes > 0) {
+    // Busy time is reported in whole milliseconds.
+    holder.rate = served_bytes / std::max<decltype(busy_time)>(busy_time, Duration(1)).count();
+  }
+}
+
+void ServingMonitor::update_verdicts(const std::vector<WorkerIndex>& holder_indexes) {
+  const FailurePolicy& policy = context_.get_policy();
+  const Instant now = context_.get_now();
+  std::vector<double> rates;
+  size_t saturated_count = 0;
+  size_t blocked_count = 0;
+  for (const WorkerIndex index : holder_indexes) {
+    const Holder& holder = holders_[index];
+    rates.push_back(holder.rate);
+    saturated_count += holder.is_saturated ? 1 : 0;
+    blocked_count += holder.is_saturated && holder.rate == 0 ? 1 : 0;
+  }
+  is_delaying_reducers_ = false;
+  if (rates.empty()) return;
+  const auto median = rates.begin() + std::ssize(rates) / 2;
+  std::ranges::nth_element(rates, median);
+  // Then removing any one holder would not make reducers faster.
+  const bool is_load_widespread = 2 * saturated_count > holder_indexes.size();
+  if (2 * blocked_count > holder_indexes.size()) last_widespread_stall_time_ = now;
+
+  for (const WorkerIndex index : holder_indexes) {
+    Holder& holder = holders_[index];
+    const bool is_behind = holder.is_saturated &&
+                           (holder.rate == 0 || holder.rate * policy.slow_rate_factor < *median);
+    if (!is_behind || is_load_widespread) holder.last_adequate_time = now;
+    if (!is_behind) continue;
+    if (now - holder.last_adequate_time > policy.slow_confirmation_time) {
+      holder.slow_rate = holder.rate;
+      holder.slow_until = now + policy.verdict_lifetime;
+    }
+    if (now - std::max(holder.last_delivery_time, last_widespread_stall_time_) >
+            policy.stall_timeout ||
+        now - holder.last_delivery_time > policy.widespread_fault_timeout) {
+      mark_stalled(index);
+    }
+    is_delaying_reducers_ |= !is_stalled(index);
+  }
+}
+
+void ServingMonitor::mark_slow(WorkerIndex index) {
+  holders_[index].slow_rate = 0;
+  holders_[index].slow_until = context_.get_now() + context_.get_policy().verdict_lifetime;
+}
+
+void ServingMonitor::mark_stalled(WorkerIndex index) {
+  holders_[index].stalled_until = context_.get_now() + context_.get_policy().verdict_lifetime;
+}
+
+std::optional<double> ServingMonitor::get_slow_rate(WorkerIndex index) const {
+  const auto holder = holders_.find(index);
+  if (holder == holders_.end() || context_.get_now() >= holder->second.slow_until) return {};
+  return holder->second.slow_rate;
+}
+
+bool ServingMonitor::is_stalled(WorkerIndex index) const {
+  const auto holder = holders_.find(index);
+  return holder != holders_.end() && context_.get_now() < holder->second.stalled_until;
+}
+
+}  // namespace rangesort::scheduler

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "scheduler/cluster/worker_table.h"
+
+namespace rangesort::scheduler {
+
+// The part of WorkerHealth that compares holders by the serving totals in their heartbeats.
+class ServingMonitor {
+ public:
+  explicit ServingMonitor(const Context& context) : context_(context) {}
+
+  void add_heartbeat(WorkerIndex index, const proto::Heartbeat& heartbeat);
+  void remove_worker(WorkerIndex index) { holders_.erase(index); }
+  // `holder_indexes` are the workers that hold runs and send heartbeats.
+  void update_verdicts(const std::vector<WorkerIndex>& holder_indexes);
+  // Verdicts from other evidence: a query that lags behind those of the other holders.
+  void mark_slow(WorkerIndex index);
+  void mark_stalled(WorkerIndex index);
+
+  // Returns the bytes per second that the holder served when it was found slow, if it is.
+  std::optional<double> get_slow_rate(WorkerIndex index) const;
+  bool is_stalled(WorkerIndex index) const;
+  // Whether reducers now wait for a holder that has not been replaced.
+  bool is_delaying_reducers() const { return is_delaying_reducers_; }
+
+ private:
+  struct Sample {
+    Instant time;
+    uint64_t served_bytes;
+    Duration busy_time;
+  };
+  struct Holder {
+    std::deque<Sample> samples;  // The oldest is at least one window old, once there is one.
+    bool is_saturated = false;
+    double rate = 0;             // Bytes per second of busy time, in the last window that had any.
+    Instant last_delivery_time;  // Or the last time at which it had no request to serve.
+    Instant last_adequate_time;  // When it was last not far slower than the others.
+    double slow_rate = 0;
+    Instant slow_until;
+    Instant stalled_until;
+  };
+
+  const Context& context_;
+  std::map<WorkerIndex, Holder> holders_;
+  Instant last_widespread_stall_time_;
+  bool is_delaying_reducers_ = false;
+};
+
+}  // namespace rangesort::scheduler

@@ -1,0 +1,217 @@
+#include "scheduler/cluster/worker_health.h"
+
+#include <algorithm>
+
+namespace rangesort::scheduler {
+
+Duration WorkerHealth::get_silence(WorkerIndex index) const {
+  return context_.get_now() - records_[index].last_message_time;
+}
+
+Duration WorkerHealth::get_suspicion_timeout() const {
+  const FailurePolicy& policy = context_.get_policy();
+  return std::clamp(longest_gap_ * policy.suspicion_gap_factor, policy.min_suspicion_timeout,
+                    policy.max_suspicion_timeout);
+}
+
+void WorkerHealth::handle_connected(const Worker& worker) {
+  const Instant now = context_.get_now();
+  records_.resize(workers_.get_workers().size());
+  Record& record = records_[worker.index];
+  if (std::exchange(record.incarnation, worker.hello.incarnation()) != worker.hello.incarnation()) {
+    const Duration uptime = now - std::exchange(record.incarnation_start_time, now);
+    record.restart_count =
+        uptime < context_.get_policy().restart_window ? record.restart_count + 1 : 0;
+  }
+  record.last_message_time = record.responsive_since = now;
+  record.availability_by_silence = Availability::kAvailable;
+  record.health = compute_health(worker.index);
+}
+
+void WorkerHealth::handle_disconnected(const Worker& worker) {
+  links_.remove_worker(worker.index);
+  serving_.remove_worker(worker.index);
+  records_[worker.index].health = {};
+}
+
+std::optional<WorkerHealth::Change> WorkerHealth::handle_message(
+    const Worker& worker, const proto::WorkerMessage& message) {
+  const FailurePolicy& policy = context_.get_policy();
+  const Instant now = context_.get_now();
+  Record& record = records_[worker.index];
+  const Duration gap = now - std::exchange(record.last_message_time, now);
+  if (gap >= longest_gap_ || now - longest_gap_time_ > policy.gap_lifetime) {
+    longest_gap_ = gap;
+    longest_gap_time_ = now;
+  }
+  if (message.has_heartbeat()) serving_.add_heartbeat(worker.index, message.heartbeat());
+  if (!record.health.is_responsive()) {
+    record.responsive_since = now;
+    record.availability_by_silence = Availability::kAvailable;
+    return update_state(worker.index);
+  }
+  const auto has_been_responsive = [&](WorkerIndex index) {
+    return get_health(index).is_responsive() &&
+           now - records_[index].responsive_since >= policy.return_grace_period;
+  };
+  for (const std::string& worker_id : message.fetch_problem().unreachable_worker_ids()) {
+    const Worker* holder = workers_.find_by_id(worker_id);
+    if (holder != nullptr && has_been_responsive(holder->index) &&
+        has_been_responsive(worker.index)) {
+      links_.add_report(worker.index, holder->index);
+    }
+  }
+  return std::nullopt;
+}
+
+void WorkerHealth::restart_timeouts() {
+  for (Record& record : records_) {
+    if (!record.health.is_responsive()) continue;
+    record.last_message_time = record.responsive_since = context_.get_now();
+  }
+}
+
+void WorkerHealth::update_availability_by_silence() {
+  const FailurePolicy& policy = context_.get_policy();
+  const Instant now = context_.get_now();
+  const Duration suspicion_timeout = get_suspicion_timeout();
+  size_t available_count = 0;
+  size_t late_count = 0;
+  for (const Worker& worker : workers_.get_workers()) {
+    const Record& record = records_[worker.index];
+    if (!worker.is_connected() || record.availability_by_silence != Availability::kAvailable) {
+      continue;
+    }
+    ++available_count;
+    late_count += 2 * get_silence(worker.index) > suspicion_timeout ? 1 : 0;
+  }
+  if (2 * late_count > available_count) last_widespread_silence_time_ = now;
+  const Duration loss_timeout =
+      policy.work_loss_timeout * suspicion_timeout.count() / policy.min_suspicion_timeout.count();
+  for (Record& record : records_) {
+    const Duration silence =
+        now - std::max(record.last_message_time, last_widespread_silence_time_);
+    const Availability availability = silence > loss_timeout        ? Availability::kLost
+                                      : silence > suspicion_timeout ? Availability::kAtRisk
+                                                                    : Availability::kAvailable;
+    record.availability_by_silence = std::max(record.availability_by_silence, availability);
+  }
+}
+
+Health WorkerHealth::compute_health(WorkerIndex index) const {
+  if (!workers_.get_worker(index).is_connected()) return {};
+  const FailurePolicy& policy = context_.get_policy();
+  const Instant now = context_.get_now();
+  const Record& record = records_[index];
+  Health health{HealthState::kHealthy, record.availability_by_silence,
+                record.availability_by_silence, links_.is_isolated(index)};
+  const auto apply_state = [&](bool applies, HealthState state, Availability runs) {
+    if (!applies) return;
+    health.state = std::max(health.state, state);
+    health.runs = std::max(health.runs, runs);
+  };
+  using enum Availability;
+  apply_state(record.restart_count >= policy.unstable_restart_count &&
+                  now - record.incarnation_start_time < policy.restart_window,
+              HealthState::kUnstable, kAvailable);
+  apply_state(now < record.slow_until, HealthState::kSlow, kAvailable);
+  apply_state(serving_.get_slow_rate(index).has_value(), HealthState::kSlow, kAtRisk);
+  apply_state(health.is_isolated, HealthState::kIsolated, kAvailable);
+  apply_state(links_.is_unreachable(index), HealthState::kUnreachable, kAtRisk);
+  apply_state(links_.is_unavailable(index), HealthState::kUnreachable, kLost);
+  apply_state(serving_.is_stalled(index), HealthState::kStalled, kLost);
+  // The timeout may grow while a worker is silent; only a message ends the suspicion.
+  const bool was_suspect =
+      record.health.state == HealthState::kSuspect && record.responsive_since < now;
+  apply_state(was_suspect || get_silence(index) > get_suspicion_timeout(), HealthState::kSuspect,
+              kAvailable);
+  return health;
+}
+
+std::optional<WorkerHealth::Change> WorkerHealth::update_state(WorkerIndex index) {
+  const Health health = compute_health(index);
+  const Health previous = std::exchange(records_[index].health, health);
+  if (health == previous) return std::nullopt;
+  if (previous.is_responsive() && !health.is_responsive()) links_.remove_worker(index);
+  return Change{index, previous};
+}
+
+std::vector<WorkerHealth::Change> WorkerHealth::update_states(
+    const std::function<bool(WorkerIndex)>& holds_runs) {
+  update_availability_by_silence();
+  size_t responsive_count = 0;
+  std::vector<WorkerIndex> holder_indexes;
+  for (WorkerIndex index = 0; index < records_.size(); ++index) {
+    if (!get_health(index).is_responsive()) continue;
+    ++responsive_count;
+    if (holds_runs(index)) holder_indexes.push_back(index);
+  }
+  links_.update_verdicts(responsive_count);
+  serving_.update_verdicts(holder_indexes);
+  std::vector<Change> changes;
+  for (WorkerIndex index = 0; index < records_.size(); ++index) {
+    if (const std::optional<Change> change = update_state(index)) changes.push_back(*change);
+  }
+  return changes;
+}
+
+void WorkerHealth::mark_slow(WorkerIndex index, Duration duration) {
+  records_[index].slow_until = std::max(records_[index].slow_until, context_.get_now() + duration);
+}
+
+void WorkerHealth::record_success(WorkerIndex index, proto::TaskKind kind) {
+  records_[index].histories[kind] = {.has_succeeded = true};
+}
+
+void WorkerHealth::record_failure(WorkerIndex index, proto::TaskKind kind,
+                                  const proto::TaskFailure& failure) {
+  const FailurePolicy& policy = context_.get_policy();
+  const Instant now = context_.get_now();
+  TaskHistory& history = records_[index].histories[kind];
+  Duration delay = policy.min_retry_delay;
+  for (uint32_t count = history.consecutive_failure_count++;
+       count > 0 && delay < policy.max_retry_delay; --count) {
+    delay *= 2;
+  }
+  history.retry_time = now + std::min(delay, policy.max_retry_delay);
+  history.last_error = failure.message();
+  // Only this worker may be cut off from storage, so the next attempt prefers another one.
+  if (history.consecutive_failure_count >= policy.max_consecutive_failures ||
+      failure.cause() == proto::TaskFailure::STORAGE_UNAVAILABLE) {
+    history.avoided_until = now + policy.failure_penalty;
+  }
+}
+
+void WorkerHealth::clear_histories(proto::TaskKind kind) {
+  for (Record& record : records_) record.histories[kind] = {};
+}
+
+std::string WorkerHealth::describe_problem(WorkerIndex index) const {
+  const Worker& worker = workers_.get_worker(index);
+  if (worker.is_connected() && workers_.has_unroutable_address(worker)) {
+    return fmt::format(
+        "it advertises the loopback address={}, which workers of other hosts cannot reach: set "
+        "--listen or --advertise",
+        worker.hello.address());
+  }
+  switch (get_health(index).state) {
+    case HealthState::kHealthy:
+    case HealthState::kDisconnected:
+      return {};
+    case HealthState::kUnstable:
+      return fmt::format("it has restarted {} times in a row", records_[index].restart_count);
+    case HealthState::kSlow:
+      return "it is far slower than the other workers";
+    case HealthState::kIsolated:
+      return "it cannot reach workers that the others reach";
+    case HealthState::kUnreachable:
+      return fmt::format("other workers cannot reach its address={}", worker.hello.address());
+    case HealthState::kStalled:
+      return "it delivers no runs; its scratch disk may be stalled";
+    case HealthState::kSuspect:
+      return "its heartbeats are late";
+  }
+  return {};
+}
+
+}  // namespace rangesort::scheduler

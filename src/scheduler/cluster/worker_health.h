@@ -1,0 +1,115 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "scheduler/cluster/link_monitor.h"
+#include "scheduler/cluster/serving_monitor.h"
+#include "scheduler/cluster/worker_table.h"
+
+namespace rangesort::scheduler {
+
+// In order of severity. A worker has the most severe state that applies.
+enum class HealthState {
+  kHealthy,
+  kUnstable,      // It keeps restarting.
+  kSlow,          // It serves or computes far slower than the others do now.
+  kIsolated,      // It cannot reach holders that others reach.
+  kUnreachable,   // It sends heartbeats, but reducers cannot reach it.
+  kStalled,       // It answers reducers, but delivers nothing while other holders do.
+  kSuspect,       // Its heartbeats are late.
+  kDisconnected,  // It has no session.
+};
+
+// Whether a job can count on a worker's runs or attempts. Replacing those at risk is optional work.
+enum class Availability { kAvailable, kAtRisk, kLost };
+
+struct Health {
+  HealthState state = HealthState::kDisconnected;
+  Availability runs = Availability::kLost;
+  Availability attempts = Availability::kLost;
+  bool is_isolated = false;  // Also set when `state` is more severe.
+
+  bool operator==(const Health&) const = default;
+  bool is_responsive() const { return state < HealthState::kSuspect; }
+};
+
+// How one kind of task has fared on a worker.
+struct TaskHistory {
+  bool has_succeeded = false;
+  uint32_t consecutive_failure_count = 0;
+  Instant retry_time;
+  Instant avoided_until;
+  std::string last_error;
+};
+
+// The one place that judges workers, for all jobs and task kinds. Every verdict is relative: no
+// timeout runs while most workers are affected alike.
+class WorkerHealth {
+ public:
+  struct Change {
+    WorkerIndex index;
+    Health previous;
+  };
+
+  WorkerHealth(const Context& context, WorkerTable& workers)
+      : context_(context), workers_(workers), links_(context), serving_(context) {}
+
+  const Health& get_health(WorkerIndex index) const { return records_[index].health; }
+  Duration get_silence(WorkerIndex index) const;
+  Instant get_responsive_since(WorkerIndex index) const { return records_[index].responsive_since; }
+  // Returns why the worker is avoided or gets no tasks, or an empty string.
+  std::string describe_problem(WorkerIndex index) const;
+  const LinkMonitor& get_links() const { return links_; }
+  ServingMonitor& get_serving() { return serving_; }
+
+  void handle_connected(const Worker& worker);
+  void handle_disconnected(const Worker& worker);
+  // Returns a change if the worker was suspect.
+  std::optional<Change> handle_message(const Worker& worker, const proto::WorkerMessage& message);
+  // Call after a pause of the coordinator, which counts against no worker.
+  void restart_timeouts();
+  std::vector<Change> update_states(const std::function<bool(WorkerIndex)>& holds_runs);
+
+  // The worker has delayed a task, and would delay its next one too.
+  void mark_slow(WorkerIndex index, Duration duration);
+  const TaskHistory& get_history(WorkerIndex index, proto::TaskKind kind) const {
+    return records_[index].histories[kind];
+  }
+  void record_success(WorkerIndex index, proto::TaskKind kind);
+  void record_failure(WorkerIndex index, proto::TaskKind kind, const proto::TaskFailure& failure);
+  // Failures depend on a job's input and output, so a new or resumed job starts without them.
+  void clear_histories(proto::TaskKind kind);
+
+ private:
+  struct Record {
+    Health health;
+    Instant last_message_time;
+    Instant responsive_since;
+    Availability availability_by_silence = Availability::kAvailable;
+    Instant slow_until;
+    std::string incarnation;
+    Instant incarnation_start_time;
+    uint32_t restart_count = 0;  // In a row, each within restart_window.
+    std::array<TaskHistory, proto::TaskKind_ARRAYSIZE> histories;
+  };
+
+  Duration get_suspicion_timeout() const;
+  void update_availability_by_silence();
+  Health compute_health(WorkerIndex index) const;
+  std::optional<Change> update_state(WorkerIndex index);
+
+  const Context& context_;
+  WorkerTable& workers_;
+  LinkMonitor links_;
+  ServingMonitor serving_;
+  std::vector<Record> records_;
+  Duration longest_gap_{};  // Between two messages of one worker.
+  Instant longest_gap_time_;
+  Instant last_widespread_silence_time_;
+};
+
+}  // namespace rangesort::scheduler

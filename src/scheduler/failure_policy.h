@@ -1,0 +1,170 @@
+// Every timeout and threshold of the scheduler. docs/fault-tolerance.md describes the rules.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/status.h"
+
+namespace rangesort::scheduler {
+
+using Duration = std::chrono::milliseconds;
+using Instant = std::chrono::sys_time<Duration>;
+
+inline int64_t convert_to_unix_ms(Instant time) { return time.time_since_epoch().count(); }
+
+struct FailurePolicy {
+  using Seconds = std::chrono::seconds;
+  using Minutes = std::chrono::minutes;
+
+  // Returns kInvalidArgument, naming the fields, if a relation between them does not hold.
+  Status validate() const;
+
+  // Sessions.
+
+  // The resolution of all timeouts.
+  Duration tick_interval{50};
+  // 1,000 workers then send 2,500 messages a second, a few percent of one coordinator core.
+  Duration heartbeat_interval{400};
+  Duration ping_interval = Seconds(1);
+  // A worker leaves a coordinator that is silent for this long. It bounds the cost of a takeover.
+  Duration coordinator_silence_timeout = Seconds(4);
+  // A longer gap between ticks is a pause of the coordinator, and counts against no worker.
+  Duration max_tick_gap{750};
+  // During a longer gap, healthy workers may close their sessions and open new ones.
+  Duration long_tick_gap{2500};
+  // A new epoch waits for known workers: after its start, and after each arrival.
+  Duration first_arrival_timeout{1500};
+  Duration next_arrival_timeout{700};
+  // The least wait of a new epoch: two of a worker's longest connection retry delays.
+  Duration min_arrival_wait{400};
+  // How long assignment waits for a returning worker's list of runs, which takes one disk scan.
+  Duration inventory_timeout = Seconds(10);
+
+  // Silent workers.
+
+  // A silent worker is suspect after `suspicion_gap_factor` times the longest gap that any worker
+  // has ended within `gap_lifetime`, between these bounds. Late heartbeats under load thus raise
+  // it.
+  Duration min_suspicion_timeout = Seconds(2);
+  Duration max_suspicion_timeout = Seconds(6);
+  int suspicion_gap_factor = 2;
+  Duration gap_lifetime = Seconds(30);
+  // The work of a worker counts as lost once it is silent or unreachable for this long; for silence
+  // it grows with the suspicion timeout. It outlasts the pauses of VM migration and of swapping.
+  Duration work_loss_timeout = Seconds(6);
+  // The session of a silent worker is closed.
+  Duration session_timeout = Seconds(20);
+  // A worker that has restarted this often, each time within `restart_window`, is avoided.
+  uint32_t unstable_restart_count = 3;
+  Duration restart_window = Seconds(10);
+
+  // Failed connections between workers.
+
+  // Reports that arrive this soon after a holder returns describe its absence.
+  Duration return_grace_period{1500};
+  // A failed connection is current while its reducer has reported it within this time.
+  Duration report_lifetime{2500};
+  // A reducer loses its ranges only after others had this long to report the same holders.
+  Duration isolation_timeout = Seconds(2);
+  // Blame takes time linear in the number of reports, which can reach workers times holders.
+  Duration blame_interval{250};
+  // A worker that was found slow, isolated or unavailable gets another chance after this long.
+  Duration verdict_lifetime = Seconds(60);
+
+  // Slow and stalled workers.
+
+  // Serving is measured over this window: several heartbeats, and many requests.
+  Duration serving_window = Seconds(2);
+  // A holder that is busy for this share of the window limits its reducers.
+  double saturated_busy_fraction = 0.9;
+  // A saturated holder is slow if it serves this many times slower than the median holder, for
+  // `slow_confirmation_time`. Equal disks differ up to threefold, by queue depth and page cache.
+  double slow_rate_factor = 5;
+  Duration slow_confirmation_time = Seconds(3);
+  // A holder or an attempt without any progress for this long has lost its work. It exceeds the 15
+  // s after which a storage request is repeated. For an attempt it is at least
+  // `stall_duration_factor` median durations, and doubles with each stall of its task.
+  Duration stall_timeout = Seconds(30);
+  int stall_duration_factor = 4;
+  // While most workers are stalled or unreachable alike, moving work would only add load, so
+  // timeouts do not run. After this long they do, because a healthy minority may exist.
+  Duration widespread_fault_timeout = Minutes(5);
+  // The last queries of a round lag after this long plus `stall_duration_factor` slowest answers.
+  Duration min_query_timeout = Seconds(5);
+  // More unanswered queries than one per this many workers indicate load, not a slow holder.
+  size_t workers_per_lagging_query = 20;
+
+  // Optional work: backup attempts, and reruns of runs that may still be read.
+
+  // The budget of a job is this share of its input, or `min_optional_task_count` of its largest
+  // tasks if that is more. 5% covers six hosts of 125.
+  double optional_work_fraction = 0.05;
+  uint64_t min_optional_task_count = 2;
+  // An attempt is overdue after both of these. Shorter delays are scheduling noise.
+  Duration min_overdue_age = Seconds(2);
+  double overdue_duration_factor = 1.5;
+  // The speed of an attempt is measured over one to two of these windows.
+  Duration progress_window = Seconds(2);
+  // The median duration is that of this many recent attempts, so that it follows the load.
+  size_t duration_history_size = 255;
+  // A worker whose attempt lost to a backup before it was half done is slow for this many times
+  // the attempt's age.
+  int slow_penalty_factor = 4;
+  double max_slow_progress = 0.5;
+  // A further attempt first aborts the least advanced one.
+  size_t max_attempts_per_task = 3;
+
+  // Failed tasks.
+
+  // A worker's next task of a kind waits this long after a failure, doubling up to the maximum.
+  Duration min_retry_delay{100};
+  Duration max_retry_delay{3200};
+  // A worker is avoided for `failure_penalty` after this many failures in a row.
+  uint32_t max_consecutive_failures = 3;
+  Duration failure_penalty = Seconds(30);
+  // A task fails the job once it has failed on this many workers that can run other tasks, on
+  // `max_failed_workers` in all, or this often and on every worker.
+  uint32_t max_task_failures = 3;
+  size_t max_failed_workers = 32;
+  // Scratch that loses one run this often while no range completes does not store data.
+  uint32_t max_losses_per_run = 16;
+  // Tasks that fail on unavailable storage for this long fail the job. A store restarts sooner.
+  Duration storage_outage_timeout = Minutes(15);
+
+  // Planning.
+
+  // Planning waits until no worker has joined for `join_interval`, but at most
+  // `max_planning_delay`.
+  Duration join_interval{300};
+  Duration max_planning_delay = Seconds(3);
+  // With an expected worker count, it waits for them until no new one has joined for this long.
+  Duration expected_worker_timeout = Seconds(10);
+  // Too little memory or scratch fails a job once the set of workers has been constant for this
+  // long. Service managers restart a worker sooner.
+  Duration shortage_timeout = Seconds(30);
+  // Each change of run locations goes to every worker, so changes are collected for long enough to
+  // stay below this rate.
+  int64_t location_messages_per_second = 8000;
+
+  // Output and cleanup.
+
+  // Between repetitions of an output operation with an unknown outcome.
+  Duration output_retry_delay{500};
+  // More revocations of one range mean that workers and coordinator see different storage.
+  size_t max_revocations_per_range = 3;
+  // How long cleanup waits for aborted reduces, which may still create a file.
+  Duration abort_timeout{500};
+  // S3 may complete a PUT after its sender has died, so cleanup is repeated after this delay, and
+  // by a new epoch for jobs that ended within `delayed_cleanup_window`.
+  Duration delayed_cleanup_delay = Seconds(5);
+  Duration delayed_cleanup_window = Seconds(60);
+  Duration cleanup_retry_delay = Seconds(30);
+  // Expiry scans all jobs, so it does not run at every tick.
+  Duration expiry_check_interval{500};
+  // A lost worker stays listed until an operator has seen the night's failures.
+  Duration lost_worker_retention = std::chrono::hours(24);
+};
+
+}  // namespace rangesort::scheduler

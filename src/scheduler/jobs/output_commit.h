@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "scheduler/jobs/job_context.h"
+
+namespace rangesort::scheduler {
+
+// Takes a job's output from an empty staging directory to a published manifest. Errors go to
+// JobContext::error.
+class OutputCommit {
+ public:
+  enum class State {
+    // The staging directory is being created. An earlier coordinator may turn out to have
+    // published the output, so no task starts.
+    kPreparing,
+    kStaging,     // Some range has no accepted file.
+    kChecking,    // The accepted files are being compared with storage.
+    kDeciding,    // The commit record is not durable yet.
+    kPublishing,  // The output may become visible at any time.
+    kPublished,
+  };
+
+  explicit OutputCommit(JobContext& job);
+
+  State get_state() const { return state_; }
+  // Makes every transition that is possible now. Returns the ranges whose files it revoked.
+  std::vector<uint32_t> advance();
+  // A reduce fails if its staging directory was deleted.
+  void handle_reduce_failure();
+
+ private:
+  // Returns true if the operation succeeded and the job has more to do.
+  bool handle_result(const OutputResult& result);
+  void decide_commit(const OutputResult& check);
+  void withdraw_commit();
+  void revoke_ranges(const std::vector<uint32_t>& range_indexes);
+
+  JobContext& job_;
+  State state_ = State::kPreparing;
+  uint64_t barrier_sequence_;  // The next operation waits for this record.
+  // False if the job already had a commit record, on which an earlier leader may still act.
+  bool is_only_publisher_ = false;
+  std::map<uint32_t, size_t> revocation_counts_;  // By range.
+};
+
+}  // namespace rangesort::scheduler

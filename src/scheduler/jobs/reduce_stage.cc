@@ -1,0 +1,61 @@
+#include "scheduler/jobs/reduce_stage.h"
+
+#include "partition/key_sample.h"
+
+namespace rangesort::scheduler {
+
+ReduceStage::ReduceStage(JobContext& job)
+    : job_(job), tasks_(job.context, job.cluster, job.job.ranges_size(), create_policy()) {
+  job.details.clear_range_size_bytes();
+  for (int index = 0; index < job.job.ranges_size(); ++index) {
+    if (!job.job.accepted_files().contains(index)) tasks_.set_need(index, Need::kRequired);
+    uint64_t record_count = 0;
+    for (const proto::Window& window : job.job.ranges(index).windows()) {
+      record_count += window.record_count();
+    }
+    job.details.add_range_size_bytes(record_count * job.layout.get_record_size());
+    job.budget.add_task(get_range_bytes(index));
+  }
+}
+
+uint64_t ReduceStage::get_range_bytes(uint32_t range_index) const {
+  return job_.details.range_size_bytes(static_cast<int>(range_index));
+}
+
+TaskSet::Policy ReduceStage::create_policy() {
+  const proto::JobRecord& job = job_.job;
+  return {.job_id = job.job_id(),
+          .kind = proto::REDUCE_TASK,
+          .memory = {job.plan().slot_bytes(), job.plan().output_buffer_bytes()},
+          .fill_task =
+              [&job](proto::Task& task) {
+                const uint32_t index = task.attempt().index();
+                task.mutable_attempt()->set_task_hash(partition::compute_range_hash(job, index));
+                *task.mutable_reduce()->mutable_range() = job.ranges(static_cast<int>(index));
+                task.mutable_reduce()->set_output_url(fmt::format(
+                    "{}/part-{:05}-{}.dat", job.staging_url(), index, task.attempt().attempt_id()));
+              },
+          .rate_worker =
+              [this](const Worker& worker, uint32_t) {
+                return job_.cluster.health.get_health(worker.index).is_isolated
+                           ? Rating::kLastResort
+                           : Rating::kPreferred;
+              },
+          .handle_start =
+              [this](Attempt& attempt, bool is_backup) {
+                const uint32_t index = attempt.identity.index();
+                job_.statistics.record_start(attempt, revoked_ranges_.contains(index), is_backup);
+                if (!started_ranges_.insert(index).second) {
+                  attempt.repeated_bytes = get_range_bytes(index);
+                }
+              },
+          .try_charge_budget =
+              [this](uint32_t index) { return job_.budget.try_charge(get_range_bytes(index)); }};
+}
+
+void ReduceStage::rerun_range(uint32_t range_index) {
+  revoked_ranges_.insert(range_index);
+  tasks_.set_need(range_index, Need::kRequired);
+}
+
+}  // namespace rangesort::scheduler

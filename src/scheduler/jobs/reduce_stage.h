@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+
+#include "scheduler/jobs/job_context.h"
+#include "scheduler/tasks/task_set.h"
+
+namespace rangesort::scheduler {
+
+// Runs a reduce for each range without an accepted file. Requires: the job's ranges are durable.
+class ReduceStage {
+ public:
+  explicit ReduceStage(JobContext& job);
+
+  TaskSet& get_tasks() { return tasks_; }
+  // Call when the range's accepted file has been revoked.
+  void rerun_range(uint32_t range_index);
+
+ private:
+  TaskSet::Policy create_policy();
+  uint64_t get_range_bytes(uint32_t range_index) const;
+
+  JobContext& job_;
+  TaskSet tasks_;
+  std::set<uint32_t> started_ranges_;
+  std::set<uint32_t> revoked_ranges_;
+};
+
+}  // namespace rangesort::scheduler

@@ -1,0 +1,80 @@
+#include "scheduler/tasks/slot_allocator.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace rangesort::scheduler {
+namespace {
+
+// With fewer workers, the requests to additional holders cost less than idle workers do.
+constexpr size_t kMinLargeClusterSize = 64;
+
+uint64_t get_reserved_bytes(const Worker& worker, const TaskMemory& memory) {
+  return memory.memory_bytes == 0 ? worker.hello.arena_bytes() / worker.hello.max_task_count()
+                                  : memory.memory_bytes + memory.output_buffer_bytes;
+}
+
+}  // namespace
+
+bool SlotAllocator::fits_arena(const Worker& worker) const { return has_free_slot(worker, {}); }
+
+SlotAllocator::Usage SlotAllocator::compute_usage(const Worker& worker) const {
+  Usage usage;
+  for (const Attempt* attempt : cluster_.attempts.get_attempts_on(worker.index)) {
+    const proto::TaskKind kind = attempt->identity.kind();
+    if (kind == proto::QUERY_TASK) continue;
+    ++usage.task_count;
+    usage.reduce_count += kind == proto::REDUCE_TASK ? 1 : 0;
+    usage.reserved_bytes += kind == proto::REDUCE_TASK && kind_ == proto::MAP_TASK
+                                ? attempt->memory.output_buffer_bytes
+                                : get_reserved_bytes(worker, attempt->memory);
+  }
+  return usage;
+}
+
+bool SlotAllocator::has_free_slot(const Worker& worker, const Usage& usage) const {
+  const uint32_t yielding_count = kind_ == proto::MAP_TASK ? usage.reduce_count : 0;
+  return usage.task_count - yielding_count < worker.hello.max_task_count() &&
+         usage.reserved_bytes + get_reserved_bytes(worker, memory_) <= worker.hello.arena_bytes();
+}
+
+bool SlotAllocator::has_free_slot(const Worker& worker) const {
+  return has_free_slot(worker, compute_usage(worker));
+}
+
+std::vector<const Worker*> SlotAllocator::list_candidates() const {
+  std::vector<std::tuple<uint32_t, uint32_t, uint32_t, WorkerIndex>> entries;
+  for (const Worker& worker : cluster_.workers.get_workers()) {
+    if (!cluster_.is_responsive(worker.index) || worker.draining) continue;
+    const Usage usage = compute_usage(worker);
+    if (!has_free_slot(worker, usage)) continue;
+    entries.emplace_back(usage.task_count - usage.reduce_count, usage.reduce_count,
+                         worker.index_on_host, worker.index);
+  }
+  std::ranges::sort(entries);
+  std::vector<const Worker*> candidates;
+  candidates.reserve(entries.size());
+  for (const auto& entry : entries) {
+    candidates.push_back(&cluster_.workers.get_worker(std::get<3>(entry)));
+  }
+  return candidates;
+}
+
+std::vector<bool> find_oversubscribed_workers(const Cluster& cluster,
+                                              const std::function<bool(const Worker&)>& is_usable) {
+  std::vector<bool> is_oversubscribed(cluster.workers.get_workers().size());
+  if (cluster.workers.get_connected_count() < kMinLargeClusterSize) return is_oversubscribed;
+  std::vector<uint32_t> thread_counts(cluster.workers.get_host_count());
+  for (const Worker& worker : cluster.workers.get_workers()) {
+    uint32_t& thread_count = thread_counts[worker.host_index];
+    if (thread_count > 0 && thread_count >= worker.hello.host_cpu_count()) {
+      is_oversubscribed[worker.index] = true;
+    } else if (cluster.health.get_health(worker.index).state == HealthState::kHealthy &&
+               !worker.draining && is_usable(worker)) {
+      thread_count += worker.hello.thread_count();
+    }
+  }
+  return is_oversubscribed;
+}
+
+}  // namespace rangesort::scheduler

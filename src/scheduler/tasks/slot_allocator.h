@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "scheduler/cluster/cluster.h"
+
+namespace rangesort::scheduler {
+
+// Decides which workers have the memory and the threads for one more task of a kind; see
+// proto::Task for the rule.
+class SlotAllocator {
+ public:
+  SlotAllocator(const Cluster& cluster, proto::TaskKind kind, TaskMemory memory)
+      : cluster_(cluster), kind_(kind), memory_(memory) {}
+
+  // Whether the task fits the worker when it is idle.
+  bool fits_arena(const Worker& worker) const;
+  bool has_free_slot(const Worker& worker) const;
+  // Returns the responsive workers with a free slot: least loaded first, and then one worker of
+  // each host before a second.
+  std::vector<const Worker*> list_candidates() const;
+
+ private:
+  struct Usage {
+    uint32_t task_count = 0;
+    uint32_t reduce_count = 0;
+    uint64_t reserved_bytes = 0;
+  };
+
+  Usage compute_usage(const Worker& worker) const;
+  bool has_free_slot(const Worker& worker, const Usage& usage) const;
+
+  const Cluster& cluster_;
+  proto::TaskKind kind_;
+  TaskMemory memory_;
+};
+
+// Returns, for each worker of a large cluster, whether usable workers with lower indexes already
+// occupy all CPUs of its host. See journal/holder-count.md.
+std::vector<bool> find_oversubscribed_workers(const Cluster& cluster,
+                                              const std::function<bool(const Worker&)>& is_usable);
+
+}  // namespace rangesort::scheduler

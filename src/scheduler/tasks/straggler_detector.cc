@@ -1,0 +1,85 @@
+#include "scheduler/tasks/straggler_detector.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace rangesort::scheduler {
+
+void StragglerDetector::record_success(const Attempt& attempt) {
+  // Its duration would include a wait that the next attempts need not have.
+  if (attempt.start_time < clock_start_time_ && median_duration_) return;
+  recent_durations_.push_back(context_.get_now() - attempt.start_time);
+  if (recent_durations_.size() > context_.get_policy().duration_history_size) {
+    recent_durations_.pop_front();
+  }
+  std::vector<Duration> durations(recent_durations_.begin(), recent_durations_.end());
+  const auto middle = durations.begin() + std::ssize(durations) / 2;
+  std::ranges::nth_element(durations, middle);
+  median_duration_ = *middle;
+}
+
+Duration StragglerDetector::get_time_since(Instant time) const {
+  return context_.get_now() - std::max(time, clock_start_time_);
+}
+
+bool StragglerDetector::is_late(const Attempt& attempt) const {
+  const FailurePolicy& policy = context_.get_policy();
+  const Duration age = get_time_since(attempt.start_time);
+  return median_duration_ && age > policy.min_overdue_age &&
+         age > *median_duration_ * policy.overdue_duration_factor;
+}
+
+// Progress made before a worker slowed down says nothing about the remaining time, so this uses the
+// recent speed: remaining time = window * remaining fraction / fraction done in the window.
+bool StragglerDetector::is_outrun_by_backup(const Attempt& attempt) const {
+  const double recent_fraction = attempt.progress.fraction - attempt.older_progress.fraction;
+  const Duration window = context_.get_now() - attempt.older_progress.time;
+  return window * (1 - attempt.progress.fraction) >=
+         median_duration_.value_or(Duration()) * recent_fraction;
+}
+
+bool StragglerDetector::has_stalled(const Attempt& attempt) const {
+  const FailurePolicy& policy = context_.get_policy();
+  const auto stalls = stall_counts_.find(attempt.identity.index());
+  const auto timeout =
+      std::clamp(median_duration_.value_or(Duration()) * policy.stall_duration_factor,
+                 policy.stall_timeout, policy.widespread_fault_timeout) *
+      std::exp2(stalls == stall_counts_.end() ? 0 : stalls->second);
+  const Duration idle_time = get_time_since(attempt.progress.time);
+  return idle_time > timeout && (context_.get_now() - last_widespread_stall_time_ > timeout ||
+                                 idle_time > policy.widespread_fault_timeout);
+}
+
+bool StragglerDetector::is_majority(const std::set<WorkerIndex>& worker_indexes) const {
+  if (worker_indexes.empty()) return false;
+  return 2 * std::ssize(worker_indexes) > std::ranges::count_if(worker_indexes_, [&](auto index) {
+           return cluster_.is_responsive(index);
+         });
+}
+
+StragglerDetector::Verdicts StragglerDetector::inspect_attempts(
+    const AttemptTable::Group& attempts) {
+  Verdicts verdicts;
+  std::set<WorkerIndex> late_workers;
+  std::set<WorkerIndex> idle_workers;
+  for (const auto& [task_index, task_attempts] : attempts) {
+    for (Attempt* attempt : task_attempts) {
+      if (attempt->is_stalled || !cluster_.is_responsive(attempt->worker_index)) continue;
+      if (2 * get_time_since(attempt->progress.time) > context_.get_policy().stall_timeout) {
+        idle_workers.insert(attempt->worker_index);
+        if (has_stalled(*attempt)) verdicts.stalled.push_back(attempt);
+      }
+      if (!is_late(*attempt)) continue;
+      late_workers.insert(attempt->worker_index);
+      if (is_outrun_by_backup(*attempt)) verdicts.overdue.push_back(attempt);
+    }
+  }
+  // The median then predates a general slowdown, which a backup would share.
+  if (is_majority(late_workers)) verdicts.overdue.clear();
+  if (is_majority(idle_workers)) last_widespread_stall_time_ = context_.get_now();
+  std::erase_if(verdicts.stalled, [&](const Attempt* attempt) { return !has_stalled(*attempt); });
+  for (const Attempt* attempt : verdicts.stalled) ++stall_counts_[attempt->identity.index()];
+  return verdicts;
+}
+
+}  // namespace rangesort::scheduler
