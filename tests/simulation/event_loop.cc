@@ -1,46 +1,44 @@
 #include "event_loop.h"
 
-#include <ucontext.h>
-
-#include <array>
+#include <ranges>
 #include <utility>
 
+#include "fiber.h"
+
 namespace rangesort::simulation {
-
-struct EventLoop::Fiber {
-  ProcessPointer process;
-  uint64_t id = 0;
-  Action body;
-  bool has_returned = false;
-  ucontext_t context;
-  ucontext_t caller;
-  std::array<std::byte, 100'000> stack;
-};
-
-EventLoop::Fiber* EventLoop::current_fiber = nullptr;
 
 EventLoop::EventLoop(uint64_t seed) : random_(seed) {}
 
 EventLoop::~EventLoop() = default;
 
 void EventLoop::schedule_action(int64_t delay_ms, Action action) {
-  actions_.emplace(now_ms_ + delay_ms, std::move(action));
+  schedule_action(nullptr, delay_ms, std::move(action));
 }
 
 void EventLoop::schedule_action(const ProcessPointer& process, int64_t delay_ms, Action action) {
-  schedule_action(delay_ms, [process, action = std::move(action)]() mutable {
-    if (!process->is_alive) return;
-    if (!process->is_paused) return action();
-    process->deferred_actions.push_back(std::move(action));
+  events_[now_ms_ + delay_ms].push_back({process, std::move(action)});
+}
+
+void EventLoop::run_event(Event& event) {
+  if (!event.process) return event.action();
+  Process& process = *event.process;
+  if (!process.is_alive) return;
+  if (process.is_paused) return process.deferred_actions.push_back(std::move(event.action));
+  event.action();
+  std::erase_if(process.waiters, [&](const Process::Waiter& waiter) {
+    if (!(*waiter.condition)()) return false;
+    schedule_resumption(waiter.fiber, draw_integer(0, max_wake_delay_ms_));
+    return true;
   });
 }
 
 void EventLoop::pause_process(const ProcessPointer& process, int64_t duration_ms) {
   if (std::exchange(process->is_paused, true)) return;
-  schedule_action(duration_ms, [process] {
+  schedule_action(duration_ms, [this, process] {
     process->is_paused = false;
-    for (const Action& action : std::exchange(process->deferred_actions, {})) {
-      if (process->is_alive) action();
+    for (Action& action : std::exchange(process->deferred_actions, {})) {
+      Event event{process, std::move(action)};
+      run_event(event);
     }
   });
 }
@@ -48,53 +46,77 @@ void EventLoop::pause_process(const ProcessPointer& process, int64_t duration_ms
 void EventLoop::kill_process(const ProcessPointer& process) {
   process->is_alive = false;
   process->deferred_actions.clear();
-  for (auto next = fibers_.begin(); next != fibers_.end();) {
-    const auto entry = next++;
-    if (entry->second->process == process) resume_fiber(entry->first);
+  kill_fibers([&](const Fiber& fiber) { return fiber.get_process() == process; });
+}
+
+void EventLoop::kill_all_fibers() {
+  kill_fibers([](const Fiber&) { return true; });
+}
+
+// The newest goes first, because it may refer to the stack of the fiber that started it.
+void EventLoop::kill_fibers(absl::FunctionRef<bool(const Fiber&)> is_selected) {
+  std::vector<std::shared_ptr<Fiber>> selected_fibers;
+  for (const auto& [id, fiber] : fibers_) {
+    if (is_selected(*fiber)) selected_fibers.push_back(fiber);
+  }
+  for (const std::shared_ptr<Fiber>& fiber : std::views::reverse(selected_fibers)) {
+    fiber->get_process()->waiters.clear();
+    fiber->get_process()->deferred_actions.clear();
+    fiber->unwind_stack();
+    fibers_.erase(fiber->get_id());
   }
 }
 
 void EventLoop::start_fiber(const ProcessPointer& process, Action body) {
-  Fiber& fiber = *(fibers_[++fiber_count_] = std::make_unique_for_overwrite<Fiber>());
-  fiber.process = process;
-  fiber.id = fiber_count_;
-  fiber.body = std::move(body);
-  getcontext(&fiber.context);
-  fiber.context.uc_stack = {.ss_sp = fiber.stack.data(), .ss_size = fiber.stack.size()};
-  fiber.context.uc_link = &fiber.caller;
-  const auto run_body = [] {
-    current_fiber->body();
-    current_fiber->has_returned = true;
+  const uint64_t id = ++fiber_count_;
+  schedule_resumption(fibers_[id] = std::make_shared<Fiber>(process, id, std::move(body)), 0);
+}
+
+void EventLoop::schedule_resumption(const std::shared_ptr<Fiber>& fiber, int64_t delay_ms) {
+  const auto resume = [this, fiber, resume_count = fiber->get_resume_count()] {
+    if (fiber->get_resume_count() != resume_count) return;  // Something else resumed it first.
+    fiber->resume();
+    if (fiber->has_returned()) fibers_.erase(fiber->get_id());
   };
-  makecontext(&fiber.context, run_body, 0);
-  schedule_action(process, 0, [this, fiber_id = fiber_count_] { resume_fiber(fiber_id); });
+  schedule_action(fiber->get_process(), delay_ms, resume);
 }
 
-void EventLoop::resume_fiber(uint64_t fiber_id) {
-  Fiber& fiber = *fibers_.at(fiber_id);
-  current_fiber = &fiber;
-  swapcontext(&fiber.caller, &fiber.context);
-  current_fiber = nullptr;
-  if (fiber.has_returned) fibers_.erase(fiber_id);
+const ProcessPointer& EventLoop::get_current_process() const {
+  return Fiber::get_current()->get_process();
 }
 
-bool EventLoop::sleep_for(int64_t duration_ms) {
-  Fiber& fiber = *current_fiber;
-  if (!fiber.process->is_alive) return false;
-  schedule_action(fiber.process, duration_ms, [this, id = fiber.id] { resume_fiber(id); });
-  swapcontext(&fiber.context, &fiber.caller);
-  return fiber.process->is_alive;
+void EventLoop::sleep_for(int64_t duration_ms) {
+  Fiber& fiber = *Fiber::get_current();
+  schedule_resumption(fiber.shared_from_this(), duration_ms);
+  fiber.suspend();
 }
 
-bool EventLoop::run_until(int64_t deadline_ms, const std::function<bool()>& is_finished) {
+bool EventLoop::wait_until(absl::FunctionRef<bool()> condition, int64_t deadline_ms) {
+  Fiber& fiber = *Fiber::get_current();
+  Process& process = *fiber.get_process();
+  while (!condition()) {
+    if (now_ms_ >= deadline_ms || !process.is_alive) return false;
+    process.waiters.push_back({fiber.shared_from_this(), &condition});
+    sleep_for(deadline_ms - now_ms_);
+    std::erase_if(process.waiters,
+                  [&](const Process::Waiter& waiter) { return waiter.fiber.get() == &fiber; });
+  }
+  return true;
+}
+
+bool EventLoop::run_until(int64_t deadline_ms, absl::FunctionRef<bool()> is_finished) {
   while (!is_finished()) {
-    if (actions_.empty() || actions_.begin()->first > deadline_ms) {
+    if (!events_.empty() && next_event_index_ == events_.begin()->second.size()) {
+      events_.erase(events_.begin());
+      next_event_index_ = 0;
+    }
+    if (events_.empty() || events_.begin()->first > deadline_ms) {
       now_ms_ = std::max(now_ms_, deadline_ms);
       return false;
     }
-    auto next = actions_.extract(actions_.begin());
-    now_ms_ = next.key();
-    next.mapped()();
+    now_ms_ = events_.begin()->first;
+    Event event = std::move(events_.begin()->second[next_event_index_++]);
+    run_event(event);
   }
   return true;
 }

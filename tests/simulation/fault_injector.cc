@@ -1,48 +1,71 @@
 #include "fault_injector.h"
 
-#include <array>
+#include "model_client.h"
 
 namespace rangesort::simulation {
+namespace {
 
-FaultInjector::FaultInjector(World& world, const std::deque<ModelClient>& clients)
+constexpr int64_t kPowerLossDetectionMs = 4000;
+
+bool is_state_file(const storage::MemoryStorage::Files::value_type& file) {
+  return file.first.starts_with(kStateUrl);
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(World& world)
     : world_(world),
       loop_(world.loop),
-      clients_(clients),
+      mode_(loop_.draw_percent(75) ? Group::kAny
+                                   : loop_.draw_choice({Group::kCrash, Group::kOverload})),
       max_gap_ms_(int64_t{500} << loop_.draw_integer(0, 4)) {
-  const std::array<Fault, 13> faults = {{
-      {"crash_worker", true, &FaultInjector::crash_worker},
-      {"crash_coordinator", true, &FaultInjector::crash_coordinator},
-      {"cut_worker_power", false, &FaultInjector::cut_worker_power},
-      {"pause_worker", false, &FaultInjector::pause_worker},
-      {"pause_coordinator", false, &FaultInjector::pause_coordinator},
-      {"slow_worker", false, &FaultInjector::slow_worker},
-      {"drain_worker", false, &FaultInjector::drain_worker},
-      {"reset_session", false, &FaultInjector::reset_session},
-      {"cut_link", false, &FaultInjector::cut_link},
-      {"isolate_node", false, &FaultInjector::isolate_node},
-      {"delete_run", false, &FaultInjector::delete_run},
-      {"delete_staged_file", false, &FaultInjector::delete_staged_file},
-      {"cancel_job", false, &FaultInjector::cancel_job},
-  }};
-  world.has_only_crashes = loop_.draw_percent(15);
+  const std::initializer_list<Fault> faults = {
+      {"crash_workers", Group::kCrash, &FaultInjector::crash_workers},
+      {"crash_coordinator", Group::kCrash, &FaultInjector::crash_coordinator},
+      {"stall_disks", Group::kOverload, &FaultInjector::stall_disks},
+      {"slow_disks", Group::kOverload, &FaultInjector::slow_disks},
+      {"slow_links", Group::kOverload, &FaultInjector::slow_links},
+      {"slow_store", Group::kOverload, &FaultInjector::slow_store},
+      {"saturate_processors", Group::kOverload, &FaultInjector::saturate_processors},
+      {"cut_power", Group::kAny, &FaultInjector::cut_power},
+      {"pause_workers", Group::kAny, &FaultInjector::pause_workers},
+      {"pause_coordinator", Group::kAny, &FaultInjector::pause_coordinator},
+      {"slow_workers", Group::kAny, &FaultInjector::slow_workers},
+      {"slow_host_link", Group::kAny, &FaultInjector::slow_host_link},
+      {"stall_worker_disks", Group::kAny, &FaultInjector::stall_worker_disks},
+      {"fill_scratch", Group::kAny, &FaultInjector::fill_scratch},
+      {"fill_state_volume", Group::kAny, &FaultInjector::fill_state_volume},
+      {"drain_worker", Group::kAny, &FaultInjector::drain_worker},
+      {"reset_session", Group::kAny, &FaultInjector::reset_session},
+      {"cut_link", Group::kAny, &FaultInjector::cut_one_link},
+      {"partition_network", Group::kAny, &FaultInjector::partition_network},
+      {"block_fetches", Group::kAny, &FaultInjector::block_fetches},
+      {"delete_run", Group::kAny, &FaultInjector::delete_run},
+      {"delete_staged_file", Group::kAny, &FaultInjector::delete_staged_file},
+      {"cancel_job", Group::kAny, &FaultInjector::cancel_job},
+  };
+  const int64_t percent = mode_ == Group::kCrash ? 75 : mode_ == Group::kOverload ? 40 : 25;
   for (const Fault& fault : faults) {
-    if (world.has_only_crashes ? fault.is_crash && loop_.draw_percent(75)
-                               : loop_.draw_percent(35)) {
-      faults_.push_back(fault);
+    if (mode_ != Group::kAny && fault.group != mode_) continue;
+    // An overload lengthens the run most, so it is rarer in a mix.
+    const bool is_rare = mode_ == Group::kAny && fault.group == Group::kOverload;
+    if (loop_.draw_percent(is_rare ? 8 : percent)) faults_.push_back(fault);
+  }
+  world.has_only_crashes = mode_ == Group::kCrash;
+  world.discards_sample = loop_.draw_percent(20);
+  if (mode_ == Group::kAny) {
+    const auto draw_rate = [&](int64_t max_percent) {
+      return loop_.draw_percent(25) ? loop_.draw_integer(1, max_percent) : 0;
+    };
+    world.network.set_late_percent(draw_rate(10));
+    world.fault_rates = {draw_rate(10), draw_rate(30),  draw_rate(30),
+                         draw_rate(10), draw_rate(100), draw_rate(50)};
+    // A rolled-back log has lost the checksums that reveal a changed input.
+    if (world.fault_rates.input_change_percent == 0 && loop_.draw_percent(15)) {
+      faults_.push_back({"roll_back_state", Group::kAny, &FaultInjector::roll_back_state});
     }
   }
   schedule_next_fault();
-  if (world.has_only_crashes) return;
-
-  const auto draw_rate = [&](int64_t max_percent) {
-    return loop_.draw_percent(25) ? loop_.draw_integer(1, max_percent) : 0;
-  };
-  world.network.set_late_percent(draw_rate(10));
-  world.fault_rates = {draw_rate(10), draw_rate(30), draw_rate(30), draw_rate(10)};
-  // A rolled-back log has lost the checksums that reveal a changed input.
-  if (world.fault_rates.input_change_percent == 0 && loop_.draw_percent(25)) {
-    faults_.push_back({"roll_back_state", false, &FaultInjector::roll_back_state});
-  }
 }
 
 void FaultInjector::schedule_next_fault() {
@@ -64,76 +87,125 @@ void FaultInjector::inject_fault() {
   const Fault& fault = faults_[loop_.draw_integer(0, std::ssize(faults_) - 1)];
   world_.record_event(fault.name);
   (this->*fault.inject)();
-  if (loop_.draw_percent(30)) {
-    for (const auto& worker : world_.workers)
-      disk_backups_[worker->get_node()] = worker->get_disk();
-    state_backup_ = world_.storage.get_files();
-    std::erase_if(state_backup_,
-                  [](const auto& file) { return !file.first.starts_with(kStateUrl); });
-  }
+  if (loop_.draw_percent(30)) back_up_disks();
+}
+
+void FaultInjector::back_up_disks() {
+  for (const auto& worker : world_.workers) disk_backups_[worker->get_node()] = worker->get_disk();
+  state_backup_ = world_.storage.get_files();
+  std::erase_if(state_backup_, std::not_fn(is_state_file));
 }
 
 void FaultInjector::stop_faults() {
   faults_.clear();
   world_.fault_rates = {};
   world_.network.set_late_percent(0);
-  // Worker 0 has the most memory. The others may stay dead or slow.
+  world_.store.set_slowdown(1);
+  slow_all_links(world_, 1);
+  // Worker 0 has the most memory. In a mix, the others may stay dead or slow.
   ModelWorker& worker = *world_.workers.front();
-  worker.set_slowdown(1);
+  worker.get_hardware().processor.set_slowdown(1);
+  worker.get_hardware().disk.set_slowdown(1);
   worker.start_process();
+  if (!world_.event_counts.contains("slow_workers")) {
+    slow_all_disks(world_, 1);
+    saturate_all_processors(world_, 1);
+  }
+  for (const auto& other : world_.workers) other->get_hardware().max_scheduling_delay_ms = 0;
 }
 
 int64_t FaultInjector::draw_duration_ms() {
-  return loop_.draw_integer(0, std::array{100, 3000, 8000, 30'000}[loop_.draw_integer(0, 3)]);
+  const int64_t duration_ms = loop_.draw_integer(0, loop_.draw_choice({100, 3000, 8000, 45'000}));
+  if (world_.is_traced) fmt::print("{:9}duration_ms={}\n", "", duration_ms);
+  return duration_ms;
+}
+
+double FaultInjector::draw_slowdown() {
+  const double factor = loop_.draw_choice({1, 4, 20});
+  if (world_.is_traced) fmt::print("{:9}factor={}\n", "", factor);
+  return factor;
 }
 
 ModelWorker& FaultInjector::draw_worker() {
-  return *world_.workers[loop_.draw_integer(0, std::ssize(world_.workers) - 1)];
+  const Node node = loop_.draw_integer(0, std::ssize(world_.workers) - 1);
+  if (world_.is_traced) fmt::print("{:9}node={}\n", "", node);
+  return *world_.workers[node];
+}
+
+std::vector<ModelWorker*> FaultInjector::draw_workers() {
+  ModelWorker& worker = draw_worker();
+  if (!loop_.draw_percent(30)) return {&worker};
+  world_.record_event("host_wide_fault");
+  return worker.get_hardware().host.workers;
 }
 
 ModelCoordinator& FaultInjector::draw_coordinator() {
-  return *world_.coordinators[loop_.draw_integer(0, std::ssize(world_.coordinators) - 1)];
+  ModelCoordinator& coordinator =
+      *world_.coordinators[loop_.draw_integer(0, std::ssize(world_.coordinators) - 1)];
+  if (world_.is_traced) fmt::print("{:9}node={}\n", "", coordinator.get_node());
+  return coordinator;
 }
 
 Node FaultInjector::draw_node() {
-  if (loop_.draw_percent(10)) return kStorageNode;
+  if (loop_.draw_percent(15)) return kStorageNode;
   return loop_.draw_percent(30) ? draw_coordinator().get_node() : draw_worker().get_node();
 }
 
-void FaultInjector::restart_later(ModelWorker& worker) {
+void FaultInjector::restart_later(ModelWorker& worker, int64_t delay_ms) {
   if (loop_.draw_percent(30)) worker.get_disk() = {};
   if (loop_.draw_percent(20)) worker.get_disk() = disk_backups_[worker.get_node()];
   if (loop_.draw_percent(85))
-    loop_.schedule_action(draw_duration_ms(), [&worker] { worker.start_process(); });
+    loop_.schedule_action(delay_ms, [&worker] { worker.start_process(); });
 }
 
-void FaultInjector::crash_worker() {
-  ModelWorker& worker = draw_worker();
-  worker.kill_process(/*is_silent=*/false);
-  restart_later(worker);
-}
-
-void FaultInjector::cut_worker_power() {
-  ModelWorker& worker = draw_worker();
-  worker.kill_process(/*is_silent=*/true);
-  for (auto& [plan_hash, runs] : worker.get_disk().runs) {
-    std::erase_if(runs, [&](const auto&) { return loop_.draw_percent(30); });
+void FaultInjector::crash_workers() {
+  const int64_t delay_ms = draw_duration_ms();
+  for (ModelWorker* worker : draw_workers()) {
+    worker->kill_process(/*is_silent=*/false);
+    restart_later(*worker, delay_ms);
   }
-  restart_later(worker);
+}
+
+void FaultInjector::cut_power() {
+  const int64_t delay_ms = draw_duration_ms();
+  for (ModelWorker* worker : draw_workers()) {
+    worker->kill_process(/*is_silent=*/true);
+    for (auto& [plan_hash, runs] : worker->get_disk().runs) {
+      std::erase_if(runs, [&](const auto&) { return loop_.draw_percent(30); });
+    }
+    restart_later(*worker, delay_ms);
+  }
 }
 
 void FaultInjector::crash_coordinator() {
   ModelCoordinator& coordinator = draw_coordinator();
   if (!coordinator.get_process()->is_alive) return;
-  coordinator.kill_process();
-  loop_.schedule_action(draw_duration_ms(), [&coordinator, standby = loop_.draw_percent(30)] {
-    coordinator.start_process(standby);
+  const bool is_silent = loop_.draw_percent(50);
+  coordinator.kill_process(is_silent);
+  if (is_silent) coordinator_power_loss_ms_ = loop_.get_time();
+  loop_.schedule_action(draw_duration_ms(), [this, &coordinator] {
+    // A leader that is forced to start before the workers notice a power loss may rerun their maps.
+    const bool is_early = loop_.get_time() - coordinator_power_loss_ms_ < kPowerLossDetectionMs;
+    coordinator.start_process(/*standby=*/(world_.has_only_crashes && is_early) ||
+                              loop_.draw_percent(30));
   });
 }
 
-void FaultInjector::pause_worker() {
-  const ProcessPointer process = draw_worker().get_process();
-  loop_.pause_process(process, draw_duration_ms());
+void FaultInjector::stall_disks() { stall_all_disks(world_, draw_duration_ms()); }
+
+void FaultInjector::slow_disks() { slow_all_disks(world_, draw_slowdown()); }
+
+void FaultInjector::slow_links() { slow_all_links(world_, draw_slowdown()); }
+
+void FaultInjector::slow_store() { world_.store.set_slowdown(draw_slowdown()); }
+
+void FaultInjector::saturate_processors() { saturate_all_processors(world_, draw_slowdown()); }
+
+void FaultInjector::pause_workers() {
+  const int64_t duration_ms = draw_duration_ms();
+  for (const ModelWorker* worker : draw_workers()) {
+    loop_.pause_process(worker->get_process(), duration_ms);
+  }
 }
 
 void FaultInjector::pause_coordinator() {
@@ -141,69 +213,114 @@ void FaultInjector::pause_coordinator() {
   loop_.pause_process(process, draw_duration_ms());
 }
 
-void FaultInjector::slow_worker() { draw_worker().set_slowdown(loop_.draw_percent(50) ? 20 : 1); }
+void FaultInjector::slow_workers() {
+  const double disk_factor = draw_slowdown();
+  const double processor_factor = draw_slowdown();
+  for (ModelWorker* worker : draw_workers()) {
+    worker->get_hardware().disk.set_slowdown(disk_factor);
+    worker->get_hardware().processor.set_slowdown(processor_factor);
+  }
+}
+
+void FaultInjector::slow_host_link() {
+  Host& host = draw_worker().get_hardware().host;
+  ModelResource& link = loop_.draw_percent(50) ? host.inbound_link : host.outbound_link;
+  link.set_slowdown(draw_slowdown());
+}
+
+void FaultInjector::stall_worker_disks() {
+  const int64_t duration_ms = draw_duration_ms();
+  for (ModelWorker* worker : draw_workers()) worker->get_hardware().disk.stall_for(duration_ms);
+}
+
+void FaultInjector::fill_scratch() {
+  const int64_t end_ms = loop_.get_time() + draw_duration_ms();
+  for (ModelWorker* worker : draw_workers()) worker->get_hardware().scratch_full_until_ms = end_ms;
+}
+
+void FaultInjector::fill_state_volume() {
+  world_.coordinator_storage.fill_state_volume(draw_duration_ms());
+}
 
 void FaultInjector::drain_worker() {
   ModelWorker& worker = draw_worker();
   if (worker.get_node() == 0) return;  // I8 requires one worker that takes tasks.
   proto::ClientRequest request;
   request.set_drain_worker_id(worker.get_disk().worker_id);
-  send_request(world_, request, [](const proto::ClientReply&) {});
+  world_.clients.front()->send_request(request);
   loop_.schedule_action(draw_duration_ms(), [&worker] { worker.start_process(); });
 }
 
 void FaultInjector::reset_session() { draw_worker().close_session(); }
 
-void FaultInjector::cut_link() {
+void FaultInjector::cut_one_link() {
   const Node source = draw_node();
   const Node destination = draw_node();
-  world_.network.cut_link(source, destination, draw_duration_ms());
+  cut_link(world_, source, destination, draw_duration_ms());
 }
 
-void FaultInjector::isolate_node() {
-  const Node node = draw_node();
+void FaultInjector::partition_network() {
   const int64_t duration_ms = draw_duration_ms();
+  if (loop_.draw_percent(60)) {
+    const std::vector<ModelWorker*> workers = draw_workers();
+    return isolate_workers(world_, workers, duration_ms, loop_.draw_percent(50));
+  }
+  const Node node = loop_.draw_percent(30) ? kStorageNode : draw_coordinator().get_node();
   const size_t peer_count =
       world_.workers.size() + (loop_.draw_percent(50) ? world_.coordinators.size() : 0);
   for (Node peer = 0; peer < peer_count; ++peer) {
-    world_.network.cut_link(node, peer, duration_ms);
-    world_.network.cut_link(peer, node, duration_ms);
+    cut_link(world_, node, peer, duration_ms);
+    cut_link(world_, peer, node, duration_ms);
   }
+}
+
+void FaultInjector::block_fetches() {
+  ModelWorker& worker = draw_worker();
+  const bool is_outbound = loop_.draw_percent(50);
+  world_.record_event(is_outbound ? "outbound_blocked" : "inbound_blocked");
+  (is_outbound ? block_outbound_fetches : block_inbound_fetches)(world_, worker,
+                                                                 draw_duration_ms());
 }
 
 void FaultInjector::delete_run() {
   for (auto& [plan_hash, runs] : draw_worker().get_disk().runs) {
-    if (!runs.empty())
-      runs.erase(std::next(runs.begin(), loop_.draw_integer(0, std::ssize(runs) - 1)));
+    if (runs.empty()) continue;
+    const auto run = std::next(runs.begin(), loop_.draw_integer(0, std::ssize(runs) - 1));
+    world_.waste.handle_run_lost(plan_hash, run->first);
+    runs.erase(run);
   }
 }
 
 void FaultInjector::delete_staged_file() {
   // No protocol can detect a third party's deletion between the last check and the commit.
-  if (world_.event_counts.contains("commit_started")) return;
+  if (world_.has_commit_started) return;
   for (const auto& [url, file] : world_.storage.get_files()) {
-    if (url.ends_with(".dat") && loop_.draw_percent(20))
+    if (url.ends_with(".dat") && !url.starts_with(kInputUrl) && loop_.draw_percent(20)) {
       world_.storage.delete_file(url).IgnoreError();
+    }
   }
 }
 
 void FaultInjector::cancel_job() {
+  ModelClient& client = *world_.clients[loop_.draw_integer(0, std::ssize(world_.clients) - 1)];
   proto::ClientRequest request;
-  request.set_cancel_job_id(clients_[loop_.draw_integer(0, std::ssize(clients_) - 1)].get_job_id());
-  send_request(world_, request, [](const proto::ClientReply&) {});
+  request.set_cancel_job_id(client.get_job_id());
+  client.send_request(request);
 }
 
 // An operator stops the coordinators, and restores an old copy of the state or an empty one.
 void FaultInjector::roll_back_state() {
-  for (const auto& coordinator : world_.coordinators) coordinator->kill_process();
+  for (const auto& coordinator : world_.coordinators)
+    coordinator->kill_process(/*is_silent=*/false);
   ++world_.state_restore_count;
   storage::MemoryStorage::Files files = world_.storage.get_files();
-  std::erase_if(files, [](const auto& file) { return file.first.starts_with(kStateUrl); });
+  std::erase_if(files, is_state_file);
   if (loop_.draw_percent(70)) files.insert(state_backup_.begin(), state_backup_.end());
   world_.storage.set_files(std::move(files));
   world_.checker.handle_state_rollback();
-  for (const auto& coordinator : world_.coordinators)
+  for (const auto& coordinator : world_.coordinators) {
     coordinator->start_process(loop_.draw_percent(30));
+  }
 }
 
 }  // namespace rangesort::simulation

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <deque>
-
-#include "model_client.h"
-#include "model_worker.h"
+#include "faults.h"
 
 namespace rangesort::simulation {
 
@@ -11,38 +8,56 @@ namespace rangesort::simulation {
 // all of them would rarely let a job reach the states in which one kind matters.
 class FaultInjector {
  public:
-  FaultInjector(World& world, const std::deque<ModelClient>& clients);
+  explicit FaultInjector(World& world);
 
+  // Whether the only faults are loads that affect all workers alike.
+  bool has_only_overloads() const { return mode_ == Group::kOverload; }
   // Injects a few extra faults within the next moments.
   void inject_burst();
   // Injects no more faults, and starts the processes that I8 requires.
   void stop_faults();
 
  private:
+  // A seed injects only crashes, only overloads, or any faults.
+  enum class Group { kCrash, kOverload, kAny };
   struct Fault {
     const char* name;
-    bool is_crash;
+    Group group;
     void (FaultInjector::*inject)();
   };
 
   void inject_fault();
   void schedule_next_fault();
+  void back_up_disks();
   int64_t draw_duration_ms();
+  double draw_slowdown();
   ModelWorker& draw_worker();
+  // Returns one worker, or all of one host.
+  std::vector<ModelWorker*> draw_workers();
   ModelCoordinator& draw_coordinator();
   Node draw_node();
-  void restart_later(ModelWorker& worker);
+  void restart_later(ModelWorker& worker, int64_t delay_ms);
 
-  void crash_worker();
+  void crash_workers();
   void crash_coordinator();
-  void cut_worker_power();
-  void pause_worker();
+  void stall_disks();
+  void slow_disks();
+  void slow_links();
+  void slow_store();
+  void saturate_processors();
+  void cut_power();
+  void pause_workers();
   void pause_coordinator();
-  void slow_worker();
+  void slow_workers();
+  void slow_host_link();
+  void stall_worker_disks();
+  void fill_scratch();
+  void fill_state_volume();
   void drain_worker();
   void reset_session();
-  void cut_link();
-  void isolate_node();
+  void cut_one_link();
+  void partition_network();
+  void block_fetches();
   void delete_run();
   void delete_staged_file();
   void cancel_job();
@@ -50,10 +65,11 @@ class FaultInjector {
 
   World& world_;
   EventLoop& loop_;
-  const std::deque<ModelClient>& clients_;
+  const Group mode_;
+  const int64_t max_gap_ms_;
+  int64_t coordinator_power_loss_ms_ = 0;
   std::vector<Fault> faults_;
-  int64_t max_gap_ms_;
-  std::map<Node, ModelWorker::Disk> disk_backups_;
+  std::map<Node, Disk> disk_backups_;
   storage::MemoryStorage::Files state_backup_;
 };
 

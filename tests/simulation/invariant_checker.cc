@@ -8,6 +8,15 @@
 #include "storage/url.h"
 
 namespace rangesort::simulation {
+namespace {
+
+// Returns the largest record count of a range that docs/skew.md allows.
+uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count) {
+  if (record_count >= 10'000 * range_count) return record_count * 11 / (10 * range_count);
+  return std::min(record_count / range_count + 1000, 2 * record_count / range_count);
+}
+
+}  // namespace
 
 InvariantChecker::InvariantChecker(storage::MemoryStorage& storage, const ModelInput& input)
     : storage_(storage), input_(input), observer_(&storage, kStateUrl) {
@@ -36,7 +45,9 @@ void InvariantChecker::handle_write(const std::string& url) {
   } else if (url.ends_with(".segment")) {
     const proto::LogSegment segment =
         *state_log::decode_log_segment(*storage_.read_file(url, UINT32_MAX), url);
-    segment_epoch_ids_.emplace(segment.number(), segment.epoch_id());
+    if (segment_numbers_.insert(segment.number()).second) {
+      record_counts_[segment.epoch_id()] += segment.records_size();
+    }
   }
 }
 
@@ -52,15 +63,16 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
   };
   read_listed_file(output::kManifestName);
   read_listed_file(manifest.input_list_path);
-  std::vector<uint32_t> output;
+  std::vector<Record> output;
   for (const output::ManifestRange& range : manifest.ranges) {
     const std::string records = read_listed_file(range.path);
     const size_t start = output.size();
-    const size_t count = records.size() / sizeof(uint32_t);
+    const size_t count = records.size() / sizeof(Record);
     output.resize(start + count);
     records.copy(reinterpret_cast<char*>(output.data() + start), records.size());
-    check_condition(count > 0 && count * manifest.ranges.size() <= 2 * input_.get_record_count(),
-                    "a range is empty or above the balance limit:", range.path);
+    check_condition(
+        count > 0 && count <= get_balance_limit(input_.get_record_count(), manifest.ranges.size()),
+        "a range is empty or above the balance limit:", range.path);
   }
   check_condition(output == input_.compute_expected_output(),
                   "I1: the output is not the stable sort of the input:", output_url);
@@ -99,15 +111,15 @@ void InvariantChecker::check_assignment(const proto::Task& task,
       "a task was assigned before its cuts were durable:", attempt.attempt_id());
 }
 
-void InvariantChecker::check_confirmed_append(const state_log::StateLog& log) {
-  check_condition(segment_epoch_ids_[log.get_segment_number()] == log.get_epoch_id(),
-                  "I4: a fenced coordinator's append was confirmed:", log.get_epoch_id());
+void InvariantChecker::check_durable_sequence(const std::string& epoch_id, uint64_t sequence) {
+  check_condition(sequence <= record_counts_[epoch_id],
+                  "I4: a fenced coordinator's append was confirmed:", epoch_id);
 }
 
 void InvariantChecker::check_reported_status(const proto::JobStatus& status) {
   const std::string& job_id = status.job_id();
   check_condition(status.state() != proto::SUCCEEDED || published_job_ids_.contains(job_id),
-                  "P2: success was reported without a manifest:", job_id);
+                  "I4: success was reported without a manifest:", job_id);
   if (has_state_rollback_) return;
   if (status.state() == proto::CANCELLED) {
     cancelled_job_ids_.insert(job_id);
@@ -122,8 +134,8 @@ void InvariantChecker::check_reported_status(const proto::JobStatus& status) {
 
 std::string InvariantChecker::find_unlisted_file() const {
   for (const auto& [url, file] : storage_.get_files()) {
-    if (!url.starts_with(kStateUrl) && !published_versions_.contains(url) &&
-        !exempt_urls_.contains(url)) {
+    if (!url.starts_with(kStateUrl) && !url.starts_with(kInputUrl) &&
+        !published_versions_.contains(url) && !exempt_urls_.contains(url)) {
       return url;
     }
   }
@@ -138,7 +150,7 @@ const proto::JobRecord* InvariantChecker::find_logged_job(const std::string& job
 
 void InvariantChecker::handle_state_rollback() {
   has_state_rollback_ = true;
-  segment_epoch_ids_.clear();
+  segment_numbers_.clear();
 }
 
 }  // namespace rangesort::simulation

@@ -19,6 +19,7 @@ class InvariantChecker {
   // Observes every write to `storage`.
   InvariantChecker(storage::MemoryStorage& storage, const ModelInput& input);
 
+  bool has_violation() const { return !violation_.empty(); }
   // Returns the first violation, or an empty string.
   const std::string& get_violation() const { return violation_; }
   void check_condition(bool condition, std::string_view violation, std::string_view subject = {});
@@ -26,8 +27,8 @@ class InvariantChecker {
   // Checks a record that a scheduler emits when its state is `state`.
   void check_record(const proto::LogRecord& record, const proto::PersistentState& state);
   void check_assignment(const proto::Task& task, const proto::PersistentState& state);
-  // Checks that no other epoch ever wrote the segment that `log` has just confirmed.
-  void check_confirmed_append(const state_log::StateLog& log);
+  // Checks that the log holds `sequence` records of the epoch, in segments that it wrote first.
+  void check_durable_sequence(const std::string& epoch_id, uint64_t sequence);
   void check_reported_status(const proto::JobStatus& status);
   // Returns a file in an output that no manifest lists, or an empty string.
   std::string find_unlisted_file() const;
@@ -52,7 +53,8 @@ class InvariantChecker {
   std::set<std::string> published_job_ids_;
   std::set<std::string> cancelled_job_ids_;
   std::set<std::string> exempt_urls_;
-  std::map<uint64_t, std::string> segment_epoch_ids_;  // Of each segment number's first writer.
+  std::set<uint64_t> segment_numbers_;
+  std::map<std::string, uint64_t> record_counts_;  // By epoch id.
   bool has_state_rollback_ = false;
 };
 

@@ -1,42 +1,70 @@
 #include "model_client.h"
 
 namespace rangesort::simulation {
+namespace {
 
-void send_request(World& world, const proto::ClientRequest& request,
-                  ModelCoordinator::ReplyHandler handle_reply) {
-  ModelCoordinator* leader = nullptr;
-  for (const auto& coordinator : world.coordinators) {
-    if (coordinator->is_leader() && (leader == nullptr || world.loop.draw_percent(50))) {
-      leader = coordinator.get();
-    }
-  }
-  if (leader != nullptr) leader->handle_request(request, std::move(handle_reply));
-}
+// Long enough for a submission on the slowest store. Some requests are abandoned sooner.
+constexpr int64_t kMaxRequestTimeoutMs = 60'000;
 
-ModelClient::ModelClient(World& world, const std::string& output_url) : world_(world) {
-  request_.add_input_urls("/input");
+}  // namespace
+
+ModelClient::ModelClient(World& world, const std::string& output_url, uint32_t range_count)
+    : world_(world) {
+  request_.add_input_urls(kInputUrl);
   request_.set_output_url(output_url);
   request_.set_key(kKeySpecification);
   request_.set_record_size(kRecordSize);
   request_.set_stable(true);
-  if (world.loop.draw_percent(50)) request_.set_range_count(world.loop.draw_integer(1, 24));
+  request_.set_allow_empty(true);
+  request_.set_range_count(range_count);
   world.loop.schedule_action(world.loop.draw_integer(100, 1000), [this] { handle_timer(); });
 }
 
 void ModelClient::handle_timer() {
-  if (has_succeeded_) return;
-  world_.loop.schedule_action(world_.loop.draw_integer(100, 1500), [this] { handle_timer(); });
+  EventLoop& loop = world_.loop;
+  std::erase_if(pending_requests_, [&](const PendingRequest& pending) {
+    if (!pending.has_reply && pending.session->is_open && loop.get_time() < pending.deadline_ms) {
+      return false;
+    }
+    pending.session->coordinator->disconnect_peer(*pending.session);
+    return true;
+  });
+  if (has_succeeded()) return;
+  loop.schedule_action(loop.draw_integer(100, 1500), [this] { handle_timer(); });
   proto::ClientRequest request;
-  if (job_id_.empty() || world_.loop.draw_percent(15)) {
+  if (job_id_.empty() || loop.draw_percent(15)) {
     *request.mutable_submit() = request_;
   } else {
     request.mutable_wait()->set_job_id(job_id_);
-    request.mutable_wait()->set_timeout_ms(world_.loop.draw_integer(0, 1500));
+    request.mutable_wait()->set_timeout_ms(loop.draw_integer(0, 1500));
   }
-  send_request(world_, request, [this](const proto::ClientReply& reply) { handle_reply(reply); });
+  send_request(std::move(request));
 }
 
-void ModelClient::handle_reply(const proto::ClientReply& reply) {
+void ModelClient::send_request(proto::ClientRequest request) {
+  EventLoop& loop = world_.loop;
+  ModelCoordinator* chosen = nullptr;
+  for (const auto& coordinator : world_.coordinators) {
+    const bool is_candidate = coordinator->get_process()->is_alive &&
+                              (coordinator->get_epoch() != 0 || loop.draw_percent(10));
+    if (is_candidate && (chosen == nullptr || loop.draw_percent(50))) chosen = coordinator.get();
+  }
+  if (chosen == nullptr) return;
+  request.set_has_other_coordinators(world_.coordinators.size() > 1);
+  PendingRequest& pending = pending_requests_.emplace_back();
+  pending.deadline_ms = loop.get_time() + loop.draw_choice<int64_t>({1000, kMaxRequestTimeoutMs});
+  const bool is_job_request = request.has_submit() || request.has_wait();
+  pending.session = chosen->connect_peer(
+      process_, net::PeerRole::kClient, [this, &pending, is_job_request](const rpc::Frame& frame) {
+        const auto reply = parse_frame<proto::ClientReply>(frame);
+        world_.checker.check_condition(!pending.has_reply, "a request got a second reply");
+        pending.has_reply = !reply.is_interim();
+        if (pending.has_reply && is_job_request) handle_job_reply(reply);
+      });
+  chosen->send_from_peer(*pending.session, request);
+}
+
+void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
   const auto code = static_cast<StatusCode>(reply.error_code());
   world_.checker.check_condition(
       code == StatusCode::kOk || code == StatusCode::kUnavailable || code == StatusCode::kNotFound,
@@ -44,13 +72,17 @@ void ModelClient::handle_reply(const proto::ClientReply& reply) {
   job_id_.clear();
   if (reply.jobs().empty()) return;
   const proto::JobStatus& status = reply.jobs(0);
-  has_succeeded_ = has_succeeded_ || status.state() == proto::SUCCEEDED;
-  if (status.state() == proto::QUEUED || status.state() == proto::RUNNING)
+  if (!has_succeeded()) status_ = status;
+  if (status.state() == proto::QUEUED || status.state() == proto::RUNNING) {
     job_id_ = status.job_id();
-  world_.checker.check_condition(status.state() != proto::FAILED ||
-                                     status.error().message() == "injected task failure" ||
-                                     world_.event_counts.contains("input_changed"),
-                                 "P3: a recoverable fault failed a job:", status.error().message());
+  }
+  const proto::JobError& error = status.error();
+  world_.checker.check_condition(
+      status.state() != proto::FAILED ||
+          error.message().find("injected task failure") != std::string::npos ||
+          world_.event_counts.contains("input_changed") ||
+          (error.code() == "scratch_exhausted" && world_.event_counts.contains("fill_scratch")),
+      "I8: a recoverable fault failed a job:", error.message());
 }
 
 }  // namespace rangesort::simulation

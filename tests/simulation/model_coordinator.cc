@@ -1,219 +1,158 @@
 #include "model_coordinator.h"
 
-#include "coordinator/output_operation.h"
-#include "model_worker.h"
-#include "output/publication.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::simulation {
-namespace {
-
-constexpr int64_t kLeaseIntervalMs = 1000;
-constexpr int64_t kPollIntervalMs = 500;
-constexpr int kTakeoverPollCount = 6;
-
-}  // namespace
 
 void ModelCoordinator::start_process(bool standby) {
   if (process_->is_alive) return;
-  process_ = std::make_shared<Process>();
-  world_.loop.start_fiber(process_, [this, standby] { run_roles(standby); });
-  world_.loop.start_fiber(process_, [this] {
-    while (world_.loop.sleep_for(scheduler::kTickIntervalMs)) {
-      if (leader_) deliver_event(&scheduler::Scheduler::handle_tick);
-    }
+  EventLoop& loop = world_.loop;
+  process_ = std::make_shared<Process>(Process{.node = node_});
+  loop_ = std::make_unique<coordinator::CoordinatorLoop>(
+      state_log::StateLog(&world_.coordinator_storage, kStateUrl,
+                          {.snapshot_interval = static_cast<uint64_t>(loop.draw_integer(2, 40))}),
+      coordinator::LoopOptions{.standby = standby,
+                               .retain_failed_ms = loop.draw_integer(1000, 20'000),
+                               .start_unix_ms = loop.get_time(),
+                               .observer = this});
+  callbacks_ = loop_->make_callbacks();
+  loop.start_fiber(process_, [this] {
+    const Status status = loop_->run_until_stopped(*this);
+    world_.checker.check_condition(false, "a coordinator exited:", get_message(status));
   });
 }
 
-void ModelCoordinator::kill_process() { world_.loop.kill_process(process_); }
-
-void ModelCoordinator::run_roles(bool standby) {
-  state_log::StateLog log(
-      &storage_, kStateUrl,
-      {.snapshot_interval = static_cast<uint64_t>(world_.loop.draw_integer(2, 40))});
-  for (; !standby || watch_leader(log); standby = true) {
-    const Status status = log.take_over(world_.draw_id());
-    world_.checker.check_condition(!absl::IsDataLoss(status),
-                                   "takeover failed:", get_message(status));
-    for (bool is_elected = status.ok(); is_elected;) {
-      lead_epoch(log);
-      const uint64_t minimum_epoch = leader_->minimum_epoch;
-      end_leadership();
-      const std::string epoch_id = world_.draw_id();
-      is_elected = minimum_epoch != 0 &&
-                   retry_write([&] { return log.raise_epoch(epoch_id, minimum_epoch); }).ok();
-      if (is_elected) world_.record_event("epoch_raised");
-    }
-  }
+void ModelCoordinator::kill_process(bool is_silent) {
+  world_.loop.kill_process(process_);
+  epoch_ = 0;
+  while (!is_silent && !sessions_.empty()) close_session(sessions_.begin()->first);
+  sessions_.clear();
+  worker_sessions_.clear();
+  loop_.reset();
 }
 
-// Returns true once the leader's segments have ceased, and false if the process has died.
-bool ModelCoordinator::watch_leader(state_log::StateLog& log) {
-  for (int idle_count = 0; idle_count < kTakeoverPollCount;) {
-    if (!world_.loop.sleep_for(kPollIntervalMs)) return false;
-    const Result<bool> has_advanced = log.read_new_segments();
-    world_.checker.check_condition(!absl::IsDataLoss(has_advanced.status()),
-                                   "a standby failed:", get_message(has_advanced.status()));
-    idle_count = has_advanced.value_or(true) ? 0 : idle_count + 1;
-  }
-  return true;
+std::optional<int64_t> ModelCoordinator::get_silence_ms(Node worker_node) const {
+  const auto session = worker_sessions_.find(worker_node);
+  if (session == worker_sessions_.end()) return std::nullopt;
+  return world_.loop.get_time() - session->second.last_message_ms;
 }
 
-void ModelCoordinator::lead_epoch(state_log::StateLog& log) {
-  EventLoop& loop = world_.loop;
-  world_.record_event("became_leader", fmt::format("node={} epoch={}", node_, log.get_epoch()));
-  leader_ = std::make_shared<Leader>(
-      scheduler::SchedulerOptions{log.get_epoch(), log.get_epoch_id(),
-                                  loop.draw_integer(1000, 20'000),
-                                  /*discard_sample=*/loop.draw_percent(20)},
-      log.get_state(), loop.get_time());
-  while (leader_->minimum_epoch == 0) {
-    world_.checker.check_confirmed_append(log);
-    for (const int64_t lease_ms = loop.get_time() + kLeaseIntervalMs;
-         leader_->queued_records.empty() && loop.get_time() < lease_ms;) {
-      if (!loop.sleep_for(25)) return;
-    }
-    const uint64_t sequence = leader_->last_sequence;
-    std::vector<proto::LogRecord> records = std::exchange(leader_->queued_records, {});
-    if (!retry_write([&] { return log.append_records(std::exchange(records, {})); }).ok()) return;
-    deliver_event([&](scheduler::Scheduler& scheduler) { scheduler.handle_log_durable(sequence); });
-    if (std::optional<state_log::LogCompaction> compaction = log.take_compaction()) {
-      loop.start_fiber(process_,
-                       [task = *std::move(compaction)] { task.compact_log().IgnoreError(); });
-    }
-  }
+std::shared_ptr<Session> ModelCoordinator::connect_peer(
+    const ProcessPointer& peer, net::PeerRole role,
+    std::function<void(const rpc::Frame&)> handle_frame) {
+  const auto session =
+      std::make_shared<Session>(Session{this, ++last_session_id_, role, std::move(handle_frame),
+                                        std::make_shared<Channel>(Channel{peer->node, process_}),
+                                        std::make_shared<Channel>(Channel{node_, peer})});
+  sessions_[session->id] = session;
+  world_.loop.schedule_action(process_, 0,
+                              [this, id = session->id, role] { callbacks_.on_open(id, role, {}); });
+  return session;
 }
 
-Status ModelCoordinator::retry_write(const std::function<Status()>& write) {
-  Status status = write();
-  while (absl::IsUnavailable(status) && world_.loop.sleep_for(50)) status = write();
-  if (state_log::is_fenced(status)) world_.record_event("fenced", fmt::format("node={}", node_));
-  return status;
-}
-
-void ModelCoordinator::end_leadership() {
-  while (!leader_->sessions.empty()) close_session(leader_->sessions.begin()->first);
-  leader_.reset();
-}
-
-void ModelCoordinator::close_session(scheduler::SessionId session_id) {
-  const auto session = leader_->sessions.extract(session_id);
-  if (!session) return;
-  world_.network.send_message(session.mapped().channel,
-                              [worker = session.mapped().worker, session_id] {
-                                worker->handle_session_closed(session_id);
+void ModelCoordinator::send_from_peer(const Session& session,
+                                      const google::protobuf::MessageLite& message) {
+  world_.network.send_message(session.to_coordinator,
+                              [this, id = session.id, payload = message.SerializeAsString()] {
+                                receive_frame(id, payload);
                               });
 }
 
-scheduler::SessionId ModelCoordinator::open_session(ModelWorker& worker) {
-  const scheduler::SessionId session_id = world_.loop.draw_bits();
-  leader_->sessions[session_id] = {
-      &worker, std::make_shared<Channel>(Channel{node_, worker.get_node(), worker.get_process()})};
-  return session_id;
+void ModelCoordinator::disconnect_peer(Session& session) {
+  if (!std::exchange(session.is_open, false)) return;
+  session.to_coordinator->deliveries.clear();
+  world_.network.send_message(session.to_coordinator,
+                              [this, id = session.id] { remove_session(id); });
 }
 
-void ModelCoordinator::handle_message(scheduler::SessionId session_id,
-                                      const proto::WorkerMessage& message) {
-  if (!leader_ || !leader_->sessions.contains(session_id)) return;
-  deliver_event([&](scheduler::Scheduler& scheduler) {
-    scheduler.handle_worker_message(session_id, message);
-  });
-}
-
-void ModelCoordinator::handle_session_closed(scheduler::SessionId session_id) {
-  if (!leader_ || leader_->sessions.erase(session_id) == 0) return;
-  deliver_event(
-      [&](scheduler::Scheduler& scheduler) { scheduler.handle_session_closed(session_id); });
-}
-
-void ModelCoordinator::handle_request(const proto::ClientRequest& request,
-                                      ReplyHandler handle_reply) {
-  const scheduler::RequestId request_id = world_.loop.draw_bits();
-  leader_->reply_handlers[request_id] = std::move(handle_reply);
-  world_.loop.start_fiber(process_, [this, leader = leader_, request_id, request] {
-    if (leader != leader_ || !process_->is_alive) return;
-    if (request.has_submit()) return inspect_submission(request_id, request.submit());
-    deliver_event(
-        [&](scheduler::Scheduler& scheduler) { scheduler.handle_request(request_id, request); });
-  });
-}
-
-void ModelCoordinator::inspect_submission(scheduler::RequestId request_id,
-                                          const proto::JobRequest& request) {
-  const std::shared_ptr<Leader> leader = leader_;
-  const uint64_t publication_count = leader->publication_count;
-  const std::string& output_url = request.output_url();
-  scheduler::Submission submission{
-      .request = request, .job_id = world_.draw_id(), .inputs = world_.input.get_files()};
-  submission.staging_url = storage_.get_staging_url(output_url, submission.job_id);
-  submission.output_status = storage_.check_output_unused(output_url);
-  const auto published_job = output::read_published_job(storage_, output_url);
-  // The client repeats a request that gets no reply.
-  if (leader != leader_ || leader->publication_count != publication_count || !published_job.ok()) {
-    return;
+void ModelCoordinator::receive_frame(SessionId session_id, const std::string& payload) {
+  const auto session = sessions_.find(session_id);
+  if (session == sessions_.end()) return;
+  if (session->second->role == net::PeerRole::kWorker) {
+    const Node node = session->second->to_coordinator->source;
+    WorkerSession& current = worker_sessions_[node];
+    if (current.id != 0 && current.id != session_id) world_.waste.handle_worker_lost(node);
+    current = {session_id, world_.loop.get_time()};
   }
-  if ((submission.published_job = *published_job)) {
-    submission.published_staging_url =
-        storage_.get_staging_url(output_url, submission.published_job->job_id());
+  callbacks_.on_frame(session_id, payload);
+}
+
+void ModelCoordinator::remove_session(SessionId session_id) {
+  const auto session = sessions_.extract(session_id);
+  if (!session) return;
+  const auto worker = worker_sessions_.find(session.mapped()->to_coordinator->source);
+  if (worker != worker_sessions_.end() && worker->second.id == session_id) {
+    if (epoch_ != 0) world_.waste.handle_worker_lost(worker->first);
+    worker_sessions_.erase(worker);
   }
-  deliver_event([&](scheduler::Scheduler& scheduler) {
-    scheduler.handle_submission(request_id, submission);
+  world_.loop.schedule_action(process_, 0,
+                              [this, session_id] { callbacks_.on_close(session_id, {}); });
+}
+
+void ModelCoordinator::send_frame(SessionId session_id, rpc::Frame frame) {
+  const auto entry = sessions_.find(session_id);
+  if (entry == sessions_.end()) return;
+  if (entry->second->role == net::PeerRole::kClient) {
+    const auto reply = parse_frame<proto::ClientReply>(frame);
+    for (const proto::JobStatus& status : reply.jobs()) {
+      world_.checker.check_reported_status(status);
+    }
+  }
+  world_.network.send_message(entry->second->to_peer, [weak_session = std::weak_ptr(entry->second),
+                                                       frame = std::move(frame)] {
+    const std::shared_ptr<Session> session = weak_session.lock();
+    if (session && session->is_open) session->handle_frame(frame);
   });
 }
 
-void ModelCoordinator::deliver_event(const std::function<void(scheduler::Scheduler&)>& event) {
-  leader_->scheduler.set_time(world_.loop.get_time());
-  event(leader_->scheduler);
-  // The server also passes on several events before it takes their effects.
-  if (world_.loop.draw_percent(20)) return;
-  for (scheduler::Effect& effect : leader_->scheduler.take_effects()) {
-    std::visit([this](auto& alternative) { apply_effect(alternative); }, effect);
+void ModelCoordinator::close_session(SessionId session_id) {
+  const auto entry = sessions_.find(session_id);
+  if (entry == sessions_.end()) return;
+  world_.network.send_message(entry->second->to_peer,
+                              [weak_session = std::weak_ptr(entry->second)] {
+                                if (const auto session = weak_session.lock()) {
+                                  session->is_open = false;
+                                }
+                              });
+  remove_session(session_id);
+}
+
+void ModelCoordinator::observe_log_progress(const state_log::LogProgress& progress) {
+  if (std::exchange(epoch_, progress.epoch) != progress.epoch) worker_sessions_.clear();
+  if (progress.election) {
+    epoch_id_ = progress.election->epoch_id;
+    election_ms_ = world_.loop.get_time();
+    state_ = progress.election->state;
+    world_.waste.handle_election();
+  }
+  if (epoch_ != 0) world_.checker.check_durable_sequence(epoch_id_, progress.durable_sequence);
+}
+
+void ModelCoordinator::observe_effects(const scheduler::Scheduler& /*scheduler*/,
+                                       const std::vector<scheduler::Effect>& effects) {
+  for (const scheduler::Effect& effect : effects) {
+    if (const auto* append = std::get_if<scheduler::AppendRecord>(&effect)) {
+      observe_record(append->record);
+    } else if (const auto* operation = std::get_if<scheduler::OutputOperation>(&effect)) {
+      if (operation->kind != scheduler::OutputOperation::Kind::kCheck) continue;
+      world_.record_event("commit_started");
+      world_.has_commit_started = true;
+    } else if (const auto* send = std::get_if<scheduler::SendMessage>(&effect)) {
+      if (!send->message->has_task()) continue;
+      const proto::Task& task = send->message->task();
+      world_.checker.check_assignment(task, state_);
+      const auto session = sessions_.find(send->session_id);
+      if (session == sessions_.end()) continue;
+      world_.waste.handle_assignment(session->second->to_coordinator->source, task, state_);
+    }
   }
 }
 
-void ModelCoordinator::apply_effect(scheduler::SendMessage& effect) {
-  if (effect.message->has_task())
-    world_.checker.check_assignment(effect.message->task(), leader_->state);
-  const auto session = leader_->sessions.find(effect.session_id);
-  if (session == leader_->sessions.end()) return;
-  world_.network.send_message(session->second.channel, [worker = session->second.worker, effect] {
-    worker->handle_message(effect.session_id, *effect.message);
-  });
-}
-
-void ModelCoordinator::apply_effect(scheduler::SendReply& effect) {
-  for (const proto::JobStatus& status : effect.reply.jobs())
-    world_.checker.check_reported_status(status);
-  const auto handler = leader_->reply_handlers.extract(effect.request_id);
-  world_.checker.check_condition(!handler.empty(), "a request got a second reply");
-  if (handler) handler.mapped()(effect.reply);
-}
-
-void ModelCoordinator::apply_effect(scheduler::AppendRecord& effect) {
-  world_.checker.check_record(effect.record, leader_->state);
-  proto::apply_log_record(effect.record, leader_->state);
-  leader_->last_sequence = effect.sequence;
-  leader_->queued_records.push_back(std::move(effect.record));
-}
-
-void ModelCoordinator::apply_effect(scheduler::OutputOperation& effect) {
-  if (effect.kind == scheduler::OutputOperation::Kind::kCheck)
-    world_.record_event("commit_started");
-  world_.loop.start_fiber(process_, [this, leader = leader_, operation = std::move(effect)] {
-    const scheduler::OutputResult result = coordinator::execute_output_operation(
-        storage_, operation, leader->epoch_id, world_.loop.get_time());
-    if (leader != leader_ || !process_->is_alive) return;
-    if (result.manifest == scheduler::OutputResult::Manifest::kPublished)
-      ++leader->publication_count;
-    deliver_event([&](scheduler::Scheduler& scheduler) {
-      scheduler.handle_output_result(operation.job.job_id(), result);
-    });
-  });
-}
-
-void ModelCoordinator::apply_effect(scheduler::WriteLogLine& effect) {
-  const std::string_view line = effect.line;
-  world_.record_event(line.substr(0, line.find(' ')), line.substr(line.find(' ') + 1));
+void ModelCoordinator::observe_record(const proto::LogRecord& record) {
+  world_.checker.check_record(record, state_);
+  world_.waste.handle_record(record);
+  if (record.job().state() == proto::FAILED) world_.has_job_failed = true;
+  proto::apply_log_record(record, state_);
 }
 
 }  // namespace rangesort::simulation

@@ -4,83 +4,88 @@
 #include <memory>
 #include <optional>
 
-#include "model_storage.h"
-#include "scheduler/scheduler.h"
+#include "coordinator/coordinator_loop.h"
 #include "world.h"
 
 namespace rangesort::simulation {
 
-// Hosts the real scheduler, state log and output operations, as the coordinator server does.
-class ModelCoordinator {
- public:
-  using ReplyHandler = std::function<void(const proto::ClientReply&)>;
+class ModelCoordinator;
 
-  ModelCoordinator(World& world, Node node) : world_(world), node_(node), storage_(world, node) {}
+// A connection from a worker or a client to a coordinator.
+struct Session {
+  ModelCoordinator* coordinator = nullptr;
+  scheduler::SessionId id = 0;
+  net::PeerRole role = net::PeerRole::kClient;
+  std::function<void(const rpc::Frame&)> handle_frame;  // Runs in the peer.
+  std::shared_ptr<Channel> to_coordinator;
+  std::shared_ptr<Channel> to_peer;
+  bool is_open = true;  // As far as the peer knows.
+};
+
+template <typename Message>
+Message parse_frame(const rpc::Frame& frame) {
+  Message message;
+  RS_CHECK(message.ParseFromArray(frame->data() + rpc::kFrameHeaderBytes,
+                                  static_cast<int>(frame->size() - rpc::kFrameHeaderBytes)));
+  return message;
+}
+
+// Runs the real CoordinatorLoop, with its election, request handling, scheduler and output
+// operations. Replaces only its sockets, and passes what it decides to the checkers.
+class ModelCoordinator final : private rpc::MessageServer, private coordinator::LoopObserver {
+ public:
+  ModelCoordinator(World& world, Node node) : world_(world), node_(node) {}
 
   Node get_node() const { return node_; }
   const ProcessPointer& get_process() const { return process_; }
-  bool is_leader() const { return leader_ != nullptr; }
+  // Returns 0 unless the process believes that it leads.
+  uint64_t get_epoch() const { return epoch_; }
+  // Returns how long this leader has not heard from a worker, or nothing without a session.
+  std::optional<int64_t> get_silence_ms(Node worker_node) const;
+  int64_t get_epoch_age_ms() const { return world_.loop.get_time() - election_ms_; }
 
   // Does nothing if the process is running.
   void start_process(bool standby);
-  void kill_process();
+  // A silent death, as in a power loss, does not close the connections.
+  void kill_process(bool is_silent);
 
-  // Returns the new session's id. Requires: is_leader().
-  scheduler::SessionId open_session(ModelWorker& worker);
-  void handle_message(scheduler::SessionId session_id, const proto::WorkerMessage& message);
-  void handle_session_closed(scheduler::SessionId session_id);
-  // `handle_reply` is never called if the leadership ends first. Requires: is_leader().
-  void handle_request(const proto::ClientRequest& request, ReplyHandler handle_reply);
+  // These are called by the peer. Requires for connect_peer: the process is alive.
+  std::shared_ptr<Session> connect_peer(const ProcessPointer& peer, net::PeerRole role,
+                                        std::function<void(const rpc::Frame&)> handle_frame);
+  void send_from_peer(const Session& session, const google::protobuf::MessageLite& message);
+  // Loses the peer's messages in transit.
+  void disconnect_peer(Session& session);
 
  private:
-  struct Session {
-    ModelWorker* worker;
-    std::shared_ptr<Channel> channel;
-  };
-  // All that ends with an epoch.
-  struct Leader {
-    Leader(const scheduler::SchedulerOptions& options, const proto::PersistentState& initial_state,
-           int64_t now_ms)
-        : epoch_id(options.epoch_id),
-          state(initial_state),
-          scheduler(options, initial_state, now_ms) {}
-
-    std::string epoch_id;
-    proto::PersistentState state;  // After the effects applied so far.
-    scheduler::Scheduler scheduler;
-    std::map<scheduler::SessionId, Session> sessions;
-    std::map<scheduler::RequestId, ReplyHandler> reply_handlers;
-    std::vector<proto::LogRecord> queued_records;
-    uint64_t last_sequence = 0;
-    uint64_t minimum_epoch = 0;
-    uint64_t publication_count = 0;
+  struct WorkerSession {
+    scheduler::SessionId id;
+    int64_t last_message_ms;
   };
 
-  void run_roles(bool standby);
-  bool watch_leader(state_log::StateLog& log);
-  void lead_epoch(state_log::StateLog& log);
-  Status retry_write(const std::function<Status()>& write);
-  void end_leadership();
-  void close_session(scheduler::SessionId session_id);
-  void inspect_submission(scheduler::RequestId request_id, const proto::JobRequest& request);
+  net::Address get_address() const override { return {"coordinator", 0}; }
+  void send_frame(SessionId session_id, rpc::Frame frame) override;
+  void close_session(SessionId session_id) override;
+  void observe_log_progress(const state_log::LogProgress& progress) override;
+  void observe_effects(const scheduler::Scheduler& scheduler,
+                       const std::vector<scheduler::Effect>& effects) override;
 
-  // Passes an event to the scheduler and applies the effects.
-  void deliver_event(const std::function<void(scheduler::Scheduler&)>& event);
-  void apply_effect(scheduler::SendMessage& effect);
-  void apply_effect(scheduler::CloseSession& effect) { close_session(effect.session_id); }
-  void apply_effect(scheduler::SendReply& effect);
-  void apply_effect(scheduler::AppendRecord& effect);
-  void apply_effect(scheduler::RaiseEpoch& effect) {
-    leader_->minimum_epoch = effect.highest_epoch + 1;
-  }
-  void apply_effect(scheduler::OutputOperation& effect);
-  void apply_effect(scheduler::WriteLogLine& effect);
+  void receive_frame(SessionId session_id, const std::string& payload);
+  void remove_session(SessionId session_id);
+  void observe_record(const proto::LogRecord& record);
 
   World& world_;
   Node node_;
-  ModelStorage storage_;
   ProcessPointer process_ = std::make_shared<Process>(Process{.is_alive = false});
-  std::shared_ptr<Leader> leader_;
+  std::unique_ptr<coordinator::CoordinatorLoop> loop_;
+  Callbacks callbacks_;
+  std::map<SessionId, std::shared_ptr<Session>> sessions_;
+  SessionId last_session_id_ = 0;
+
+  uint64_t epoch_ = 0;
+  std::string epoch_id_;
+  int64_t election_ms_ = 0;
+  proto::PersistentState state_;  // After the effects observed so far.
+  std::map<Node, WorkerSession> worker_sessions_;
 };
 
 }  // namespace rangesort::simulation

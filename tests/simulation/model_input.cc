@@ -1,90 +1,115 @@
 #include "model_input.h"
 
 #include <algorithm>
-#include <array>
 #include <numeric>
-#include <ranges>
-#include <tuple>
 
 #include "base/status.h"
 
 namespace rangesort::simulation {
+namespace {
 
-uint64_t hash_record(uint32_t record_index) {
-  const uint64_t product = (record_index + uint64_t{1}) * 0x9e3779b97f4a7c15;
+constexpr int kKeyShift = 32;
+constexpr Record kKeyIncrement = Record{1} << kKeyShift;
+
+}  // namespace
+
+std::string get_key(Record record) {
+  const uint64_t key = record >> kKeyShift;
+  return {static_cast<char>(key >> 16), static_cast<char>(key >> 8), static_cast<char>(key)};
+}
+
+uint64_t hash_record(Record record) {
+  const uint64_t product = (record + 1) * 0x9e3779b97f4a7c15;
   return product ^ (product >> 29);
 }
 
-size_t ModelRun::count_left(const proto::Cut& cut) const {
-  const auto is_left = [&](const auto& record) {
-    using Position = std::tuple<const std::string&, uint32_t, uint64_t>;
-    return Position(record.first, summary.run_id(), &record - records.data()) <
-           Position(cut.key(), cut.run_id(), cut.ordinal());
+std::string encode_records(std::span<const Record> records) {
+  return {reinterpret_cast<const char*>(records.data()), records.size_bytes()};
+}
+
+ModelCut::ModelCut(const proto::Cut& cut)
+    : first_record(0), run_id(cut.run_id()), ordinal(cut.ordinal()) {
+  RS_CHECK(cut.key().size() == get_key(0).size());
+  for (const char byte : cut.key()) first_record = first_record << 8 | static_cast<uint8_t>(byte);
+  first_record <<= kKeyShift;
+}
+
+ModelInterval::ModelInterval(const proto::Interval& interval) {
+  if (interval.has_lower()) lower.emplace(interval.lower());
+  if (interval.has_upper()) upper.emplace(interval.upper());
+}
+
+size_t ModelRun::count_left(const ModelCut& cut) const {
+  const auto count_below = [&](Record bound) -> size_t {
+    return std::ranges::lower_bound(records, bound) - records.begin();
   };
-  return std::ranges::partition_point(records, is_left) - records.begin();
+  if (summary.run_id() > cut.run_id) return count_below(cut.first_record);
+  const size_t upper_count = count_below(cut.first_record + kKeyIncrement);
+  if (summary.run_id() < cut.run_id) return upper_count;
+  return std::clamp<size_t>(cut.ordinal, count_below(cut.first_record), upper_count);
 }
 
-std::pair<size_t, size_t> ModelRun::find_slice(const proto::Interval& interval) const {
-  return {interval.has_lower() ? count_left(interval.lower()) : 0,
-          interval.has_upper() ? count_left(interval.upper()) : records.size()};
+std::span<const Record> ModelRun::find_slice(const ModelInterval& interval) const {
+  return std::span(records)
+      .first(interval.upper ? count_left(*interval.upper) : records.size())
+      .subspan(interval.lower ? count_left(*interval.lower) : 0);
 }
 
-ModelInput::ModelInput(EventLoop& loop) {
-  const int64_t record_count = loop.draw_integer(0, loop.draw_percent(10) ? 20 : 2000);
-  const int64_t hot_percent = std::array{0, 0, 5, 50, 100}[loop.draw_integer(0, 4)];
-  const int64_t hot_value = std::array{0, 30000, 65535}[loop.draw_integer(0, 2)];
-  const int64_t max_value = std::array{2, 200, 65535}[loop.draw_integer(0, 2)];
+ModelInput::ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
+                       const std::vector<int64_t>& file_record_counts, bool is_skewed) {
+  const int64_t hot_percent = is_skewed ? loop.draw_choice({0, 0, 5, 50, 100}) : 0;
+  const int64_t hot_value = loop.draw_choice({0, 30000, 65535});
+  const int64_t max_value = is_skewed ? loop.draw_choice({2, 200, 65535}) : 65535;
   const int64_t max_time = loop.draw_percent(30) ? 0 : 255;
-  for (int64_t index = 0; index < record_count; ++index) {
+  records_.resize(std::reduce(file_record_counts.begin(), file_record_counts.end()));
+  for (Record& record : records_) {
     const int64_t value =
         loop.draw_percent(hot_percent) ? hot_value : loop.draw_integer(0, max_value);
-    keys_.push_back({static_cast<char>(value >> 8), static_cast<char>(value),
-                     static_cast<char>(loop.draw_integer(0, max_time))});
+    record = (value << 8 | loop.draw_integer(0, max_time)) * kKeyIncrement;
   }
-  if (loop.draw_percent(30)) std::ranges::sort(keys_);
-  if (loop.draw_percent(50)) std::ranges::reverse(keys_);
-  for (int64_t start = 0; start < record_count;) {
-    const int64_t count = std::min(loop.draw_integer(0, record_count), record_count - start);
-    proto::InputFile& file = files_.emplace_back();
-    file.set_url(fmt::format("/input/{:04}", files_.size()));
-    file.set_size_bytes(count * kRecordSize);
-    file.set_version(std::to_string(start));
+  if (is_skewed && loop.draw_percent(30)) std::ranges::sort(records_);
+  if (loop.draw_percent(50)) std::ranges::reverse(records_);
+  for (size_t index = 0; index < records_.size(); ++index) records_[index] |= index;
+
+  size_t start = 0;
+  for (const int64_t count : file_record_counts) {
+    const std::string url = fmt::format("{}/{:04}.dat", kInputUrl, first_record_indexes_.size());
+    storage.put_file(url, encode_records(std::span(records_).subspan(start, count)));
+    first_record_indexes_[url] = start;
     start += count;
   }
 }
 
-std::vector<uint32_t> ModelInput::read_records(const Extents& extents) const {
-  std::vector<uint32_t> indexes;
+std::vector<Record> ModelInput::read_records(const Extents& extents) const {
+  std::vector<Record> records;
   for (const proto::Extent& extent : extents) {
     RS_CHECK(extent.offset_bytes() + extent.size_bytes() <= extent.file().size_bytes());
-    const uint64_t first =
-        std::stoul(extent.file().version()) + extent.offset_bytes() / kRecordSize;
-    for (uint64_t index = 0; index < extent.size_bytes() / kRecordSize; ++index) {
-      indexes.push_back(first + index);
-    }
+    const auto source = std::span(records_).subspan(
+        first_record_indexes_.at(extent.file().url()) + extent.offset_bytes() / kRecordSize,
+        extent.size_bytes() / kRecordSize);
+    records.insert(records.end(), source.begin(), source.end());
   }
-  return indexes;
+  return records;
 }
 
 RunPointer ModelInput::create_run(uint32_t run_id, const Extents& extents, bool is_modified) const {
   const auto run = std::make_shared<ModelRun>();
-  for (const uint32_t index : read_records(extents)) run->records.emplace_back(keys_[index], index);
+  run->records = read_records(extents);
+  if (is_modified) run->records.back() |= kKeyIncrement - 1;
   std::ranges::sort(run->records);
-  if (is_modified) run->records.front().second = keys_.size();
   run->summary.set_run_id(run_id);
   run->summary.set_record_count(run->records.size());
-  for (const auto& [key, index] : run->records) {
-    run->summary.set_checksum(run->summary.checksum() + hash_record(index));
+  run->summary.set_stored_bytes(run->records.size() * kRecordSize);
+  for (const Record record : run->records) {
+    run->summary.set_checksum(run->summary.checksum() + hash_record(record));
   }
   return run;
 }
 
-std::vector<uint32_t> ModelInput::compute_expected_output() const {
-  std::vector<uint32_t> indexes(keys_.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::stable_sort(
-      indexes, {}, [&](uint32_t index) -> auto& { return keys_[index]; });
-  return indexes;
+std::vector<Record> ModelInput::compute_expected_output() const {
+  std::vector<Record> records = records_;
+  std::ranges::stable_sort(records, {}, [](Record record) { return record >> kKeyShift; });
+  return records;
 }
 
 }  // namespace rangesort::simulation

@@ -1,53 +1,78 @@
-// A small input that has keys but no payloads. Its records are nominally large, so that the real
+// An input that has keys but no payloads. Its records are nominally large, so that the real
 // planner makes many splits and windows from few of them.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "event_loop.h"
 #include "proto/worker.pb.h"
+#include "storage/memory_storage.h"
 
 namespace rangesort::simulation {
 
 inline constexpr uint32_t kRecordSize = 65536;
 inline constexpr const char* kKeySpecification = "0:2,2:1";
+inline constexpr const char* kInputUrl = "s3://bucket/input";
+
+// The key in the high half. The low half identifies the content: the record's index in the input.
+// Numeric order is therefore the stable order.
+using Record = uint64_t;
+
+std::string get_key(Record record);
+uint64_t hash_record(Record record);
+
+// A stored file holds one Record for each record of kRecordSize bytes.
+std::string encode_records(std::span<const Record> records);
+
+// A proto::Cut in a form that is quick to compare.
+struct ModelCut {
+  explicit ModelCut(const proto::Cut& cut);
+
+  Record first_record;  // The smallest with the cut's key.
+  uint32_t run_id;
+  uint64_t ordinal;
+};
+
+struct ModelInterval {
+  explicit ModelInterval(const proto::Interval& interval);
+
+  std::optional<ModelCut> lower;
+  std::optional<ModelCut> upper;
+};
 
 struct ModelRun {
   // Returns the number of records left of `cut`.
-  size_t count_left(const proto::Cut& cut) const;
-  // Returns the first ordinal in `interval`, and the one after the last.
-  std::pair<size_t, size_t> find_slice(const proto::Interval& interval) const;
+  size_t count_left(const ModelCut& cut) const;
+  std::span<const Record> find_slice(const ModelInterval& interval) const;
 
   proto::RunSummary summary;
-  // Sorted. The second member identifies the record's content: its index in the input.
-  std::vector<std::pair<std::string, uint32_t>> records;
+  std::vector<Record> records;  // Sorted.
 };
 using RunPointer = std::shared_ptr<const ModelRun>;
-
-uint64_t hash_record(uint32_t record_index);
 
 class ModelInput {
  public:
   using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
 
-  // Draws the record count, the file sizes and the key distribution.
-  explicit ModelInput(EventLoop& loop);
+  // Writes files with these record counts to `storage`. Draws the key distribution if `is_skewed`.
+  ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
+             const std::vector<int64_t>& file_record_counts, bool is_skewed);
 
-  const std::vector<proto::InputFile>& get_files() const { return files_; }
-  size_t get_record_count() const { return keys_.size(); }
-  const std::string& get_key(uint32_t record_index) const { return keys_[record_index]; }
-  std::vector<uint32_t> read_records(const Extents& extents) const;
+  size_t get_record_count() const { return records_.size(); }
+  std::vector<Record> read_records(const Extents& extents) const;
   // With `is_modified`, one record has content that the input never had.
   RunPointer create_run(uint32_t run_id, const Extents& extents, bool is_modified) const;
-  // Returns the record indexes in the order of std::stable_sort.
-  std::vector<uint32_t> compute_expected_output() const;
+  // Returns the records in the order of std::stable_sort.
+  std::vector<Record> compute_expected_output() const;
 
  private:
-  std::vector<std::string> keys_;
-  std::vector<proto::InputFile> files_;  // `version` is the index of the file's first record.
+  std::vector<Record> records_;
+  std::map<std::string, size_t> first_record_indexes_;  // By file URL.
 };
 
 }  // namespace rangesort::simulation

@@ -8,9 +8,11 @@ void ModelNetwork::cut_link(Node source, Node destination, int64_t duration_ms) 
   if (source == destination) return;
   int64_t& end_ms = cut_ends_ms_[{source, destination}];
   end_ms = std::max(end_ms, loop_.get_time() + duration_ms);
+  last_cut_end_ms_ = std::max(last_cut_end_ms_, end_ms);
 }
 
 int64_t ModelNetwork::get_remaining_cut_ms(Node source, Node destination) const {
+  if (loop_.get_time() >= last_cut_end_ms_) return 0;
   const auto cut = cut_ends_ms_.find({source, destination});
   return cut == cut_ends_ms_.end() ? 0 : std::max<int64_t>(0, cut->second - loop_.get_time());
 }
@@ -23,11 +25,12 @@ void ModelNetwork::send_message(const std::shared_ptr<Channel>& channel, Action 
 
 void ModelNetwork::schedule_delivery(const std::shared_ptr<Channel>& channel, int64_t delay_ms) {
   loop_.schedule_action(delay_ms, [this, channel] {
-    const int64_t cut_ms = get_remaining_cut_ms(channel->source, channel->destination);
+    const int64_t cut_ms = get_remaining_cut_ms(channel->source, channel->receiver->node);
     if (cut_ms > 0) return schedule_delivery(channel, cut_ms + loop_.draw_integer(0, 200));
-    for (Action& delivery : std::exchange(channel->deliveries, {})) {
+    for (Action& delivery : channel->deliveries) {
       loop_.schedule_action(channel->receiver, 0, std::move(delivery));
     }
+    channel->deliveries.clear();
   });
 }
 

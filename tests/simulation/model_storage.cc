@@ -1,25 +1,31 @@
 #include "model_storage.h"
 
+#include "world.h"
+
 namespace rangesort::simulation {
 namespace {
 
 constexpr int64_t kMaxLateWriteMs = 5000;
 
-// A range file stores only the indexes of its records.
+bool holds_records(const std::string& url) { return url.ends_with(".dat"); }
+
 void set_nominal_size(storage::FileInfo& file) {
-  if (file.url.ends_with(".dat"))
-    file.size_bytes = file.size_bytes / sizeof(uint32_t) * kRecordSize;
+  if (holds_records(file.url)) file.size_bytes = file.size_bytes / sizeof(Record) * kRecordSize;
 }
 
 }  // namespace
 
+void ModelStorage::fill_state_volume(int64_t duration_ms) {
+  state_volume_full_until_ms_ = world_.loop.get_time() + duration_ms;
+}
+
 Status ModelStorage::transfer_message() {
   EventLoop& loop = world_.loop;
   const int64_t error_percent = world_.fault_rates.storage_error_percent;
-  if (!loop.sleep_for(loop.draw_integer(0, loop.draw_percent(error_percent) ? 500 : 8))) {
-    return absl::CancelledError("the process has died");
-  }
-  if (world_.network.is_connected(node_, kStorageNode) && !loop.draw_percent(error_percent)) {
+  const auto max_latency_ms = static_cast<int64_t>(8 * world_.store.get_slowdown());
+  loop.sleep_for(loop.draw_integer(0, loop.draw_percent(error_percent) ? 500 : max_latency_ms));
+  if (world_.network.is_connected(loop.get_current_process()->node, kStorageNode) &&
+      !loop.draw_percent(error_percent)) {
     return {};
   }
   return absl::UnavailableError("injected storage error");
@@ -40,6 +46,21 @@ Result<std::vector<storage::FileInfo>> ModelStorage::list_files(const std::strin
   return files;
 }
 
+Status ModelStorage::list_keys(const storage::KeyQuery& query,
+                               const std::function<bool(storage::FileInfo)>& visit_key) {
+  const std::string& prefix = query.url_prefix;
+  RS_ASSIGN_OR_RETURN(std::vector<storage::FileInfo> files,
+                      list_files(prefix.substr(0, prefix.rfind('/'))));
+  std::string previous_url;
+  for (storage::FileInfo& file : files) {
+    if (!file.url.starts_with(prefix)) continue;
+    const size_t slash = file.url.find('/', prefix.size());
+    if (!query.is_recursive && slash != std::string::npos) file = {file.url.substr(0, slash + 1)};
+    if (std::exchange(previous_url, file.url) != file.url && !visit_key(file)) break;
+  }
+  return {};
+}
+
 Result<storage::FileInfo> ModelStorage::get_file_info(const std::string& url) {
   RS_ASSIGN_OR_RETURN(storage::FileInfo file,
                       call_storage([&] { return world_.storage.get_file_info(url); }));
@@ -49,15 +70,28 @@ Result<storage::FileInfo> ModelStorage::get_file_info(const std::string& url) {
 
 Status ModelStorage::read_range(const storage::FileInfo& file, uint64_t offset,
                                 std::span<std::byte> buffer) {
-  return call_storage([&] { return world_.storage.read_range(file, offset, buffer); });
+  if (!holds_records(file.url)) {
+    return call_storage([&] { return world_.storage.read_range(file, offset, buffer); });
+  }
+  // Payloads are not modelled, so the coordinator sees pseudorandom binary data.
+  for (std::byte& byte : buffer) byte = static_cast<std::byte>(hash_record(offset++) >> 56);
+  return get_file_info(file.url).status();
 }
 
 Result<std::string> ModelStorage::read_file(const std::string& url, uint64_t max_size_bytes) {
   return call_storage([&] { return world_.storage.read_file(url, max_size_bytes); });
 }
 
+Result<std::unique_ptr<storage::PendingFile>> ModelStorage::create_pending_file(
+    const std::string& url, uint64_t size_bytes, std::span<std::byte> buffer) {
+  return world_.storage.create_pending_file(url, size_bytes, buffer);
+}
+
 Status ModelStorage::create_if_absent(const std::string& url, std::string_view content) {
-  if (!world_.loop.sleep_for(0)) return absl::CancelledError("the process has died");
+  if (url.starts_with(kStateUrl) && world_.loop.get_time() < state_volume_full_until_ms_) {
+    RS_RETURN_IF_ERROR(transfer_message());
+    return absl::ResourceExhaustedError("injected full state volume");
+  }
   if (Status status = transfer_message(); !status.ok()) {
     if (world_.loop.draw_percent(50)) return status;
     world_.loop.schedule_action(world_.loop.draw_integer(0, kMaxLateWriteMs),

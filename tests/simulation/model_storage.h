@@ -1,25 +1,29 @@
 #pragma once
 
 #include "storage/object_storage.h"
-#include "world.h"
 
 namespace rangesort::simulation {
 
-// One coordinator's view of the world's storage. Calls take simulated time, so they need a fiber.
+struct World;
+
+// The coordinators' view of the world's storage. Calls take simulated time, so they need a fiber.
 // A failed call may have been applied, and a failed create may still be applied later.
 class ModelStorage final : public storage::ObjectStorage {
  public:
-  ModelStorage(World& world, Node node) : world_(world), node_(node) {}
+  explicit ModelStorage(World& world) : world_(world) {}
+
+  // Makes writes to the state directory fail with kResourceExhausted.
+  void fill_state_volume(int64_t duration_ms);
 
   Result<std::vector<storage::FileInfo>> list_files(const std::string& directory_url) override;
+  Status list_keys(const storage::KeyQuery& query,
+                   const std::function<bool(storage::FileInfo)>& visit_key) override;
   Result<storage::FileInfo> get_file_info(const std::string& url) override;
   Status read_range(const storage::FileInfo& file, uint64_t offset,
                     std::span<std::byte> buffer) override;
   Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override;
   Result<std::unique_ptr<storage::PendingFile>> create_pending_file(
-      const std::string& url, uint64_t size_bytes, std::span<std::byte> buffer) override {
-    return world_.storage.create_pending_file(url, size_bytes, buffer);
-  }
+      const std::string& url, uint64_t size_bytes, std::span<std::byte> buffer) override;
   Status create_if_absent(const std::string& url, std::string_view content) override;
   Status prepare_directory(const std::string& directory_url) override;
   Status delete_file(const std::string& url) override;
@@ -32,7 +36,7 @@ class ModelStorage final : public storage::ObjectStorage {
   auto call_storage(const Operation& operation) -> decltype(operation());
 
   World& world_;
-  Node node_;
+  int64_t state_volume_full_until_ms_ = 0;
 };
 
 }  // namespace rangesort::simulation

@@ -1,167 +1,353 @@
 #include "model_worker.h"
 
-#include "base/memory_layout.h"
-#include "model_coordinator.h"
+#include "model_task.h"
 
 namespace rangesort::simulation {
 namespace {
 
-constexpr int64_t kSilenceTimeoutMs = 4000;
-constexpr uint64_t kScratchBytes = 1024 * kGiB;
+// Until a Welcome gives others.
+constexpr int64_t kReconnectIntervalMs = 200;
+constexpr int64_t kWelcomeTimeoutMs = 10'000;
+
+// Consecutive deliveries mostly share their frame, and parsing a broadcast once saves much time.
+std::shared_ptr<const proto::CoordinatorMessage> parse_shared_frame(const rpc::Frame& frame) {
+  static rpc::Frame last_frame;
+  static std::shared_ptr<const proto::CoordinatorMessage> last_message;
+  if (std::exchange(last_frame, frame) != frame) {
+    last_message =
+        std::make_shared<proto::CoordinatorMessage>(parse_frame<proto::CoordinatorMessage>(frame));
+  }
+  return last_message;
+}
 
 }  // namespace
 
+uint64_t Disk::get_used_bytes() const {
+  uint64_t used_bytes = 0;
+  for (const auto& [plan_hash, plan_runs] : runs) {
+    for (const auto& [run_id, run] : plan_runs) used_bytes += run->summary.stored_bytes();
+  }
+  return used_bytes;
+}
+
+ModelWorker::ModelWorker(World& world, Node node, size_t host_index, uint64_t memory_bytes)
+    : world_(world),
+      node_(node),
+      host_index_(host_index),
+      memory_bytes_(memory_bytes),
+      layout_(compute_memory_layout(memory_bytes, 1)),
+      hardware_{world.hosts[host_index],
+                {world.loop, kProcessorBytesPerMs},
+                {world.loop, kDiskBytesPerMs}} {}
+
+ModelWorker::~ModelWorker() = default;
+
+uint64_t ModelWorker::get_arena_bytes() const {
+  return layout_.slot_count * (layout_.slot_bytes + layout_.output_buffer_bytes);
+}
+
+uint64_t ModelWorker::get_scratch_free_bytes() const {
+  if (world_.loop.get_time() < hardware_.scratch_full_until_ms) return 0;
+  return hardware_.scratch_bytes - std::min(hardware_.scratch_bytes, disk_.get_used_bytes());
+}
+
+int64_t ModelWorker::draw_scheduling_delay_ms() {
+  const int64_t max_delay_ms = hardware_.max_scheduling_delay_ms;
+  if (max_delay_ms == 0) return 0;
+  // Most delays are short, and a few are near the maximum.
+  return world_.loop.draw_integer(0, world_.loop.draw_integer(0, max_delay_ms));
+}
+
+std::vector<proto::Attempt> ModelWorker::get_attempts() const {
+  std::vector<proto::Attempt> attempts;
+  for (const ModelTask& task : memory_.tasks) attempts.push_back(task.get_task().attempt());
+  for (const auto& [attempt_id, result] : memory_.unacknowledged_results) {
+    attempts.push_back(result.attempt());
+  }
+  return attempts;
+}
+
 void ModelWorker::start_process() {
   if (process_->is_alive) return;
-  process_ = std::make_shared<Process>();
+  process_ = std::make_shared<Process>(Process{.node = node_});
+  hardware_.has_power = true;
   if (disk_.worker_id.empty()) disk_.worker_id = fmt::format("{}-{:.6}", node_, world_.draw_id());
   memory_.incarnation = world_.draw_id();
+  memory_.arena.free_bytes = get_arena_bytes();
   handle_timer();
 }
 
 void ModelWorker::kill_process(bool is_silent) {
+  if (!process_->is_alive) return;
+  world_.waste.handle_worker_lost(node_);
   if (!is_silent) close_session();
+  hardware_.has_power = !is_silent;
   for (const auto& [attempt_id, result] : memory_.unacknowledged_results) {
     world_.checker.exempt_file(result.range_file().url());
   }
+  for (const ModelTask& task : memory_.tasks) task.handle_process_killed();
   world_.loop.kill_process(process_);
   memory_ = {};
 }
 
 void ModelWorker::handle_timer() {
-  world_.loop.schedule_action(process_, world_.loop.draw_integer(200, 300),
-                              [this] { handle_timer(); });
-  if (world_.loop.get_time() - memory_.last_message_ms > kSilenceTimeoutMs) close_session();
-  if (memory_.session_id == 0) return open_session();
+  const proto::Welcome& welcome = memory_.welcome;
+  const int64_t timeout_ms =
+      welcome.epoch() != 0 ? welcome.silence_timeout_ms() : kWelcomeTimeoutMs;
+  if (world_.loop.get_time() - memory_.last_message_ms > timeout_ms) close_session();
+  if (has_session()) {
+    send_heartbeat();
+  } else {
+    open_session();
+  }
+  const int64_t interval_ms =
+      welcome.epoch() != 0 ? welcome.heartbeat_interval_ms() : kReconnectIntervalMs;
+  world_.loop.schedule_action(
+      process_, interval_ms + world_.loop.draw_integer(0, 20) + draw_scheduling_delay_ms(),
+      [this] { handle_timer(); });
+}
+
+void ModelWorker::send_heartbeat() {
+  update_serving_totals();
   proto::WorkerMessage message;
-  message.mutable_heartbeat()->set_scratch_free_bytes(kScratchBytes);
-  for (const auto& [attempt_id, running] : memory_.tasks) {
-    if (!running.task.has_reduce()) continue;
-    proto::Heartbeat::Progress& progress = *message.mutable_heartbeat()->add_progress();
-    progress.set_attempt_id(attempt_id);
-    progress.set_fraction(static_cast<float>(running.window_index) /
-                          static_cast<float>(running.task.reduce().range().windows_size()));
+  proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_scratch_free_bytes(get_scratch_free_bytes());
+  heartbeat.set_scratch_used_bytes(disk_.get_used_bytes());
+  heartbeat.set_served_bytes(memory_.served_bytes);
+  heartbeat.set_serving_busy_ms(memory_.serving_busy_ms);
+  for (const ModelTask& task : memory_.tasks) {
+    proto::Heartbeat::Progress& progress = *heartbeat.add_progress();
+    progress.set_attempt_id(task.get_task().attempt().attempt_id());
+    progress.set_fraction(task.get_progress());
+    if (task.is_retrying_storage()) heartbeat.set_storage_error("injected storage outage");
   }
   send_message(message);
 }
 
+Reservation ModelWorker::serve_slices(size_t slice_count, uint64_t size_bytes) {
+  update_serving_totals();
+  const Reservation reads =
+      hardware_.disk.reserve_work(size_bytes, kDiskSeekMs * static_cast<double>(slice_count));
+  memory_.served_requests.push_back(
+      {reads, size_bytes, world_.loop.get_time() + reads.get_remaining_ms()});
+  return reads;
+}
+
+void ModelWorker::update_serving_totals() {
+  const int64_t now_ms = world_.loop.get_time();
+  const int64_t start_ms = std::exchange(memory_.serving_update_ms, now_ms);
+  std::deque<ServedRequest>& requests = memory_.served_requests;
+  if (requests.empty()) return;
+  ServedRequest& last = requests.back();
+  if (const int64_t remaining_ms = last.reads.get_remaining_ms(); remaining_ms > 0) {
+    last.end_ms = now_ms + remaining_ms;
+  }
+  memory_.serving_busy_ms += std::clamp(last.end_ms, start_ms, now_ms) - start_ms;
+  for (; !requests.empty() && requests.front().reads.get_remaining_ms() == 0;
+       requests.pop_front()) {
+    memory_.served_bytes += requests.front().size_bytes;
+  }
+}
+
 void ModelWorker::open_session() {
+  memory_.welcome.Clear();
   const size_t first_index = world_.loop.draw_integer(0, 9);
-  for (size_t index = 0; index < world_.coordinators.size() && memory_.session_id == 0; ++index) {
+  for (size_t index = 0; index < world_.coordinators.size() && !has_session(); ++index) {
     ModelCoordinator& coordinator =
         *world_.coordinators[(first_index + index) % world_.coordinators.size()];
-    if (!coordinator.is_leader() || !world_.network.is_connected(node_, coordinator.get_node()))
+    // A paused process completes no TLS handshake.
+    if (coordinator.get_epoch() == 0 || coordinator.get_process()->is_paused ||
+        !world_.network.is_connected(node_, coordinator.get_node())) {
       continue;
-    memory_.coordinator = &coordinator;
-    memory_.session_id = coordinator.open_session(*this);
-    memory_.channel = std::make_shared<Channel>(
-        Channel{node_, coordinator.get_node(), coordinator.get_process()});
+    }
+    memory_.session = coordinator.connect_peer(
+        process_, net::PeerRole::kWorker,
+        [this](const rpc::Frame& frame) { handle_message(parse_shared_frame(frame)); });
     memory_.last_message_ms = world_.loop.get_time();
   }
+  if (!has_session()) return;
   proto::WorkerMessage message;
   proto::Hello& hello = *message.mutable_hello();
   hello.set_worker_id(disk_.worker_id);
   hello.set_incarnation(memory_.incarnation);
-  hello.set_address(std::to_string(node_));
-  hello.set_host(std::to_string(node_ / 2));
+  hello.set_host(fmt::format("host{}", host_index_));
+  hello.set_address(fmt::format("{}:{}", hello.host(), node_ + 1));
+  hello.set_host_cpu_count(std::min<size_t>(hardware_.host.workers.size(), 4));
   hello.set_memory_bytes(memory_bytes_);
   hello.set_thread_count(1);
-  const MemoryLayout layout = compute_memory_layout(memory_bytes_, 1);
-  hello.set_arena_bytes(layout.slot_count * (layout.slot_bytes + layout.output_buffer_bytes));
-  hello.set_max_task_count(layout.slot_count);
-  hello.set_scratch_free_bytes(kScratchBytes);
+  hello.set_arena_bytes(get_arena_bytes());
+  hello.set_max_task_count(layout_.slot_count);
+  hello.set_scratch_free_bytes(get_scratch_free_bytes());
   hello.set_highest_epoch(disk_.highest_epoch);
-  for (const auto& [id, running] : memory_.tasks)
-    *hello.add_running_attempts() = running.task.attempt();
-  for (const auto& [id, result] : memory_.unacknowledged_results)
+  for (const ModelTask& task : memory_.tasks) {
+    *hello.add_running_attempts() = task.get_task().attempt();
+  }
+  for (const auto& [attempt_id, result] : memory_.unacknowledged_results) {
     *hello.add_unacknowledged_results() = result;
+  }
   for (const auto& [plan_hash, runs] : disk_.runs) hello.add_stored_plan_hashes(plan_hash);
   if (get_plan_hash() != 0) hello.add_stored_plan_hashes(get_plan_hash());
   send_message(message);
 }
 
 void ModelWorker::close_session() {
-  const scheduler::SessionId session_id = std::exchange(memory_.session_id, 0);
-  if (session_id == 0) return;
-  memory_.channel->deliveries.clear();
-  world_.network.send_message(memory_.channel, [coordinator = memory_.coordinator, session_id] {
-    coordinator->handle_session_closed(session_id);
+  if (memory_.session) memory_.session->coordinator->disconnect_peer(*memory_.session);
+}
+
+bool ModelWorker::has_successor() const {
+  return std::ranges::any_of(world_.coordinators, [&](const auto& coordinator) {
+    return coordinator->get_epoch() > memory_.welcome.epoch() &&
+           world_.network.is_connected(node_, coordinator->get_node());
   });
 }
 
-void ModelWorker::handle_session_closed(scheduler::SessionId session_id) {
-  if (session_id == memory_.session_id) memory_.session_id = 0;
-}
-
 void ModelWorker::send_message(const proto::WorkerMessage& message) {
-  if (memory_.session_id == 0) return;
-  world_.network.send_message(memory_.channel,
-                              [coordinator = memory_.coordinator, session_id = memory_.session_id,
-                               message] { coordinator->handle_message(session_id, message); });
+  if (!has_session()) return;
+  memory_.session->coordinator->send_from_peer(*memory_.session, message);
   if (!message.has_heartbeat() && world_.loop.draw_percent(world_.fault_rates.duplicate_percent)) {
     world_.record_event("message_duplicated");
     send_message(message);
   }
 }
 
-void ModelWorker::handle_message(scheduler::SessionId session_id,
-                                 const proto::CoordinatorMessage& message) {
+void ModelWorker::handle_message(const std::shared_ptr<const proto::CoordinatorMessage>& message) {
   using Message = proto::CoordinatorMessage;
-  if (session_id != memory_.session_id) return;
   memory_.last_message_ms = world_.loop.get_time();
-  switch (message.body_case()) {
+  switch (message->body_case()) {
     case Message::kWelcome:
-      world_.checker.check_condition(message.welcome().epoch() >= disk_.highest_epoch,
+      memory_.welcome = message->welcome();
+      world_.checker.check_condition(memory_.welcome.epoch() >= disk_.highest_epoch,
                                      "a stale coordinator accepted a worker:", disk_.worker_id);
-      disk_.highest_epoch = message.welcome().epoch();
+      disk_.highest_epoch = memory_.welcome.epoch();
       return;
     case Message::kJobContext:
-      return set_context(message.job_context());
+      return set_context({message, &message->job_context()});
     case Message::kTask:
-      return start_task(message.task());
+      return start_task(message->task());
     case Message::kAbortAttemptId:
-      // A task takes a while to notice, and may finish first.
-      return world_.loop.schedule_action(
-          process_, world_.loop.draw_integer(0, 300 * slowdown_),
-          [this, id = message.abort_attempt_id()] { abort_task(id); });
+      return abort_attempt(message->abort_attempt_id());
     case Message::kAcknowledgedAttemptId:
-      memory_.unacknowledged_results.erase(message.acknowledged_attempt_id());
+      memory_.unacknowledged_results.erase(message->acknowledged_attempt_id());
       return;
     case Message::kRunLocations:
-      if (message.run_locations().plan_hash() != get_plan_hash()) return;
-      for (const auto& holder : message.run_locations().holders())
-        memory_.holders[holder.holder_index()] = holder;
-      for (const auto& location : message.run_locations().locations())
-        memory_.locations[location.run_id()] = location;
+      if (memory_.job) {
+        const Status status = memory_.job->locations.apply_update(message->run_locations());
+        world_.checker.check_condition(status.ok(), "invalid run locations:", get_message(status));
+      }
       return;
     case Message::kReleasedPlanHash:
-      disk_.runs.erase(message.released_plan_hash());
-      if (message.released_plan_hash() != get_plan_hash()) return;
-      abort_job_tasks();
-      return memory_.context.Clear();
+      disk_.runs.erase(message->released_plan_hash());
+      if (message->released_plan_hash() == get_plan_hash()) end_job();
+      return;
     case Message::kExit:
       return kill_process(/*is_silent=*/false);
+    case Message::kLogBlocked:
+      if (has_successor()) close_session();
+      return;
     default:
       return;
   }
 }
 
-void ModelWorker::set_context(const proto::JobContext& context) {
-  if (context.partitioning().plan_hash() != get_plan_hash()) abort_job_tasks();
-  memory_.context = context;
+void ModelWorker::set_context(std::shared_ptr<const proto::JobContext> context) {
+  const uint64_t plan_hash = context->partitioning().plan_hash();
+  if (plan_hash != get_plan_hash()) {
+    end_job();
+    memory_.job.reset(new ActiveJob{context, {plan_hash, context->run_count()}});
+  }
   proto::WorkerMessage message;
-  message.mutable_inventory()->set_plan_hash(get_plan_hash());
-  for (const auto& [run_id, run] : disk_.runs[get_plan_hash()]) {
+  message.mutable_inventory()->set_plan_hash(plan_hash);
+  for (const auto& [run_id, run] : disk_.runs[plan_hash]) {
     *message.mutable_inventory()->add_runs() = run->summary;
   }
   send_message(message);
 }
 
-void ModelWorker::abort_job_tasks() {
-  for (auto next = memory_.tasks.begin(); next != memory_.tasks.end();) {
-    const auto entry = next++;
-    if (!entry->second.task.has_sample()) abort_task(entry->first);
+void ModelWorker::end_job() {
+  for (ModelTask& task : memory_.tasks) {
+    if (!task.get_task().has_sample()) task.request_abort();
   }
+  memory_.job.reset();
+}
+
+void ModelWorker::abort_attempt(const std::string& attempt_id) {
+  for (ModelTask& task : memory_.tasks) {
+    if (task.get_task().attempt().attempt_id() == attempt_id) task.request_abort();
+  }
+}
+
+void ModelWorker::start_task(proto::Task task) {
+  const proto::Attempt& attempt = task.attempt();
+  world_.record_event(
+      proto::TaskKind_Name(attempt.kind()),
+      fmt::format("node={} index={} attempt_id={}", node_, attempt.index(), attempt.attempt_id()));
+  if (attempt.kind() != proto::QUERY_TASK) {
+    if (task.memory_bytes() == 0) {
+      task.set_memory_bytes(layout_.slot_bytes);
+      task.set_output_buffer_bytes(task.has_reduce() ? layout_.output_buffer_bytes : 0);
+    }
+    check_task_fits(task);
+  }
+  if (task.has_map() && world_.has_only_crashes) check_map_is_needed(attempt.index());
+  world_.waste.handle_task_received(node_, attempt);
+  const auto running =
+      memory_.tasks.emplace(memory_.tasks.end(), world_, *this, std::move(task), memory_.job);
+  world_.loop.start_fiber(process_, [this, running] {
+    proto::WorkerMessage message;
+    proto::TaskResult& result = *message.mutable_result() = running->run_task();
+    memory_.tasks.erase(running);
+    if (result.has_range_file()) {
+      memory_.unacknowledged_results[result.attempt().attempt_id()] = result;
+    }
+    world_.waste.handle_result(result);
+    send_message(message);
+  });
+}
+
+void ModelWorker::check_task_fits(const proto::Task& task) const {
+  uint64_t task_count = 1;
+  uint64_t used_bytes = task.memory_bytes() + task.output_buffer_bytes();
+  for (const ModelTask& running : memory_.tasks) {
+    const proto::Task& other = running.get_task();
+    used_bytes += other.output_buffer_bytes();
+    if (other.attempt().kind() == proto::QUERY_TASK || (task.has_map() && other.has_reduce())) {
+      continue;
+    }
+    ++task_count;
+    used_bytes += other.memory_bytes();
+  }
+  world_.checker.check_condition(
+      task_count <= layout_.slot_count && used_bytes <= get_arena_bytes(),
+      "I7: a task exceeds its worker's arena or task count:", task.attempt().attempt_id());
+}
+
+void ModelWorker::check_map_is_needed(uint32_t run_id) const {
+  constexpr int64_t kMaxRoundTripMs = 500;
+  for (const auto& worker : world_.workers) {
+    const auto& times_ms = worker->memory_.run_report_times_ms;
+    const auto report = times_ms.find({get_plan_hash(), run_id});
+    world_.checker.check_condition(
+        report == times_ms.end() || world_.loop.get_time() - report->second < kMaxRoundTripMs,
+        "I6: a map reran although its run is on healthy worker", worker->disk_.worker_id);
+  }
+}
+
+const ModelRun* ModelWorker::find_run(uint64_t plan_hash, uint32_t run_id) {
+  if (const auto plan = disk_.runs.find(plan_hash); plan != disk_.runs.end()) {
+    const auto run = plan->second.find(run_id);
+    if (run != plan->second.end()) return run->second.get();
+  }
+  proto::WorkerMessage message;
+  message.mutable_runs_lost()->set_plan_hash(plan_hash);
+  message.mutable_runs_lost()->add_run_ids(run_id);
+  send_message(message);
+  return nullptr;
+}
+
+void ModelWorker::store_run(uint64_t plan_hash, RunPointer run) {
+  const uint32_t run_id = run->summary.run_id();
+  disk_.runs[plan_hash][run_id] = std::move(run);
+  memory_.run_report_times_ms[{plan_hash, run_id}] = world_.loop.get_time();
 }
 
 }  // namespace rangesort::simulation

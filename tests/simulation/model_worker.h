@@ -1,90 +1,135 @@
 #pragma once
 
+#include <deque>
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
 #include <string>
 
-#include "scheduler/effects.h"
+#include "base/memory_layout.h"
+#include "fetch/run_location_table.h"
+#include "model_coordinator.h"
 #include "world.h"
 
 namespace rangesort::simulation {
 
-// Follows the contract in proto/worker.proto. Tasks compute real results from the model input.
-// model_worker.cc has the process and its session, and model_worker_tasks.cc the tasks.
+class ModelTask;
+
+// What the tasks of one plan share.
+struct ActiveJob {
+  uint64_t get_plan_hash() const { return locations.get_plan_hash(); }
+
+  std::shared_ptr<const proto::JobContext> context;
+  fetch::RunLocationTable locations;
+};
+
+// Scratch space, which outlives the process.
+struct Disk {
+  uint64_t get_used_bytes() const;
+
+  std::string worker_id;
+  uint64_t highest_epoch = 0;
+  std::map<uint64_t, std::map<uint32_t, RunPointer>> runs;  // By plan hash and run id.
+};
+
+// A worker's share of its host, and the faults that affect it.
+struct Hardware {
+  Host& host;
+  ModelResource processor;
+  ModelResource disk;
+  uint64_t scratch_bytes = 1024 * kGiB;
+  int64_t scratch_full_until_ms = 0;
+  // On saturated processors, a thread that is due runs up to this much later.
+  int64_t max_scheduling_delay_ms = 0;
+  // Until these times, a firewall drops fetch connections from and to this worker.
+  int64_t outbound_blocked_until_ms = 0;
+  int64_t inbound_blocked_until_ms = 0;
+  bool has_power = true;
+};
+
+// The process and its session. Follows the contract in proto/worker.proto.
 class ModelWorker {
  public:
-  struct Disk {
-    std::string worker_id;
-    uint64_t highest_epoch = 0;
-    std::map<uint64_t, std::map<uint32_t, RunPointer>> runs;  // By plan hash and run id.
+  // The part of the arena that tasks hold or wait for.
+  struct Arena {
+    uint64_t free_bytes = 0;
+    uint64_t awaited_map_bytes = 0;
   };
 
-  ModelWorker(World& world, Node node, uint64_t memory_bytes)
-      : world_(world), node_(node), memory_bytes_(memory_bytes) {}
+  ModelWorker(World& world, Node node, size_t host_index, uint64_t memory_bytes);
+  ~ModelWorker();
 
   Node get_node() const { return node_; }
   const ProcessPointer& get_process() const { return process_; }
   Disk& get_disk() { return disk_; }
-  void set_slowdown(int64_t factor) { slowdown_ = factor; }
+  Hardware& get_hardware() { return hardware_; }
+  Arena& get_arena() { return memory_.arena; }
+  uint64_t get_scratch_free_bytes() const;
+  int64_t draw_scheduling_delay_ms();
+  // Returns the attempts that are running, or whose results await acknowledgement.
+  std::vector<proto::Attempt> get_attempts() const;
 
   // Does nothing if the process is running.
   void start_process();
-  // A silent death, as in a power loss, does not close the connection.
+  // A silent death, as in a power loss, does not close the connections.
   void kill_process(bool is_silent);
   // Loses the messages in transit.
   void close_session();
 
-  void handle_message(scheduler::SessionId session_id, const proto::CoordinatorMessage& message);
-  void handle_session_closed(scheduler::SessionId session_id);
+  // The following are for tasks.
+  void send_message(const proto::WorkerMessage& message);
+  // Returns null, and tells the coordinator, if the run is absent.
+  const ModelRun* find_run(uint64_t plan_hash, uint32_t run_id);
+  void store_run(uint64_t plan_hash, RunPointer run);
+  // Queues the disk reads of one fetch request.
+  Reservation serve_slices(size_t slice_count, uint64_t size_bytes);
 
  private:
-  struct RunningTask {
-    proto::Task task;
-    int window_index = 0;
-    std::map<uint32_t, RunPointer> fetched_runs;  // For the current window.
-    std::vector<std::pair<std::string, uint32_t>> output;
-    int64_t next_report_ms = 0;
+  struct ServedRequest {
+    Reservation reads;
+    uint64_t size_bytes;
+    int64_t end_ms;  // As last estimated.
   };
   // All that ends with the process.
   struct Memory {
     std::string incarnation;
-    ModelCoordinator* coordinator = nullptr;
-    scheduler::SessionId session_id = 0;
-    std::shared_ptr<Channel> channel;
+    std::shared_ptr<Session> session;
+    proto::Welcome welcome;
     int64_t last_message_ms = 0;
-    proto::JobContext context;
-    std::map<uint32_t, proto::RunLocations::Holder> holders;
-    std::map<uint32_t, proto::RunLocations::Location> locations;
-    std::map<std::string, RunningTask> tasks;
+    std::shared_ptr<ActiveJob> job;
+    Arena arena;
+    std::list<ModelTask> tasks;
     std::map<std::string, proto::TaskResult> unacknowledged_results;
     std::map<std::pair<uint64_t, uint32_t>, int64_t> run_report_times_ms;
+    std::deque<ServedRequest> served_requests;
+    uint64_t served_bytes = 0;
+    int64_t serving_busy_ms = 0;
+    int64_t serving_update_ms = 0;
   };
 
-  uint64_t get_plan_hash() const { return memory_.context.partitioning().plan_hash(); }
+  bool has_session() const { return memory_.session && memory_.session->is_open; }
+  uint64_t get_plan_hash() const { return memory_.job ? memory_.job->get_plan_hash() : 0; }
+  uint64_t get_arena_bytes() const;
   void handle_timer();
+  void send_heartbeat();
+  void update_serving_totals();
   void open_session();
-  void send_message(const proto::WorkerMessage& message);
-  void set_context(const proto::JobContext& context);
-  void abort_job_tasks();
-
-  void start_task(const proto::Task& task);
-  void check_map_is_needed(uint32_t run_id);
-  void schedule_step(const std::string& attempt_id, int64_t max_delay_ms);
-  void run_step(RunningTask& running);
-  void run_query(const proto::Task& task, proto::TaskResult& result);
-  // Returns true once the file is written.
-  bool continue_reduce(RunningTask& running, proto::TaskResult& result);
-  void fetch_runs(RunningTask& running);
-  // Returns null, and tells the coordinator, if the run is absent.
-  RunPointer find_run(uint64_t plan_hash, uint32_t run_id);
-  void finish_task(const std::string& attempt_id, proto::TaskResult result);
-  void abort_task(const std::string& attempt_id);
+  bool has_successor() const;
+  void handle_message(const std::shared_ptr<const proto::CoordinatorMessage>& message);
+  void set_context(std::shared_ptr<const proto::JobContext> context);
+  void end_job();
+  void start_task(proto::Task task);
+  void check_task_fits(const proto::Task& task) const;
+  void check_map_is_needed(uint32_t run_id) const;
+  void abort_attempt(const std::string& attempt_id);
 
   World& world_;
   Node node_;
+  size_t host_index_;
   uint64_t memory_bytes_;
-  int64_t slowdown_ = 1;
+  MemoryLayout layout_;
+  Hardware hardware_;
   Disk disk_;
   Memory memory_;
   ProcessPointer process_ = std::make_shared<Process>(Process{.is_alive = false});

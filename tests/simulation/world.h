@@ -1,7 +1,7 @@
-// What all models share: time, the network, durable storage and the checker.
+// What all models share: time, the hardware, durable storage and the checkers.
 #pragma once
 
-#include <cstdio>
+#include <deque>
 #include <map>
 #include <string>
 
@@ -9,34 +9,68 @@
 #include "invariant_checker.h"
 #include "model_input.h"
 #include "model_network.h"
-#include "storage/memory_storage.h"
+#include "model_resource.h"
+#include "model_storage.h"
+#include "waste_checker.h"
 
 namespace rangesort::simulation {
 
+class ModelClient;
 class ModelCoordinator;
 class ModelWorker;
 
+// Rates per worker. A run has about 6 MB, so they give a task about a second, as real ones take.
+inline constexpr double kLinkBytesPerMs = 30'000;
+inline constexpr double kStoreBytesPerMs = 20'000;
+inline constexpr double kProcessorBytesPerMs = 25'000;
+inline constexpr double kDiskBytesPerMs = 30'000;
+inline constexpr double kDiskSeekMs = 0.2;
+
+struct WorldShape {
+  int64_t worker_count = 1;
+  int64_t workers_per_host = 2;
+  int64_t large_worker_percent = 0;  // Of workers with a quarter more memory; then worker 0 has.
+  int64_t coordinator_count = 1;
+  std::vector<int64_t> file_record_counts;
+  bool is_skewed = false;
+  bool has_write_cache = true;  // A write to scratch loads the disk, but does not wait for it.
+};
+
+// The workers of a host share its links.
+struct Host {
+  ModelResource inbound_link;
+  ModelResource outbound_link;
+  std::vector<ModelWorker*> workers;
+};
+
 struct World {
-  World(uint64_t seed, bool prints_trace) : loop(seed), is_traced(prints_trace) {}
+  // `draw_shape` may use the loop's random numbers. Starts all processes but the clients.
+  World(uint64_t seed, bool prints_trace, absl::FunctionRef<WorldShape(EventLoop&)> draw_shape);
+  ~World();
 
   std::string draw_id() { return fmt::format("{:016x}", loop.draw_bits()); }
-
   // Counts an occurrence of `name`, and prints it in a traced run.
-  void record_event(std::string_view name, std::string_view details = {}) {
-    ++event_counts[std::string(name)];
-    if (is_traced) fmt::print("{:7} {} {}\n", loop.get_time() - start_ms, name, details);
-  }
+  void record_event(std::string_view name, std::string_view details = {});
+
+  static World* current;  // For simulated_runtime.cc. One World exists at a time.
 
   EventLoop loop;
   bool is_traced;
   int64_t start_ms = loop.get_time();
-  ModelInput input{loop};
+  WorldShape shape;
   ModelNetwork network{loop};
   storage::MemoryStorage storage;
+  ModelStorage coordinator_storage{*this};
+  ModelResource store{loop, kStoreBytesPerMs* static_cast<double>(shape.worker_count)};
+  int64_t store_latency_ms = 10;  // Of a worker's request, before the store's slowdown.
+  ModelInput input{loop, storage, shape.file_record_counts, shape.is_skewed};
   InvariantChecker checker{storage, input};
-  std::vector<std::shared_ptr<ModelCoordinator>> coordinators;
-  std::vector<std::shared_ptr<ModelWorker>> workers;  // A worker's node is its index.
-  std::map<std::string, uint64_t> event_counts;
+  WasteChecker waste{*this};
+  std::deque<Host> hosts;
+  std::vector<std::unique_ptr<ModelCoordinator>> coordinators;
+  std::vector<std::unique_ptr<ModelWorker>> workers;  // A worker's node is its index.
+  std::vector<std::unique_ptr<ModelClient>> clients;
+  std::map<std::string, uint64_t, std::less<>> event_counts;
 
   // Rates of the faults that models draw themselves.
   struct FaultRates {
@@ -44,9 +78,14 @@ struct World {
     int64_t task_failure_percent = 0;
     int64_t duplicate_percent = 0;
     int64_t input_change_percent = 0;
+    int64_t late_inspection_percent = 0;
+    int64_t late_upload_percent = 0;
   } fault_rates;
   // Whether the only faults are crashes, which never justify a second copy of a run.
   bool has_only_crashes = false;
+  bool discards_sample = false;
+  bool has_commit_started = false;
+  bool has_job_failed = false;
   uint64_t state_restore_count = 0;  // A restore takes longer than any request in transit.
 };
 

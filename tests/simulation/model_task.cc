@@ -1,0 +1,306 @@
+#include "model_task.h"
+
+#include <algorithm>
+
+#include "base/s3_url.h"
+#include "model_fetch.h"
+
+namespace rangesort::simulation {
+namespace {
+
+// A waiting task notices an abort, or a change of speed, after at most this long.
+constexpr int64_t kPollIntervalMs = 250;
+constexpr int64_t kMemoryPollIntervalMs = 50;
+// Transfers of one task interleave with those of others in this many pieces.
+constexpr int kPieceCount = 3;
+// The product retries a storage call for this long.
+constexpr int64_t kStorageRetryMs = 30'000;
+// A store may apply a PUT this long after its client has gone.
+constexpr int64_t kMaxLateUploadMs = 3000;
+
+uint64_t sum_bytes(const ModelInput::Extents& extents) {
+  uint64_t size_bytes = 0;
+  for (const proto::Extent& extent : extents) size_bytes += extent.size_bytes();
+  return size_bytes;
+}
+
+}  // namespace
+
+double ModelTask::get_progress() const {
+  double step_progress = step_work_.empty() ? 0 : 1;
+  for (const Reservation& work : step_work_) {
+    step_progress = std::min(step_progress, work.get_progress());
+  }
+  return progress_ + step_share_ * step_progress;
+}
+
+proto::TaskResult ModelTask::run_task() {
+  *result_.mutable_attempt() = task_.attempt();
+  world_.checker.check_condition(task_.has_sample() || job_ != nullptr,
+                                 "a task has no job context:", task_.attempt().attempt_id());
+  Status status;
+  if (task_.has_sample()) {
+    status = run_sample();
+  } else if (job_ != nullptr) {
+    status = task_.has_map() ? run_map() : task_.has_reduce() ? run_reduce() : run_query();
+  }
+  RS_CHECK(status.ok() != result_.has_failure());
+  release_memory();
+  return std::move(result_);
+}
+
+void ModelTask::handle_process_killed() const {
+  if (is_upload_sent_) world_.checker.exempt_file(task_.reduce().output_url());
+}
+
+Status ModelTask::run_sample() {
+  RS_RETURN_IF_ERROR(acquire_memory());
+  // The reads of a sample are concurrent.
+  RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
+                                         sum_bytes(task_.sample().extents()), 1, 1));
+  RS_RETURN_IF_ERROR(draw_failure());
+  for (const Record record : world_.input.read_records(task_.sample().extents())) {
+    result_.mutable_sampled_keys()->append(get_key(record));
+  }
+  return {};
+}
+
+Status ModelTask::run_map() {
+  const ModelInput::Extents& extents = task_.map().extents();
+  const uint64_t size_bytes = sum_bytes(extents);
+  Hardware& hardware = worker_.get_hardware();
+  RS_RETURN_IF_ERROR(acquire_memory());
+  RS_RETURN_IF_ERROR(
+      transfer_with_store(hardware.host.inbound_link, size_bytes, extents.size(), 0.5));
+  RS_RETURN_IF_ERROR(draw_failure());
+  RS_RETURN_IF_ERROR(check_scratch_space(size_bytes));
+  const uint64_t sort_bytes = size_bytes * world_.loop.draw_integer(80, 120) / 100;
+  RS_RETURN_IF_ERROR(wait_for_work({hardware.processor.reserve_work(sort_bytes)}, 0));
+  for (int piece = 0; piece < kPieceCount; ++piece) {
+    Reservation write = hardware.disk.reserve_work(size_bytes / kPieceCount);
+    if (world_.shape.has_write_cache) write = hardware.processor.reserve_work(size_bytes / 10);
+    RS_RETURN_IF_ERROR(wait_for_work({write}, 0.5 / kPieceCount));
+  }
+  if (is_aborted_ && !worker_.get_disk().runs.contains(job_->get_plan_hash())) {
+    return fail_task(proto::TaskFailure::ABORTED, "the plan was released");
+  }
+  RS_RETURN_IF_ERROR(check_scratch_space(size_bytes));
+  const uint32_t run_id = task_.attempt().index();
+  const proto::JobRecord* job = world_.loop.draw_percent(world_.fault_rates.input_change_percent)
+                                    ? world_.checker.find_logged_job(task_.attempt().job_id())
+                                    : nullptr;
+  const bool is_modified = job != nullptr && job->runs().contains(run_id);
+  if (is_modified) world_.record_event("input_changed");
+  RunPointer run = world_.input.create_run(run_id, extents, is_modified);
+  *result_.mutable_run() = run->summary;
+  worker_.store_run(job_->get_plan_hash(), std::move(run));
+  return {};
+}
+
+Status ModelTask::run_query() {
+  const auto& run_ids =
+      task_.has_count_query() ? task_.count_query().run_ids() : task_.sample_query().run_ids();
+  RS_RETURN_IF_ERROR(wait_for_work(
+      {worker_.get_hardware().disk.reserve_work(0, 10 * kDiskSeekMs * run_ids.size())}, 1));
+  RS_RETURN_IF_ERROR(sleep_for(world_.loop.draw_integer(0, 50)));
+  std::vector<const ModelRun*> runs;
+  for (const uint32_t run_id : run_ids) {
+    if (runs.emplace_back(worker_.find_run(job_->get_plan_hash(), run_id)) == nullptr) {
+      return fail_task(proto::TaskFailure::RUN_MISSING, "a run is missing");
+    }
+  }
+  if (task_.has_count_query()) {
+    const auto& cuts = task_.count_query().cuts();
+    for (const proto::Cut& cut : cuts.empty() ? job_->context->partitioning().cuts() : cuts) {
+      const ModelCut model_cut(cut);
+      uint64_t count = 0;
+      for (const ModelRun* run : runs) count += run->count_left(model_cut);
+      result_.add_counts(count);
+    }
+  }
+  for (const proto::SampleQuery::Item& item : task_.sample_query().items()) {
+    proto::TaskResult::CutList& samples = *result_.add_samples();
+    const ModelInterval interval(item.interval());
+    uint64_t position = 0;
+    for (const ModelRun* run : runs) {
+      for (const Record& record : run->find_slice(interval)) {
+        if (position++ % item.stride() != item.seed() % item.stride()) continue;
+        proto::Cut& cut = *samples.add_cuts();
+        cut.set_key(get_key(record));
+        cut.set_run_id(run->summary.run_id());
+        cut.set_ordinal(&record - run->records.data());
+      }
+    }
+  }
+  return {};
+}
+
+Status ModelTask::run_reduce() {
+  std::vector<Record> output;
+  for (const proto::Window& window : task_.reduce().range().windows()) {
+    for (bool is_written = false; !is_written;) {
+      RS_RETURN_IF_ERROR(acquire_memory());
+      RS_ASSIGN_OR_RETURN(is_written, try_write_window(window, output));
+      release_memory();
+    }
+    RS_RETURN_IF_ERROR(draw_failure());
+  }
+  RS_RETURN_IF_ERROR(finish_upload(output));
+  proto::RangeFile& file = *result_.mutable_range_file();
+  for (const Record record : output) file.set_checksum(file.checksum() + hash_record(record));
+  file.set_url(task_.reduce().output_url());
+  file.set_version(world_.storage.get_file_info(file.url()).value_or(storage::FileInfo()).version);
+  file.set_record_count(output.size());
+  file.set_first_key(get_key(output.front()));
+  file.set_last_key(get_key(output.back()));
+  return {};
+}
+
+Result<bool> ModelTask::try_write_window(const proto::Window& window, std::vector<Record>& output) {
+  const double half_share = 0.5 / task_.reduce().range().windows_size();
+  const double initial_progress = progress_;
+  const ModelWorker::Arena& arena = worker_.get_arena();
+  ModelFetch fetch(world_, worker_, *job_, window.interval());
+  for (int64_t delay_ms = 0; (delay_ms = fetch.advance_transfers()) > 0;) {
+    progress_ = initial_progress + half_share * fetch.get_progress();
+    if (arena.awaited_map_bytes > arena.free_bytes && fetch.is_blocked()) {
+      world_.record_event("memory_yielded");
+      progress_ = initial_progress;
+      return false;
+    }
+    RS_RETURN_IF_ERROR(sleep_for(delay_ms));
+  }
+  progress_ = initial_progress + half_share;
+  std::vector<Record> records = fetch.take_records();
+  const uint64_t size_bytes = records.size() * kRecordSize;
+  world_.checker.check_condition(
+      records.size() == window.record_count() && size_bytes < task_.memory_bytes(),
+      "I7: a window has the wrong size or exceeds its memory:", task_.reduce().output_url());
+  std::ranges::sort(records);
+  output.insert(output.end(), records.begin(), records.end());
+
+  Hardware& hardware = worker_.get_hardware();
+  RS_RETURN_IF_ERROR(wait_for_work({hardware.processor.reserve_work(size_bytes / 2)}, 0));
+  RS_RETURN_IF_ERROR(transfer_with_store(hardware.host.outbound_link, size_bytes, 1, half_share));
+  return true;
+}
+
+Status ModelTask::finish_upload(const std::vector<Record>& output) {
+  const std::string& url = task_.reduce().output_url();
+  const auto create_file = [&world = world_, url, content = encode_records(output)] {
+    world.checker.check_condition(world.storage.create_if_absent(url, content).ok(),
+                                  "two attempts wrote one file:", url);
+  };
+  if (!is_s3_url(url) || !world_.loop.draw_percent(world_.fault_rates.late_upload_percent)) {
+    create_file();
+    return {};
+  }
+  // The store applies the PUT even if the task is aborted or killed before the response.
+  const int64_t delay_ms = world_.loop.draw_integer(0, kMaxLateUploadMs);
+  world_.record_event("late_upload", url);
+  world_.loop.schedule_action(delay_ms, create_file);
+  is_upload_sent_ = true;
+  return sleep_for(delay_ms + 1);
+}
+
+Status ModelTask::check_scratch_space(uint64_t size_bytes) {
+  if (worker_.get_scratch_free_bytes() >= size_bytes) return {};
+  return fail_task(proto::TaskFailure::SCRATCH_FULL, "no space left in scratch");
+}
+
+// A map goes before reducers.
+Status ModelTask::acquire_memory() {
+  ModelWorker::Arena& arena = worker_.get_arena();
+  const uint64_t size_bytes = task_.memory_bytes();
+  const uint64_t awaited_bytes = task_.has_map() ? size_bytes : 0;
+  Status status;
+  arena.awaited_map_bytes += awaited_bytes;
+  while (status.ok() &&
+         arena.free_bytes < size_bytes + (task_.has_map() ? 0 : arena.awaited_map_bytes)) {
+    status = sleep_for(kMemoryPollIntervalMs);
+  }
+  arena.awaited_map_bytes -= awaited_bytes;
+  has_memory_ = status.ok();
+  if (has_memory_) arena.free_bytes -= size_bytes;
+  return status;
+}
+
+void ModelTask::release_memory() {
+  if (std::exchange(has_memory_, false)) worker_.get_arena().free_bytes += task_.memory_bytes();
+}
+
+// The requests are consecutive, and each waits for the store's latency.
+Status ModelTask::transfer_with_store(ModelResource& link, uint64_t size_bytes,
+                                      int64_t request_count, double progress_share) {
+  const int64_t piece_count = std::max<int64_t>(request_count, kPieceCount);
+  for (int64_t piece = 0; piece < piece_count; ++piece) {
+    RS_RETURN_IF_ERROR(wait_for_storage());
+    if (piece < request_count) {
+      RS_RETURN_IF_ERROR(sleep_for(static_cast<int64_t>(
+          static_cast<double>(world_.store_latency_ms) * world_.store.get_slowdown())));
+    }
+    RS_RETURN_IF_ERROR(wait_for_work({world_.store.reserve_work(size_bytes / piece_count),
+                                      link.reserve_work(size_bytes / piece_count)},
+                                     progress_share / static_cast<double>(piece_count)));
+  }
+  return {};
+}
+
+Status ModelTask::wait_for_storage() {
+  if (world_.network.is_connected(worker_.get_node(), kStorageNode)) return {};
+  // An outage may also begin long before the call that is retried last.
+  const int64_t deadline_ms = world_.loop.get_time() + world_.loop.draw_integer(0, kStorageRetryMs);
+  is_retrying_storage_ = true;
+  while (!world_.network.is_connected(worker_.get_node(), kStorageNode)) {
+    if (world_.loop.get_time() >= deadline_ms) {
+      return fail_task(proto::TaskFailure::STORAGE_UNAVAILABLE, "injected storage outage");
+    }
+    RS_RETURN_IF_ERROR(sleep_for(kPollIntervalMs));
+  }
+  is_retrying_storage_ = false;
+  return {};
+}
+
+Status ModelTask::wait_for_work(Reservations reservations, double progress_share) {
+  step_work_ = std::move(reservations);
+  step_share_ = progress_share;
+  while (true) {
+    // A system call on a stalled disk cannot be interrupted.
+    if (is_aborted_ && std::ranges::none_of(step_work_, &Reservation::is_stalled)) {
+      return fail_task(proto::TaskFailure::ABORTED, "aborted");
+    }
+    int64_t remaining_ms = 0;
+    for (const Reservation& work : step_work_) {
+      remaining_ms = std::max(remaining_ms, work.get_remaining_ms());
+    }
+    if (remaining_ms > 0) world_.loop.sleep_for(std::min(remaining_ms, kPollIntervalMs));
+    if (std::ranges::none_of(step_work_, &Reservation::get_remaining_ms)) break;
+  }
+  step_work_.clear();
+  progress_ += progress_share;
+  return {};
+}
+
+Status ModelTask::sleep_for(int64_t duration_ms) {
+  for (; duration_ms > 0; duration_ms -= kPollIntervalMs) {
+    if (is_aborted_) return fail_task(proto::TaskFailure::ABORTED, "aborted");
+    world_.loop.sleep_for(std::min(duration_ms, kPollIntervalMs));
+  }
+  return {};
+}
+
+Status ModelTask::fail_task(proto::TaskFailure::Cause cause, std::string_view message) {
+  result_.mutable_failure()->set_cause(cause);
+  result_.mutable_failure()->set_message(
+      fmt::format("{} attempt_id={}", message, task_.attempt().attempt_id()));
+  return absl::UnknownError("");
+}
+
+Status ModelTask::draw_failure() {
+  if (!world_.loop.draw_percent(world_.fault_rates.task_failure_percent)) return {};
+  return fail_task(static_cast<proto::TaskFailure::Cause>(
+                       world_.loop.draw_integer(0, proto::TaskFailure::SCRATCH_FAILED)),
+                   "injected task failure");
+}
+
+}  // namespace rangesort::simulation

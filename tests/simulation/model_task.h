@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "model_worker.h"
+
+namespace rangesort::simulation {
+
+// One attempt. Computes its real result from the model input, and takes the time that the queues
+// of its worker's hardware and of the store give it.
+class ModelTask {
+ public:
+  ModelTask(World& world, ModelWorker& worker, proto::Task task, std::shared_ptr<ActiveJob> job)
+      : world_(world), worker_(worker), task_(std::move(task)), job_(std::move(job)) {}
+
+  const proto::Task& get_task() const { return task_; }
+  double get_progress() const;
+  bool is_retrying_storage() const { return is_retrying_storage_; }
+
+  // Blocks the calling fiber.
+  proto::TaskResult run_task();
+  // The task takes a while to notice, and may finish first.
+  void request_abort() { is_aborted_ = true; }
+  void handle_process_killed() const;
+
+ private:
+  using Reservations = absl::InlinedVector<Reservation, 2>;
+
+  // After an error, result_ has its failure.
+  Status run_sample();
+  Status run_map();
+  Status run_query();
+  Status run_reduce();
+  // Returns false if it gave its memory to a map before the window was complete.
+  Result<bool> try_write_window(const proto::Window& window, std::vector<Record>& output);
+  Status finish_upload(const std::vector<Record>& output);
+
+  Status check_scratch_space(uint64_t size_bytes);
+  Status acquire_memory();
+  void release_memory();
+  Status transfer_with_store(ModelResource& link, uint64_t size_bytes, int64_t request_count,
+                             double progress_share);
+  Status wait_for_storage();
+  Status wait_for_work(Reservations reservations, double progress_share);
+  Status sleep_for(int64_t duration_ms);
+  Status fail_task(proto::TaskFailure::Cause cause, std::string_view message);
+  Status draw_failure();
+
+  World& world_;
+  ModelWorker& worker_;
+  const proto::Task task_;
+  const std::shared_ptr<ActiveJob> job_;
+  proto::TaskResult result_;
+  bool is_aborted_ = false;
+  bool is_retrying_storage_ = false;
+  bool has_memory_ = false;
+  bool is_upload_sent_ = false;
+  double progress_ = 0;    // Before the current step.
+  double step_share_ = 0;  // Of the current step in the whole task.
+  Reservations step_work_;
+};
+
+}  // namespace rangesort::simulation

@@ -1,0 +1,27 @@
+// Named faults on fixed clusters, each with the limits that recovery must keep.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "world.h"
+
+namespace rangesort::simulation {
+
+struct Scenario {
+  const char* name;
+  const char* description;
+  WorldShape shape;
+  // Runs on a fiber from the start of the simulation.
+  std::function<void(World&)> inject_faults;
+  int64_t max_seconds;  // From the start until the client learns of success.
+  // Without it, at most 1% of the maps may rerun.
+  std::optional<uint64_t> max_map_rerun_count;
+};
+
+std::span<const Scenario> get_scenarios();
+
+// Runs one job, which must never fail, and prints its figures.
+void run_scenario(World& world, const Scenario& scenario);
+
+}  // namespace rangesort::simulation

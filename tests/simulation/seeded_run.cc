@@ -1,0 +1,142 @@
+#include "seeded_run.h"
+
+#include "fault_injector.h"
+#include "model_client.h"
+#include "partition/rebalancer.h"
+
+namespace rangesort::simulation {
+namespace {
+
+// These residues fix the share of each size among consecutive seeds.
+constexpr uint64_t kLargeSeedPeriod = 19;
+constexpr uint64_t kMediumSeedPeriod = 7;
+constexpr uint64_t kLargeInputSeedPeriod = 199;
+constexpr int64_t kMinLargeWorkerCount = 64;
+
+constexpr int64_t kCompletionTimeoutMs = 1'800'000;
+constexpr int64_t kCleanupTimeoutMs = 180'000;
+// Exceeds the delays of a late write and of the cleanup that is repeated for it.
+constexpr int64_t kSettlingTimeMs = 6000;
+
+// Returns a file or a run that should have been deleted, or an empty string.
+std::string find_leaked_data(World& world) {
+  for (const auto& worker : world.workers) {
+    if (worker->get_process()->is_alive && !worker->get_disk().runs.empty()) {
+      return "runs on worker " + worker->get_disk().worker_id;
+    }
+  }
+  return world.checker.find_unlisted_file();
+}
+
+void start_clients(World& world) {
+  EventLoop& loop = world.loop;
+  const std::string root = loop.draw_percent(40) ? "s3://bucket" : "/simulated";
+  const auto record_count = static_cast<int64_t>(world.input.get_record_count());
+  const auto add_client = [&](const char* name) {
+    // A small worker uploads objects of limited size, so the planner must choose the count for S3.
+    int64_t range_count = 0;
+    if (root.starts_with('/') && loop.draw_percent(50)) {
+      range_count = loop.draw_integer(1, 24) + world.shape.worker_count / 2;
+    }
+    if (root.starts_with('/') && world.shape.worker_count < kMinLargeWorkerCount) {
+      if (record_count >= 2 * static_cast<int64_t>(partition::kMinBalancedRecordCount)) {
+        range_count = record_count / static_cast<int64_t>(partition::kMinBalancedRecordCount);
+      }
+    }
+    world.clients.push_back(std::make_unique<ModelClient>(world, root + name, range_count));
+  };
+  add_client("/output");
+  if (loop.draw_percent(25)) add_client("/output");
+  if (loop.draw_percent(25) && record_count <= 2000) add_client("/second_output");
+}
+
+}  // namespace
+
+WorldShape draw_shape(uint64_t seed, EventLoop& loop) {
+  WorldShape shape{.worker_count = loop.draw_integer(1, 7),
+                   .workers_per_host = loop.draw_choice({1, 2, 2, 3}),
+                   .large_worker_percent = 20,
+                   .coordinator_count = loop.draw_integer(1, 3),
+                   .is_skewed = true,
+                   .has_write_cache = loop.draw_percent(50)};
+  int64_t record_count = loop.draw_integer(0, loop.draw_percent(10) ? 20 : 2000);
+  if (seed % kLargeSeedPeriod == 0) {
+    shape.worker_count = loop.draw_integer(kMinLargeWorkerCount, loop.draw_choice({80, 130, 300}));
+    shape.workers_per_host = loop.draw_choice({1, 2, 4, 8});
+    record_count = shape.worker_count * loop.draw_integer(20, 120);
+  } else if (seed % kMediumSeedPeriod == 0) {
+    shape.worker_count = loop.draw_integer(8, 40);
+    shape.workers_per_host = loop.draw_choice({1, 2, 4});
+    record_count = shape.worker_count * loop.draw_integer(20, 200);
+  } else if (seed % kLargeInputSeedPeriod == 0) {
+    // Enough records for the balance limit of 1.1.
+    shape.worker_count += 3;
+    record_count =
+        loop.draw_integer(2, 4) * static_cast<int64_t>(partition::kMinBalancedRecordCount);
+  }
+  for (int64_t remaining_count = record_count;
+       shape.file_record_counts.empty() || remaining_count > 0;) {
+    shape.file_record_counts.push_back(
+        std::min(loop.draw_integer(0, record_count), remaining_count));
+    remaining_count -= shape.file_record_counts.back();
+  }
+  return shape;
+}
+
+void run_with_random_faults(World& world) {
+  EventLoop& loop = world.loop;
+  InvariantChecker& checker = world.checker;
+  if (world.shape.worker_count >= kMinLargeWorkerCount) world.record_event("large_cluster");
+  start_clients(world);
+  const auto is_finished = [&] {
+    return checker.has_violation() ||
+           std::ranges::all_of(world.clients, &ModelClient::has_succeeded);
+  };
+
+  FaultInjector injector(world);
+  const int64_t fault_end_ms = loop.get_time() + loop.draw_integer(2000, 60'000);
+  // The commit is brief, so it gets faults of its own.
+  if (loop.run_until(fault_end_ms, [&] { return world.has_commit_started || is_finished(); })) {
+    injector.inject_burst();
+  }
+  if (loop.run_until(fault_end_ms, is_finished)) {
+    loop.run_until(loop.get_time() + 1000, [&] { return checker.has_violation(); });
+  }
+  world.record_event("faults_stopped");
+  injector.stop_faults();
+  checker.check_condition(loop.run_until(loop.get_time() + kCompletionTimeoutMs, is_finished),
+                          "I8: a job did not finish after the faults stopped");
+  if (injector.has_only_overloads()) check_few_reruns(world);
+  check_cleanup(world);
+}
+
+void check_cleanup(World& world) {
+  EventLoop& loop = world.loop;
+  InvariantChecker& checker = world.checker;
+  const auto has_paused_process = [](const auto& models) {
+    return std::ranges::any_of(models,
+                               [](const auto& model) { return model->get_process()->is_paused; });
+  };
+  std::string leaked_data;
+  const int64_t cleanup_end_ms = loop.get_time() + kCleanupTimeoutMs;
+  for (bool is_final = false;
+       !is_final && !checker.has_violation() && loop.get_time() < cleanup_end_ms;) {
+    // Paused processes and late writes get their chance to damage the published output.
+    is_final = !has_paused_process(world.workers) && !has_paused_process(world.coordinators);
+    loop.run_until(loop.get_time() + kSettlingTimeMs, [&] { return checker.has_violation(); });
+    // A rolled-back log has forgotten jobs, and nothing that is merely unknown is deleted.
+    if (!checker.has_state_rollback()) leaked_data = find_leaked_data(world);
+    is_final = is_final && leaked_data.empty();
+  }
+  checker.check_condition(leaked_data.empty(), "cleanup left", leaked_data);
+}
+
+void check_few_reruns(World& world) {
+  const WasteChecker::Totals totals = world.waste.compute_totals();
+  world.checker.check_condition(
+      !world.waste.is_enforced() || 100 * totals.map_rerun_count <= totals.map_count,
+      "I9: more than 1% of the maps reran although no worker was lost:",
+      fmt::format("map_rerun_count={} map_count={}", totals.map_rerun_count, totals.map_count));
+}
+
+}  // namespace rangesort::simulation

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "world.h"
+
+namespace rangesort::simulation {
+
+// Draws the cluster and the input of `seed`.
+WorldShape draw_shape(uint64_t seed, EventLoop& loop);
+
+// Runs jobs under random faults, then stops the faults and checks completion and cleanup.
+void run_with_random_faults(World& world);
+
+// Waits for paused processes, late writes and cleanup, and checks that nothing is left over.
+void check_cleanup(World& world);
+
+// Checks that at most 1% of the maps were rerun.
+void check_few_reruns(World& world);
+
+}  // namespace rangesort::simulation

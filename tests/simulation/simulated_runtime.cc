@@ -1,0 +1,83 @@
+// Replaces the process-wide services of the product at link time, so that the real coordinator
+// runs on the fibers, clock, seed and storage of the current World.
+
+#include "base/fault_injection.h"
+#include "base/logging.h"
+#include "base/parallel.h"
+#include "base/random_id.h"
+#include "base/runtime.h"
+#include "world.h"
+
+namespace rangesort {
+
+using simulation::World;
+
+SteadyTime get_steady_time() {
+  return SteadyTime(std::chrono::milliseconds(World::current->loop.get_time()));
+}
+
+void start_detached_thread(std::function<void()> function) {
+  simulation::EventLoop& loop = World::current->loop;
+  loop.start_fiber(loop.get_current_process(), std::move(function));
+}
+
+bool wait_until(std::condition_variable_any& /*condition*/, Mutex& mutex,
+                absl::FunctionRef<bool()> predicate,
+                SteadyTime deadline) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+  // The caller's lock is also released when its stack is unwound.
+  const std::unique_ptr<Mutex, decltype(std::mem_fn(&Mutex::lock))> relock(
+      &mutex, std::mem_fn(&Mutex::lock));
+  mutex.unlock();
+  return World::current->loop.wait_until(
+      predicate, std::chrono::ceil<std::chrono::milliseconds>(deadline.time_since_epoch()).count());
+}
+
+Status run_in_parallel(size_t item_count, size_t thread_count,
+                       const std::function<Status(size_t, size_t)>& run_item) {
+  std::vector<Status> statuses(item_count);
+  size_t next_index = 0;
+  size_t running_count = std::min(thread_count, item_count);
+  for (size_t thread_index = 0; thread_index < running_count; ++thread_index) {
+    start_detached_thread([&, thread_index] {
+      while (next_index < item_count) {
+        const size_t index = next_index++;
+        statuses[index] = run_item(index, thread_index);
+        if (!statuses[index].ok()) next_index = item_count;
+      }
+      --running_count;
+    });
+  }
+  simulation::EventLoop& loop = World::current->loop;
+  loop.wait_until([&] { return running_count == 0; }, INT64_MAX);
+  const auto failure = std::ranges::find_if_not(statuses, &Status::ok);
+  return failure == statuses.end() ? Status() : *failure;
+}
+
+std::string generate_random_id() { return World::current->draw_id(); }
+
+void write_log_line(LogLevel /*level*/, std::string_view line) {
+  // A line is "event key=value ..." or "event: message".
+  const size_t delimiter = line.find_first_of("=:");
+  const size_t name_size = delimiter != line.npos && line[delimiter] == '='
+                               ? line.rfind(' ', delimiter)
+                               : std::min(delimiter, line.size());
+  World::current->record_event(line.substr(0, name_size),
+                               line.substr(std::min(name_size, line.size())));
+}
+
+Status inject_fault(std::string_view point, std::string_view /*path*/) {
+  World& world = *World::current;
+  if (point == "coordinator.sample" && world.discards_sample) return absl::UnknownError("injected");
+  // A job may be published between the inspection of a submission and its result.
+  if (point == "coordinator.after_inspection" &&
+      world.loop.draw_percent(world.fault_rates.late_inspection_percent)) {
+    world.loop.sleep_for(world.loop.draw_integer(0, 3000));
+  }
+  return {};
+}
+
+Result<storage::Storage*> storage::get_storage(std::string_view /*url*/) {
+  return &World::current->coordinator_storage;
+}
+
+}  // namespace rangesort
