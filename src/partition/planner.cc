@@ -181,12 +181,8 @@ void limit_files_per_split(const proto::JobRecord& job, std::set<uint64_t>& spli
 // Returns the least memory, in whole MiB, whose arena holds `task_bytes`.
 uint64_t find_min_worker_memory(uint64_t task_bytes) {
   uint64_t memory_bytes = std::max(kMinWorkerMemoryBytes, task_bytes / kMiB * kMiB);
-  for (;; memory_bytes += kMiB) {
-    const MemoryLayout layout = compute_memory_layout(memory_bytes, 1);
-    if (layout.slot_count * (layout.slot_bytes + layout.output_buffer_bytes) >= task_bytes) {
-      return memory_bytes;
-    }
-  }
+  while (compute_memory_layout(memory_bytes, 1).arena_bytes < task_bytes) memory_bytes += kMiB;
+  return memory_bytes;
 }
 
 void plan_sample(uint64_t record_count, const sort::RecordLayout& layout,

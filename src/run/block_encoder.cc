@@ -40,4 +40,15 @@ BlockHeader BlockEncoder::encode_records(std::span<const std::byte> records,
   return encode_with(codec_);
 }
 
+double estimate_stored_fraction(std::span<const std::byte> records, uint32_t record_size,
+                                std::span<std::byte> memory) {
+  records =
+      records.first(std::min(records.size(), kMaxBlockRecordBytes / record_size * record_size));
+  if (records.empty()) return 1;
+  BlockEncoder encoder(record_size, BlockCodec::kStrong, memory.first(kCodecWorkspaceBytes));
+  const BlockHeader block =
+      encoder.encode_records(records, {}, memory.subspan(kCodecWorkspaceBytes));
+  return static_cast<double>(block.block_bytes) / static_cast<double>(records.size());
+}
+
 }  // namespace rangesort::run

@@ -38,4 +38,9 @@ class BlockEncoder {
   uint64_t next_probe_offset_ = 0;
 };
 
+// Returns the size of a block of the first `records` at the default cost, divided by the size of
+// those records; 1 if there are none. `memory` holds kCodecWorkspaceBytes + kMaxBlockBytes.
+double estimate_stored_fraction(std::span<const std::byte> records, uint32_t record_size,
+                                std::span<std::byte> memory);
+
 }  // namespace rangesort::run

@@ -36,10 +36,16 @@ class RunWriter {
     const FileWriterOptions file_options = {
         .use_direct_io = options_.use_direct_io,
         .min_span_bytes = kMaxBlockBytes,
-        .expected_size_bytes = get_max_run_file_bytes(plan_, options_.record_count),
+        .expected_size_bytes =
+            options_.on_growth ? 0 : get_max_run_file_bytes(plan_, options_.record_count),
         .fault_point = "scratch.write"};
     RS_ASSIGN_OR_RETURN(file_, FileWriter::create_file(options_.path, staging, file_options));
     RS_RETURN_IF_ERROR(write_blocks(source, record_buffer));
+    const size_t annotation_bytes =
+        options_.annotation.empty() ? 0 : options_.annotation.size() + sizeof(uint64_t);
+    RS_RETURN_IF_ERROR(
+        report_growth(end_.file_offset + annotation_bytes +
+                      get_trailer_bytes(plan_.partition_cuts.size() + block_count_)));
     RS_RETURN_IF_ERROR(write_trailer());
     const uint64_t stored_bytes = file_->get_stream().get_size_bytes();
     RS_RETURN_IF_ERROR(file_->close_file(/*make_durable=*/false));
@@ -48,6 +54,10 @@ class RunWriter {
   }
 
  private:
+  Status report_growth(uint64_t file_bytes) const {
+    return options_.on_growth ? options_.on_growth(file_bytes) : Status();
+  }
+
   // An index that would take more than half of `staging` goes on the heap.
   void allocate_index(std::span<std::byte>& staging) {
     const size_t entry_count = get_max_index_entry_count(plan_, options_.record_count);
@@ -114,6 +124,7 @@ class RunWriter {
     const size_t entry_index = plan_.partition_cuts.size() + block_count_++;
     RS_CHECK(entry_index < index_.size());
     index_[entry_index] = end_;
+    RS_RETURN_IF_ERROR(report_growth(end_.file_offset));
     return file_->get_stream().append_buffer(header.block_bytes);
   }
 

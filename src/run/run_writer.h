@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 
@@ -22,6 +23,9 @@ struct RunWriteOptions {
   bool use_direct_io = false;
   std::span<std::byte> staging;  // At least 1 MiB, aligned to 4 KiB.
   std::string annotation;        // Opaque bytes, stored with the run.
+  // If set, gets the size of the file before each write, and its error is returned. If not, space
+  // for the largest possible file may be allocated at the start.
+  std::function<Status(uint64_t file_bytes)> on_growth;
 };
 
 // Returns an upper bound of the size of a run's file, without its annotation.

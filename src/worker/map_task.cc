@@ -52,20 +52,21 @@ struct SortedFile {
 
 class SplitSorter {
  public:
-  SplitSorter(const storage::ExtentList& extents, uint32_t run_id, const ActiveJob& job,
+  SplitSorter(const proto::MapTask& task, uint32_t run_id, const ActiveJob& job,
               ScratchSpace& scratch, std::span<std::byte> memory, TaskContext& context)
-      : extents_(extents),
+      : extents_(task.extents()),
+        needs_compression_(task.needs_compression()),
         run_id_(run_id),
         job_(job),
         scratch_(scratch),
         context_(context),
         record_size_(job.plan->layout.get_record_size()),
-        record_count_(storage::get_total_bytes(extents) / record_size_),
+        record_count_(storage::get_total_bytes(extents_) / record_size_),
         chunk_count_(
             divide_rounding_up(record_count_, get_chunk_capacity(memory.size(), record_size_))),
         staging_(memory.first(get_staging_bytes(memory.size()))),
         memory_(memory.subspan(staging_.size())),
-        digester_(extents, record_size_) {}
+        digester_(extents_, record_size_) {}
 
   Result<SortedFile> sort_split() {
     // The passes are read, sort and any merge.
@@ -158,12 +159,16 @@ class SplitSorter {
     return summary.SerializeAsString();
   }
 
+  // If scratch is scarce, reserves nothing, and write_file reserves what it writes.
   Result<ScratchFile> reserve_file(const run::RunPlan& plan, uint64_t record_count) {
     context_.set_activity(Activity::kScratchWrite);
-    return attach_failure_cause(
-        scratch_.reserve_file(run::get_max_run_file_bytes(plan, record_count) +
-                              (extents_.size() + 1) * kMaxAnnotationBytesPerExtent),
-        ErrorSource::kScratch);
+    const uint64_t max_bytes = run::get_max_run_file_bytes(plan, record_count) +
+                               (extents_.size() + 1) * kMaxAnnotationBytesPerExtent;
+    if (!needs_compression_ && scratch_.get_free_bytes() >= max_bytes) {
+      if (Result<ScratchFile> file = scratch_.reserve_file(max_bytes); file.ok()) return file;
+    }
+    needs_compression_ = true;
+    return attach_failure_cause(scratch_.reserve_file(0), ErrorSource::kScratch);
   }
 
   Result<SortedFile> write_file(ScratchFile file, const run::RunPlan& plan,
@@ -173,15 +178,21 @@ class SplitSorter {
     MonitoredSource monitored_source(source, context_, record_size_);
     // Runs beyond the share would evict earlier ones. Half of it is left for reading those runs.
     const bool is_cached = scratch_.get_used_bytes() <= estimate_cache_share_bytes() / 2;
-    const run::RunWriteOptions options = {.path = file.get_path(),
-                                          .run_id = run_id_,
-                                          .record_count = record_count,
-                                          .stored_byte_cost = is_cached && job_.is_shuffle_local
-                                                                  ? run::kInMemoryStoredByteCost
-                                                                  : run::kDefaultStoredByteCost,
-                                          .use_direct_io = !is_cached,
-                                          .staging = staging_,
-                                          .annotation = create_annotation()};
+    run::RunWriteOptions options = {
+        .path = file.get_path(),
+        .run_id = run_id_,
+        .record_count = record_count,
+        .stored_byte_cost = is_cached && job_.is_shuffle_local && !needs_compression_
+                                ? run::kInMemoryStoredByteCost
+                                : run::kDefaultStoredByteCost,
+        .use_direct_io = !is_cached,
+        .staging = staging_,
+        .annotation = create_annotation()};
+    if (needs_compression_) {
+      options.on_growth = [&](uint64_t file_bytes) {
+        return scratch_.extend_file(file, file_bytes);
+      };
+    }
     RS_ASSIGN_OR_RETURN(const run::RunSummary summary,
                         attach_failure_cause(run::write_run(plan, options, monitored_source),
                                              ErrorSource::kScratch));
@@ -195,6 +206,7 @@ class SplitSorter {
   }
 
   const storage::ExtentList& extents_;
+  bool needs_compression_;
   const uint32_t run_id_;
   const ActiveJob& job_;
   ScratchSpace& scratch_;
@@ -217,8 +229,8 @@ Status execute_map_task(const proto::MapTask& task, const ActiveJob& job,
       TaskArena::Lease memory,
       resources.arena.acquire_memory(context.get_memory().memory_bytes, TaskArena::Priority::kHigh,
                                      context.get_stop_token()));
-  SplitSorter sorter(task.extents(), result.attempt().index(), job, resources.scratch,
-                     memory->get_span(), context);
+  SplitSorter sorter(task, result.attempt().index(), job, resources.scratch, memory->get_span(),
+                     context);
   RS_ASSIGN_OR_RETURN(SortedFile run, sorter.sort_split());
   memory.reset();
   context.set_activity(Activity::kScratchWrite);

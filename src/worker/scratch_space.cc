@@ -193,20 +193,32 @@ size_t ScratchSpace::choose_directory(uint64_t size_bytes) {
 Result<ScratchFile> ScratchSpace::reserve_file(uint64_t size_bytes) {
   const MutexLock lock(&mutex_);
   const size_t index = choose_directory(size_bytes);
-  if (const uint64_t used_bytes = used_bytes_; used_bytes + size_bytes > limit_bytes_) {
-    return attach_path(make_error(StatusCode::kResourceExhausted,
-                                  "No space left for scratch: path={}: size_bytes={} and "
-                                  "used_bytes={} exceed --scratch-limit={}",
-                                  root_paths_[index], size_bytes, used_bytes, limit_bytes_),
-                       root_paths_[index]);
-  }
   LockedDirectory& directory = directories_[index];
   struct stat attributes {};
   if (::fstat(directory.lock.get(), &attributes) != 0 || attributes.st_nlink == 0) {
     RS_ASSIGN_OR_RETURN(directory, lock_subdirectory(root_paths_[index]));  // It was deleted.
   }
-  return ScratchFile(storage::join_url(directory.path, generate_random_id() + ".tmp"), size_bytes,
-                     used_bytes_);
+  ScratchFile file(storage::join_url(directory.path, generate_random_id() + ".tmp"), 0,
+                   used_bytes_);
+  RS_RETURN_IF_ERROR(extend_file(file, size_bytes));
+  return file;
+}
+
+Status ScratchSpace::extend_file(ScratchFile& file, uint64_t size_bytes) {
+  if (size_bytes <= file.size_bytes_) return absl::OkStatus();
+  const uint64_t added_bytes = size_bytes - file.size_bytes_;
+  uint64_t used_bytes = used_bytes_;
+  while (used_bytes + added_bytes <= limit_bytes_) {
+    if (!used_bytes_.compare_exchange_weak(used_bytes, used_bytes + added_bytes)) continue;
+    file.size_bytes_ = size_bytes;
+    return absl::OkStatus();
+  }
+  const std::string root_path(storage::get_parent_url(storage::get_parent_url(file.path_)));
+  return attach_path(make_error(StatusCode::kResourceExhausted,
+                                "No space left for scratch: path={}: size_bytes={} and "
+                                "used_bytes={} exceed --scratch-limit={}",
+                                root_path, size_bytes, used_bytes - file.size_bytes_, limit_bytes_),
+                     root_path);
 }
 
 void ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {

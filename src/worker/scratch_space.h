@@ -74,6 +74,9 @@ class ScratchSpace {
   // Returns kResourceExhausted if that would exceed the limit.
   Result<ScratchFile> reserve_file(uint64_t size_bytes);
 
+  // Raises the reservation of `file` to at least `size_bytes`. The error is as above. Never waits.
+  Status extend_file(ScratchFile& file, uint64_t size_bytes);
+
   // Deletes files older than `cutoff` in the subdirectories that no worker has locked.
   void delete_abandoned_files(TimePoint cutoff) const;
 

@@ -5,6 +5,7 @@
 
 #include "base/fault_injection.h"
 #include "input/content_digests.h"
+#include "run/block_encoder.h"
 #include "storage/extents.h"
 #include "tools/generator.h"
 #include "tools/scan_task.h"
@@ -20,11 +21,13 @@ Status execute_sample_task(const proto::SampleTask& task, std::span<std::byte> m
   RS_RETURN_IF_ERROR(inject_fault("sample.start"));
   RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
                       sort::RecordLayout::parse(task.key(), task.record_size()));
+  const std::span<std::byte> workspace = take_prefix(memory, get_staging_bytes(memory.size()));
   const std::span<std::byte> records =
       take_prefix(memory, storage::get_total_bytes(task.extents()));
   context.set_remaining_bytes(records.size());
   const auto add_progress = [&](uint64_t size_bytes) { return context.add_progress(size_bytes); };
   RS_RETURN_IF_ERROR(storage::read_extents(task.extents(), 0, records, add_progress));
+  result.set_stored_fraction(run::estimate_stored_fraction(records, task.record_size(), workspace));
   const size_t record_count = records.size() / task.record_size();
   std::string& keys = *result.mutable_sampled_keys();
   keys.resize(record_count * layout.get_key_size());
