@@ -14,6 +14,9 @@ constexpr uint64_t kFirstListenerToken = uint64_t{1} << 63;
 constexpr uint64_t kFirstHandshakeToken = kFirstListenerToken + 1024;
 // An unfinished TLS handshake holds about 64 KiB.
 constexpr size_t kMaxHandshakeCount = 128;
+// The kernel holds back a connection until it has data, and a peer's first message fits in one
+// packet, so these are hardly ever peers of the cluster. Few suffice, at any limit on open files.
+constexpr size_t kMaxUnknownHandshakeCount = 16;
 constexpr auto kHandshakeTimeout = 10s;
 constexpr auto kContendedHandshakeTimeout = 2s;
 constexpr auto kAcceptRetryDelay = 50ms;
@@ -48,6 +51,7 @@ Status Acceptor::listen_on_unix(std::string_view name) {
 Status Acceptor::add_listener(const SocketAddress& address,
                               std::optional<UnixEndpoint> unix_endpoint) {
   RS_ASSIGN_OR_RETURN(FileDescriptor socket, open_listening_socket(address));
+  if (!unix_endpoint) defer_silent_connections(socket.get(), kHandshakeTimeout);
   if (!poller_.add_socket(socket.get(), kFirstListenerToken + listeners_.size(), EPOLLIN)) {
     return make_socket_error(errno, "epoll_ctl");
   }
@@ -67,13 +71,15 @@ bool Acceptor::handle_event(uint64_t token) {
 
 void Acceptor::maintain_listeners() {
   const Clock::time_point now = Clock::now();
-  while (!handshakes_.empty() &&
-         now - handshakes_.begin()->second.start_time >
-             (has_capacity() ? kHandshakeTimeout : kContendedHandshakeTimeout)) {
-    // The peer may have answered while this process was paused.
-    const uint64_t token = handshakes_.begin()->first;
-    advance_handshake(token);
-    handshakes_.erase(token);
+  const auto is_oldest_expired = [&](const Handshakes& handshakes, Clock::duration timeout) {
+    return !handshakes.empty() && now - handshakes.begin()->second.start_time > timeout;
+  };
+  while (is_oldest_expired(unknown_handshakes_, kHandshakeTimeout)) {
+    drop_oldest_handshake(unknown_handshakes_);
+  }
+  while (is_oldest_expired(known_handshakes_,
+                           has_capacity() ? kHandshakeTimeout : kContendedHandshakeTimeout)) {
+    drop_oldest_handshake(known_handshakes_);
   }
   for (size_t index = 0; index < listeners_.size(); ++index) {
     if (listeners_[index].is_paused && now >= resume_time_ && has_capacity()) {
@@ -90,7 +96,14 @@ void Acceptor::set_listener_paused(size_t index, bool is_paused) {
 }
 
 bool Acceptor::has_capacity() const {
-  return handshakes_.size() < std::min(kMaxHandshakeCount, get_capacity_());
+  return known_handshakes_.size() < std::min(kMaxHandshakeCount, get_capacity_());
+}
+
+void Acceptor::drop_oldest_handshake(Handshakes& handshakes) {
+  // The peer may have sent more since the last events, or while this process was paused.
+  const uint64_t token = handshakes.begin()->first;
+  advance_handshake(token);
+  handshakes.erase(token);
 }
 
 void Acceptor::accept_connection(size_t listener_index) {
@@ -106,24 +119,28 @@ void Acceptor::accept_connection(size_t listener_index) {
     resume_time_ = Clock::now() + kAcceptRetryDelay;
     return set_listener_paused(listener_index, true);
   }
-  handshakes_[token] = {listener.unix_endpoint
-                            ? accept_unix_stream(std::move(socket), *listener.unix_endpoint)
-                            : accept_tls_stream(std::move(socket), secret_.get_tls_context()),
-                        Clock::now()};
+  unknown_handshakes_[token] = {
+      listener.unix_endpoint ? accept_unix_stream(std::move(socket), *listener.unix_endpoint)
+                             : accept_tls_stream(std::move(socket), secret_.get_tls_context()),
+      Clock::now()};
   advance_handshake(token);
+  if (unknown_handshakes_.size() > kMaxUnknownHandshakeCount) {
+    drop_oldest_handshake(unknown_handshakes_);
+  }
 }
 
 void Acceptor::advance_handshake(uint64_t token) {
-  const auto entry = handshakes_.find(token);
-  if (entry == handshakes_.end()) return;
-  const int socket = entry->second.stream->get_socket();
-  const Result<short> events = entry->second.stream->advance_handshake();
+  Handshakes::node_type entry = unknown_handshakes_.extract(token);
+  if (entry.empty()) entry = known_handshakes_.extract(token);
+  if (entry.empty()) return;
+  std::unique_ptr<Stream>& stream = entry.mapped().stream;
+  const int socket = stream->get_socket();
+  const Result<short> events = stream->advance_handshake();
   if (events.ok() && *events != 0) {
-    return poller_.modify_socket(socket, token, *events | EPOLLONESHOT);
-  }
-  std::unique_ptr<Stream> stream = std::move(entry->second.stream);
-  handshakes_.erase(entry);
-  if (events.ok()) {
+    poller_.modify_socket(socket, token, *events | EPOLLONESHOT);
+    Handshakes& handshakes = stream->is_peer_known() ? known_handshakes_ : unknown_handshakes_;
+    handshakes.insert(std::move(entry));
+  } else if (events.ok()) {
     on_stream_(std::move(stream));
   } else if (!absl::IsUnavailable(events.status())) {
     log_failure(fmt::format("connection refused peer={}", format_address(get_peer_address(socket))),

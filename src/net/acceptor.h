@@ -18,7 +18,9 @@
 namespace rangesort::net {
 
 // Accepts connections and authenticates them on the thread that waits on a server's Poller. A peer
-// that does not finish its handshake is dropped after 10 s, or after 2 s if others wait for room.
+// that does not finish its handshake is dropped after 10 s, or after 2 s if others wait for
+// capacity. Only peers of the cluster use capacity: connections that send nothing, or an incomplete
+// first message, displace each other and delay nobody.
 class Acceptor {
  public:
   // `on_stream` gets each authenticated stream, whose socket is in `poller`, and must call
@@ -55,10 +57,12 @@ class Acceptor {
     std::unique_ptr<Stream> stream;
     Clock::time_point start_time;
   };
+  using Handshakes = std::map<uint64_t, Handshake>;  // By token, so the oldest is first.
 
   Status add_listener(const SocketAddress& address, std::optional<UnixEndpoint> unix_endpoint);
   void set_listener_paused(size_t index, bool is_paused);
   bool has_capacity() const;
+  void drop_oldest_handshake(Handshakes& handshakes);
   void accept_connection(size_t listener_index);
   void advance_handshake(uint64_t token);
   void log_failure(std::string_view event, const Status& status);
@@ -68,7 +72,8 @@ class Acceptor {
   const std::function<size_t()> get_capacity_;
   const std::function<void(std::unique_ptr<Stream>)> on_stream_;
   std::vector<Listener> listeners_;
-  std::map<uint64_t, Handshake> handshakes_;  // By token, so the oldest is first.
+  Handshakes known_handshakes_;  // See Stream::is_peer_known.
+  Handshakes unknown_handshakes_;
   std::atomic<int> paused_listener_count_ = 0;
   uint64_t next_token_;
   Clock::time_point resume_time_;

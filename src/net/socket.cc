@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <nss.h>
 #include <poll.h>
 #include <sys/resource.h>
 #include <sys/un.h>
@@ -10,10 +11,15 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <utility>
 
 namespace rangesort::net {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
+// The delay that RFC 8305 recommends between connection attempts.
+constexpr std::chrono::milliseconds kNextAddressDelay{250};
 constexpr int kBacklog = 8192;
 constexpr int kKeepAliveIdleSeconds = 120;
 constexpr int kKeepAliveIntervalSeconds = 15;
@@ -41,6 +47,23 @@ Result<FileDescriptor> open_socket(const SocketAddress& address) {
   return socket;
 }
 
+Status get_connect_status(int socket) {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  RS_CHECK(::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size) == 0);
+  return error_number == 0 ? Status() : make_socket_error(error_number, "connect");
+}
+
+// Returns false at the deadline.
+bool wait_for_any_socket(std::span<pollfd> entries, Clock::time_point deadline) {
+  while (true) {
+    const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+    const int timeout_ms = std::clamp<int64_t>(remaining.count(), 0, INT32_MAX);
+    if (::poll(entries.data(), entries.size(), timeout_ms) > 0) return true;
+    if (Clock::now() >= deadline) return false;
+  }
+}
+
 Address query_address(int socket, int (*query)(int, sockaddr*, socklen_t*)) {
   SocketAddress address;
   char host[NI_MAXHOST];
@@ -56,7 +79,15 @@ Address query_address(int socket, int (*query)(int, sockaddr*, socklen_t*)) {
 
 }  // namespace
 
+bool SocketAddress::operator==(const SocketAddress& other) const {
+  return size == other.size && std::memcmp(&storage, &other.storage, size) == 0;
+}
+
 Result<std::vector<SocketAddress>> resolve_address(const Address& address) {
+  // These two sources are part of libc. A static program would load the others that nsswitch.conf
+  // names as shared libraries, which crash it unless they were built for the same libc.
+  static const bool kIsLookupConfigured = ::__nss_configure_lookup("hosts", "files dns") == 0;
+  RS_CHECK(kIsLookupConfigured);
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   const int error =
@@ -110,6 +141,42 @@ Result<FileDescriptor> open_connecting_socket(const SocketAddress& address) {
   return socket;
 }
 
+Result<ConnectedSocket> connect_to_any(std::span<const SocketAddress> candidates,
+                                       std::chrono::milliseconds timeout,
+                                       const std::stop_token& stop_token) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  std::vector<FileDescriptor> sockets;
+  std::vector<pollfd> entries;  // poll ignores those of failed attempts, which are negative.
+  Status error;
+  while (!stop_token.stop_requested()) {
+    if (sockets.size() < candidates.size()) {
+      Result<FileDescriptor> socket = open_connecting_socket(candidates[sockets.size()]);
+      sockets.push_back(socket.ok() ? *std::move(socket) : FileDescriptor());
+      entries.push_back({sockets.back().get(), POLLOUT, 0});
+      if (!sockets.back().is_open()) {
+        error = socket.status();
+        continue;
+      }
+    }
+    if (std::ranges::all_of(entries, [](const pollfd& entry) { return entry.fd < 0; }))
+      return error;
+    if (!wait_for_any_socket(entries, std::min(deadline, Clock::now() + kNextAddressDelay))) {
+      if (Clock::now() >= deadline) return make_socket_error(ETIMEDOUT, "connect");
+      continue;
+    }
+    for (size_t index = 0; index < entries.size(); ++index) {
+      if (entries[index].revents == 0) continue;
+      error = get_connect_status(std::exchange(entries[index].fd, -1));
+      if (error.ok()) return ConnectedSocket{std::move(sockets[index]), index};
+    }
+  }
+  return make_socket_error(ECANCELED, "connect");
+}
+
+void defer_silent_connections(int socket, std::chrono::seconds timeout) {
+  set_socket_option(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, timeout.count());
+}
+
 Address get_socket_address(int socket) { return query_address(socket, ::getsockname); }
 
 Address get_peer_address(int socket) { return query_address(socket, ::getpeername); }
@@ -126,13 +193,8 @@ void enlarge_send_buffer(int socket) {
 }
 
 bool wait_for_socket(int socket, short events, std::chrono::steady_clock::time_point deadline) {
-  while (true) {
-    const auto remaining =
-        std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
-    pollfd entry{socket, events, 0};
-    if (::poll(&entry, 1, std::clamp<int64_t>(remaining.count(), 0, INT32_MAX)) > 0) return true;
-    if (std::chrono::steady_clock::now() >= deadline) return false;
-  }
+  pollfd entry{socket, events, 0};
+  return wait_for_any_socket({&entry, 1}, deadline);
 }
 
 Status make_socket_error(int error_number, std::string_view operation) {

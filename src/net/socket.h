@@ -5,6 +5,8 @@
 
 #include <chrono>
 #include <cstdint>
+#include <span>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,11 +18,14 @@
 namespace rangesort::net {
 
 struct SocketAddress {
+  bool operator==(const SocketAddress& other) const;
+
   sockaddr_storage storage{};
   socklen_t size = sizeof(storage);
 };
 
-// Returns one or more addresses, IPv4 first, or kUnavailable. Blocks to look up a name.
+// Returns one or more addresses, IPv4 first, or kUnavailable. Blocks to look up a name in
+// /etc/hosts and DNS.
 Result<std::vector<SocketAddress>> resolve_address(const Address& address);
 
 // Returns an address in the abstract namespace of Unix sockets, which has no file to clean up.
@@ -30,6 +35,21 @@ Result<FileDescriptor> open_listening_socket(const SocketAddress& address);
 
 // Starts to connect. A failure can also surface in the first read or write.
 Result<FileDescriptor> open_connecting_socket(const SocketAddress& address);
+
+struct ConnectedSocket {
+  FileDescriptor socket;
+  size_t candidate_index = 0;
+};
+
+// Returns the first connection that succeeds. Tries the candidates in order, each as soon as its
+// predecessor fails or is late. Requires at least one.
+Result<ConnectedSocket> connect_to_any(std::span<const SocketAddress> candidates,
+                                       std::chrono::milliseconds timeout,
+                                       const std::stop_token& stop_token);
+
+// Keeps each connection of a listening TCP socket in the kernel until it has sent something, or for
+// at least `timeout`.
+void defer_silent_connections(int socket, std::chrono::seconds timeout);
 
 // Both return a numeric address, or one with an empty host if the socket has no IP address.
 Address get_socket_address(int socket);

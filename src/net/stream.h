@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <memory>
 #include <span>
@@ -11,7 +12,7 @@
 
 namespace rangesort::net {
 
-// A non-blocking, authenticated byte stream. It owns no buffer while it is idle. Every error is
+// A non-blocking byte stream. It owns no buffer while it is idle. Every error is
 // final, and is kUnavailable unless stated otherwise. Not thread-safe.
 class Stream {
  public:
@@ -23,7 +24,11 @@ class Stream {
   virtual Result<short> advance_handshake() = 0;
 
   // Returns the role of the connecting side. Requires a completed handshake.
-  virtual PeerRole get_role() const = 0;
+  virtual PeerRole get_role() const { return PeerRole::kClient; }
+
+  // On the accepting side, returns whether the unfinished handshake has already shown that the peer
+  // belongs to the cluster. Only a completed handshake authenticates it.
+  virtual bool is_peer_known() const { return false; }
 
   // Returns the number of bytes read, or 0 if the caller must wait for POLLIN. The end of the
   // stream is an error, and so are bytes that were changed in transit (kDataLoss).
@@ -47,5 +52,12 @@ class Stream {
  private:
   FileDescriptor socket_;
 };
+
+// The error of read_some after an orderly end. TLS without its closing alert has another error.
+Status make_end_of_stream_error();
+bool is_end_of_stream(const Status& status);
+
+// Calls advance_handshake until it is complete, and blocks in between.
+Status complete_handshake(Stream& stream, std::chrono::milliseconds timeout);
 
 }  // namespace rangesort::net

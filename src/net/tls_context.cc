@@ -14,8 +14,6 @@ namespace rangesort::net {
 namespace {
 
 constexpr char kKeyIdentity[] = "rangesort";
-// Lets one system call receive several TLS records.
-constexpr size_t kFetchReadBufferBytes = 65536;
 
 // The preamble travels as the name of an application protocol (ALPN).
 std::string format_protocol_name(const Preamble& preamble) {
@@ -62,15 +60,22 @@ unsigned int get_server_key(SSL* session, const char*, unsigned char* key, unsig
 
 void TlsSessionDeleter::operator()(ssl_st* session) const { SSL_free(session); }
 
-TlsContext::TlsContext(std::string_view secret) {
+ssl_ctx_st* create_tls_socket_context() {
   // Threads can still be in a handshake when the process exits.
   RS_CHECK(OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1);
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  RS_CHECK(context != nullptr);
+  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_read_ahead(context, 1);
+  return context;
+}
+
+TlsContext::TlsContext(std::string_view secret) : context_(create_tls_socket_context()) {
   RS_CHECK(SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(),
                   secret_digest_.data()) != nullptr);
   pre_shared_key_ = derive_key("tls");
 
-  context_ = SSL_CTX_new(TLS_method());
-  RS_CHECK(context_ != nullptr);
   RS_CHECK(SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION) == 1);
   RS_CHECK(SSL_CTX_set_ciphersuites(context_, "TLS_AES_128_GCM_SHA256") == 1);
   // Each session copies the list of ciphers for older protocol versions, so keep it short.
@@ -80,9 +85,7 @@ TlsContext::TlsContext(std::string_view secret) {
   RS_CHECK(SSL_CTX_set_num_tickets(context_, 0) == 1);
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
-  SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE |
-                                 SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
-  SSL_CTX_set_read_ahead(context_, 1);
+  SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_app_data(context_, this);
   SSL_CTX_set_psk_client_callback(context_, get_client_key);
   SSL_CTX_set_psk_server_callback(context_, get_server_key);
@@ -101,7 +104,7 @@ TlsSession TlsContext::create_client_session(const Preamble& preamble) const {
   // No authority is trusted, so a server that presents a certificate fails.
   SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
   if (preamble.role == PeerRole::kFetch) {
-    SSL_set_default_read_buffer_len(session.get(), kFetchReadBufferBytes);
+    SSL_set_default_read_buffer_len(session.get(), kBulkReadBufferBytes);
   }
   SSL_set_connect_state(session.get());
   return session;

@@ -25,6 +25,12 @@ struct TlsSessionDeleter {
 };
 using TlsSession = std::unique_ptr<ssl_st, TlsSessionDeleter>;
 
+// For sessions that receive much data: lets one system call receive several TLS records.
+inline constexpr size_t kBulkReadBufferBytes = 65536;
+
+// Returns a new OpenSSL context with the modes that TlsSocket requires.
+ssl_ctx_st* create_tls_socket_context();
+
 // Makes TLS 1.3 sessions that use AES-128-GCM and a key derived from the cluster secret, and no
 // certificates. Thread-safe. Must outlive its sessions.
 class TlsContext {

@@ -4,18 +4,18 @@
 #include <openssl/crypto.h>
 #include <poll.h>
 
-#include <cerrno>
+#include "net/plain_stream.h"
 
 namespace rangesort::net {
 namespace {
 
 constexpr size_t kSocketNameDigestBytes = 16;
 
-class UnixStream final : public Stream {
+class UnixStream final : public PlainStream {
  public:
   // Without `expected_token`, the stream is authenticated already.
   UnixStream(FileDescriptor socket, std::optional<TlsContext::Key> expected_token)
-      : Stream(std::move(socket)), expected_token_(expected_token) {}
+      : PlainStream(std::move(socket)), expected_token_(expected_token) {}
 
   Result<short> advance_handshake() override {
     if (!expected_token_) return 0;
@@ -35,26 +35,9 @@ class UnixStream final : public Stream {
 
   PeerRole get_role() const override { return PeerRole::kFetch; }
 
-  Result<size_t> read_some(std::span<std::byte> buffer) override {
-    const ssize_t size = ::recv(get_socket(), buffer.data(), buffer.size(), 0);
-    if (size == 0) return make_error(StatusCode::kUnavailable, "the peer closed the connection");
-    return convert_transfer_result(size, "receive");
-  }
-
-  Result<size_t> write_some(std::span<const std::byte> bytes, bool) override {
-    return convert_transfer_result(::send(get_socket(), bytes.data(), bytes.size(), MSG_NOSIGNAL),
-                                   "send");
-  }
-
-  bool is_encrypted() const override { return false; }
+  bool is_peer_known() const override { return is_peer_same_user(get_socket()); }
 
  private:
-  static Result<size_t> convert_transfer_result(ssize_t size, std::string_view operation) {
-    if (size >= 0) return size;
-    if (errno == EAGAIN) return 0;
-    return make_socket_error(errno, operation);
-  }
-
   std::optional<TlsContext::Key> expected_token_;
 };
 

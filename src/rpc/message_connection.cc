@@ -89,17 +89,10 @@ Result<std::unique_ptr<net::Stream>> connect_and_authenticate(const net::SocketA
                                                               const net::TlsContext& context,
                                                               net::PeerRole role,
                                                               std::chrono::milliseconds timeout) {
-  const Clock::time_point deadline = Clock::now() + timeout;
   RS_ASSIGN_OR_RETURN(std::unique_ptr<net::Stream> stream,
                       net::connect_tls_stream(address, context, {role}));
-  while (true) {
-    RS_ASSIGN_OR_RETURN(const short events, stream->advance_handshake());
-    if (events == 0) return stream;
-    if (!net::wait_for_socket(stream->get_socket(), events, deadline)) {
-      return make_error(StatusCode::kUnavailable, "no handshake within timeout_ms={}",
-                        timeout.count());
-    }
-  }
+  RS_RETURN_IF_ERROR(net::complete_handshake(*stream, timeout));
+  return stream;
 }
 
 }  // namespace

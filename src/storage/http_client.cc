@@ -14,8 +14,8 @@ namespace http = boost::beast::http;
 
 constexpr size_t kReadBytes = 16 * kKiB;
 constexpr size_t kMaxHeaderBytes = 64 * kKiB;
-constexpr size_t kMaxIdleConnectionCount = 32;
-constexpr std::chrono::seconds kIdleTimeout{15};  // Amazon S3 closes connections after about 20 s.
+// Each proxy on the path may add one. Without a bound, they could postpone the timeout forever.
+constexpr int kMaxInterimReplyCount = 16;
 
 Status make_reply_error(std::string_view reason) {
   return make_error(StatusCode::kUnavailable, "invalid HTTP reply: {}", reason);
@@ -26,43 +26,53 @@ Status make_truncation_error() { return make_reply_error("the connection closed 
 class ResponseReader {
  public:
   ResponseReader(HttpStream& stream, const HttpClientRequest& request)
-      : stream_(stream), request_(request) {
-    parser_.header_limit(kMaxHeaderBytes);
-    parser_.body_limit(UINT64_MAX);
-    parser_.skip(request.method == "HEAD");
-  }
+      : stream_(stream), request_(request) {}
 
   Result<HttpClientResponse> read_response() {
-    while (!parser_.is_header_done()) RS_RETURN_IF_ERROR(parse_input());
-    HttpClientResponse response{.status_code = parser_.get().result_int()};
-    for (const auto& field : parser_.get()) {
+    RS_RETURN_IF_ERROR(read_final_header());
+    HttpClientResponse response{.status_code = parser_->get().result_int()};
+    for (const auto& field : parser_->get()) {
       response.headers[absl::AsciiStrToLower(std::string(field.name_string()))] = field.value();
     }
     const std::span<char> buffer = request_.response_buffer;
-    if (parser_.is_done()) return response;
+    if (parser_->is_done()) return response;
     if (!response.is_success() || buffer.empty()) {
       RS_RETURN_IF_ERROR(read_into_string(response));
-    } else if (!parser_.content_length()) {
+    } else if (!parser_->content_length()) {
       RS_ASSIGN_OR_RETURN(response.body_size_bytes, parse_body(buffer));
       char excess = 0;
       RS_ASSIGN_OR_RETURN(const size_t excess_bytes, parse_body({&excess, 1}));
       response.body_size_bytes += excess_bytes;
     } else {
-      response.body_size_bytes = *parser_.content_length();
+      response.body_size_bytes = *parser_->content_length();
       if (response.body_size_bytes == buffer.size()) RS_RETURN_IF_ERROR(read_directly(buffer));
     }
     return response;
   }
 
   bool is_stream_reusable() const {
-    return (parser_.is_done() || has_read_directly_) && parser_.keep_alive() && input_.size() == 0;
+    return (parser_->is_done() || has_read_directly_) && parser_->keep_alive() &&
+           input_.size() == 0;
   }
 
  private:
+  // Skips interim replies, such as the 100 Continue that some proxies send unasked.
+  Status read_final_header() {
+    for (int reply_count = 0; reply_count <= kMaxInterimReplyCount; ++reply_count) {
+      parser_.emplace();
+      parser_->header_limit(kMaxHeaderBytes);
+      parser_->body_limit(UINT64_MAX);
+      parser_->skip(request_.method == "HEAD");
+      while (!parser_->is_header_done()) RS_RETURN_IF_ERROR(parse_input());
+      if (parser_->get().result_int() / 100 != 1) return {};
+    }
+    return make_reply_error("too many interim replies");
+  }
+
   // Passes buffered input to the parser, and reads more if the parser needs it.
   Status parse_input() {
     boost::system::error_code error = http::error::need_more;
-    if (input_.size() > 0) input_.consume(parser_.put(input_.data(), error));
+    if (input_.size() > 0) input_.consume(parser_->put(input_.data(), error));
     if (!error || error == http::error::need_buffer) return {};
     if (error != http::error::need_more) return make_reply_error(error.message());
     if (input_.size() > kMaxHeaderBytes) return make_reply_error("a chunk header is too long");
@@ -71,23 +81,23 @@ class ResponseReader {
         stream_.read_some({static_cast<char*>(input_.prepare(kReadBytes).data()), kReadBytes}));
     input_.commit(size_bytes);
     if (size_bytes > 0) return {};
-    if (parser_.is_header_done()) parser_.put_eof(error);
+    if (parser_->is_header_done()) parser_->put_eof(error);
     return error ? make_truncation_error() : Status();
   }
 
   // Returns the size read, which is less than that of `buffer` only at the end of the body.
   Result<size_t> parse_body(std::span<char> buffer) {
-    http::buffer_body::value_type& body = parser_.get().body();
+    http::buffer_body::value_type& body = parser_->get().body();
     body.data = buffer.data();
     body.size = buffer.size();
-    while (body.size > 0 && !parser_.is_done()) RS_RETURN_IF_ERROR(parse_input());
+    while (body.size > 0 && !parser_->is_done()) RS_RETURN_IF_ERROR(parse_input());
     return buffer.size() - body.size;
   }
 
   Status read_into_string(HttpClientResponse& response) {
-    response.body_size_bytes = parser_.content_length().value_or(0);
+    response.body_size_bytes = parser_->content_length().value_or(0);
     std::string& body = response.body;
-    while (!parser_.is_done() && response.body_size_bytes <= request_.max_body_bytes) {
+    while (!parser_->is_done() && response.body_size_bytes <= request_.max_body_bytes) {
       const size_t offset = body.size();
       body.resize(offset + kReadBytes);
       RS_ASSIGN_OR_RETURN(const size_t size_bytes, parse_body(std::span(body).subspan(offset)));
@@ -114,7 +124,7 @@ class ResponseReader {
   HttpStream& stream_;
   const HttpClientRequest& request_;
   boost::beast::flat_buffer input_;
-  http::response_parser<http::buffer_body> parser_;
+  std::optional<http::response_parser<http::buffer_body>> parser_;  // Serves one reply.
   bool has_read_directly_ = false;
 };
 
@@ -135,6 +145,20 @@ Status write_request(HttpStream& stream, std::string_view target,
   return request.stream_body ? request.stream_body(stream) : stream.write_fully(request.body);
 }
 
+Result<HttpClientResponse> exchange_messages(HttpStream& stream, ResponseReader& reader,
+                                             std::string_view target,
+                                             const HttpClientRequest& request) {
+  const std::stop_callback interrupt_stream(request.stop_token, [&] { stream.interrupt(); });
+  RS_RETURN_IF_ERROR(stream.complete_handshake());
+  const Status write_status = write_request(stream, target, request);
+  if (!write_status.ok() && !absl::IsUnavailable(write_status)) return write_status;
+  // A server may refuse a request and close the connection without reading the body.
+  if (!write_status.ok() && !stream.is_readable()) return write_status;
+  Result<HttpClientResponse> response = reader.read_response();
+  if (!write_status.ok() && (!response.ok() || response->is_success())) return write_status;
+  return response;
+}
+
 }  // namespace
 
 std::string HttpClientResponse::get_header(const std::string& name) const {
@@ -146,50 +170,22 @@ Result<HttpClientResponse> HttpClient::send_request(const net::Address& address,
                                                     std::string_view target,
                                                     const HttpClientRequest& request,
                                                     std::chrono::milliseconds timeout) {
-  RS_ASSIGN_OR_RETURN(HttpStream stream, acquire_stream(address, timeout));
-  stream.set_timeout(timeout);
-  ResponseReader reader(stream, request);
-  Result<HttpClientResponse> response;
-  {
-    const std::stop_callback interrupt_stream(request.stop_token, [&] { stream.interrupt(); });
-    const Status write_status = write_request(stream, target, request);
-    if (!write_status.ok() && !absl::IsUnavailable(write_status)) return write_status;
-    // A server may refuse a request and close the connection without reading the body.
-    if (!write_status.ok() && !stream.is_readable()) return write_status;
-    response = reader.read_response();
-    if (!write_status.ok() && (!response.ok() || response->is_success())) return write_status;
+  std::optional<HttpConnection> connection;
+  if (!request.needs_new_connection) connection = pool_.take_idle_connection(address);
+  if (!connection) {
+    RS_ASSIGN_OR_RETURN(connection, pool_.open_connection(address, timeout, request.stop_token));
   }
-  if (response.ok() && (response->is_success() || (request.body.empty() && !request.stream_body)) &&
-      reader.is_stream_reusable()) {
-    release_stream(address, std::move(stream));
+  connection->stream.set_timeout(timeout);
+  ResponseReader reader(connection->stream, request);
+  Result<HttpClientResponse> response =
+      exchange_messages(connection->stream, reader, target, request);
+  if (response.ok() ? response->status_code >= 500 : absl::IsUnavailable(response.status())) {
+    pool_.record_failure(connection->peer);
+  } else if (response.ok() && reader.is_stream_reusable() &&
+             (response->is_success() || (request.body.empty() && !request.stream_body))) {
+    pool_.add_idle_connection(*std::move(connection));
   }
   return response;
-}
-
-Result<HttpStream> HttpClient::acquire_stream(const net::Address& address,
-                                              std::chrono::milliseconds timeout) {
-  std::unique_lock lock(mutex_);
-  for (auto entry = idle_connections_.begin(); entry != idle_connections_.end();) {
-    if (entry->address != address) {
-      ++entry;
-      continue;
-    }
-    IdleConnection connection = std::move(*entry);
-    entry = idle_connections_.erase(entry);
-    if (std::chrono::steady_clock::now() < connection.expiry_time &&
-        !connection.stream.is_readable()) {
-      return std::move(connection.stream);
-    }
-  }
-  lock.unlock();
-  return HttpStream::connect(address, certificates_, timeout);
-}
-
-void HttpClient::release_stream(const net::Address& address, HttpStream stream) {
-  const std::lock_guard lock(mutex_);
-  idle_connections_.push_front(
-      {address, std::move(stream), std::chrono::steady_clock::now() + kIdleTimeout});
-  if (idle_connections_.size() > kMaxIdleConnectionCount) idle_connections_.pop_back();
 }
 
 }  // namespace rangesort::storage

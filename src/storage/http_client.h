@@ -2,16 +2,14 @@
 
 #include <chrono>
 #include <functional>
-#include <list>
 #include <map>
-#include <mutex>
 #include <span>
 #include <stop_token>
 #include <string>
 #include <string_view>
 
 #include "base/sizes.h"
-#include "storage/http_stream.h"
+#include "storage/http_connection_pool.h"
 
 namespace rangesort::storage {
 
@@ -31,6 +29,8 @@ struct HttpClientRequest {
   std::span<char> response_buffer;
   uint64_t max_body_bytes = kDefaultMaxBodyBytes;  // Of HttpClientResponse::body.
   std::stop_token stop_token;
+  // For a retry: a load balancer may route a new connection to another server.
+  bool needs_new_connection = false;
 };
 
 struct HttpClientResponse {
@@ -48,26 +48,16 @@ struct HttpClientResponse {
 class HttpClient {
  public:
   // Uses HTTPS unless `certificates` is null.
-  explicit HttpClient(CertificateStore certificates) : certificates_(std::move(certificates)) {}
+  explicit HttpClient(net::CertificateStore certificates) : pool_(std::move(certificates)) {}
 
-  // Sends `request` once. Errors and `timeout` are as in HttpStream.
+  // Sends `request` once. Errors and `timeout` are as in HttpStream. After a transient error
+  // or a server error, later requests prefer the other addresses of the host.
   Result<HttpClientResponse> send_request(const net::Address& address, std::string_view target,
                                           const HttpClientRequest& request,
                                           std::chrono::milliseconds timeout);
 
  private:
-  struct IdleConnection {
-    net::Address address;
-    HttpStream stream;
-    std::chrono::steady_clock::time_point expiry_time;
-  };
-
-  Result<HttpStream> acquire_stream(const net::Address& address, std::chrono::milliseconds timeout);
-  void release_stream(const net::Address& address, HttpStream stream);
-
-  CertificateStore certificates_;
-  std::mutex mutex_;
-  std::list<IdleConnection> idle_connections_;  // Newest first.
+  HttpConnectionPool pool_;
 };
 
 }  // namespace rangesort::storage

@@ -6,30 +6,25 @@
 #include <string>
 #include <string_view>
 
-#include "base/file_descriptor.h"
 #include "base/status.h"
-#include "net/address.h"
-#include "net/tls_context.h"
+#include "net/certificate_stream.h"
+#include "net/stream.h"
 
 namespace rangesort::storage {
 
-using CertificateStore = std::shared_ptr<ssl_ctx_st>;
-
-// Trusts the authorities in the PEM file `bundle_path`, or the system's if it is empty.
-Result<CertificateStore> load_certificate_store(const std::string& bundle_path);
-
 // A blocking TCP or TLS connection to an HTTP server. Errors are kUnavailable, except for a
-// rejected certificate (kUnauthenticated). The process must ignore SIGPIPE. Not thread-safe,
-// except for interrupt().
+// rejected certificate (kUnauthenticated). Not thread-safe, except for interrupt().
 class HttpStream {
  public:
-  // Uses TLS, and verifies the certificate and its host name, unless `certificates` is null.
-  static Result<HttpStream> connect(const net::Address& address,
-                                    const CertificateStore& certificates,
-                                    std::chrono::milliseconds timeout);
+  // Uses TLS, and verifies that the certificate is for `host`, unless `certificates` is null.
+  static Result<HttpStream> create(FileDescriptor socket, const net::CertificateStore& certificates,
+                                   const std::string& host);
 
   // Limits each later wait for the server, not a whole transfer.
   void set_timeout(std::chrono::milliseconds timeout) { timeout_ = timeout; }
+
+  // Precedes the transfers. Does nothing after its first success.
+  Status complete_handshake();
 
   Status write_fully(std::string_view data);
 
@@ -43,17 +38,16 @@ class HttpStream {
   void interrupt() const;
 
  private:
-  HttpStream() = default;
+  explicit HttpStream(std::unique_ptr<net::Stream> stream) : stream_(std::move(stream)) {}
 
   Status wait_for_event(short event) const;
-  Status start_tls(const std::string& host, const CertificateStore& certificates);
-  // Repeats `call`, a system or OpenSSL function on the socket, while it would block.
-  template <typename Call>
-  Result<size_t> run_blocking_call(std::string_view name, short event, const Call& call);
 
-  FileDescriptor socket_;
-  net::TlsSession session_;
+  std::unique_ptr<net::Stream> stream_;
   std::chrono::milliseconds timeout_{};
+  bool has_completed_handshake_ = false;
 };
+
+// As net::load_certificate_store, for the value of AWS_CA_BUNDLE.
+Result<net::CertificateStore> load_ca_bundle(const std::string& path);
 
 }  // namespace rangesort::storage

@@ -116,14 +116,15 @@ std::string get_s3_key(const std::string& url) {
 
 Result<std::unique_ptr<S3Client>> S3Client::create(const S3Settings& settings) {
   RS_ASSIGN_OR_RETURN(const S3Credentials credentials, settings.load_credentials());
-  CertificateStore certificates;
+  net::CertificateStore certificates;
   if (settings.uses_tls) {
-    RS_ASSIGN_OR_RETURN(certificates, load_certificate_store(settings.ca_bundle_path));
+    RS_ASSIGN_OR_RETURN(certificates, load_ca_bundle(settings.ca_bundle_path));
   }
   return std::make_unique<S3Client>(settings, credentials, certificates);
 }
 
-S3Client::S3Client(S3Settings settings, S3Credentials credentials, CertificateStore certificates)
+S3Client::S3Client(S3Settings settings, S3Credentials credentials,
+                   net::CertificateStore certificates)
     : settings_(std::move(settings)),
       http_client_(std::move(certificates)),
       credentials_(std::move(credentials)) {}

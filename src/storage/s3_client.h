@@ -44,7 +44,7 @@ std::string get_s3_key(const std::string& url);
 class S3Client {
  public:
   static Result<std::unique_ptr<S3Client>> create(const S3Settings& settings);
-  S3Client(S3Settings settings, S3Credentials credentials, CertificateStore certificates);
+  S3Client(S3Settings settings, S3Credentials credentials, net::CertificateStore certificates);
 
   // Returns a successful reply. Among the errors are kFailedPrecondition (412, 416), kNotFound
   // (key or upload), and kUnavailable once transient errors outlast the retry period.

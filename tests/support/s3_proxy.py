@@ -107,8 +107,8 @@ class Request(http.server.BaseHTTPRequestHandler):
 class S3Proxy(http.server.ThreadingHTTPServer):
     request_queue_size = 128
 
-    def __init__(self, target_address):
-        super().__init__(("127.0.0.1", 0), Request)
+    def __init__(self, target_address, listen_address=("127.0.0.1", 0)):
+        super().__init__(listen_address, Request)
         self.target = split_address(target_address)
         self.lock = threading.Lock()
         self.rules = []
