@@ -25,9 +25,35 @@ pass the commit check, and a loser tree with offset-value codes never notices an
 a profile of 1 GB of scan events, the order check took 2.2% of all samples, and the three checksum
 passes, of which this adds one, 6.2%.
 
+## From equal slots to an arena
+
+A plan recorded the slot size of the first workers. A worker with twice the memory and four times
+the threads had smaller slots, and the job blocked for good. Tasks now name their sizes and share
+one arena: task memory first-fit from the bottom, output buffers from the top.
+
+Tasks of one size cannot fragment that, but mixed sizes can: an output buffer stays where it is
+while its reducer waits for a large map, which then has enough free pages and no contiguous range.
+
+| Option | Result |
+|---|---|
+| Wait for a contiguous range | Deadlock in exactly that case |
+| Make the reducer restart its range | Loses its output so far |
+| Move resident pages with `mremap` | No page faults, but it splits huge pages and multiplies mappings; not built |
+| **Map the lease separately, and discard as many free pages** | Chosen: only the fragmented case pays for page faults, and the resident size is unchanged |
+
+An output buffer is granted only while the memory of all its holders fits too. Otherwise surplus
+reducers could leave too little for any window.
+
+## Locks
+
+The plan was `absl::Mutex`. With Debian 12's Abseil, four threads that each lock a private mutex
+took 365 ns per lock, and 10 ns with the deadlock detector switched off (a shared machine, one run).
+ThreadSanitizer also reported a race on a counter under that mutex, because the library is not
+instrumented. `base/mutex.h` puts Abseil's annotations on `std::mutex` instead.
+
 ## Measurements
 
-Peak RSS of one worker; 1 GB of input, 100-byte records unless stated:
+These are of equal slots. Peak RSS of one worker; 1 GB of input, 100-byte records unless stated:
 
 | `--memory` | `--threads` | Case | Peak RSS |
 |---|---|---|---|
