@@ -66,3 +66,12 @@ def cluster(storage, tmp_path):
         if path.is_dir() and path.name != "logs":
             shutil.rmtree(path)
     created.check_no_crash()
+
+
+@pytest.fixture
+def storage_environment(storage, monkeypatch):
+    """Lets the Python reader in the test's own process reach `storage`."""
+    for name in ("AWS_PROFILE", "AWS_SESSION_TOKEN"):
+        monkeypatch.delenv(name, raising=False)
+    for name, value in {**storage.environment, "no_proxy": "127.0.0.1"}.items():
+        monkeypatch.setenv(name, value)

@@ -69,23 +69,31 @@ class KeyField:
 
 class RecordLayout:
     def __init__(self, key_specification: str, record_size: int) -> None:
+        self.record_size = record_size
         self.fields = [KeyField.parse(text, index)
                        for index, text in enumerate(key_specification.split(","))]
         self.dtype = np.dtype({"names": [field.name for field in self.fields],
                                "formats": [field.numpy_format for field in self.fields],
                                "offsets": [field.offset for field in self.fields],
                                "itemsize": record_size})
+        self._key_offsets = np.concatenate([
+            np.arange(field.offset, field.offset + field.length)[::-1 if field.is_little_endian
+                                                                 else 1] for field in self.fields])
+        self._key_masks = np.frombuffer(self.extract_key(bytes(record_size)), np.uint8)
 
     def extract_key(self, record: bytes) -> bytes:
         """Returns the normalized key of `record`."""
         return b"".join(field.normalize_value(record[field.offset:field.offset + field.length])
                         for field in self.fields)
 
+    def extract_keys(self, records: np.ndarray) -> np.ndarray:
+        """Returns the normalized key of each row of bytes, as strings that NumPy can compare."""
+        keys = records.take(self._key_offsets, axis=1) ^ self._key_masks
+        return keys.view(f"S{len(self._key_offsets)}").ravel()
+
     def encode_key_prefix(self, key: Key) -> bytes:
         """Returns a prefix of a normalized key. All values but the last are padded with NUL."""
-        values = key if isinstance(key, tuple) else (key,)
-        if len(values) > len(self.fields):
-            raise ValueError(f"key={key!r} has more values than field_count={len(self.fields)}")
+        values = self._split_key(key)
         prefix = b""
         for index, (field, value) in enumerate(zip(self.fields, values)):
             padded_length = field.length if index + 1 < len(values) else 0
@@ -93,3 +101,16 @@ class RecordLayout:
         if not prefix:
             raise ValueError(f"key={key!r} is empty")
         return prefix
+
+    def encode_padded_values(self, key: Key) -> list[list[bytes]]:
+        """Returns, for each value of `key`, the normalized values of its field that match it."""
+        self.encode_key_prefix(key)  # Refuses an empty key.
+        return [sorted({field.normalize_value(field.encode_value(value).ljust(field.length, fill))
+                        for fill in (b"\0", b" ")})
+                for field, value in zip(self.fields, self._split_key(key))]
+
+    def _split_key(self, key: Key) -> tuple[FieldValue, ...]:
+        values = key if isinstance(key, tuple) else (key,)
+        if len(values) > len(self.fields):
+            raise ValueError(f"key={key!r} has more values than field_count={len(self.fields)}")
+        return values

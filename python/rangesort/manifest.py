@@ -1,16 +1,21 @@
 """The manifest of a sorted output. See docs/formats.md."""
 
 import dataclasses
-import json
 from typing import Any
+
+from rangesort.documents import decode_url, open_document
+from rangesort.storage import Directory
 
 FORMAT_VERSION = 1
 MANIFEST_NAME = "_manifest.json"
 CHECKSUM_MODULUS = 2**64
+BLOCK_CHECKSUM_BYTES = 8
+# The only version whose manifests have no checksum. Any other has lost it.
+UNCHECKED_PROGRAM_VERSION = "1.0.0"
 
 
-class DataLossError(Exception):
-    """The manifest is damaged, or a file that it lists is missing or differs from it."""
+class OutputWarning(UserWarning):
+    """An output may lack input records, or has no block checksums."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -22,6 +27,16 @@ class Range:
     first_key: bytes
     last_key: bytes
     continues_previous: bool
+    block_digest: int = 0
+
+
+@dataclasses.dataclass(frozen=True)
+class ChecksumFile:
+    """Holds the block checksums of the next `range_count` ranges."""
+
+    path: str
+    size_bytes: int
+    range_count: int
 
 
 @dataclasses.dataclass(frozen=True)
@@ -33,35 +48,88 @@ class Manifest:
     record_count: int
     checksum: int
     ranges: tuple[Range, ...]
+    submit_time: str = ""  # RFC 3339 in UTC, so text order is time order.
+    commit_time: str = ""
+    input_list: str = ""
+    # Input that appeared or changed after the job listed it, as known at the commit.
+    late_files: tuple[str, ...] = ()
+    changed_files: tuple[str, ...] = ()
+    input_warning: str = ""  # Why those lists may be incomplete. Empty if they are not.
+    block_record_count: int = 0  # 0 if there are no block checksums.
+    checksum_files: tuple[ChecksumFile, ...] = ()
 
 
-def parse_manifest(content: bytes, url: str) -> Manifest:
-    """Raises DataLossError if `content` is invalid, and NotImplementedError for a newer format."""
-    try:
-        document = json.loads(content)
-        if document["format_version"] != FORMAT_VERSION:
-            raise NotImplementedError(
-                f"file={url}: format_version={document['format_version']} is not the supported "
-                f"format_version={FORMAT_VERSION}: upgrade this package")
+def read_manifest(directory: Directory) -> Manifest:
+    """Raises DataLossError if it is invalid or altered, NotImplementedError for a newer format."""
+    with open_document(directory, MANIFEST_NAME, FORMAT_VERSION) as (document, has_valid_checksum):
+        if not has_valid_checksum and ("manifest_checksum" in document
+                                       or document["program_version"] != UNCHECKED_PROGRAM_VERSION):
+            raise ValueError("manifest_checksum is missing or does not match the content: the file "
+                             "was damaged, edited or reformatted")
         manifest = Manifest(
             document["job_id"], document["record_size"], document["key"], document["stable"],
             document["record_count"], int(document["checksum"], 16),
-            tuple(_parse_range(entry, document["record_size"]) for entry in document["ranges"]))
+            tuple(_parse_range(entry, document["record_size"]) for entry in document["ranges"]),
+            submit_time=document["submit_time"], commit_time=document["commit_time"],
+            input_list=_parse_path(document["input_list"]),
+            late_files=tuple(map(decode_url, document.get("late_files", ()))),
+            changed_files=tuple(map(decode_url, document.get("changed_files", ()))),
+            input_warning=decode_url(document.get("input_warning", "")),
+            block_record_count=document.get("block_record_count", 0),
+            checksum_files=tuple(
+                ChecksumFile(_parse_path(entry["path"]), entry["size_bytes"], entry["range_count"])
+                for entry in document.get("checksum_files", ())))
         _check_ranges(manifest)
-    except (KeyError, TypeError, ValueError) as error:
-        raise DataLossError(f"file={url} is not a valid manifest: {error!r}") from error
+        if len(locate_block_checksums(manifest)) != (manifest.block_record_count
+                                                     and len(manifest.ranges)):
+            raise ValueError("checksum_files do not cover the ranges")
     return manifest
 
 
-def _parse_range(entry: dict[str, Any], record_size: int) -> Range:
-    path = entry["path"]
-    if {"", ".", ".."} & set(str.split(path, "/")):
+def locate_block_checksums(manifest: Manifest) -> list[tuple[int, int]]:
+    """Returns, for each range, the index of its checksum file and of its first checksum there."""
+    locations: list[tuple[int, int]] = []
+    for file_index, file in enumerate(manifest.checksum_files):
+        checksum_count = 0
+        for entry in manifest.ranges[len(locations):len(locations) + file.range_count]:
+            locations.append((file_index, checksum_count))
+            checksum_count += -(-entry.record_count // manifest.block_record_count)
+        if checksum_count * BLOCK_CHECKSUM_BYTES != file.size_bytes:
+            raise ValueError(f"path={file.path}: size_bytes contradicts its ranges")
+    return locations
+
+
+def get_manifest_warnings(output_url: str, manifest: Manifest) -> list[str]:
+    messages = []
+    if manifest.late_files:
+        messages.append(f"lacks the records of late_files: file_count={len(manifest.late_files)} "
+                        f"arrived after the job listed its input, first "
+                        f"file={manifest.late_files[0]}")
+    if manifest.changed_files:
+        messages.append(f"has the earlier content of changed_files: "
+                        f"file_count={len(manifest.changed_files)} changed after the job read "
+                        f"them, first file={manifest.changed_files[0]}")
+    if manifest.input_warning:
+        messages.append(f"may be incomplete: {manifest.input_warning}")
+    if manifest.ranges and not manifest.block_record_count:
+        messages.append("has no block checksums, because rangesort 1.0 wrote it: a read checks "
+                        "only whole files, at their end; sort it again to add them")
+    return [f"output={output_url} {message}" for message in messages]
+
+
+def _parse_path(path: str) -> str:
+    if {"", ".", ".."} & set(path.split("/")):
         raise ValueError(f"path={path} must be relative, without '.' or '..' components")
+    return path
+
+
+def _parse_range(entry: dict[str, Any], record_size: int) -> Range:
+    path = _parse_path(entry["path"])
     if not 0 < entry["size_bytes"] == entry["record_count"] * record_size:
         raise ValueError(f"path={path}: size_bytes must equal record_count times record_size")
     return Range(path, entry["record_count"], entry["size_bytes"], int(entry["checksum"], 16),
                  bytes.fromhex(entry["first_key"]), bytes.fromhex(entry["last_key"]),
-                 entry["continues_previous"])
+                 entry["continues_previous"], int(entry.get("block_digest", "0"), 16))
 
 
 def _check_ranges(manifest: Manifest) -> None:

@@ -1,15 +1,22 @@
 """Read access to the files of a POSIX directory or an S3 prefix."""
 
 import contextlib
+import re
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Protocol
 
 from rangesort.s3_client import create_s3_client
 
+# botocore repeats a failed request, but not the transfer of its body. These wait 6 s in all.
+BODY_RETRY_DELAYS_SECONDS = (0, 0.1, 0.4, 1.5, 4)
+
 
 class Directory(Protocol):
     """Paths are relative to the directory. An absent file raises FileNotFoundError."""
+
+    url: str  # Without a trailing slash.
 
     def get_size(self, path: str) -> int:
         ...
@@ -21,6 +28,7 @@ class Directory(Protocol):
 class PosixDirectory:
     def __init__(self, url: str) -> None:
         self._root = Path(url).expanduser().absolute()
+        self.url = str(self._root)
 
     def get_size(self, path: str) -> int:
         return (self._root / path).stat().st_size
@@ -32,8 +40,9 @@ class PosixDirectory:
 
 
 class S3Directory:
-    def __init__(self, url: str) -> None:
-        self._bucket, _, self._prefix = f"{url.removeprefix('s3://').rstrip('/')}/".partition("/")
+    def __init__(self, bucket_and_prefix: str) -> None:
+        self.url = f"s3://{bucket_and_prefix.rstrip('/')}"
+        self._bucket, _, self._prefix = f"{bucket_and_prefix.rstrip('/')}/".partition("/")
         self._client = create_s3_client()
 
     def get_size(self, path: str) -> int:
@@ -42,25 +51,51 @@ class S3Directory:
         return reply["ContentLength"]
 
     def read_range(self, path: str, offset_bytes: int, size_bytes: int) -> bytes:
+        # The optional dependency `s3`.
+        from botocore.exceptions import BotoCoreError
+        from urllib3.exceptions import HTTPError
+
         if size_bytes == 0:
             return b""
-        with self._translate_errors(path):
-            reply = self._client.get_object(
-                Bucket=self._bucket, Key=self._prefix + path,
-                Range=f"bytes={offset_bytes}-{offset_bytes + size_bytes - 1}")
-        return reply["Body"].read()
+        delays_seconds = iter(BODY_RETRY_DELAYS_SECONDS)
+        while True:
+            with self._translate_errors(path):
+                body = self._client.get_object(
+                    Bucket=self._bucket, Key=self._prefix + path,
+                    Range=f"bytes={offset_bytes}-{offset_bytes + size_bytes - 1}")["Body"]
+            try:
+                return body.read()
+            except (BotoCoreError, HTTPError) as error:
+                body.close()
+                if (delay_seconds := next(delays_seconds, None)) is None:
+                    raise OSError(f"url={self.url}/{path}: the body was cut short in each of "
+                                  f"attempt_count={len(BODY_RETRY_DELAYS_SECONDS) + 1}: {error}"
+                                  ) from error
+                time.sleep(delay_seconds)
 
     @contextlib.contextmanager
     def _translate_errors(self, path: str) -> Iterator[None]:
+        from botocore.exceptions import BotoCoreError, ClientError  # The optional dependency `s3`.
+
         try:
             yield
-        except self._client.exceptions.ClientError as error:
-            is_absent = error.response["ResponseMetadata"]["HTTPStatusCode"] == 404
+        except (BotoCoreError, ClientError) as error:
+            is_absent = (isinstance(error, ClientError)
+                         and error.response["ResponseMetadata"]["HTTPStatusCode"] == 404)
             error_type = FileNotFoundError if is_absent else OSError
-            raise error_type(f"url=s3://{self._bucket}/{self._prefix}{path}: {error}") from error
+            raise error_type(f"url={self.url}/{path}: {error}") from error
 
 
 def open_directory(url: str) -> Directory:
-    if url.startswith("s3://"):
-        return S3Directory(url)
-    return PosixDirectory(url)
+    """Raises ValueError for an empty URL or an unsupported scheme."""
+    if not url:
+        raise ValueError("url is empty")
+    match = re.fullmatch(r"([A-Za-z][A-Za-z0-9+.-]*)://(.*)", url, re.DOTALL)
+    if match is None:
+        return PosixDirectory(url)
+    scheme, path = match[1].lower(), match[2]
+    if scheme in ("s3", "s3a"):
+        return S3Directory(path)
+    if scheme == "file" and path.startswith("/"):
+        return PosixDirectory(path)
+    raise ValueError(f"url={url} must be a path, file:///PATH or s3://BUCKET/PREFIX")

@@ -76,30 +76,39 @@ tools::TaskRunner make_task_runner(const client::ClientOptions& options, const s
   };
 }
 
-void print_verify_json(const std::string& output_url, const tools::VerifyReport& report) {
-  console::print_json({{"ok", report.problems.empty()},
-                       {"problems", report.problems},
-                       {"output", output_url},
-                       {"job_id", report.job_id},
-                       {"range_count", report.range_count},
-                       {"record_count", report.record_count},
-                       {"size_bytes", report.size_bytes},
-                       {"checksum", fmt::format("{:016x}", report.checksum)},
-                       {"valsort_checksum", report.valsort_checksum},
-                       {"input_file_count", report.input_file_count},
-                       {"input_record_count", report.input_record_count},
-                       {"input_checksum", fmt::format("{:016x}", report.input_checksum)},
-                       {"max_range_to_mean_ratio", report.max_range_to_mean_ratio}});
+void print_verify_json(const tools::VerifyOptions& options, const tools::VerifyReport& report) {
+  const auto get_input_value = [&](nlohmann::ordered_json value) {
+    return options.is_output_only ? nullptr : std::move(value);
+  };
+  console::print_json(
+      {{"ok", report.problems.empty()},
+       {"problems", report.problems},
+       {"warnings", report.warnings},
+       {"late_files", report.late_files},
+       {"changed_files", report.changed_files},
+       {"output", options.output_url},
+       {"job_id", report.job_id},
+       {"range_count", report.range_count},
+       {"record_count", report.record_count},
+       {"size_bytes", report.size_bytes},
+       {"checksum", fmt::format("{:016x}", report.checksum)},
+       {"valsort_checksum", report.valsort_checksum},
+       {"input_file_count", get_input_value(report.input_file_count)},
+       {"input_record_count", get_input_value(report.input_record_count)},
+       {"input_checksum", get_input_value(fmt::format("{:016x}", report.input_checksum))},
+       {"max_range_to_mean_ratio", report.max_range_to_mean_ratio}});
 }
 
-void print_verify_table(const std::string& output_url, const tools::VerifyReport& report) {
-  console::print_output_line(
-      fmt::format("verified {}: sorted, with the records of its input", output_url));
+void print_verify_table(const tools::VerifyOptions& options, const tools::VerifyReport& report) {
+  console::print_output_line(fmt::format("verified {}: sorted, with the records of its {}",
+                                         options.output_url,
+                                         options.is_output_only ? "manifest" : "input"));
   console::print_table(
       {{"  records", fmt::format("{} ({})", report.record_count, format_size(report.size_bytes))},
        {"  ranges", fmt::format("{}, largest {:.3f} times the mean", report.range_count,
                                 report.max_range_to_mean_ratio)},
-       {"  input files", std::to_string(report.input_file_count)},
+       {"  input files",
+        options.is_output_only ? "not read" : std::to_string(report.input_file_count)},
        {"  checksum", fmt::format("{:016x}", report.checksum)},
        {"  valsort checksum", report.valsort_checksum}});
 }
@@ -131,7 +140,8 @@ Result<console::ExitStatus> run_generate(const CommandOptions& options) {
 }
 
 Result<console::ExitStatus> run_verify(const CommandOptions& options) {
-  tools::VerifyOptions verify{.output_url = options.job.output_url};
+  tools::VerifyOptions verify{.output_url = options.job.output_url,
+                              .is_output_only = options.is_output_only};
   for (const std::string& url : options.job.input_urls) {
     RS_ASSIGN_OR_RETURN(verify.input_urls.emplace_back(),
                         client::resolve_url_option("--input", url));
@@ -140,13 +150,16 @@ Result<console::ExitStatus> run_verify(const CommandOptions& options) {
                       tools::verify_output(verify, make_task_runner(options.client, "verify")));
   for (const std::string& notice : report.notices)
     console::print_diagnostic_line("notice: " + notice);
+  for (const std::string& warning : report.warnings) {
+    console::print_diagnostic_line("warning: " + warning);
+  }
   for (const std::string& problem : report.problems) {
     console::print_diagnostic_line("verification failed: " + problem);
   }
   if (options.client.json) {
-    print_verify_json(verify.output_url, report);
+    print_verify_json(verify, report);
   } else if (report.problems.empty()) {
-    print_verify_table(verify.output_url, report);
+    print_verify_table(verify, report);
   }
   return report.problems.empty() ? console::ExitStatus::kSuccess : console::ExitStatus::kFailure;
 }

@@ -232,8 +232,12 @@ void declare_output(OptionSet& set, CommandOptions& options) {
 
 void declare_verify(OptionSet& set, CommandOptions& options) {
   declare_output(set, options);
-  set.add_strings({"--input", "URL", "Input to compare with (default: the job's input files)"},
-                  options.job.input_urls);
+  CLI::Option* input =
+      set.add_strings({"--input", "URL", "Input to compare with (default: the job's input files)"},
+                      options.job.input_urls);
+  set.add_flag("--output-only", "Check the output against its manifest, without the input",
+               options.is_output_only)
+      ->excludes(input);
   set.add_string({"--config", "FILE.toml",
                   "A job's options; only coordinator, connect-timeout\n"
                   "and secret-file are used"},
@@ -248,7 +252,10 @@ void declare_ranges(OptionSet& set, CommandOptions& options) {
 
 void declare_read(OptionSet& set, CommandOptions& options) {
   output::RecordSelection& selection = options.selection;
-  declare_output(set, options);
+  set.add_strings(
+         {"OUTPUT", "URL", "Output of a job; several are merged, equal keys in this order"},
+         options.read_urls)
+      ->required();
   set.add_value({"--from", "KEY",
                  "Lower bound, inclusive. KEY is comma-separated field values\n"
                  "(text, decimal or 0x hex); trailing fields may be omitted"},
@@ -256,6 +263,10 @@ void declare_read(OptionSet& set, CommandOptions& options) {
   set.add_value({"--to", "KEY", "Upper bound, exclusive"}, selection.to_key, validate_key);
   set.add_value({"--prefix", "KEY", "Only keys that start with KEY"}, selection.prefix_key,
                 validate_key);
+  set.add_value({"--key", "KEY",
+                 "Only keys whose leading fields equal KEY; short text matches\n"
+                 "a value that is padded with spaces or NUL bytes"},
+                selection.exact_key, validate_key);
   set.add_value({"--shard", "I/N", "Part I, from 0, of N; never divides a first key field value"},
                 selection.shard, parse_shard);
   declare_json(set, options);

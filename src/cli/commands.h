@@ -27,6 +27,7 @@ struct CommandOptions {
   coordinator::CoordinatorOptions coordinator;
   worker::WorkerOptions worker{.thread_count = 0};  // 0 until the default is applied.
   tools::GenerateOptions generate;
+  std::vector<std::string> read_urls;
   output::RecordSelection selection;
   RecordFormat record_format = RecordFormat::kRaw;
   std::string config_file;
@@ -38,6 +39,7 @@ struct CommandOptions {
   uint32_t worker_count = 0;
   bool detach = false;
   bool dry_run = false;
+  bool is_output_only = false;
   bool restart = false;
 };
 

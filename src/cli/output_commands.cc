@@ -8,18 +8,35 @@
 #include "monitoring/status_json.h"
 #include "output/csv_format.h"
 #include "sort/key_text.h"
+#include "storage/url.h"
 
 namespace rangesort::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
+// Prints the outputs' warnings.
+Result<output::OutputReader> open_outputs(const std::vector<std::string>& arguments) {
+  std::vector<std::string> urls;
+  for (const std::string& argument : arguments) {
+    RS_ASSIGN_OR_RETURN(urls.emplace_back(), client::resolve_url_option("OUTPUT", argument));
+  }
+  RS_ASSIGN_OR_RETURN(output::OutputReader reader, output::OutputReader::open(urls));
+  for (const std::string& warning : reader.get_warnings()) {
+    console::print_diagnostic_line("warning: " + warning);
+  }
+  return reader;
+}
+
+std::string get_range_url(const output::OutputReader& reader, const output::ManifestRange& range) {
+  return storage::join_url(reader.get_outputs().front().url, range.path);
+}
+
 void print_ranges_json(const output::OutputReader& reader) {
-  const output::Manifest& manifest = reader.get_manifest();
+  const output::Manifest& manifest = reader.get_outputs().front().manifest;
   Json ranges = Json::array();
-  for (size_t index = 0; index < manifest.ranges.size(); ++index) {
-    const output::ManifestRange& range = manifest.ranges[index];
-    ranges.push_back({{"url", reader.get_range_url(index)},
+  for (const output::ManifestRange& range : manifest.ranges) {
+    ranges.push_back({{"url", get_range_url(reader, range)},
                       {"record_count", range.record_count},
                       {"size_bytes", range.size_bytes},
                       {"checksum", fmt::format("{:016x}", range.checksum)},
@@ -31,16 +48,17 @@ void print_ranges_json(const output::OutputReader& reader) {
                        {"record_size", manifest.record_size},
                        {"key", manifest.key},
                        {"record_count", manifest.record_count},
+                       {"late_files", manifest.late_files},
+                       {"changed_files", manifest.changed_files},
                        {"ranges", ranges}});
 }
 
 void print_ranges_table(const output::OutputReader& reader) {
-  const output::Manifest& manifest = reader.get_manifest();
+  const output::Manifest& manifest = reader.get_outputs().front().manifest;
   std::vector<std::vector<std::string>> rows = {
       {"URL", "RECORDS", "SIZE", "FIRST_KEY", "LAST_KEY", "CONTINUES_PREVIOUS"}};
-  for (size_t index = 0; index < manifest.ranges.size(); ++index) {
-    const output::ManifestRange& range = manifest.ranges[index];
-    rows.push_back({reader.get_range_url(index), std::to_string(range.record_count),
+  for (const output::ManifestRange& range : manifest.ranges) {
+    rows.push_back({get_range_url(reader, range), std::to_string(range.record_count),
                     format_size(range.size_bytes),
                     sort::format_key(reader.get_layout(), range.first_key),
                     sort::format_key(reader.get_layout(), range.last_key),
@@ -56,7 +74,8 @@ Status write_raw_records(const output::OutputReader& reader,
                       "standard output is a terminal and raw records are binary: redirect it, or "
                       "add --format csv");
   }
-  return reader.read_records(selection, [](std::span<const std::byte> records) {
+  return reader.read_records(selection, [](const output::RecordChunk& chunk) {
+    const std::span<const std::byte> records = chunk.records;
     return console::write_output({reinterpret_cast<const char*>(records.data()), records.size()});
   });
 }
@@ -65,7 +84,8 @@ Status write_csv_records(const output::OutputReader& reader,
                          const output::RecordSelection& selection) {
   // The header is written with the first rows, so that a refused selection prints nothing.
   std::string text = output::format_csv_header(reader.get_layout());
-  RS_RETURN_IF_ERROR(reader.read_records(selection, [&](std::span<const std::byte> records) {
+  RS_RETURN_IF_ERROR(reader.read_records(selection, [&](const output::RecordChunk& chunk) {
+    std::span<const std::byte> records = chunk.records;
     output::append_csv_rows(reader.get_layout(), records, text);
     Status status = console::write_output(text);
     text.clear();
@@ -80,7 +100,8 @@ Result<console::ExitStatus> write_json_records(const output::OutputReader& reade
   const sort::RecordLayout& layout = reader.get_layout();
   uint64_t record_count = 0;
   RS_RETURN_IF_ERROR(console::write_output(R"({"records":[)"));
-  const Status status = reader.read_records(selection, [&](std::span<const std::byte> records) {
+  const Status status = reader.read_records(selection, [&](const output::RecordChunk& chunk) {
+    std::span<const std::byte> records = chunk.records;
     std::string text;
     for (; !records.empty(); records = records.subspan(layout.get_record_size())) {
       if (record_count++ > 0) text += ',';
@@ -101,12 +122,12 @@ Result<console::ExitStatus> write_json_records(const output::OutputReader& reade
 }  // namespace
 
 Result<console::ExitStatus> run_ranges(const CommandOptions& options) {
-  RS_ASSIGN_OR_RETURN(const auto reader, output::OutputReader::open(options.job.output_url));
-  RS_RETURN_IF_ERROR(reader->check_files());
+  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs({options.job.output_url}));
+  RS_RETURN_IF_ERROR(reader.check_files());
   if (options.client.json) {
-    print_ranges_json(*reader);
+    print_ranges_json(reader);
   } else {
-    print_ranges_table(*reader);
+    print_ranges_table(reader);
   }
   return console::ExitStatus::kSuccess;
 }
@@ -116,10 +137,10 @@ Result<console::ExitStatus> run_read(const CommandOptions& options) {
   if (is_csv && options.client.json) {
     return make_error(StatusCode::kInvalidArgument, "--json excludes --format csv");
   }
-  RS_ASSIGN_OR_RETURN(const auto reader, output::OutputReader::open(options.job.output_url));
-  if (options.client.json) return write_json_records(*reader, options.selection);
-  RS_RETURN_IF_ERROR(is_csv ? write_csv_records(*reader, options.selection)
-                            : write_raw_records(*reader, options.selection));
+  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(options.read_urls));
+  if (options.client.json) return write_json_records(reader, options.selection);
+  RS_RETURN_IF_ERROR(is_csv ? write_csv_records(reader, options.selection)
+                            : write_raw_records(reader, options.selection));
   return console::ExitStatus::kSuccess;
 }
 

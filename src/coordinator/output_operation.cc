@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/file_version.h"
+#include "output/checksum_staging.h"
 #include "output/manifest.h"
 #include "output/publication.h"
 #include "proto/persistent_state.h"
@@ -55,7 +56,8 @@ Result<std::vector<uint32_t>> find_damaged_ranges(storage::Storage& storage,
                                                   const proto::JobRecord& job) {
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
                       storage.list_staged_files(job.request().output_url(), job.staging_url()));
-  std::vector<uint32_t> damaged_indexes;
+  RS_ASSIGN_OR_RETURN(std::vector<uint32_t> damaged_indexes,
+                      output::find_ranges_with_damaged_checksums(storage, job));
   for (const auto& [range_index, accepted] : job.accepted_files()) {
     const auto listed =
         std::ranges::lower_bound(files, accepted.url(), {}, &storage::FileInfo::url);
@@ -69,6 +71,7 @@ Result<std::vector<uint32_t>> find_damaged_ranges(storage::Storage& storage,
     if (!file.ok() || !is_intact(job, accepted, *file)) damaged_indexes.push_back(range_index);
   }
   std::ranges::sort(damaged_indexes);
+  damaged_indexes.erase(std::ranges::unique(damaged_indexes).begin(), damaged_indexes.end());
   return damaged_indexes;
 }
 

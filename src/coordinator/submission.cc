@@ -48,8 +48,8 @@ Status inspect_output(scheduler::Submission& submission) {
     }
     submission.published_staging_url = storage->get_staging_url(output_url, job_id);
     // A repeated submission must not report success for an output that has since lost a file.
-    RS_ASSIGN_OR_RETURN(const auto reader, output::OutputReader::open(output_url));
-    RS_RETURN_IF_ERROR(reader->check_files());
+    RS_ASSIGN_OR_RETURN(const auto reader, output::OutputReader::open({output_url}));
+    RS_RETURN_IF_ERROR(reader.check_files());
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "output/block_checksums.h"
 #include "output/json_document.h"
 #include "storage/extents.h"
 #include "storage/storage.h"
@@ -13,6 +14,9 @@
 
 namespace rangesort::output {
 namespace {
+
+// Bounds the memory that a manifest can make a reader allocate.
+constexpr uint64_t kMaxReadableBlockBytes = 4 * kMiB;
 
 template <typename... Args>
 Status make_data_loss_error(fmt::format_string<Args...> format, Args&&... args) {
@@ -56,6 +60,31 @@ Status validate_range(const sort::RecordLayout& layout, const ManifestRange* pre
   return absl::OkStatus();
 }
 
+Status validate_checksum_files(const Manifest& manifest) {
+  if (uint64_t{manifest.block_record_count} * manifest.record_size > kMaxReadableBlockBytes) {
+    return make_data_loss_error("block_record_count={} exceeds max_block_bytes={}",
+                                manifest.block_record_count, kMaxReadableBlockBytes);
+  }
+  uint64_t range_count = 0;
+  for (const ChecksumFile& file : manifest.checksum_files) {
+    RS_RETURN_IF_ERROR(validate_path(file.path));
+    range_count += file.range_count;
+  }
+  if (range_count != (manifest.has_block_checksums() ? manifest.ranges.size() : 0)) {
+    return make_data_loss_error(
+        "checksum_files cover range_count={}, which contradicts ranges and block_record_count={}",
+        range_count, manifest.block_record_count);
+  }
+  std::vector<uint64_t> sizes(manifest.checksum_files.size());
+  for (const ChecksumLocation& location : locate_block_checksums(manifest)) {
+    sizes[location.file_index] += location.size_bytes;
+  }
+  if (!std::ranges::equal(sizes, manifest.checksum_files, {}, {}, &ChecksumFile::size_bytes)) {
+    return make_data_loss_error("the size_bytes of checksum_files contradict their ranges");
+  }
+  return absl::OkStatus();
+}
+
 template <typename Document>
 Result<Document> read_document(storage::Storage& storage, const std::string& url,
                                Result<Document> (*parse_document)(std::string_view)) {
@@ -69,6 +98,20 @@ Result<Document> read_document(storage::Storage& storage, const std::string& url
 
 }  // namespace
 
+std::vector<ChecksumLocation> locate_block_checksums(const Manifest& manifest) {
+  std::vector<ChecksumLocation> locations;
+  for (size_t file_index = 0; file_index < manifest.checksum_files.size(); ++file_index) {
+    uint64_t offset_bytes = 0;
+    for (size_t count = 0; count < manifest.checksum_files[file_index].range_count; ++count) {
+      const uint64_t block_count = divide_rounding_up(
+          manifest.ranges[locations.size()].record_count, manifest.block_record_count);
+      locations.push_back({file_index, offset_bytes, block_count * kBlockChecksumBytes});
+      offset_bytes += locations.back().size_bytes;
+    }
+  }
+  return locations;
+}
+
 std::string format_range_name(size_t range_index, size_t range_count) {
   const size_t digit_count = std::max<size_t>(5, fmt::formatted_size("{}", range_count - 1));
   return fmt::format("part-{:0{}}.dat", range_index, digit_count);
@@ -79,19 +122,24 @@ bool continues_first_field(const sort::RecordLayout& layout, std::string_view pr
   return next_key.starts_with(previous_key.substr(0, layout.get_first_field_size()));
 }
 
-Result<proto::InputFile> pin_range_file(const std::string& output_url, const ManifestRange& range) {
-  const std::string url = storage::join_url(output_url, range.path);
+Result<proto::InputFile> pin_listed_file(const std::string& output_url, const std::string& path,
+                                         uint64_t size_bytes) {
+  const std::string url = storage::join_url(output_url, path);
   Result<proto::InputFile> file = storage::pin_file(url);
   if (absl::IsNotFound(file.status())) {
     return attach_path(make_data_loss_error("file={} is in the manifest but is missing", url), url);
   }
-  if (file.ok() && file->size_bytes() != range.size_bytes) {
+  if (file.ok() && file->size_bytes() != size_bytes) {
     return attach_path(
         make_data_loss_error("file={}: size_bytes={} differs from the manifest's size_bytes={}",
-                             url, file->size_bytes(), range.size_bytes),
+                             url, file->size_bytes(), size_bytes),
         url);
   }
   return file;
+}
+
+Result<proto::InputFile> pin_range_file(const std::string& output_url, const ManifestRange& range) {
+  return pin_listed_file(output_url, range.path, range.size_bytes);
 }
 
 Status pin_range_files(const std::string& output_url, std::span<const ManifestRange> ranges,
@@ -138,7 +186,7 @@ Status validate_manifest(const Manifest& manifest) {
         "record_count={} and checksum={:016x} differ from the sums over the ranges, {} and {:016x}",
         manifest.record_count, manifest.checksum, size_bytes / manifest.record_size, checksum);
   }
-  return absl::OkStatus();
+  return validate_checksum_files(manifest);
 }
 
 Result<Manifest> read_manifest(storage::Storage& storage, const std::string& output_url) {

@@ -25,8 +25,18 @@ struct ManifestRange {
   std::string first_key;  // Normalized bytes; hex in the file.
   std::string last_key;
   bool continues_previous = false;
+  uint64_t block_digest = 0;  // See block_checksums.h.
 
   bool operator==(const ManifestRange&) const = default;
+};
+
+// Holds the block checksums of the next `range_count` ranges.
+struct ChecksumFile {
+  std::string path;  // Relative to the output URL.
+  uint64_t size_bytes = 0;
+  uint32_t range_count = 0;
+
+  bool operator==(const ChecksumFile&) const = default;
 };
 
 struct Manifest {
@@ -42,9 +52,26 @@ struct Manifest {
   std::vector<std::string> input_urls;  // As in the request.
   std::string input_list_path;          // Relative to the output URL.
   std::vector<ManifestRange> ranges;
+  // Input that appeared or changed after the job listed it, as known at the commit.
+  std::vector<std::string> late_files;
+  std::vector<std::string> changed_files;
+  std::string input_warning;        // Why those lists may be incomplete. Empty if they are not.
+  uint32_t block_record_count = 0;  // 0 if there are no block checksums.
+  std::vector<ChecksumFile> checksum_files;
 
+  bool has_block_checksums() const { return block_record_count != 0; }
   bool operator==(const Manifest&) const = default;
 };
+
+// The block checksums of one range.
+struct ChecksumLocation {
+  size_t file_index = 0;  // In Manifest::checksum_files.
+  uint64_t offset_bytes = 0;
+  uint64_t size_bytes = 0;
+};
+
+// Returns one location for each range, or none if there are no block checksums.
+std::vector<ChecksumLocation> locate_block_checksums(const Manifest& manifest);
 
 // Returns the name of a range file on POSIX. Name order is range order.
 std::string format_range_name(size_t range_index, size_t range_count);
@@ -53,7 +80,10 @@ std::string format_range_name(size_t range_index, size_t range_count);
 bool continues_first_field(const sort::RecordLayout& layout, std::string_view previous_key,
                            std::string_view next_key);
 
-// Returns the current version of a range's file, or kDataLoss if it is absent or of the wrong size.
+// Return the current version of a file that a manifest lists, or kDataLoss if it is absent or of
+// the wrong size.
+Result<proto::InputFile> pin_listed_file(const std::string& output_url, const std::string& path,
+                                         uint64_t size_bytes);
 Result<proto::InputFile> pin_range_file(const std::string& output_url, const ManifestRange& range);
 
 // Sets each element of `files` that has no URL yet to pin_range_file of its range, concurrently.
@@ -69,7 +99,7 @@ Status validate_manifest(const Manifest& manifest);
 
 std::string serialize_manifest(const Manifest& manifest);
 
-// Returns kDataLoss for a malformed or invalid manifest, kInvalidArgument for a newer
+// Returns kDataLoss for a malformed, invalid or altered manifest, kInvalidArgument for a newer
 // format_version, and kNotFound for another program's JSON, which has neither `ranges` nor
 // `job_id`.
 Result<Manifest> parse_manifest(std::string_view content);

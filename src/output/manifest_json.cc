@@ -13,6 +13,10 @@ constexpr uint64_t kMaxRangeCount = 1'000'000;
 // Keeps a list of short URLs, each of which needs a string object, to 256 MiB.
 constexpr uint64_t kMaxUrlCount = 4'000'000;
 
+// The only version whose manifests have no checksum. Any other has lost it.
+constexpr std::string_view kUncheckedProgramVersion = "1.0.0";
+constexpr const char* kChecksumName = "manifest_checksum";
+
 StreamedArray stream_urls(std::string_view name, std::vector<std::string>& urls) {
   return {name, kMaxUrlCount, [&](const JsonField& url) { urls.push_back(url.get_bytes()); }};
 }
@@ -22,24 +26,37 @@ void write_urls(std::string_view name, const std::vector<std::string>& urls,
   writer.add_array(name, urls.size(), [&](size_t index) { return encode_bytes(urls[index]); });
 }
 
-OutputJson encode_range(const ManifestRange& range) {
-  return {{"path", range.path},
-          {"record_count", range.record_count},
-          {"size_bytes", range.size_bytes},
-          {"checksum", format_checksum(range.checksum)},
-          {"first_key", absl::BytesToHexString(range.first_key)},
-          {"last_key", absl::BytesToHexString(range.last_key)},
-          {"continues_previous", range.continues_previous}};
+OutputJson encode_range(const ManifestRange& range, bool has_block_checksums) {
+  OutputJson value = {{"path", range.path},
+                      {"record_count", range.record_count},
+                      {"size_bytes", range.size_bytes},
+                      {"checksum", format_checksum(range.checksum)},
+                      {"first_key", absl::BytesToHexString(range.first_key)},
+                      {"last_key", absl::BytesToHexString(range.last_key)},
+                      {"continues_previous", range.continues_previous}};
+  if (has_block_checksums) value["block_digest"] = format_checksum(range.block_digest);
+  return value;
 }
 
 ManifestRange decode_range(const JsonField& range) {
-  return {.path = range["path"].get_string(),
-          .record_count = range["record_count"].get_unsigned(),
-          .size_bytes = range["size_bytes"].get_unsigned(),
-          .checksum = range["checksum"].get_checksum(),
-          .first_key = range["first_key"].get_hex_bytes(),
-          .last_key = range["last_key"].get_hex_bytes(),
-          .continues_previous = range["continues_previous"].get_boolean()};
+  return {
+      .path = range["path"].get_string(),
+      .record_count = range["record_count"].get_unsigned(),
+      .size_bytes = range["size_bytes"].get_unsigned(),
+      .checksum = range["checksum"].get_checksum(),
+      .first_key = range["first_key"].get_hex_bytes(),
+      .last_key = range["last_key"].get_hex_bytes(),
+      .continues_previous = range["continues_previous"].get_boolean(),
+      .block_digest = range.has_member("block_digest") ? range["block_digest"].get_checksum() : 0};
+}
+
+OutputJson encode_checksum_file(const ChecksumFile& file) {
+  return {{"path", file.path}, {"size_bytes", file.size_bytes}, {"range_count", file.range_count}};
+}
+
+ChecksumFile decode_checksum_file(const JsonField& file) {
+  return {file["path"].get_string(), file["size_bytes"].get_unsigned(),
+          static_cast<uint32_t>(file["range_count"].get_unsigned(kMaxRangeCount))};
 }
 
 void decode_scalars(const JsonField& root, Manifest& manifest) {
@@ -53,6 +70,23 @@ void decode_scalars(const JsonField& root, Manifest& manifest) {
   manifest.submit_unix_ms = root["submit_time"].get_unix_ms();
   manifest.commit_unix_ms = root["commit_time"].get_unix_ms();
   manifest.input_list_path = root["input_list"].get_string();
+  if (root.has_member("input_warning")) manifest.input_warning = root["input_warning"].get_bytes();
+  if (root.has_member("block_record_count")) {
+    manifest.block_record_count = root["block_record_count"].get_unsigned(UINT32_MAX);
+  }
+}
+
+Status check_manifest_checksum(std::string_view content, const JsonField& root,
+                               const Manifest& manifest) {
+  if (has_valid_checksum(content)) return absl::OkStatus();
+  if (root.has_member(kChecksumName)) {
+    return make_error(StatusCode::kDataLoss,
+                      "{} does not match the content: the file was damaged, edited or reformatted",
+                      kChecksumName);
+  }
+  if (manifest.program_version == kUncheckedProgramVersion) return absl::OkStatus();
+  return make_error(StatusCode::kDataLoss, "{} is missing, although program_version={} writes it",
+                    kChecksumName, manifest.program_version);
 }
 
 }  // namespace
@@ -71,9 +105,17 @@ std::string serialize_manifest(const Manifest& manifest) {
   writer.add_member("commit_time", format_timestamp(manifest.commit_unix_ms));
   write_urls("input_urls", manifest.input_urls, writer);
   writer.add_member("input_list", manifest.input_list_path);
-  writer.add_array("ranges", manifest.ranges.size(),
-                   [&](size_t index) { return encode_range(manifest.ranges[index]); });
-  return std::move(writer).finish();
+  write_urls("late_files", manifest.late_files, writer);
+  write_urls("changed_files", manifest.changed_files, writer);
+  writer.add_member("input_warning", encode_bytes(manifest.input_warning));
+  writer.add_member("block_record_count", manifest.block_record_count);
+  writer.add_array("checksum_files", manifest.checksum_files.size(), [&](size_t index) {
+    return encode_checksum_file(manifest.checksum_files[index]);
+  });
+  writer.add_array("ranges", manifest.ranges.size(), [&](size_t index) {
+    return encode_range(manifest.ranges[index], manifest.has_block_checksums());
+  });
+  return std::move(writer).finish_with_checksum(kChecksumName);
 }
 
 Result<Manifest> parse_manifest(std::string_view content) {
@@ -81,7 +123,13 @@ Result<Manifest> parse_manifest(std::string_view content) {
   const StreamedArray arrays[] = {
       {"ranges", kMaxRangeCount,
        [&](const JsonField& range) { manifest.ranges.push_back(decode_range(range)); }},
-      stream_urls("input_urls", manifest.input_urls)};
+      {"checksum_files", kMaxRangeCount,
+       [&](const JsonField& file) {
+         manifest.checksum_files.push_back(decode_checksum_file(file));
+       }},
+      stream_urls("input_urls", manifest.input_urls),
+      stream_urls("late_files", manifest.late_files),
+      stream_urls("changed_files", manifest.changed_files)};
   Status error;
   RS_ASSIGN_OR_RETURN(const InputJson document, parse_document(content, arrays, error));
   if (!document.contains("ranges") && !document.contains("job_id")) {
@@ -93,6 +141,7 @@ Result<Manifest> parse_manifest(std::string_view content) {
   for (const char* name : {"ranges", "input_urls"}) root[name].require_array();
   RS_RETURN_IF_ERROR(error);
   RS_RETURN_IF_ERROR(validate_manifest(manifest));
+  RS_RETURN_IF_ERROR(check_manifest_checksum(content, root, manifest));
   return manifest;
 }
 

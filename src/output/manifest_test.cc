@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "output/json_document.h"
 #include "output/test_output.h"
 
 namespace rangesort::output {
@@ -66,8 +67,13 @@ TEST(ManifestTest, DistinguishesNewerAndForeignDocuments) {
   expect_error(parse_manifest(R"({"format_version": 2, "job_id": "a"})").status(),
                StatusCode::kInvalidArgument, "upgrade");
   EXPECT_TRUE(absl::IsNotFound(parse_manifest(R"({"entries": []})").status()));
-  EXPECT_TRUE(
-      parse_manifest(serialize_manifest(make_valid_manifest()).insert(1, "\"new\": 1,")).ok());
+  DocumentWriter writer;
+  writer.add_member("new", 1);
+  OutputJson members = OutputJson::parse(serialize_manifest(make_valid_manifest()));
+  members.erase("manifest_checksum");
+  for (const auto& member : members.items()) writer.add_member(member.key(), member.value());
+  EXPECT_EQ(parse_manifest(std::move(writer).finish_with_checksum("manifest_checksum")).value(),
+            make_valid_manifest());
 }
 
 TEST(ManifestTest, RangeNamesSortInRangeOrder) {

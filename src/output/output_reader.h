@@ -1,59 +1,52 @@
-// Reads a sorted output by key interval, key prefix or shard.
+// Reads one sorted output, or the merge of several, by key interval, key prefix or shard.
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
-#include <functional>
-#include <memory>
-#include <optional>
-#include <span>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/status.h"
 #include "output/manifest.h"
+#include "output/record_selection.h"
+#include "output/stream_merger.h"
 #include "sort/record_layout.h"
 
 namespace rangesort::output {
 
-struct Shard {
-  uint32_t index = 0;  // From 0.
-  uint32_t count = 1;
-};
-
-// The records that meet every given condition. Keys are as typed: comma-separated field values,
-// of which trailing ones may be omitted.
-struct RecordSelection {
-  std::optional<std::string> from_key;    // Inclusive.
-  std::optional<std::string> to_key;      // Exclusive.
-  std::optional<std::string> prefix_key;  // The last value, if of type bytes, may be partial.
-  // One of `count` consecutive parts, of about equal size, of the records that the keys select.
-  // No value of the first key field is in two shards.
-  std::optional<Shard> shard;
-};
-
-// Gets consecutive whole records in order, on the calling thread. An error stops the read.
-using RecordConsumer = std::function<Status(std::span<const std::byte> records)>;
-
-// A missing or wrongly sized file is kDataLoss. Thread-safe.
+// A missing, wrongly sized or corrupt file is kDataLoss. Thread-safe.
 class OutputReader {
  public:
-  // Returns kInvalidArgument if `output_url` holds no manifest.
-  static Result<std::unique_ptr<OutputReader>> open(const std::string& output_url);
-  virtual ~OutputReader() = default;
+  struct Output {
+    std::string url;
+    Manifest manifest;
+  };
 
-  virtual const Manifest& get_manifest() const = 0;
-  virtual const sort::RecordLayout& get_layout() const = 0;
-  virtual std::string get_range_url(size_t range_index) const = 0;
+  // Returns kInvalidArgument if a URL holds no manifest, or if the outputs differ in key or record
+  // size or hold a source file twice. Requires: at least one URL.
+  static Result<OutputReader> open(const std::vector<std::string>& output_urls);
 
-  // Checks that every range file exists and has its size.
-  virtual Status check_files() const = 0;
+  const std::vector<Output>& get_outputs() const { return outputs_; }
+  const sort::RecordLayout& get_layout() const { return layout_; }
+  // Why the records may be incomplete or not fully checked. The user must see these.
+  const std::vector<std::string>& get_warnings() const { return warnings_; }
 
-  // Returns kInvalidArgument for an invalid key or shard. Checks the existence and size of all
-  // files that it needs before the first call of `consume`. A file that is read in full is checked
-  // against its checksum before its last records are passed on. A shard of the whole output also
-  // reads and checks the rest of a file that starts in it, so all shards together check every file.
-  virtual Status read_records(const RecordSelection& selection,
-                              const RecordConsumer& consume) const = 0;
+  // Checks that every range file and checksum file exists and has its size.
+  Status check_files() const;
+
+  // Returns the errors of locate_selection. Checks the existence and size of all files that it
+  // needs before the first call of `consume`, and each block before it searches or returns a
+  // record of it. For an output without block checksums, see RecordStream: all shards of the whole
+  // output together check every file. Equal keys are in the order of the outputs.
+  Status read_records(const RecordSelection& selection, const RecordConsumer& consume) const;
+
+ private:
+  OutputReader(std::vector<Output> outputs, sort::RecordLayout layout,
+               std::vector<std::string> warnings)
+      : outputs_(std::move(outputs)), layout_(std::move(layout)), warnings_(std::move(warnings)) {}
+
+  std::vector<Output> outputs_;
+  sort::RecordLayout layout_;
+  std::vector<std::string> warnings_;
 };
 
 }  // namespace rangesort::output

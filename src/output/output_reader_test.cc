@@ -12,8 +12,9 @@ class OutputReaderTest : public DatasetTest {
  protected:
   Result<std::string> read_records(const RecordSelection& selection) {
     consumed_records_.clear();
-    RS_ASSIGN_OR_RETURN(const auto reader, OutputReader::open(get_url("output")));
-    RS_RETURN_IF_ERROR(reader->read_records(selection, [&](std::span<const std::byte> records) {
+    RS_ASSIGN_OR_RETURN(const auto reader, OutputReader::open({get_url("output")}));
+    RS_RETURN_IF_ERROR(reader.read_records(selection, [&](const RecordChunk& chunk) {
+      const std::span<const std::byte> records = chunk.records;
       consumed_records_.append(reinterpret_cast<const char*>(records.data()), records.size());
       return absl::OkStatus();
     }));
@@ -52,8 +53,12 @@ TEST_F(OutputReaderTest, SelectionsMatchLinearScan) {
       if (record.starts_with(prefix)) expected_matches += record;
     }
     const std::string from_key = std::string(from).insert(kTestIdSize, 1, ',');
-    ASSERT_TRUE(read_records({.from_key = from_key, .to_key = to}).value() == expected_interval)
-        << "from=" << from << " to=" << to;
+    const Result<std::string> interval = read_records({.from_key = from_key, .to_key = to});
+    if (from > to) {
+      expect_error(interval.status(), StatusCode::kInvalidArgument, "is after --to");
+    } else {
+      ASSERT_TRUE(interval.value() == expected_interval) << "from=" << from << " to=" << to;
+    }
     ASSERT_TRUE(read_records({.prefix_key = prefix}).value() == expected_matches) << prefix;
   }
 }

@@ -1,7 +1,9 @@
 #include "output/publication.h"
 
 #include "base/version.h"
+#include "output/checksum_staging.h"
 #include "output/input_list.h"
+#include "output/json_document.h"
 #include "output/manifest.h"
 #include "storage/url.h"
 
@@ -52,6 +54,10 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
     manifest.checksum += file.checksum();
     publication.data_files.push_back({file.url(), path, file.version()});
   }
+  manifest.late_files = {job.late_files().begin(), job.late_files().end()};
+  manifest.changed_files = {job.changed_files().begin(), job.changed_files().end()};
+  manifest.input_warning = job.input_warning();
+  add_checksum_files(storage, job, manifest, publication);
   RS_RETURN_IF_ERROR(validate_manifest(manifest));
   uint64_t input_bytes = 0;
   for (const proto::InputFile& file : job.inputs()) input_bytes += file.size_bytes();
@@ -63,6 +69,12 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
   publication.metadata_files.push_back(
       {manifest.input_list_path, serialize_input_list(make_input_list(job))});
   publication.manifest = {std::string(kManifestName), serialize_manifest(manifest)};
+  if (publication.manifest.content.size() > kMaxDocumentBytes) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the manifest of range_count={} would exceed max_size_bytes={}: use fewer "
+                      "--ranges",
+                      range_count, kMaxDocumentBytes);
+  }
   return publication;
 }
 

@@ -1,125 +1,100 @@
 #include "output/record_locator.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
-#include "base/sizes.h"
-#include "storage/extents.h"
+#include "base/parallel.h"
 
 namespace rangesort::output {
 namespace {
 
-// Each round of a search reads kSearchFanOut - 1 records concurrently, because on an object store
-// the number of round trips decides the time. See journal/key-lookup.md.
-constexpr uint64_t kSearchFanOut = 8;
-// An interval this small is read whole.
-constexpr uint64_t kFinalReadBytes = 128 * kKiB;
-constexpr uint64_t kMaxFinalRecordCount = 2048;
+// Each round of a search reads kSearchFanOut - 1 blocks concurrently. Round trips decide the time
+// on an object store, and bytes on a disk. See journal/key-lookup.md.
+constexpr uint64_t kSearchFanOut = 4;
+// The blocks of several searches in the largest file.
+constexpr size_t kMaxCachedBlockCount = 128;
 
 }  // namespace
 
-RecordLocator::RecordLocator(std::string output_url, const Manifest& manifest,
-                             const sort::RecordLayout& layout)
-    : output_url_(std::move(output_url)),
-      manifest_(manifest),
-      layout_(layout),
-      range_starts_{0},
-      files_(manifest.ranges.size()) {
-  for (const ManifestRange& range : manifest.ranges) {
-    range_starts_.push_back(range_starts_.back() + range.record_count);
-  }
+Result<uint64_t> RecordLocator::find_lower_bound(std::string_view key_prefix,
+                                                 RecordInterval positions) {
+  return find_partition_point([&](std::string_view key) { return key < key_prefix; }, positions);
 }
 
-size_t RecordLocator::find_range_index(uint64_t position) const {
-  return std::ranges::upper_bound(range_starts_, position) - range_starts_.begin() - 1;
-}
-
-Result<uint64_t> RecordLocator::find_lower_bound(std::string_view key_prefix) {
-  return find_partition_point([&](std::string_view key) { return key < key_prefix; });
-}
-
-Result<uint64_t> RecordLocator::find_upper_bound(std::string_view key_prefix) {
+Result<uint64_t> RecordLocator::find_upper_bound(std::string_view key_prefix,
+                                                 RecordInterval positions) {
   return find_partition_point(
-      [&](std::string_view key) { return key.substr(0, key_prefix.size()) <= key_prefix; });
+      [&](std::string_view key) { return key.substr(0, key_prefix.size()) <= key_prefix; },
+      positions);
 }
 
-Result<uint64_t> RecordLocator::find_field_boundary(uint64_t position, uint64_t begin,
-                                                    uint64_t end) {
-  // With the neighbors' keys, the searches for a value with few records need no further read.
-  const size_t range_index = find_range_index(position);
-  const uint64_t radius =
-      std::min(kMaxFinalRecordCount, kFinalReadBytes / manifest_.record_size) / 2;
-  const uint64_t first = position - std::min(radius, position - range_starts_[range_index]);
-  RS_RETURN_IF_ERROR(
-      read_keys({first}, std::min(position + radius, range_starts_[range_index + 1]) - first));
-
-  const std::string value = known_keys_.at(position).substr(0, layout_.get_first_field_size());
-  RS_ASSIGN_OR_RETURN(uint64_t lower, find_lower_bound(value));
-  RS_ASSIGN_OR_RETURN(uint64_t upper, find_upper_bound(value));
-  lower = std::clamp(lower, begin, position);
-  upper = std::clamp(upper, position, end);
-  return position - lower <= upper - position ? lower : upper;
+Result<std::string> RecordLocator::read_key(uint64_t position) {
+  RS_RETURN_IF_ERROR(load_blocks({position}));
+  const auto& [start, records] = *std::prev(blocks_.upper_bound(position));
+  return layout_.get_normalized_key(&records[(position - start) * layout_.get_record_size()]);
 }
 
-Result<std::span<const proto::InputFile>> RecordLocator::pin_files(size_t first_index,
-                                                                   size_t last_index) {
-  const std::span<proto::InputFile> files =
-      std::span(files_).subspan(first_index, last_index - first_index + 1);
-  RS_RETURN_IF_ERROR(pin_range_files(
-      output_url_, std::span(manifest_.ranges).subspan(first_index, files.size()), files));
-  return files;
-}
-
-Result<uint64_t> RecordLocator::find_partition_point(
-    const std::function<bool(std::string_view key)>& is_left) {
-  const auto range =
-      std::ranges::partition_point(manifest_.ranges, is_left, &ManifestRange::last_key);
-  const size_t range_index = range - manifest_.ranges.begin();
-  if (range == manifest_.ranges.end() || !is_left(range->first_key)) {
-    return range_starts_[range_index];
-  }
-  // The record at `left` satisfies is_left, and the one at `right` does not.
-  uint64_t left = range_starts_[range_index];
-  uint64_t right = range_starts_[range_index + 1] - 1;
+Result<uint64_t> RecordLocator::find_partition_point(const KeyPredicate& is_left,
+                                                     RecordInterval positions) {
+  const std::vector<ManifestRange>& ranges = files_.get_manifest().ranges;
+  const auto range = std::ranges::partition_point(ranges, is_left, &ManifestRange::last_key);
+  const size_t range_index = range - ranges.begin();
+  const uint64_t range_start = files_.get_range_start(range_index);
+  const auto clamp_position = [&](uint64_t position) {
+    return std::clamp(position, positions.begin, positions.end);
+  };
+  if (range == ranges.end() || !is_left(range->first_key)) return clamp_position(range_start);
+  RecordInterval candidates = {clamp_position(range_start + 1),
+                               clamp_position(range_start + range->record_count - 1)};
   while (true) {
-    for (auto known = known_keys_.upper_bound(left);
-         known != known_keys_.end() && known->first < right; ++known) {
-      (is_left(known->second) ? left : right) = known->first;
-    }
-    if (right - left <= 1) return right;
-    const uint64_t unknown_count = right - left - 1;
-    if (unknown_count < kSearchFanOut ||
-        (unknown_count <= kMaxFinalRecordCount &&
-         unknown_count * manifest_.record_size <= kFinalReadBytes)) {
-      RS_RETURN_IF_ERROR(read_keys({left + 1}, unknown_count));
-      continue;
-    }
-    std::vector<uint64_t> positions;
+    candidates = search_cached_blocks(candidates, is_left);
+    if (candidates.begin >= candidates.end) return candidates.end;
+    std::vector<uint64_t> probes;
     for (uint64_t part = 1; part < kSearchFanOut; ++part) {
-      positions.push_back(left + (right - left) / kSearchFanOut * part);
+      probes.push_back(candidates.begin + candidates.get_count() / kSearchFanOut * part);
     }
-    RS_RETURN_IF_ERROR(read_keys(positions, 1));
+    RS_RETURN_IF_ERROR(load_blocks(probes));
   }
 }
 
-Status RecordLocator::read_keys(const std::vector<uint64_t>& positions, uint64_t record_count) {
-  const size_t range_index = find_range_index(positions.front());
-  const uint64_t record_size = manifest_.record_size;
-  RS_ASSIGN_OR_RETURN(const auto files, pin_files(range_index, range_index));
-  storage::ExtentList extents;
-  for (const uint64_t position : positions) {
-    *extents.Add() =
-        storage::make_extent(files.front(), (position - range_starts_[range_index]) * record_size,
-                             record_count * record_size);
+RecordInterval RecordLocator::search_cached_blocks(RecordInterval candidates,
+                                                   const KeyPredicate& is_left) const {
+  const uint32_t record_size = layout_.get_record_size();
+  for (const auto& block : blocks_) {
+    const uint64_t begin = std::max(candidates.begin, block.first);
+    const uint64_t end = std::min(candidates.end, block.first + block.second.size() / record_size);
+    if (begin >= end) continue;
+    const auto positions = std::views::iota(begin, end);
+    const auto is_left_position = [&](uint64_t position) {
+      return is_left(
+          layout_.get_normalized_key(&block.second[(position - block.first) * record_size]));
+    };
+    const uint64_t point =
+        begin + (std::ranges::partition_point(positions, is_left_position) - positions.begin());
+    if (point > begin) candidates.begin = point;
+    if (point < end) candidates.end = point;
   }
-  std::vector<std::byte> records(storage::get_total_bytes(extents));
-  RS_RETURN_IF_ERROR(storage::read_extents(extents, 0, records));
-  const std::byte* record = records.data();
+  return candidates;
+}
+
+Status RecordLocator::load_blocks(const std::vector<uint64_t>& positions) {
+  RS_RETURN_IF_ERROR(files_.open_ranges({positions.front(), positions.front() + 1}));
+  const size_t range_index = files_.find_range_index(positions.front());
+  const uint64_t range_start = files_.get_range_start(range_index);
+  const RangeReader& reader = files_.get_reader(range_index);
+  if (blocks_.size() >= kMaxCachedBlockCount) blocks_.clear();
+  std::vector<std::pair<RecordInterval, std::vector<std::byte>>> reads;
   for (const uint64_t position : positions) {
-    for (uint64_t index = 0; index < record_count; ++index, record += record_size) {
-      known_keys_.emplace(position + index, layout_.get_normalized_key(record));
-    }
+    const RecordInterval block = reader.find_block(position - range_start);
+    if (blocks_.contains(range_start + block.begin)) continue;
+    if (!reads.empty() && reads.back().first.begin == block.begin) continue;
+    reads.emplace_back(block, block.get_count() * layout_.get_record_size());
   }
+  RS_RETURN_IF_ERROR(run_in_parallel(reads.size(), reads.size(), [&](size_t index, size_t) {
+    return reader.read_blocks(reads[index].first, reads[index].second);
+  }));
+  for (auto& [block, records] : reads) blocks_[range_start + block.begin] = std::move(records);
   return absl::OkStatus();
 }
 

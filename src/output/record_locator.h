@@ -5,55 +5,48 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/status.h"
-#include "output/manifest.h"
-#include "proto/job.pb.h"
+#include "output/output_files.h"
 #include "sort/record_layout.h"
 
 namespace rangesort::output {
 
-// Remembers the keys and file versions that it has read, so that nearby searches are cheap and a
-// file that changes is detected. `layout` and `manifest` must outlive it. Not thread-safe.
+// Searches only whole, checked blocks, and caches them so that nearby searches are cheap. `files`
+// and `layout` must outlive it. Not thread-safe.
 class RecordLocator {
  public:
-  RecordLocator(std::string output_url, const Manifest& manifest, const sort::RecordLayout& layout);
+  RecordLocator(OutputFiles& files, const sort::RecordLayout& layout)
+      : files_(files), layout_(layout) {}
 
-  // Returns the position of a range's first record; for the range count, the record count.
-  uint64_t get_range_start(size_t range_index) const { return range_starts_[range_index]; }
+  uint64_t get_record_count() const { return files_.get_manifest().record_count; }
 
-  // Requires: `position` is below the record count.
-  size_t find_range_index(uint64_t position) const;
+  // Return the first of `positions` whose normalized key, truncated to the size of `key_prefix`, is
+  // at least (lower bound) or above (upper bound) `key_prefix`; positions.end if there is none.
+  Result<uint64_t> find_lower_bound(std::string_view key_prefix, RecordInterval positions);
+  Result<uint64_t> find_upper_bound(std::string_view key_prefix, RecordInterval positions);
 
-  // Return the first position whose normalized key, truncated to the size of `key_prefix`, is at
-  // least (lower bound) or above (upper bound) `key_prefix`.
-  Result<uint64_t> find_lower_bound(std::string_view key_prefix);
-  Result<uint64_t> find_upper_bound(std::string_view key_prefix);
-
-  // Returns the nearest position at which the first key field changes, the lower one in a tie.
-  // Requires: begin < position < end. `begin` and `end` count as such positions.
-  Result<uint64_t> find_field_boundary(uint64_t position, uint64_t begin, uint64_t end);
-
-  // Returns the files of the ranges from `first_index` to `last_index`, inclusive.
-  Result<std::span<const proto::InputFile>> pin_files(size_t first_index, size_t last_index);
+  // Returns the normalized key at `position`.
+  Result<std::string> read_key(uint64_t position);
 
  private:
-  // Returns the first position whose key does not satisfy `is_left`.
-  Result<uint64_t> find_partition_point(const std::function<bool(std::string_view key)>& is_left);
+  using KeyPredicate = std::function<bool(std::string_view key)>;
 
-  // Adds the keys of `record_count` records from each of `positions`, which are in one range.
-  Status read_keys(const std::vector<uint64_t>& positions, uint64_t record_count);
+  // Returns the first of `positions` whose key does not satisfy `is_left`.
+  Result<uint64_t> find_partition_point(const KeyPredicate& is_left, RecordInterval positions);
 
-  std::string output_url_;
-  const Manifest& manifest_;
+  // Returns what is left of `candidates`, the positions whose side is unknown, given the cache.
+  RecordInterval search_cached_blocks(RecordInterval candidates, const KeyPredicate& is_left) const;
+
+  // Adds the blocks of `positions`, which are increasing and in one range, to the cache.
+  Status load_blocks(const std::vector<uint64_t>& positions);
+
+  OutputFiles& files_;
   const sort::RecordLayout& layout_;
-  std::vector<uint64_t> range_starts_;
-  std::vector<proto::InputFile> files_;         // By range; the URL is empty until it is pinned.
-  std::map<uint64_t, std::string> known_keys_;  // By position.
+  std::map<uint64_t, std::vector<std::byte>> blocks_;  // By the position of the first record.
 };
 
 }  // namespace rangesort::output

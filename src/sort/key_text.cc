@@ -78,12 +78,28 @@ Result<std::string> parse_integer(const KeyField& field, const std::string& text
   return bytes;
 }
 
-// Converts concatenated big-endian fields to a normalized key, or the reverse.
-std::string apply_xor_masks(const RecordLayout& layout, std::string key) {
+// Converts concatenated big-endian fields, which start at `key_offset`, to their part of a
+// normalized key, or the reverse.
+std::string apply_xor_masks(const RecordLayout& layout, std::string key, size_t key_offset = 0) {
   for (size_t index = 0; index < key.size(); ++index) {
-    key[index] = static_cast<char>(key[index] ^ layout.get_key_bytes()[index].xor_mask);
+    key[index] =
+        static_cast<char>(key[index] ^ layout.get_key_bytes()[key_offset + index].xor_mask);
   }
   return key;
+}
+
+Result<std::vector<std::string>> split_values(const RecordLayout& layout, std::string_view text) {
+  std::vector<std::string> values = absl::StrSplit(std::string(text), ',');
+  if (values.size() > layout.get_fields().size()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "key \"{}\": value_count={} exceeds field_count={} of key \"{}\"", text,
+                      values.size(), layout.get_fields().size(), layout.format_specification());
+  }
+  return values;
+}
+
+Result<std::string> parse_value(const KeyField& field, const std::string& text) {
+  return field.type == FieldType::kBytes ? parse_bytes(field, text) : parse_integer(field, text);
 }
 
 }  // namespace
@@ -112,21 +128,34 @@ std::string format_key(const RecordLayout& layout, std::string_view key) {
 }
 
 Result<std::string> parse_key_prefix(const RecordLayout& layout, std::string_view text) {
-  const std::vector<std::string> values = absl::StrSplit(std::string(text), ',');
-  if (values.size() > layout.get_fields().size()) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "key \"{}\": value_count={} exceeds field_count={} of key \"{}\"", text,
-                      values.size(), layout.get_fields().size(), layout.format_specification());
-  }
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> values, split_values(layout, text));
   std::string big_endian_fields;
   for (size_t index = 0; index < values.size(); ++index) {
     const KeyField& field = layout.get_fields()[index];
-    const auto parse_value = field.type == FieldType::kBytes ? parse_bytes : parse_integer;
     RS_ASSIGN_OR_RETURN(std::string bytes, parse_value(field, values[index]));
     if (index + 1 < values.size()) bytes.resize(field.length);
     big_endian_fields += bytes;
   }
   return apply_xor_masks(layout, std::move(big_endian_fields));
+}
+
+Result<std::vector<std::vector<std::string>>> parse_padded_values(const RecordLayout& layout,
+                                                                  std::string_view text) {
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> values, split_values(layout, text));
+  std::vector<std::vector<std::string>> alternatives(values.size());
+  size_t key_offset = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const KeyField& field = layout.get_fields()[index];
+    RS_ASSIGN_OR_RETURN(const std::string bytes, parse_value(field, values[index]));
+    const auto add_padded_value = [&](char padding) {
+      alternatives[index].push_back(apply_xor_masks(
+          layout, bytes + std::string(field.length - bytes.size(), padding), key_offset));
+    };
+    add_padded_value('\0');
+    if (bytes.size() < field.length && !has_hex_prefix(values[index])) add_padded_value(' ');
+    key_offset += field.length;
+  }
+  return alternatives;
 }
 
 }  // namespace rangesort::sort

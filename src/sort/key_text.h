@@ -30,4 +30,9 @@ std::string format_key(const RecordLayout& layout, std::string_view key);
 // last value, in which case the prefix ends with it. Returns kInvalidArgument naming the value.
 Result<std::string> parse_key_prefix(const RecordLayout& layout, std::string_view text);
 
+// Parses as parse_key_prefix does, but returns for each given field the normalized values that
+// match it: a short `bytes` value is padded with NUL bytes and, unless it is in hex, with spaces.
+Result<std::vector<std::vector<std::string>>> parse_padded_values(const RecordLayout& layout,
+                                                                  std::string_view text);
+
 }  // namespace rangesort::sort

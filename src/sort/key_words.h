@@ -70,4 +70,14 @@ class KeyWord {
 // Divides the normalized key into words of `word_size_bytes` (at most 8); the last may be shorter.
 std::vector<KeyWord> make_key_words(const RecordLayout& layout, uint32_t word_size_bytes);
 
+// Compares the keys of two records. `key_words` is from make_key_words.
+inline bool has_smaller_key(const std::vector<KeyWord>& key_words, const std::byte* record,
+                            const std::byte* other_record) {
+  for (const KeyWord& word : key_words) {
+    if (word.has_equal_value(record, other_record)) continue;
+    return word.load_value(record) < word.load_value(other_record);
+  }
+  return false;
+}
+
 }  // namespace rangesort::sort

@@ -7,6 +7,7 @@
 
 #include "base/aligned_buffer.h"
 #include "base/sizes.h"
+#include "output/block_checksums.h"
 #include "sort/record_layout.h"
 #include "storage/extents.h"
 
@@ -81,6 +82,10 @@ Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffe
   std::span<std::byte> unscanned;
   for (const proto::Extent& extent : task.extents()) {
     proto::ScanSummary& summary = *result.add_scans();
+    std::optional<output::BlockHasher> block_hasher;
+    if (task.block_bytes() != 0) {
+      block_hasher.emplace(task.block_bytes(), extent.offset_bytes() / task.block_bytes());
+    }
     for (uint64_t remaining_bytes = extent.size_bytes(); remaining_bytes > 0;) {
       if (unscanned.empty()) {
         if (on_progress) {
@@ -95,6 +100,7 @@ Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffe
           std::min({remaining_bytes, unscanned.size(), kBatchBytes / record_size * record_size}));
       summary.set_checksum(summary.checksum() +
                            sort::compute_record_checksum(records, record_size));
+      if (block_hasher) block_hasher->add_bytes(records);
       if (layout) {
         set_crc_sum(get_crc_sum(summary) + sort::compute_crc_sum(records, record_size), summary);
         check_order(*layout, extent, records, summary);
@@ -102,6 +108,7 @@ Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffe
       summary.set_record_count(summary.record_count() + records.size() / record_size);
       remaining_bytes -= records.size();
     }
+    if (block_hasher) summary.set_block_digest(block_hasher->compute_digest());
   }
   return absl::OkStatus();
 }

@@ -10,8 +10,10 @@
 #include "base/sizes.h"
 #include "input/input_listing.h"
 #include "input/url_expansion.h"
+#include "output/block_checksums.h"
 #include "output/input_list.h"
 #include "output/manifest.h"
+#include "output/manifest_warnings.h"
 #include "storage/extents.h"
 #include "storage/url.h"
 #include "tools/scan_task.h"
@@ -41,6 +43,7 @@ void append_summary(const proto::Extent& extent, const proto::ScanSummary& next,
   total.set_last_key(next.last_key());
   total.set_record_count(total.record_count() + next.record_count());
   total.set_checksum(total.checksum() + next.checksum());
+  total.set_block_digest(total.block_digest() + next.block_digest());
   set_crc_sum(get_crc_sum(total) + get_crc_sum(next), total);
 }
 
@@ -52,7 +55,10 @@ class ScanPlan {
         task_bytes_(storage::get_read_size(std::max(kMinTaskBytes, total_bytes / kTargetTaskCount),
                                            record_size)) {}
 
-  void add_files(const std::vector<OptionalFile>& files, const std::string& key) {
+  // `block_bytes` is 0 for files without block checksums.
+  void add_files(const std::vector<OptionalFile>& files, const std::string& key,
+                 uint64_t block_bytes) {
+    const uint64_t unit_bytes = std::max<uint64_t>(block_bytes, record_size_);
     uint64_t free_bytes = 0;
     for (const OptionalFile& file : files) {
       for (uint64_t offset = 0; file && offset < file->size_bytes();) {
@@ -60,14 +66,16 @@ class ScanPlan {
           proto::ScanTask& task = *tasks_.emplace_back().mutable_scan();
           task.set_key(key);
           task.set_record_size(record_size_);
+          task.set_block_bytes(block_bytes);
           free_bytes = task_bytes_;
         }
-        const uint64_t size_bytes = std::min(free_bytes, file->size_bytes() - offset);
+        const uint64_t size_bytes = std::min(
+            divide_rounding_up(free_bytes, unit_bytes) * unit_bytes, file->size_bytes() - offset);
         *tasks_.back().mutable_scan()->add_extents() =
             storage::make_extent(*file, offset, size_bytes);
         file_indexes_.push_back(file_count_);
         offset += size_bytes;
-        free_bytes -= size_bytes;
+        free_bytes -= std::min(free_bytes, size_bytes);
       }
       ++file_count_;
     }
@@ -167,6 +175,7 @@ Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
 Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options,
                                              const output::Manifest& manifest,
                                              VerifyReport& report) {
+  if (options.is_output_only) return std::vector<OptionalFile>();
   if (!options.input_urls.empty()) {
     proto::JobRequest request;
     for (const std::string& url : options.input_urls) request.add_input_urls(url);
@@ -206,6 +215,42 @@ Status check_unlisted_files(const std::string& output_url, const output::Manifes
   return absl::OkStatus();
 }
 
+// `locations` are those of `ranges`, which are all the ranges of `file`.
+Status check_checksum_file(const std::string& output_url, const output::ChecksumFile& file,
+                           std::span<const output::ManifestRange> ranges,
+                           std::span<const output::ChecksumLocation> locations) {
+  RS_ASSIGN_OR_RETURN(const proto::InputFile pinned,
+                      output::pin_listed_file(output_url, file.path, file.size_bytes));
+  std::string content(file.size_bytes, '\0');
+  RS_RETURN_IF_ERROR(
+      storage::read_file_range(pinned, 0, std::as_writable_bytes(std::span(content))));
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const std::string_view checksums = std::string_view(content).substr(
+        locations[index].offset_bytes, locations[index].size_bytes);
+    if (!output::matches_block_digest(checksums, ranges[index].block_digest)) {
+      return make_error(StatusCode::kDataLoss,
+                        "file={}: the block checksums of path={} are corrupt", pinned.url(),
+                        ranges[index].path);
+    }
+  }
+  return absl::OkStatus();
+}
+
+Status check_checksum_files(const std::string& output_url, const output::Manifest& manifest,
+                            VerifyReport& report) {
+  const std::vector<output::ChecksumLocation> locations = output::locate_block_checksums(manifest);
+  size_t range_index = 0;
+  for (const output::ChecksumFile& file : manifest.checksum_files) {
+    Status status = check_checksum_file(
+        output_url, file, std::span(manifest.ranges).subspan(range_index, file.range_count),
+        std::span(locations).subspan(range_index, file.range_count));
+    if (absl::IsUnavailable(status)) return status;
+    if (!status.ok()) report.problems.push_back(get_message(status));
+    range_index += file.range_count;
+  }
+  return absl::OkStatus();
+}
+
 // validate_manifest has checked the order of the ranges and continues_previous against the
 // manifest's keys, so they hold for the files if each file has those keys.
 void check_range(const output::ManifestRange& range, const std::string& url,
@@ -213,6 +258,11 @@ void check_range(const output::ManifestRange& range, const std::string& url,
   if (const Status status = output::check_range_checksum(range, url, summary.checksum());
       !status.ok()) {
     report.problems.push_back(get_message(status));
+  } else if (summary.block_digest() != range.block_digest) {
+    report.problems.push_back(
+        fmt::format("file={}: block_digest={:016x} differs from the manifest's "
+                    "block_digest={:016x}: its records were moved",
+                    url, summary.block_digest(), range.block_digest));
   }
   if (summary.has_first_inversion_offset_bytes()) {
     report.problems.push_back(fmt::format("file={}: the record at offset_bytes={} is out of order",
@@ -272,6 +322,9 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   RS_RETURN_IF_ERROR(manifest.status());
   report.job_id = manifest->job_id;
   report.range_count = manifest->ranges.size();
+  report.warnings = output::get_manifest_warnings(options.output_url, *manifest);
+  report.late_files = manifest->late_files;
+  report.changed_files = manifest->changed_files;
 
   std::vector<proto::InputFile> expected_files;
   for (const output::ManifestRange& range : manifest->ranges) {
@@ -284,17 +337,21 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   RS_ASSIGN_OR_RETURN(const auto range_files, pin_files(expected_files, pin_range, report));
   RS_ASSIGN_OR_RETURN(const auto input_files, pin_inputs(options, *manifest, report));
   RS_RETURN_IF_ERROR(check_unlisted_files(options.output_url, *manifest, report));
+  RS_RETURN_IF_ERROR(check_checksum_files(options.output_url, *manifest, report));
 
   uint64_t total_bytes = 0;
   for (const auto* files : {&range_files, &input_files}) {
     for (const OptionalFile& file : *files) total_bytes += file ? file->size_bytes() : 0;
   }
   ScanPlan plan(manifest->record_size, total_bytes);
-  plan.add_files(range_files, manifest->key);
-  plan.add_files(input_files, "");
+  plan.add_files(range_files, manifest->key,
+                 uint64_t{manifest->block_record_count} * manifest->record_size);
+  plan.add_files(input_files, "", 0);
   RS_ASSIGN_OR_RETURN(const std::vector<proto::ScanSummary> summaries, plan.execute(run_tasks));
   check_output(*manifest, range_files, summaries, report);
-  check_input(std::span(summaries).subspan(range_files.size()), options.output_url, report);
+  if (!options.is_output_only) {
+    check_input(std::span(summaries).subspan(range_files.size()), options.output_url, report);
+  }
   return report;
 }
 

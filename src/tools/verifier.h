@@ -13,12 +13,16 @@ namespace rangesort::tools {
 struct VerifyOptions {
   std::string output_url;               // Absolute.
   std::vector<std::string> input_urls;  // Absolute. Empty: the manifest's input list.
+  bool is_output_only = false;          // Neither the input nor the input list is read.
 };
 
 struct VerifyReport {
   // Each names a file and a mismatch. The output is correct if and only if this is empty.
   std::vector<std::string> problems;
-  std::vector<std::string> notices;  // Skipped input names.
+  std::vector<std::string> notices;     // Skipped input names.
+  std::vector<std::string> warnings;    // Why a correct output may be incomplete or less protected.
+  std::vector<std::string> late_files;  // As in the manifest.
+  std::vector<std::string> changed_files;
 
   std::string job_id;
   uint64_t range_count = 0;

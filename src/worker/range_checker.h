@@ -3,36 +3,47 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "output/block_checksums.h"
 #include "proto/job.pb.h"
 #include "sort/key_words.h"
 #include "sort/record_layout.h"
+#include "storage/storage.h"
 
 namespace rangesort::worker {
 
-// Checks the order of the records that a reducer writes, and summarizes them.
+// Checks the order of the records that a reducer writes, and computes their checksums.
 class RangeChecker {
  public:
+  // What is known about the records added so far.
+  struct State {
+    proto::RangeFile summary;
+    output::BlockHasher block_hasher;
+  };
+
   // `layout` must outlive the checker.
   explicit RangeChecker(const sort::RecordLayout& layout);
 
   // Returns kDataLoss if a key is below its predecessor. Requires: `records` is not empty.
   Status add_records(std::span<const std::byte> records);
 
-  // Has every field but `url`.
-  const proto::RangeFile& get_summary() const { return summary_; }
+  const State& get_state() const { return state_; }
 
-  // Forgets the records added since get_summary() returned `summary`.
-  void restore_summary(const proto::RangeFile& summary) { summary_ = summary; }
+  // Discards the records added since get_state() returned `state`.
+  void restore_state(const State& state) { state_ = state; }
+
+  // Returns the description of the finished file at `url`, one of the job's `range_count`. May
+  // stage its block checksums beside it.
+  Result<proto::RangeFile> finish(storage::Storage& storage, const std::string& url,
+                                  uint32_t range_count) const;
 
  private:
-  bool is_inverted(const std::byte* previous_record, const std::byte* record) const;
-
   const sort::RecordLayout& layout_;
   const std::vector<sort::KeyWord> key_words_;
-  proto::RangeFile summary_;
+  State state_;
 };
 
 }  // namespace rangesort::worker

@@ -16,7 +16,7 @@ TEST(RangeCheckerTest, SummarizesOrderedBatches) {
   RangeChecker checker(layout);
   ASSERT_TRUE(checker.add_records(get_bytes("a9b2b1")).ok());
   ASSERT_TRUE(checker.add_records(get_bytes("b0c0")).ok());
-  const proto::RangeFile& summary = checker.get_summary();
+  const proto::RangeFile& summary = checker.get_state().summary;
   EXPECT_EQ(summary.record_count(), 5);
   EXPECT_EQ(summary.first_key(), "a");
   EXPECT_EQ(summary.last_key(), "c");

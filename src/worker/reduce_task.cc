@@ -59,19 +59,19 @@ class RangeMerger {
     return true;
   }
 
-  const proto::RangeFile& get_summary() const { return checker_.get_summary(); }
+  const RangeChecker& get_checker() const { return checker_; }
 
  private:
   Status merge_slices(const std::vector<std::span<const std::byte>>& slices,
                       std::span<std::byte> workspace, uint64_t size_bytes) {
-    const proto::RangeFile initial_summary = checker_.get_summary();
+    const RangeChecker::State initial_state = checker_.get_state();
     std::unique_ptr<sort::RecordSource> merger;
     const auto produce_records = [&](uint64_t offset_bytes,
                                      std::span<std::byte> space) -> Result<size_t> {
       context_.set_activity(Activity::kMerge);
       if (offset_bytes == 0) {
         merger = sort::make_record_merger(job_.plan->layout, slices, workspace);
-        checker_.restore_summary(initial_summary);
+        checker_.restore_state(initial_state);
         context_.set_remaining_bytes(2 * unwritten_bytes_ - size_bytes);
       }
       RS_ASSIGN_OR_RETURN(const size_t record_count,
@@ -139,8 +139,10 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   }
   context.set_activity(Activity::kOutputWrite);
   RS_RETURN_IF_ERROR(attach_failure_cause(file->finish(), ErrorSource::kOutput));
-  *result.mutable_range_file() = merger.get_summary();
-  result.mutable_range_file()->set_url(url);
+  RS_ASSIGN_OR_RETURN(
+      *result.mutable_range_file(),
+      attach_failure_cause(merger.get_checker().finish(*storage, url, job.range_count),
+                           ErrorSource::kOutput));
   result.mutable_range_file()->set_version(file->get_version());
   return inject_fault("reduce.done", url);
 }

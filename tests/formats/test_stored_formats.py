@@ -20,6 +20,7 @@ def sample_directory(request, tmp_path):
     return shutil.copytree(Path(__file__).parent / request.param, tmp_path / "sample")
 
 
+@pytest.mark.filterwarnings("ignore:.*has no block checksums")
 def test_output_and_manifest_are_readable(cluster, sample_directory):
     job = load_job(sample_directory, "finished")
     output_path = sample_directory / job.output

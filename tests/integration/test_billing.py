@@ -14,19 +14,12 @@ import pytest
 import rangesort
 from support.checker import read_manifest
 from support.cluster import REPOSITORY
-from support.outputs import (DAMAGES, HOT_PARCEL_ID, damage_range, get_output_url,
-                             make_skewed_records, publish_records)
+from support.outputs import (DAMAGES, HOT_PARCEL_ID, convert_to_release_1_0, damage_range,
+                             get_output_url, make_skewed_records, publish_records,
+                             serialize_manifest)
 from support.records import make_random_records, sort_records
 
-pytestmark = pytest.mark.all_storages
-
-
-@pytest.fixture(autouse=True)
-def storage_environment(storage, monkeypatch):
-    for name in ("AWS_PROFILE", "AWS_SESSION_TOKEN"):
-        monkeypatch.delenv(name, raising=False)
-    for name, value in {**storage.environment, "no_proxy": "127.0.0.1"}.items():
-        monkeypatch.setenv(name, value)
+pytestmark = [pytest.mark.all_storages, pytest.mark.usefixtures("storage_environment")]
 
 
 def run_example(cluster, job, csv_path, shard_count, package_directory=REPOSITORY / "python"):
@@ -46,8 +39,11 @@ def test_schema_describes_every_member_and_rejects_invalid_ranges(cluster):
     manifest = read_manifest(publish_records(cluster, make_skewed_records(1000)))
     validator.validate(manifest)
     entry = manifest["ranges"][0]
-    assert set(manifest) == set(schema["properties"]) == set(schema["required"])
-    assert set(entry) == set(schema["$defs"]["range"]["required"])
+    assert set(manifest) == set(schema["properties"]) == {*schema["required"],
+                                                          *schema["else"]["required"]}
+    range_schema = schema["$defs"]["range"]
+    assert set(entry) == set(range_schema["properties"]) == {*range_schema["required"],
+                                                             "block_digest"}
     for change in [{"path": "../a"}, {"path": "/a"}, {"checksum": "12"}, {"record_count": 0}]:
         assert not validator.is_valid({**manifest, "ranges": [{**entry, **change}]}), change
 
@@ -64,7 +60,9 @@ def test_reader_selects_by_key_of_any_type(cluster, key, formats):
                          {"names": ["a", "b"], "formats": formats, "itemsize": 12}).tolist()
     assert list(output.read_records()) == records
     assert [row for array in output.read_arrays() for row in array.tolist()] == keys
-    for begin, end in [(0, 4999), (1234, 3456), (3456, 1234)]:
+    with pytest.raises(ValueError, match="is after to_key"):
+        output.read_records(from_key=keys[3456], to_key=keys[1234])
+    for begin, end in [(0, 4999), (1234, 3456), (1234, 1234)]:
         assert (list(output.read_records(from_key=keys[begin], to_key=keys[end]))
                 == records[keys.index(keys[begin]):keys.index(keys[end])])
         assert list(output.read_records(prefix=keys[end][0])) == [
@@ -82,15 +80,19 @@ def test_reader_and_command_agree_on_shards(cluster):
 
 
 @pytest.mark.parametrize("range_index", [0, 3, 5])
-def test_one_shard_detects_corruption_of_a_file_that_several_share(cluster, range_index):
+def test_without_block_checksums_one_shard_checks_a_file_that_several_share(cluster, range_index):
     job = publish_records(cluster, make_skewed_records(hot_fraction=0))
+    convert_to_release_1_0(job)
     url = damage_range(job, range_index, "corrupt")
     results = [cluster.run_command("read", get_output_url(job), "--shard", f"{index}/17",
                                    expected_status=None) for index in range(17)]
     [shard_index] = [index for index, result in enumerate(results) if result.returncode != 0]
     assert url in results[shard_index].stderr
+    assert all("has no block checksums" in result.stderr for result in results)
+    with pytest.warns(rangesort.OutputWarning, match="has no block checksums"):
+        output = rangesort.SortedOutput(get_output_url(job))
     with pytest.raises(rangesort.DataLossError, match="checksum="):
-        list(rangesort.SortedOutput(get_output_url(job)).read_arrays(shard=(shard_index, 17)))
+        list(output.read_arrays(shard=(shard_index, 17)))
 
 
 def test_reader_refuses_invalid_arguments(cluster, storage):
@@ -113,7 +115,7 @@ def test_reader_refuses_damaged_or_newer_manifest(cluster, storage):
                                ({"ranges": manifest["ranges"][::-1]}, rangesort.DataLossError),
                                ({"record_size": 50}, rangesort.DataLossError),
                                ({"format_version": 2}, NotImplementedError)]:
-        storage.write_file("copy/_manifest.json", json.dumps({**manifest, **change}).encode())
+        storage.write_file("copy/_manifest.json", serialize_manifest({**manifest, **change}))
         with pytest.raises(error_type, match="_manifest.json"):
             rangesort.SortedOutput(storage.get_url("copy"))
 

@@ -1,0 +1,116 @@
+"""Finds the records of one or more outputs that a read selects."""
+
+import dataclasses
+from collections.abc import Iterator, Sequence
+
+from rangesort.documents import DataLossError
+from rangesort.layout import Key, RecordLayout
+from rangesort.output_files import OutputFiles
+
+
+@dataclasses.dataclass(frozen=True)
+class Selection:
+    """The conditions of SortedOutput.read_records."""
+
+    from_key: Key | None
+    to_key: Key | None
+    prefix: Key | None
+    key: Key | None
+    shard: tuple[int, int] | None
+
+    @property
+    def has_key(self) -> bool:
+        return any(key is not None for key in (self.from_key, self.to_key, self.prefix, self.key))
+
+
+@dataclasses.dataclass(frozen=True)
+class Interval:
+    output: OutputFiles
+    positions: range
+
+
+def count_records(intervals: Sequence[Interval]) -> int:
+    return sum(len(interval.positions) for interval in intervals)
+
+
+def locate_selection(selection: Selection, outputs: Sequence[OutputFiles]) -> list[Interval]:
+    """Returns nonempty intervals in order of output."""
+    if selection.shard is not None and not 0 <= selection.shard[0] < selection.shard[1]:
+        raise ValueError(f"shard={selection.shard} must be (index, count) with 0 <= index < count")
+    intervals = list(_locate_keys(selection, outputs))
+    if selection.shard is None:
+        return intervals
+    shard_index, shard_count = selection.shard
+    begins, ends = (_find_field_boundary(intervals, count_records(intervals) * index // shard_count)
+                    for index in (int(shard_index), int(shard_index) + 1))
+    return [Interval(interval.output, range(begin, end))
+            for interval, begin, end in zip(intervals, begins, ends) if begin < end]
+
+
+def _locate_keys(selection: Selection, outputs: Sequence[OutputFiles]) -> Iterator[Interval]:
+    layout = outputs[0].layout
+    from_key, to_key, prefix = (None if key is None else layout.encode_key_prefix(key)
+                                for key in (selection.from_key, selection.to_key, selection.prefix))
+    exact_values = [] if selection.key is None else layout.encode_padded_values(selection.key)
+    if from_key and to_key and from_key > to_key:
+        raise ValueError(f"from_key={selection.from_key!r} is after to_key={selection.to_key!r} in "
+                         f"the order of key={outputs[0].manifest.key}: "
+                         f"{_explain_reversed_bounds(layout, from_key, to_key)}")
+    for output in outputs:
+        positions = range(output.manifest.record_count)
+        if prefix:
+            positions = output.find_prefix(prefix, positions)
+        if from_key:
+            positions = range(output.find_lower_bound(from_key, positions), positions.stop)
+        if to_key:
+            positions = range(positions.start, output.find_lower_bound(to_key, positions))
+        yield from _find_exact_matches(output, b"", exact_values, positions)
+
+
+def _explain_reversed_bounds(layout: RecordLayout, from_key: bytes, to_key: bytes) -> str:
+    if from_key.startswith(to_key):
+        return "to_key excludes every key that starts with it"
+    field_end = 0
+    for field in layout.fields:
+        field_end += field.length
+        if from_key[:field_end] != to_key[:field_end]:
+            break
+    if field.is_descending:
+        return "the bounds differ in a desc field, so from_key takes the larger value"
+    return "the first bound must not be the later one"
+
+
+def _find_exact_matches(output: OutputFiles, prefix: bytes, values: list[list[bytes]],
+                        positions: range) -> Iterator[Interval]:
+    """Yields the parts of `positions` whose keys continue `prefix` with one of each of `values`."""
+    if positions and not values:
+        yield Interval(output, positions)
+    elif positions:
+        for value in values[0]:
+            yield from _find_exact_matches(output, prefix + value, values[1:],
+                                           output.find_prefix(prefix + value, positions))
+
+
+def _find_field_boundary(candidates: list[Interval], rank: int) -> list[int]:
+    """Returns one position in each of `candidates`: the change of the first key field that is
+    nearest to `rank` in their merged order, the lower one in a tie."""
+    # `rank` is relative to the start of `candidates`, whose ends are changes of the field.
+    while 0 < rank < (record_count := count_records(candidates)):
+        # The pivot is exact for one interval, and close if all have their keys distributed alike.
+        largest = max(candidates, key=lambda interval: len(interval.positions))
+        pivot = largest.positions[rank * len(largest.positions) // record_count]
+        value = largest.output.read_key(pivot)[:largest.output.layout.fields[0].length]
+        below, above = [], []
+        for interval in candidates:
+            equal = interval.output.find_prefix(value, interval.positions)
+            below.append(Interval(interval.output, range(interval.positions.start, equal.start)))
+            above.append(Interval(interval.output, range(equal.stop, interval.positions.stop)))
+        lower_rank, upper_rank = count_records(below), record_count - count_records(above)
+        if lower_rank == upper_rank:
+            raise DataLossError(f"output={largest.output.directory.url}: the records near "
+                                f"record_index={pivot} are out of order")
+        if lower_rank <= rank < upper_rank:
+            rank = lower_rank if rank - lower_rank <= upper_rank - rank else upper_rank
+        candidates, rank = (below, rank) if rank <= lower_rank else (above, rank - upper_rank)
+    return [interval.positions.stop if rank else interval.positions.start
+            for interval in candidates]

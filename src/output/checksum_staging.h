@@ -1,0 +1,35 @@
+// The path of block checksums from the reducers to the checksum files of a published output.
+//
+// A range's checksums travel in its RangeFile, and so reach the state log, if they fit in the
+// range's share of a fixed budget. Otherwise the reducer stages them in a file beside the range.
+// The publisher concatenates both kinds, one checksum file at a time.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "output/block_checksums.h"
+#include "output/manifest.h"
+#include "proto/state.pb.h"
+#include "storage/storage.h"
+
+namespace rangesort::output {
+
+// Sets the digest and the location of the checksums in `file`, which has its URL and is one of
+// `range_count`. A staged file is durable on return.
+Status stage_block_checksums(storage::Storage& storage, const BlockHasher& hasher,
+                             uint32_t range_count, proto::RangeFile& file);
+
+// Returns the accepted ranges whose checksums are absent or corrupt, in increasing order.
+Result<std::vector<uint32_t>> find_ranges_with_damaged_checksums(storage::Storage& storage,
+                                                                 const proto::JobRecord& job);
+
+// Adds the block checksums to `manifest`, which has its ranges, and their files to `publication`.
+// Adds nothing if rangesort 1.0 wrote one of the ranges. `storage` and `job` must outlive
+// `publication`.
+void add_checksum_files(storage::Storage& storage, const proto::JobRecord& job, Manifest& manifest,
+                        storage::PublishRequest& publication);
+
+}  // namespace rangesort::output

@@ -1,0 +1,58 @@
+#include "output/output_files.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/parallel.h"
+#include "output/block_checksums.h"
+
+namespace rangesort::output {
+
+OutputFiles::OutputFiles(std::string output_url, const Manifest& manifest)
+    : output_url_(std::move(output_url)),
+      manifest_(manifest),
+      range_starts_{0},
+      checksum_locations_(locate_block_checksums(manifest)),
+      checksum_readers_(manifest.checksum_files.size()),
+      readers_(manifest.ranges.size()) {
+  for (const ManifestRange& range : manifest.ranges) {
+    range_starts_.push_back(range_starts_.back() + range.record_count);
+  }
+}
+
+size_t OutputFiles::find_range_index(uint64_t position) const {
+  return std::ranges::upper_bound(range_starts_, position) - range_starts_.begin() - 1;
+}
+
+Status OutputFiles::open_ranges(RecordInterval positions) {
+  if (positions.begin >= positions.end) return absl::OkStatus();
+  const size_t first_index = find_range_index(positions.begin);
+  const size_t range_count = find_range_index(positions.end - 1) + 1 - first_index;
+  if (manifest_.has_block_checksums()) {
+    for (size_t index = checksum_locations_[first_index].file_index;
+         index <= checksum_locations_[first_index + range_count - 1].file_index; ++index) {
+      if (checksum_readers_[index]) continue;
+      const ChecksumFile& listed_file = manifest_.checksum_files[index];
+      RS_ASSIGN_OR_RETURN(proto::InputFile file,
+                          pin_listed_file(output_url_, listed_file.path, listed_file.size_bytes));
+      checksum_readers_[index] = std::make_unique<ChecksumFileReader>(std::move(file));
+    }
+  }
+  return run_in_parallel(range_count, kStorageConcurrency, [&](size_t item, size_t) -> Status {
+    const size_t index = first_index + item;
+    if (readers_[index]) return absl::OkStatus();
+    const ManifestRange& range = manifest_.ranges[index];
+    RS_ASSIGN_OR_RETURN(proto::InputFile file, pin_range_file(output_url_, range));
+    ChecksumFileReader* checksums = nullptr;
+    uint64_t first_checksum_index = 0;
+    if (manifest_.has_block_checksums()) {
+      checksums = checksum_readers_[checksum_locations_[index].file_index].get();
+      first_checksum_index = checksum_locations_[index].offset_bytes / kBlockChecksumBytes;
+    }
+    readers_[index] = std::make_unique<RawRangeReader>(manifest_, range, std::move(file), checksums,
+                                                       first_checksum_index);
+    return absl::OkStatus();
+  });
+}
+
+}  // namespace rangesort::output

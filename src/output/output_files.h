@@ -1,0 +1,48 @@
+// The range files of one output, opened on demand. A position is a record's index in the
+// concatenated ranges.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "output/manifest.h"
+#include "output/range_reader.h"
+#include "output/raw_range_reader.h"
+
+namespace rangesort::output {
+
+// Pins the version of each file that it opens, so that a file that changes is detected.
+// `manifest` must outlive it. Not thread-safe.
+class OutputFiles {
+ public:
+  OutputFiles(std::string output_url, const Manifest& manifest);
+
+  const Manifest& get_manifest() const { return manifest_; }
+
+  // Returns the position of a range's first record; for the range count, the record count.
+  uint64_t get_range_start(size_t range_index) const { return range_starts_[range_index]; }
+
+  // Requires: `position` is below the record count.
+  size_t find_range_index(uint64_t position) const;
+
+  // Opens, concurrently, the ranges that hold `positions`. Returns kDataLoss if a range file or
+  // its checksum file is absent or has the wrong size.
+  Status open_ranges(RecordInterval positions);
+
+  // Requires: the range is open.
+  const RangeReader& get_reader(size_t range_index) const { return *readers_[range_index]; }
+
+ private:
+  std::string output_url_;
+  const Manifest& manifest_;
+  std::vector<uint64_t> range_starts_;
+  std::vector<ChecksumLocation> checksum_locations_;                   // By range.
+  std::vector<std::unique_ptr<ChecksumFileReader>> checksum_readers_;  // Null until opened.
+  std::vector<std::unique_ptr<RangeReader>> readers_;                  // Null until opened.
+};
+
+}  // namespace rangesort::output

@@ -1,0 +1,72 @@
+#include "output/raw_range_reader.h"
+
+#include <algorithm>
+
+#include "output/block_checksums.h"
+#include "storage/extents.h"
+
+namespace rangesort::output {
+namespace {
+
+// 32 KiB, which cover 1 GiB of records.
+constexpr uint64_t kPageChecksumCount = 4096;
+// More than the probes of one key lookup.
+constexpr size_t kMaxCachedPageCount = 32;
+
+}  // namespace
+
+Result<uint64_t> ChecksumFileReader::read_checksum(uint64_t checksum_index) {
+  const uint64_t first_index = checksum_index - checksum_index % kPageChecksumCount;
+  // Concurrent callers usually need the same page, so they wait for one read.
+  const MutexLock lock(&mutex_);
+  if (!pages_.contains(first_index)) {
+    std::vector<uint64_t> page(
+        std::min(kPageChecksumCount, file_.size_bytes() / kBlockChecksumBytes - first_index));
+    RS_RETURN_IF_ERROR(storage::read_file_range(file_, first_index * kBlockChecksumBytes,
+                                                std::as_writable_bytes(std::span(page))));
+    if (pages_.size() == kMaxCachedPageCount) pages_.clear();
+    pages_[first_index] = std::move(page);
+  }
+  return pages_[first_index][checksum_index - first_index];
+}
+
+RawRangeReader::RawRangeReader(const Manifest& manifest, const ManifestRange& range,
+                               proto::InputFile file, ChecksumFileReader* checksums,
+                               uint64_t first_checksum_index)
+    : range_(range),
+      file_(std::move(file)),
+      record_size_(manifest.record_size),
+      block_record_count_(manifest.has_block_checksums() ? manifest.block_record_count
+                                                         : get_block_record_count(record_size_)),
+      checksums_(checksums),
+      first_checksum_index_(first_checksum_index) {}
+
+RecordInterval RawRangeReader::find_block(uint64_t record_index) const {
+  const uint64_t begin = record_index - record_index % block_record_count_;
+  return {begin, std::min(begin + block_record_count_, range_.record_count)};
+}
+
+Status RawRangeReader::read_blocks(RecordInterval blocks, std::span<std::byte> records) const {
+  RS_RETURN_IF_ERROR(storage::read_file_range(file_, blocks.begin * record_size_, records));
+  if (checksums_ == nullptr) return absl::OkStatus();
+  for (uint64_t begin = blocks.begin; begin < blocks.end; begin += block_record_count_) {
+    const uint64_t block_index = begin / block_record_count_;
+    const std::span<const std::byte> block = records.subspan(
+        (begin - blocks.begin) * record_size_, find_block(begin).get_count() * record_size_);
+    const uint64_t checksum = compute_block_checksum(block, block_index, range_.block_digest);
+    RS_ASSIGN_OR_RETURN(const uint64_t expected_checksum,
+                        checksums_->read_checksum(first_checksum_index_ + block_index));
+    if (checksum != expected_checksum) {
+      return attach_path(
+          make_error(StatusCode::kDataLoss,
+                     "file={}: the block at offset_bytes={} has checksum={:016x}, but "
+                     "checksum_file={} has checksum={:016x}",
+                     get_url(), begin * record_size_, checksum, checksums_->get_url(),
+                     expected_checksum),
+          get_url());
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace rangesort::output

@@ -1,0 +1,52 @@
+// The reader of an uncompressed range file.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "base/mutex.h"
+#include "output/manifest.h"
+#include "output/range_reader.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::output {
+
+// Reads a checksum file in pages, and caches a few. Thread-safe.
+class ChecksumFileReader {
+ public:
+  explicit ChecksumFileReader(proto::InputFile file) : file_(std::move(file)) {}
+
+  const std::string& get_url() const { return file_.url(); }
+  Result<uint64_t> read_checksum(uint64_t checksum_index);
+
+ private:
+  const proto::InputFile file_;
+  Mutex mutex_;
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> pages_ ABSL_GUARDED_BY(mutex_);
+};
+
+class RawRangeReader final : public RangeReader {
+ public:
+  // The range's checksums start at `first_checksum_index` of `checksums`, which is null, so that
+  // nothing is checked, only if the manifest has no block checksums. The referenced arguments must
+  // outlive the reader.
+  RawRangeReader(const Manifest& manifest, const ManifestRange& range, proto::InputFile file,
+                 ChecksumFileReader* checksums, uint64_t first_checksum_index);
+
+  const std::string& get_url() const override { return file_.url(); }
+  RecordInterval find_block(uint64_t record_index) const override;
+  Status read_blocks(RecordInterval blocks, std::span<std::byte> records) const override;
+
+ private:
+  const ManifestRange& range_;
+  proto::InputFile file_;
+  uint32_t record_size_;
+  uint32_t block_record_count_;
+  ChecksumFileReader* checksums_;
+  uint64_t first_checksum_index_;
+};
+
+}  // namespace rangesort::output

@@ -1,0 +1,50 @@
+// Finds the records of one or more outputs that a read selects.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "output/record_locator.h"
+#include "sort/record_layout.h"
+
+namespace rangesort::output {
+
+struct Shard {
+  uint32_t index = 0;  // From 0.
+  uint32_t count = 1;
+};
+
+// The records that meet every given condition. Keys are as typed: comma-separated field values,
+// of which trailing ones may be omitted.
+struct RecordSelection {
+  std::optional<std::string> from_key;    // Inclusive.
+  std::optional<std::string> to_key;      // Exclusive.
+  std::optional<std::string> prefix_key;  // The last value, if of type bytes, may be partial.
+  // A short value of type bytes matches that value padded with NUL bytes or with spaces.
+  std::optional<std::string> exact_key;
+  // One of `count` consecutive parts, of about equal size, of the records that the keys select.
+  // No value of the first key field is in two shards.
+  std::optional<Shard> shard;
+
+  bool has_key() const { return from_key || to_key || prefix_key || exact_key; }
+};
+
+struct SelectedInterval {
+  size_t output_index = 0;
+  RecordInterval positions;
+};
+
+// Returns nonempty intervals in order of output. `locators` has one element for each output.
+// Returns kInvalidArgument for an invalid key or shard, and if from_key is after to_key.
+Result<std::vector<SelectedInterval>> locate_selection(const RecordSelection& selection,
+                                                       const sort::RecordLayout& layout,
+                                                       std::span<RecordLocator> locators);
+
+uint64_t count_records(std::span<const SelectedInterval> intervals);
+
+}  // namespace rangesort::output

@@ -1,0 +1,53 @@
+// Reads consecutive records of one output, ahead of their consumer.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <future>
+
+#include "base/status.h"
+#include "output/chunk_buffers.h"
+#include "output/output_files.h"
+
+namespace rangesort::output {
+
+// Other threads read and check the chunks that follow the current one. `files` must outlive the
+// stream, and have the ranges of `positions` open. Not thread-safe.
+//
+// An output without block checksums has only one checksum for each file. The stream checks it
+// before the last chunk of a file that it reads in full. With `checks_last_file`, it also reads
+// and checks the rest of a file that starts in `positions`.
+class RecordStream {
+ public:
+  RecordStream(const OutputFiles& files, RecordInterval positions, uint64_t read_ahead_bytes,
+               bool checks_last_file);
+  RecordStream(RecordStream&&) = default;
+
+  // Returns no records at the end.
+  Result<RecordChunk> read_chunk();
+
+ private:
+  struct PendingChunk {
+    size_t range_index;
+    RecordChunk chunk;
+    bool needs_file_checksum;
+    bool is_last_of_file;
+    // Last, so that destruction first waits for the read.
+    std::future<Result<uint64_t>> record_checksum;
+  };
+
+  Status start_read();
+
+  const OutputFiles& files_;
+  const RecordInterval positions_;
+  const uint64_t chunk_bytes_;
+  const size_t max_pending_count_;
+  uint64_t read_position_;
+  uint64_t read_end_;
+  uint64_t file_checksum_ = 0;  // Of the returned chunks of the current file.
+  ChunkBuffers buffers_;
+  std::deque<PendingChunk> pending_chunks_;
+};
+
+}  // namespace rangesort::output

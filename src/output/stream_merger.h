@@ -1,0 +1,20 @@
+// Merges sorted streams of records as they are read.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "base/status.h"
+#include "output/record_stream.h"
+#include "sort/record_layout.h"
+
+namespace rangesort::output {
+
+// Gets consecutive records in order, on the calling thread. An error stops the read.
+using RecordConsumer = std::function<Status(const RecordChunk& chunk)>;
+
+// Equal keys are in the order of `streams`. Long sequences from one stream are not copied.
+Status merge_streams(const sort::RecordLayout& layout, std::span<RecordStream> streams,
+                     const RecordConsumer& consume);
+
+}  // namespace rangesort::output

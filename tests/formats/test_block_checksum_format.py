@@ -1,0 +1,73 @@
+"""The manifest members and files that release 1.1 added to format version 1."""
+
+import json
+import shutil
+from pathlib import Path
+
+import jsonschema
+import numpy as np
+import pytest
+import xxhash
+
+import rangesort
+from support.checker import check_output, read_manifest
+from support.cluster import REPOSITORY
+from support.outputs import RELEASE_1_0_SCHEMA, make_skewed_records, publish_records
+
+# Never regenerate it. Each of its two ranges has a full block of four records, and a block of two.
+SAMPLE_DIRECTORY = Path(__file__).parent / "version-1-block-checksums"
+SAMPLE_RECORDS = [f"parcel-{index:02}".encode().ljust(2**16, b".") for index in range(12)]
+
+
+def test_sample_is_read_verified_and_checked(cluster, tmp_path):
+    path = shutil.copytree(SAMPLE_DIRECTORY, tmp_path / "sample")
+    jsonschema.validate(json.loads((path / "_manifest.json").read_text()),
+                        json.loads((REPOSITORY / "docs/manifest.schema.json").read_text()))
+    assert cluster.run_command("read", path).stdout == b"".join(SAMPLE_RECORDS)
+    assert list(rangesort.SortedOutput(path).read_records()) == SAMPLE_RECORDS
+    cluster.run_command("verify", path, "--output-only")
+
+    range_path = path / "part-00001.dat"
+    range_path.write_bytes(range_path.read_bytes()[:-1] + b"!")
+    assert "offset_bytes=262144" in cluster.run_command(
+        "read", path, "--prefix", "parcel-11", expected_status=1).stderr
+    with pytest.raises(rangesort.DataLossError, match="offset_bytes=262144"):
+        list(rangesort.SortedOutput(path).read_records(prefix="parcel-11"))
+
+
+@pytest.mark.all_storages
+def test_new_output_meets_the_format_of_release_1_0(cluster, storage):
+    job = publish_records(cluster, make_skewed_records())
+    manifest = check_output(job)
+    jsonschema.validate(manifest, RELEASE_1_0_SCHEMA)
+    input_list = json.loads(storage.read_file(f"{job.output}/{manifest['input_list']}"))
+    assert input_list["format_version"] == 1
+    assert all({"url", "size_bytes", "version"} <= set(entry) for entry in input_list["files"])
+    # The readers of 1.0, `cat part-*` and Hadoop all skip such names.
+    range_paths = {f"{job.output}/{entry['path']}" for entry in manifest["ranges"]}
+    other_names = [Path(path).name for path in set(storage.list_files(job.output)) - range_paths]
+    assert len(other_names) == 3 and all(name.startswith("_") for name in other_names)
+
+
+@pytest.mark.all_storages
+def test_checksums_are_as_documented(cluster, storage):
+    job = publish_records(cluster, make_skewed_records(), range_count=3)
+    content = storage.read_file(f"{job.output}/_manifest.json")
+    manifest = read_manifest(job)
+    digits = manifest["manifest_checksum"]
+    assert xxhash.xxh3_64_hexdigest(content[:content.rindex(digits.encode())]) == digits
+
+    block_bytes = manifest["block_record_count"] * manifest["record_size"]
+    expected_checksums = []
+    for entry in manifest["ranges"]:
+        records = storage.read_file(f"{job.output}/{entry['path']}")
+        hashes = [xxhash.xxh3_64_intdigest(records[offset:offset + block_bytes])
+                  for offset in range(0, len(records), block_bytes)]
+        digest = sum(xxhash.xxh3_64_intdigest(value.to_bytes(8, "little"), seed=index)
+                     for index, value in enumerate(hashes)) % 2**64
+        assert len(hashes) > 1 and entry["block_digest"] == f"{digest:016x}"
+        expected_checksums += [(value + index + digest) % 2**64
+                               for index, value in enumerate(hashes)]
+    [entry] = manifest["checksum_files"]
+    checksums = np.frombuffer(storage.read_file(f"{job.output}/{entry['path']}"), "<u8")
+    assert checksums.tolist() == expected_checksums
