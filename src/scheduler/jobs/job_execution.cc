@@ -165,7 +165,7 @@ void JobExecution::handle_attempt_end(const Attempt& attempt, const proto::TaskR
     if (identity.kind() == proto::REDUCE_TASK) commit_.handle_reduce_failure();
     return;
   }
-  job_.shortage.clear();
+  if (identity.kind() == proto::MAP_TASK) job_.shortage.clear();
   tasks->handle_success(attempt);
   if (identity.kind() == proto::SAMPLE_TASK && sampling_) sampling_->handle_result(*result);
 }

@@ -201,6 +201,7 @@ Need MapStage::compute_need(uint32_t run_id) {
 
 void MapStage::update_need(uint32_t run_id) {
   tasks_.set_need(run_id, compute_need(run_id));
+  if (tasks_.get_required_count() == 0) job_.shortage.clear();
   const std::optional<WorkerIndex> holder = runs_.find_best_holder(run_id);
   if (runs_.get_availability(run_id) == Availability::kLost ||
       (holder && job_.cluster.health.get_health(*holder).state >= HealthState::kUnreachable)) {

@@ -1,0 +1,258 @@
+// One scenario for each rule of WorkerHealth. Unless a test says otherwise, 20 workers hold two
+// runs each, so that the budget for optional work is two runs.
+
+#include <gmock/gmock.h>
+
+#include "scheduler/test_scenario.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+void stall_disk(ScenarioWorker& worker) {
+  worker.busy_fraction = 1;
+  worker.serving_rate = 0;
+}
+
+void cut_off_holder(Scenario& scenario, size_t holder) {
+  for (size_t index = 0; index < scenario.workers.size(); ++index) {
+    if (index != holder) scenario.workers[index].unreachable_holders.insert(holder);
+  }
+}
+
+TEST(SilenceTest, ClosedSessionLosesRunsAtOnce) {
+  Scenario scenario(20, 10);
+  scenario.kill_worker(0);
+  scenario.run_for(50ms);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+}
+
+TEST(SilenceTest, SuspectWorkerGetsRerunsWithinBudgetAndThenLosesItsWork) {
+  Scenario scenario(4, 10);  // The budget is 2 of 40 runs.
+  scenario.workers[0].is_silent = true;
+  scenario.run_for(1500ms);
+  EXPECT_EQ(scenario.get_worker_status(0).state(), "alive");
+  scenario.run_for(4s);
+  EXPECT_EQ(scenario.get_worker_status(0).state(), "suspect");
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+  scenario.run_for(4s);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+  EXPECT_EQ(scenario.get_worker_status(0).state(), "suspect");
+  scenario.run_for(11s);
+  EXPECT_EQ(scenario.get_worker_status(0).state(), "lost");
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+}
+
+TEST(SilenceTest, PauseOfAllWorkersRerunsNothingEvenIfTheyResumeInTurn) {
+  Scenario scenario(20);
+  for (ScenarioWorker& worker : scenario.workers) worker.is_silent = true;
+  scenario.run_for(15s);
+  EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("heartbeats"));
+  EXPECT_FALSE(scenario.get_status().has_estimated_finish_unix_ms());
+  for (ScenarioWorker& worker : scenario.workers) {
+    worker.is_silent = false;
+    scenario.run_for(100ms);
+  }
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  EXPECT_FALSE(scenario.get_status().has_blocked_reason());
+}
+
+TEST(SilenceTest, SilentMajorityIsLostOnlyWithItsSessions) {
+  Scenario scenario(20);
+  for (size_t index = 0; index < 15; ++index) scenario.workers[index].is_silent = true;
+  scenario.run_for(19s);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.get_status().workers().lost(), 15);
+  EXPECT_EQ(scenario.count_map_reruns(), 30);
+}
+
+TEST(SilenceTest, LateHeartbeatsOfOthersRaiseTheSuspicionTimeout) {
+  Scenario scenario(20);
+  scenario.workers[1].heartbeat_interval = 1800ms;
+  scenario.workers[1].reduce_duration = Scenario::kNever;  // A result would end its silence.
+  scenario.run_for(5s);
+  scenario.workers[0].is_silent = true;
+  scenario.run_for(3s);
+  EXPECT_EQ(scenario.get_worker_status(0).state(), "alive");
+  scenario.run_for(1s);
+  EXPECT_EQ(scenario.get_worker_status(0).state(), "suspect");
+}
+
+TEST(SilenceTest, PauseOfCoordinatorCountsAgainstNobody) {
+  Scenario scenario(20);
+  scenario.pause_coordinator(10min);
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.count_events("worker_suspected"), 0);
+  EXPECT_EQ(scenario.count_backups(), 0);
+}
+
+TEST(SilenceTest, WorkerThatKeepsRestartingIsAvoidedUntilItStaysUp) {
+  Scenario scenario(20);
+  for (int count = 0; count < 3; ++count) scenario.connect_worker(0);
+  scenario.run_for(5s);
+  EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("restarted 3 times"));
+  EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), 0);
+  scenario.run_for(6s);
+  EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), 2);
+}
+
+TEST(LinkTest, OneReducersReportsMoveItsRangesAndRerunNoMap) {
+  for (const size_t holder_count : {1, 99}) {
+    Scenario scenario(100, 2, 100);
+    for (size_t holder = 1; holder <= holder_count; ++holder) {
+      scenario.workers[0].unreachable_holders.insert(holder);
+    }
+    scenario.run_for(30s);
+    EXPECT_EQ(scenario.count_events("worker_isolated"), 1);
+    EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), 0);
+    EXPECT_EQ(scenario.count_map_reruns(), 0);
+  }
+}
+
+TEST(LinkTest, IsolatedReducerIsTriedAgainLater) {
+  Scenario scenario(20);
+  scenario.workers[0].unreachable_holders = {1, 2, 3};
+  scenario.run_for(10s);
+  scenario.workers[0].unreachable_holders = {};
+  EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), 0);
+  scenario.run_for(60s);
+  EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), 2);
+}
+
+TEST(LinkTest, HolderThatManyCannotReachLosesItsRuns) {
+  Scenario scenario(4, 10);
+  cut_off_holder(scenario, 0);
+  scenario.run_for(6s);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+  scenario.run_for(6s);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+  EXPECT_EQ(scenario.count_events("worker_isolated"), 0);
+}
+
+TEST(LinkTest, BriefCutCostsOnlyOptionalReruns) {
+  Scenario scenario(4, 10);
+  cut_off_holder(scenario, 0);
+  scenario.run_for(5s);
+  for (ScenarioWorker& worker : scenario.workers) worker.unreachable_holders = {};
+  scenario.run_for(30s);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+  EXPECT_EQ(scenario.get_worker_status(0).problem(), "");
+}
+
+TEST(LinkTest, SecondReporterMovesBlameFromFirstToHolder) {
+  Scenario scenario(20);
+  scenario.workers[1].unreachable_holders = {0};
+  scenario.run_for(10s);
+  EXPECT_THAT(scenario.get_worker_status(1).problem(), HasSubstr("it cannot reach"));
+  scenario.workers[2].unreachable_holders = {0};
+  scenario.run_for(2s);
+  EXPECT_EQ(scenario.get_worker_status(1).problem(), "");
+  EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("other workers cannot reach"));
+}
+
+TEST(LinkTest, EvenPartitionKeepsOneSide) {
+  Scenario scenario(8);
+  for (size_t index = 0; index < 8; ++index) {
+    scenario.workers[index].unreachable_holders =
+        index < 4 ? std::set<size_t>{4, 5, 6, 7} : std::set<size_t>{0, 1, 2, 3};
+  }
+  scenario.run_for(20s);
+  EXPECT_EQ(scenario.count_map_reruns(), 8);
+  for (size_t index = 0; index < 8; ++index) {
+    EXPECT_EQ(scenario.get_worker_status(index).run_count() > 2, index < 4);
+  }
+}
+
+TEST(LinkTest, FailureOfAllLinksBlocksTheJobBeforeOneWorkerTakesOver) {
+  Scenario scenario(8);
+  for (size_t holder = 0; holder < 8; ++holder) cut_off_holder(scenario, holder);
+  scenario.run_for(4min);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("cannot reach each other"));
+  scenario.run_for(90s);
+  EXPECT_EQ(scenario.get_worker_status(0).run_count(), 16);
+  EXPECT_EQ(scenario.count_map_reruns(), 14);
+}
+
+TEST(LinkTest, LoopbackAddressGetsNoMapsOnceAnotherHostJoins) {
+  Scenario scenario(3, 10);
+  scenario.workers[0].hello.set_address("127.0.0.1:7401");
+  scenario.workers[1].hello.set_host("other");
+  scenario.connect_worker(0);
+  EXPECT_EQ(scenario.get_worker_status(0).problem(), "");
+  scenario.connect_worker(1);
+  scenario.run_for(20s);
+  EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("loopback"));
+  EXPECT_EQ(scenario.count_map_reruns(), 20);
+  EXPECT_EQ(scenario.get_worker_status(0).run_count(), 0);
+}
+
+TEST(ServingTest, EquallySlowOrStalledHoldersAreNotSlow) {
+  for (const double rate : {0.0, 1e3}) {
+    Scenario scenario(20);
+    for (ScenarioWorker& worker : scenario.workers) {
+      worker.busy_fraction = 1;
+      worker.serving_rate = rate;
+      worker.reduce_duration = Scenario::kNever;
+    }
+    scenario.run_for(4min);
+    EXPECT_EQ(scenario.count_map_reruns(), 0);
+    EXPECT_EQ(scenario.count_backups(), 0);
+  }
+}
+
+TEST(ServingTest, SaturatedHolderIsSlowOnlyIfFarBelowTheMedianRate) {
+  for (const auto& [slowdown, expected_rerun_count] : {std::pair(3, 0), std::pair(20, 2)}) {
+    Scenario scenario(20);
+    scenario.workers[0].busy_fraction = 1;
+    scenario.workers[0].serving_rate /= slowdown;
+    scenario.run_for(20s);
+    EXPECT_EQ(scenario.count_map_reruns(), expected_rerun_count);
+  }
+}
+
+TEST(ServingTest, LowRateWithoutSaturationIsNotSlow) {
+  Scenario scenario(20);
+  scenario.workers[0].serving_rate /= 100;
+  scenario.run_for(20s);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+}
+
+TEST(ServingTest, NoRerunStartsIfTheSlowHolderWouldFinishFirst) {
+  Scenario scenario(20);
+  for (ScenarioWorker& worker : scenario.workers) worker.map_duration = 60s;
+  scenario.kill_worker(19);  // Its two reruns show how long a map takes.
+  scenario.run_for(70s);
+  scenario.workers[0].busy_fraction = 1;
+  scenario.workers[0].serving_rate = 10e6;  // Its 200 MB take 20 s.
+  scenario.run_for(20s);
+  EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("slower"));
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+}
+
+TEST(ServingTest, OneStalledHolderLosesItsRunsAfterTheStallTimeout) {
+  Scenario scenario(4, 10);
+  stall_disk(scenario.workers[0]);
+  scenario.run_for(29s);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+  EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("stalled"));
+}
+
+TEST(ServingTest, StalledMajorityIsReplacedByTheRestOnlyAfterMinutes) {
+  Scenario scenario(4);
+  for (size_t index = 1; index < 4; ++index) stall_disk(scenario.workers[index]);
+  scenario.run_for(4min);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  scenario.run_for(2min);
+  EXPECT_EQ(scenario.get_worker_status(0).run_count(), 8);
+  EXPECT_EQ(scenario.count_map_reruns(), 6);
+}
+
+}  // namespace
+}  // namespace rangesort::scheduler

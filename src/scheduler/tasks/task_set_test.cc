@@ -1,0 +1,235 @@
+// One scenario for each rule about backups, stalls, failures and placement.
+
+#include <gmock/gmock.h>
+
+#include "scheduler/tasks/slot_allocator.h"
+#include "scheduler/test_scenario.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using Failure = proto::TaskFailure;
+
+// Returns a job of four waves of reduces, in the third.
+Scenario create_short_job(size_t worker_count) { return Scenario(worker_count, 2, 8); }
+
+void set_all_workers(Scenario& scenario, auto member, auto value) {
+  for (ScenarioWorker& worker : scenario.workers) worker.*member = value;
+}
+
+TEST(BackupTest, OverdueAttemptGetsOneBackupOnceNoTaskIsQueued) {
+  Scenario scenario(20, 2, 20);
+  scenario.workers[0].reduce_duration = 60s;
+  scenario.run_for(12s);
+  EXPECT_EQ(scenario.count_backups(), 0);
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.count_backups(), 2);
+  EXPECT_EQ(scenario.get_status().phase(), proto::COMMIT);
+}
+
+TEST(BackupTest, EarlierProgressDoesNotHideASlowdown) {
+  Scenario scenario = create_short_job(20);
+  scenario.workers[0].reduce_duration = Scenario::kNever;
+  for (auto& [attempt_id, task] : scenario.workers[0].tasks) task.progress = 0.99;
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.count_backups(), 2);
+}
+
+TEST(BackupTest, NoBackupStartsThatWouldFinishLater) {
+  Scenario scenario = create_short_job(20);
+  scenario.workers[0].reduce_duration = 4500ms;  // Overdue at 3 s, with 1.5 s left of a backup's 2.
+  scenario.run_for(20s);
+  EXPECT_EQ(scenario.get_status().phase(), proto::COMMIT);
+  EXPECT_EQ(scenario.count_backups(), 0);
+}
+
+TEST(BackupTest, SlowdownOfMostWorkersStartsNoBackup) {
+  Scenario scenario = create_short_job(20);
+  scenario.run_for(2s);
+  for (size_t index = 0; index < 15; ++index) scenario.workers[index].reduce_duration = 60s;
+  scenario.run_for(15s);
+  EXPECT_EQ(scenario.count_backups(), 0);
+}
+
+TEST(BackupTest, BudgetBoundsBackupsOfManyStragglers) {
+  Scenario scenario = create_short_job(20);
+  for (size_t index = 0; index < 9; ++index) scenario.workers[index].reduce_duration = 200s;
+  scenario.run_for(25s);
+  EXPECT_EQ(scenario.count_backups(), 160 * 5 / 100);
+}
+
+TEST(BackupTest, OutrunWorkerIsAvoided) {
+  Scenario scenario = create_short_job(20);
+  scenario.workers[0].reduce_duration = 600s;
+  scenario.run_for(10s);
+  EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("slower"));
+}
+
+TEST(BackupTest, ReducersThatWaitForARunGetNoBackup) {
+  Scenario scenario = create_short_job(20);
+  set_all_workers(scenario, &ScenarioWorker::map_duration, 50s);
+  scenario.kill_worker(19);
+  scenario.workers[0].reduce_duration = Scenario::kNever;
+  scenario.run_for(45s);
+  EXPECT_EQ(scenario.count_backups(), 0);
+  scenario.run_for(15s);
+  EXPECT_EQ(scenario.count_backups(), 2);
+}
+
+TEST(StallTest, StalledAttemptsAreReplacedBeyondTheBudget) {
+  Scenario scenario = create_short_job(20);
+  for (size_t index = 0; index < 9; ++index) {
+    scenario.workers[index].reduce_duration = Scenario::kNever;
+  }
+  scenario.run_for(40s);
+  EXPECT_EQ(scenario.count_backups(), 18);
+  EXPECT_EQ(scenario.get_status().phase(), proto::COMMIT);
+}
+
+TEST(StallTest, LongMapThatProgressesIsNeverReplaced) {
+  Scenario scenario(4);
+  set_all_workers(scenario, &ScenarioWorker::map_duration, 400s);
+  scenario.kill_worker(0);
+  scenario.run_for(410s);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+  EXPECT_EQ(scenario.count_backups(), 0);
+}
+
+TEST(StallTest, MostAdvancedAttemptIsNeverAborted) {
+  Scenario scenario(8, 1);
+  scenario.kill_worker(7);
+  scenario.run_for(500ms);
+  set_all_workers(scenario, &ScenarioWorker::map_duration, Scenario::kNever);
+  set_all_workers(scenario, &ScenarioWorker::reduce_duration, Scenario::kNever);
+  const auto has_map = [](const ScenarioWorker& worker) {
+    return std::ranges::any_of(worker.tasks, [](const auto& entry) {
+      return entry.second.identity.kind() == proto::MAP_TASK;
+    });
+  };
+  const auto first_mapper = std::ranges::find_if(scenario.workers, has_map);
+  scenario.run_for(25min);
+  EXPECT_GT(scenario.count_map_reruns(), 3);
+  EXPECT_EQ(std::ranges::count_if(scenario.workers, has_map), 3);
+  EXPECT_TRUE(has_map(*first_mapper));
+}
+
+TEST(FailureTest, FailedOptionalRerunIsNotRepeatedAndFailsNoJob) {
+  Scenario scenario(4);
+  set_all_workers(scenario, &ScenarioWorker::map_failure, Failure::SCRATCH_FULL);
+  scenario.run_for(1min);
+  scenario.workers[0].is_silent = true;
+  scenario.run_for(5s);
+  scenario.workers[0].is_silent = false;
+  scenario.run_for(1min);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+  EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
+}
+
+TEST(FailureTest, JobWaitsForAPausedHolderWhoseRunsFitNowhereElse) {
+  Scenario scenario(4);
+  set_all_workers(scenario, &ScenarioWorker::map_failure, Failure::SCRATCH_FULL);
+  scenario.run_for(1min);
+  scenario.workers[0].is_silent = true;
+  scenario.run_for(15s);
+  EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("waiting for the holder"));
+  scenario.workers[0].is_silent = false;
+  scenario.run_for(5s);
+  EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
+  EXPECT_FALSE(scenario.get_status().has_blocked_reason());
+}
+
+TEST(FailureTest, FullScratchBlocksTheJobUntilNoWorkerIsToBeExpected) {
+  Scenario scenario(4);
+  set_all_workers(scenario, &ScenarioWorker::map_failure, Failure::SCRATCH_FULL);
+  scenario.run_for(1min);
+  scenario.kill_worker(0);
+  scenario.run_for(29s);
+  EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("SCRATCH_FULL"));
+  scenario.run_for(5s);
+  EXPECT_EQ(scenario.get_status().error().code(), "scratch_exhausted");
+}
+
+TEST(FailureTest, FailingWorkerRetriesWithBackoffAndIsThenAvoided) {
+  Scenario scenario(4);
+  scenario.workers[0].reduce_failure = Failure::OUTPUT_UNWRITABLE;
+  scenario.run_for(25s);
+  EXPECT_EQ(scenario.count_events("task_failed"), 4);  // Two slots, twice.
+  EXPECT_EQ(scenario.get_worker_status(0).problem(), "OUTPUT_UNWRITABLE");
+  scenario.workers[0].reduce_failure.reset();
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.get_worker_status(0).problem(), "");
+}
+
+TEST(FailureTest, TaskThatFailsOnThreeWorkingWorkersFailsTheJob) {
+  Scenario scenario(20);
+  scenario.kill_worker(19);
+  scenario.run_for(5s);
+  set_all_workers(scenario, &ScenarioWorker::reduce_failure, Failure::OUTPUT_UNWRITABLE);
+  scenario.run_for(2s);
+  EXPECT_EQ(scenario.get_status().error().code(), "output_unwritable");
+}
+
+TEST(FailureTest, StorageOutageBlocksTheJobAndLaterFailsIt) {
+  Scenario scenario(4);
+  set_all_workers(scenario, &ScenarioWorker::reduce_failure, Failure::STORAGE_UNAVAILABLE);
+  scenario.run_for(14min);
+  EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("storage is unavailable"));
+  scenario.run_for(2min);
+  EXPECT_EQ(scenario.get_status().error().code(), "storage_unavailable");
+}
+
+TEST(PlacementTest, WorkerRunsAsManyTasksAsItsArenaHolds) {
+  Scenario scenario(4);
+  scenario.workers[0].hello.set_max_task_count(8);
+  scenario.workers[0].hello.set_arena_bytes(5 * kMiB);
+  scenario.workers[1].hello.set_arena_bytes(kMiB - 1);
+  scenario.connect_worker(0);
+  scenario.connect_worker(1);
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), 5);
+  EXPECT_EQ(scenario.get_worker_status(1).running_task_count(), 0);
+  EXPECT_THAT(scenario.get_worker_status(1).problem(), HasSubstr("tasks need memory"));
+}
+
+TEST(PlacementTest, DrainMovesRunsDuringTheJob) {
+  Scenario scenario(4, 10);
+  scenario.drain_worker(0);
+  scenario.run_for(1500ms);
+  EXPECT_FALSE(scenario.workers[0].was_told_to_exit);
+  scenario.run_for(2s);
+  EXPECT_TRUE(scenario.workers[0].was_told_to_exit);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+}
+
+TEST(PlacementTest, NextWorkerOfHostReplacesUnusableOne) {
+  constexpr WorkerIndex kWorkerCount = 1000;
+  constexpr WorkerIndex kWorkersPerHost = 8;
+  constexpr uint32_t kCpusPerHost = 2;
+  Context context({}, {}, 1'000'000);
+  Cluster cluster(context);
+  for (WorkerIndex index = 0; index < kWorkerCount; ++index) {
+    proto::Hello hello;
+    hello.set_worker_id(std::to_string(index));
+    hello.set_host(std::to_string(index / kWorkersPerHost));
+    hello.set_host_cpu_count(kCpusPerHost);
+    hello.set_thread_count(1);
+    cluster.health.handle_connected(cluster.workers.connect_worker(index + 1, hello));
+  }
+  const std::vector<bool> is_oversubscribed =
+      find_oversubscribed_workers(cluster, [](const Worker& worker) { return worker.index != 0; });
+  // Worker 0 is neither, and workers 1 and 2 occupy the first host's CPUs.
+  EXPECT_EQ(std::ranges::count(is_oversubscribed, false),
+            kWorkerCount / kWorkersPerHost * kCpusPerHost + 1);
+  EXPECT_EQ(std::ranges::find(is_oversubscribed, true) - is_oversubscribed.begin(), 3);
+}
+
+TEST(FailurePolicyTest, ValidationNamesTheFieldsOfABrokenRelation) {
+  EXPECT_TRUE(FailurePolicy().validate().ok());
+  EXPECT_THAT(get_message(FailurePolicy{.session_timeout = 10s}.validate()),
+              HasSubstr("work_loss_timeout=18000ms must be less than session_timeout=10000ms"));
+}
+
+}  // namespace
+}  // namespace rangesort::scheduler

@@ -1,0 +1,257 @@
+// Scripts a cluster around the real scheduler, for tests that show one rule each.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/memory_layout.h"
+#include "partition/planner.h"
+#include "proto/fetch_timeouts.h"
+#include "scheduler/scheduler.h"
+
+namespace rangesort::scheduler {
+
+struct ScenarioTask {
+  proto::Attempt identity;
+  double progress = 0;
+};
+
+// Has one thread and two slots. A test changes these fields to make it misbehave.
+struct ScenarioWorker {
+  proto::Hello hello;
+  SessionId session_id = 0;
+  bool is_silent = false;
+  Duration heartbeat_interval = FailurePolicy().heartbeat_interval;
+  double busy_fraction = 0.1;
+  double serving_rate = 100e6;  // Bytes per second of busy time.
+  std::set<size_t> unreachable_holders;
+  Duration map_duration = std::chrono::seconds(1);
+  Duration reduce_duration = std::chrono::seconds(2);
+  std::optional<proto::TaskFailure::Cause> map_failure;
+  std::optional<proto::TaskFailure::Cause> reduce_failure;
+
+  std::map<std::string, ScenarioTask> tasks;
+  proto::Heartbeat heartbeat;
+  Duration last_heartbeat_time{};
+  bool was_told_to_exit = false;
+};
+
+// A job in its reduce phase, with `runs_per_worker` runs on each worker.
+class Scenario {
+ public:
+  static constexpr Duration kNever = std::chrono::hours(24 * 365);
+  static constexpr uint64_t kRecordsPerRun = 1'000'000;
+
+  explicit Scenario(size_t worker_count, uint32_t runs_per_worker = 2,
+                    uint32_t ranges_per_worker = 1000)
+      : workers(worker_count),
+        job_(create_job(worker_count * runs_per_worker, worker_count * ranges_per_worker)),
+        scheduler_({.epoch_id = "epoch"}, create_state(), kStartUnixMs) {
+    for (size_t index = 0; index < worker_count; ++index) {
+      proto::Hello& hello = workers[index].hello;
+      hello.set_worker_id(std::to_string(index));
+      hello.set_host("host");
+      hello.set_host_cpu_count(worker_count);
+      hello.set_memory_bytes(kMinWorkerMemoryBytes);
+      hello.set_thread_count(1);
+      hello.set_arena_bytes(2 * job_.plan().slot_bytes());
+      hello.set_max_task_count(2);
+      workers[index].heartbeat.set_scratch_free_bytes(job_.input_bytes());
+      connect_worker(index);
+      proto::WorkerMessage message;
+      message.mutable_inventory()->set_plan_hash(kPlanHash);
+      for (uint32_t offset = 0; offset < runs_per_worker; ++offset) {
+        *message.mutable_inventory()->add_runs() = job_.runs().at(index * runs_per_worker + offset);
+      }
+      send_message(workers[index], message);
+    }
+    run_for(std::chrono::seconds(5));
+  }
+
+  // Starts a new incarnation of the worker, without runs.
+  void connect_worker(size_t index) {
+    ScenarioWorker& worker = workers[index];
+    worker.tasks.clear();
+    worker.session_id = ++last_session_id_;
+    worker_indexes_[worker.session_id] = index;
+    worker.hello.set_incarnation(std::to_string(worker.session_id));
+    proto::WorkerMessage message;
+    *message.mutable_hello() = worker.hello;
+    send_message(worker, message);
+  }
+
+  void kill_worker(size_t index) {
+    scheduler_.handle_session_closed(std::exchange(workers[index].session_id, 0));
+  }
+
+  void drain_worker(size_t index) {
+    proto::ClientRequest request;
+    request.set_drain_worker_id(std::to_string(index));
+    scheduler_.handle_request(1, request);
+  }
+
+  void pause_coordinator(Duration duration) { time_ += duration; }
+
+  void run_for(Duration duration) {
+    const Duration tick = FailurePolicy().tick_interval;
+    for (const Duration end_time = time_ + duration; time_ < end_time;) {
+      time_ += tick;
+      scheduler_.set_time(kStartUnixMs + time_.count());
+      scheduler_.handle_tick();
+      for (ScenarioWorker& worker : workers) {
+        if (worker.session_id != 0 && !worker.is_silent) advance_worker(worker, tick);
+      }
+      apply_effects();
+    }
+    scheduler_.check_invariants();
+  }
+
+  proto::JobStatus get_status() const { return scheduler_.get_job_statuses().at(0); }
+  proto::WorkerStatus get_worker_status(size_t index) const {
+    return scheduler_.get_worker_statuses().at(index);
+  }
+  uint64_t count_map_reruns() const { return get_status().maps().reruns(); }
+  int64_t count_backups() const {
+    return std::ranges::count(get_details().timeline(), true, &proto::TimelineEntry::backup);
+  }
+  int64_t count_events(std::string_view type) const {
+    return std::ranges::count(get_details().events(), type, &proto::JobEvent::type);
+  }
+
+  std::vector<ScenarioWorker> workers;
+
+ private:
+  static constexpr int64_t kStartUnixMs = 1'800'000'000'000;
+  static constexpr uint64_t kPlanHash = 1;
+  static constexpr uint32_t kRecordSize = 100;
+
+  static proto::JobRecord create_job(uint32_t run_count, uint32_t range_count) {
+    proto::JobRecord job;
+    job.set_job_id("job");
+    job.set_state(proto::RUNNING);
+    job.mutable_request()->set_key("0:10");
+    job.mutable_request()->set_record_size(kRecordSize);
+    job.set_input_bytes(run_count * kRecordsPerRun * kRecordSize);
+    job.set_shuffle_bytes(job.input_bytes());
+    job.add_inputs()->set_size_bytes(job.input_bytes());
+    job.mutable_plan()->set_slot_bytes(kMiB);
+    job.mutable_plan()->set_range_count(range_count);
+    job.mutable_maps()->set_total(run_count);
+    job.mutable_reduces()->set_total(range_count);
+    job.mutable_partitioning()->set_plan_hash(kPlanHash);
+    for (uint32_t run_id = 0; run_id < run_count; ++run_id) {
+      job.mutable_plan()->add_split_ends((run_id + 1) * kRecordsPerRun);
+      (*job.mutable_runs())[run_id].set_run_id(run_id);
+      (*job.mutable_runs())[run_id].set_record_count(kRecordsPerRun);
+    }
+    for (uint32_t index = 0; index < range_count; ++index) {
+      job.add_ranges()->add_windows()->set_record_count(run_count * kRecordsPerRun / range_count);
+    }
+    return job;
+  }
+
+  proto::PersistentState create_state() const {
+    proto::PersistentState state;
+    *state.add_jobs() = job_;
+    return state;
+  }
+
+  proto::JobDetails get_details() const {
+    return scheduler_.get_job_details("job").value_or(proto::JobDetails());
+  }
+
+  void send_message(const ScenarioWorker& worker, const proto::WorkerMessage& message) {
+    scheduler_.handle_worker_message(worker.session_id, message);
+  }
+
+  void finish_task(ScenarioWorker& worker, const std::string& attempt_id,
+                   std::optional<proto::TaskFailure::Cause> failure) {
+    proto::WorkerMessage message;
+    proto::TaskResult& result = *message.mutable_result();
+    *result.mutable_attempt() = worker.tasks.at(attempt_id).identity;
+    worker.tasks.erase(attempt_id);
+    if (failure) {
+      result.mutable_failure()->set_cause(*failure);
+      result.mutable_failure()->set_message(proto::TaskFailure::Cause_Name(*failure));
+    } else if (result.attempt().kind() == proto::MAP_TASK) {
+      *result.mutable_run() = job_.runs().at(result.attempt().index());
+    } else {
+      result.mutable_range_file()->set_url(attempt_id);
+    }
+    send_message(worker, message);
+  }
+
+  void advance_worker(ScenarioWorker& worker, Duration step) {
+    using Seconds = std::chrono::duration<double>;
+    proto::Heartbeat& heartbeat = worker.heartbeat;
+    heartbeat.clear_progress();
+    bool has_reduce = false;
+    for (auto entry = worker.tasks.begin(); entry != worker.tasks.end();) {
+      auto& [attempt_id, task] = *entry++;
+      const bool is_map = task.identity.kind() == proto::MAP_TASK;
+      const Duration duration = is_map ? worker.map_duration : worker.reduce_duration;
+      const auto failure = is_map ? worker.map_failure : worker.reduce_failure;
+      has_reduce |= !is_map;
+      if (duration != kNever && (is_map || worker.unreachable_holders.empty())) {
+        task.progress += Seconds(step) / duration;
+      }
+      heartbeat.add_progress()->set_attempt_id(attempt_id);
+      heartbeat.mutable_progress()->rbegin()->set_fraction(task.progress);
+      if (failure || task.progress >= 1) finish_task(worker, std::string(attempt_id), failure);
+    }
+    const Seconds busy_time = step * worker.busy_fraction;
+    heartbeat.set_serving_busy_ms(heartbeat.serving_busy_ms() +
+                                  std::chrono::round<Duration>(busy_time).count());
+    heartbeat.set_served_bytes(heartbeat.served_bytes() + worker.serving_rate * busy_time.count());
+    proto::WorkerMessage message;
+    if (time_ - worker.last_heartbeat_time >= worker.heartbeat_interval) {
+      worker.last_heartbeat_time = time_;
+      *message.mutable_heartbeat() = heartbeat;
+      send_message(worker, message);
+    }
+    if (has_reduce && !worker.unreachable_holders.empty() &&
+        (time_ % proto::kFetchTimeouts.report_interval).count() == 0) {
+      for (const size_t holder : worker.unreachable_holders) {
+        message.mutable_fetch_problem()->add_unreachable_worker_ids(std::to_string(holder));
+      }
+      send_message(worker, message);
+    }
+  }
+
+  void deliver_message(ScenarioWorker& worker, const proto::CoordinatorMessage& message) {
+    worker.was_told_to_exit |= message.has_exit();
+    if (message.has_task()) {
+      worker.tasks[message.task().attempt().attempt_id()] = {message.task().attempt()};
+    } else if (!worker.is_silent && worker.tasks.contains(message.abort_attempt_id())) {
+      finish_task(worker, message.abort_attempt_id(), proto::TaskFailure::ABORTED);
+    }
+  }
+
+  void apply_effects() {
+    for (const Effect& effect : scheduler_.take_effects()) {
+      if (const auto* append = std::get_if<AppendRecord>(&effect)) {
+        scheduler_.handle_log_durable(append->sequence);
+      } else if (const auto* operation = std::get_if<OutputOperation>(&effect)) {
+        // The commit never completes, so that a test can inspect a job whose ranges are done.
+        if (operation->kind == OutputOperation::Kind::kPrepare) {
+          scheduler_.handle_output_result("job", {});
+        }
+      } else if (const auto* send = std::get_if<SendMessage>(&effect)) {
+        deliver_message(workers[worker_indexes_.at(send->session_id)], *send->message);
+      }
+    }
+  }
+
+  const proto::JobRecord job_;
+  Scheduler scheduler_;
+  Duration time_{};
+  SessionId last_session_id_ = 0;
+  std::map<SessionId, size_t> worker_indexes_;
+};
+
+}  // namespace rangesort::scheduler
