@@ -4,7 +4,7 @@ import pytest
 
 from support.checker import check_output, get_output_versions, list_leftovers
 from support.gated_job import GatedJob
-from support.namespace import Namespace
+from support.hosts import start_two_hosts
 from support.process import wait_until
 from support.proxy import TO_CLIENT, TO_SERVER
 
@@ -62,23 +62,7 @@ def test_every_connection_is_reset(cluster):
 
 @pytest.fixture
 def other_host(cluster):
-    """Moves `cluster` to network namespace 192.0.2.1, and returns namespace 192.0.2.2.
-
-    Their only link is a veth pair.
-    """
-    main_host = cluster.enter_context(Namespace("net"))
-    other_host = cluster.enter_context(Namespace("net", parent=main_host))
-    main_host.run_command("ip", "link", "add", "eth0", "type", "veth", "peer", "name", "eth0",
-                          "netns", other_host.pid)
-    for number, host in enumerate((main_host, other_host), 1):
-        host.run_command("ip", "address", "add", f"192.0.2.{number}/24", "dev", "eth0")
-        host.run_command("ip", "link", "set", "eth0", "up")
-        host.run_command("ip", "link", "set", "lo", "up")
-    cluster.prefix = main_host.prefix
-    cluster.coordinator_addresses = ["192.0.2.1:7000"]
-    cluster.coordinators.append(cluster.start_process(
-        "coordinator", "--state", cluster.state_url, "--listen", "192.0.2.1:7000"))
-    return other_host
+    return start_two_hosts(cluster)[1]
 
 
 def test_reducer_that_reaches_no_holder_is_replaced_and_no_map_reruns(cluster, other_host):

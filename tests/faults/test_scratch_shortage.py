@@ -1,0 +1,85 @@
+"""Scratch space that is short only for a while, or only for work that the job does not need."""
+
+import time
+
+from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
+from support.records import create_job, make_random_records, make_records
+from support.waste import check_within_budget, compute_budget_bytes
+
+# Between the silence that makes a worker suspect and the silence after which its runs are lost.
+PAUSE_SECONDS = 4
+
+
+def create_incompressible_job(cluster):
+    return GatedJob(cluster, "reduce.start", 1, create_job(
+        cluster.storage, make_random_records(RECORD_COUNT), "--ranges", RANGE_COUNT, key="0:10"))
+
+
+def make_limit_option(gated, input_fraction):
+    return "--scratch-limit", int(gated.job.records.size * input_fraction)
+
+
+def run_to_reduce_phase(gated):
+    gated.submit()
+    gated.wait_for_status(lambda _: gated.cluster.count_faults("reduce.start", "block"))
+
+
+def test_pause_does_not_fail_a_job_without_scratch_for_extra_runs(cluster):
+    gated = create_incompressible_job(cluster)
+    workers = gated.add_workers(4, *make_limit_option(gated, 0.3))
+    run_to_reduce_phase(gated)
+    holder = max(workers, key=lambda worker: len(worker.list_run_files()))
+    holder.pause()
+    time.sleep(PAUSE_SECONDS)
+    holder.resume()
+    assert gated.list_events("worker_suspected")
+    check_within_budget(gated.run_to_success())
+
+
+def test_job_waits_for_restarting_holders_while_the_other_worker_is_full(cluster):
+    gated = create_incompressible_job(cluster)
+    holders = gated.add_workers(2)
+    run_to_reduce_phase(gated)
+    gated.add_workers(1, *make_limit_option(gated, 0.01))
+    map_counts = [holder.count_faults("map.start") for holder in holders]
+    for holder in holders:
+        holder.kill()
+    status = gated.wait_for_status(lambda status: status["blocked_reason"])
+    assert "scratch" in status["blocked_reason"]
+    for holder in holders:
+        holder.start(gated.faults)
+    status = gated.run_to_success()
+    assert gated.list_events("runs_adopted")
+    # At worst, the holder that returns first reruns the maps of the other.
+    assert (sum(holder.count_faults("map.start") for holder in holders)
+            <= sum(map_counts) + max(map_counts))
+    assert status["reexecuted_bytes"] <= status["input_bytes"] + compute_budget_bytes(status)
+
+
+def test_queued_job_waits_for_workers_that_start_one_by_one(cluster):
+    gated = create_incompressible_job(cluster)
+    cluster.start_coordinator()
+    gated.submit()
+    for _ in range(4):
+        gated.add_workers(1, *make_limit_option(gated, 0.4))
+        time.sleep(0.5)
+    check_within_budget(gated.run_to_success())
+
+
+def test_scratch_shortage_blocks_the_job_until_a_worker_joins(cluster):
+    gated = create_incompressible_job(cluster)
+    gated.add_workers(1, *make_limit_option(gated, 0.4))
+    gated.submit()
+    gated.wait_for_status(lambda status: "scratch" in (status["blocked_reason"] or ""))
+    gated.add_workers(1)
+    assert gated.run_to_success()["maps"]["reruns"] == 0
+
+
+def test_compressible_input_needs_less_scratch_than_its_size(cluster):
+    records = make_records(RECORD_COUNT)
+    records[:, 32:] = ord(" ")
+    gated = GatedJob(cluster, job=create_job(cluster.storage, records))
+    gated.add_workers(2, *make_limit_option(gated, 0.25))
+    status = gated.run_to_success()
+    assert status["shuffle_bytes"] < status["input_bytes"] / 2
+    check_within_budget(status)
