@@ -10,15 +10,6 @@
 #include "proto/job_error.h"
 
 namespace rangesort::console {
-namespace {
-
-// A reason can change with every retry, since it names the file. This is the interval of the
-// progress lines in a log, so that the reasons at most double the log.
-constexpr auto kChangedBlockedReasonInterval = std::chrono::seconds(5);
-// An unchanged reason is repeated so that the end of a long log explains the delay.
-constexpr auto kUnchangedBlockedReasonInterval = std::chrono::seconds(60);
-
-}  // namespace
 
 void JobDisplay::handle_status(const proto::JobStatus& job) {
   for (const std::string& warning : format_warnings(job, get_unix_ms())) print_once(warning);
@@ -44,11 +35,12 @@ void JobDisplay::print_once(const std::string& message) {
 
 void JobDisplay::print_blocked_reason(const std::string& reason) {
   const auto now = std::chrono::steady_clock::now();
-  const auto interval = reason == printed_blocked_reason_ ? kUnchangedBlockedReasonInterval
-                                                          : kChangedBlockedReasonInterval;
-  if (!printed_blocked_reason_.empty() && now - blocked_print_time_ < interval) return;
+  const auto repeat_interval =
+      reason == printed_blocked_reason_ ? kMaxBlockedReasonInterval : blocked_reason_interval_;
+  if (!printed_blocked_reason_.empty() && now - blocked_print_time_ < repeat_interval) return;
   printed_blocked_reason_ = reason;
   blocked_print_time_ = now;
+  blocked_reason_interval_ = blocked_reason_backoff_.take_delay();
   print_above_progress("blocked: " + reason);
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/backoff.h"
 #include "client/job_monitor.h"
 #include "console/console.h"
 #include "console/progress_display.h"
@@ -21,6 +22,11 @@ class JobDisplay final : public client::JobObserver {
   void handle_wait_ended() override;
 
  private:
+  // A reason can change with every retry, since it names the file, so changes are printed less and
+  // less often. An unchanged one is repeated so that the end of a long log explains the delay.
+  static constexpr Backoff::Duration kMinBlockedReasonInterval = std::chrono::seconds(2);
+  static constexpr Backoff::Duration kMaxBlockedReasonInterval = std::chrono::seconds(60);
+
   void print_once(const std::string& message);
   void print_blocked_reason(const std::string& reason);
 
@@ -29,6 +35,8 @@ class JobDisplay final : public client::JobObserver {
   bool has_shown_progress_ = false;
   std::string printed_blocked_reason_;
   std::chrono::steady_clock::time_point blocked_print_time_;
+  Backoff blocked_reason_backoff_{kMinBlockedReasonInterval, kMaxBlockedReasonInterval};
+  Backoff::Duration blocked_reason_interval_{};
 };
 
 // Prints the outcome of following a job: `status` is the result of wait_for_end and `job`

@@ -64,5 +64,5 @@ def test_default_memory_fits_in_a_small_container(cluster, storage, set_limits):
 def test_worker_follows_the_cpu_quota_and_warns_of_excess_memory(cluster, set_limits):
     set_limits(600 * MEBIBYTE, 0.5)
     worker, status = start_default_worker(cluster, "--memory", "1GiB")
-    assert status["thread_count"] == 1
+    assert (status["thread_count"], status["cpu_count"]) == (1, 1)
     assert "exceeds the cgroup's memory limit of 600" in worker.read_log()

@@ -1,7 +1,11 @@
 """Draining and upgrading, as in docs/installation.md."""
 
+import re
 import shutil
 
+import pytest
+
+from support.cluster import BINARY
 from support.gated_job import GatedJob
 from support.process import wait_until
 
@@ -50,3 +54,51 @@ def test_worker_drained_during_a_job_leaves_no_records(cluster):
 
     assert list_record_files(workers[0]) == []
     assert gated_job.run_to_success()["workers"]["lost"] == 0
+
+
+@pytest.fixture
+def old_release(cluster):
+    """A copy of the program with another version: its path, that version, and the current one."""
+    version = re.match(rb"rangesort (\S+)", cluster.run_command("--version").stdout)[1]
+    old_version = re.sub(rb"\d", b"0", version)
+    path = cluster.directory / "release" / "rangesort"
+    path.parent.mkdir()
+    path.write_bytes(BINARY.read_bytes().replace(version + b"\0", old_version + b"\0"))
+    path.chmod(0o755)
+    return path, old_version.decode(), version.decode()
+
+
+def restart_with_program(process, program_path, faults=""):
+    assert process.terminate() == 0
+    process.command[0] = str(program_path)
+    process.start(faults)
+
+
+def test_upgrade_during_a_job_keeps_its_work_and_shows_each_version(cluster, old_release):
+    old_path, old_version, new_version = old_release
+    gated_job = GatedJob(cluster)
+    workers = gated_job.add_workers(2)
+    [coordinator] = cluster.coordinators
+    restart_with_program(coordinator, old_path)
+    for worker in workers:
+        restart_with_program(worker, old_path, gated_job.faults)
+
+    def get_versions():
+        cluster.wait_for_workers()
+        return [cluster.get_worker_status(worker)["version"] for worker in workers]
+
+    assert get_versions() == [old_version, old_version]
+    gated_job.run_to_gate()
+
+    restart_with_program(coordinator, BINARY)
+    restart_with_program(workers[0], BINARY, gated_job.faults)
+    assert get_versions() == [new_version, old_version]
+    header, *rows = cluster.run_command(
+        "workers", *cluster.get_coordinator_option()).stdout.decode().splitlines()
+    assert {row[header.index("VERSION"):].split()[0] for row in rows} == {old_version, new_version}
+    restart_with_program(workers[1], BINARY, gated_job.faults)
+    assert get_versions() == [new_version, new_version]
+
+    status = gated_job.run_to_success()
+    assert status["job_id"] == gated_job.job_id
+    assert gated_job.count_starts("map") < 2 * status["maps"]["total"]

@@ -334,3 +334,19 @@ def test_shortened_lists_give_their_count(cluster, storage, page):
     page.wait_for_text("#events-card", "the newest 200 of 1,234")
     page.wait_for_text("#jobs-card", "the newest 200 of 300")
     assert "and 15 more" in page.get_text("#job-alerts")
+
+
+def test_cancelled_job_keeps_its_progress(cluster, page):
+    api = HttpApi(cluster)
+    gated_job = GatedJob(cluster)
+    gated_job.add_workers(1)
+    gated_job.run_to_gate()
+    cluster.run_client("cancel", gated_job.job_id)
+    gated_job.gate.open()
+    status = cluster.wait_for_job(gated_job.job_id, expected_status=1)
+    assert status["cleaned_up"] and status["maps"]["completed"] == status["maps"]["total"]
+
+    page.open(api)
+
+    page.wait_for_text("#job-state", "cancelled")
+    assert 40 <= int(re.match(r"(\d+)%", page.get_text("#job-figures dd"))[1]) < 100

@@ -1,0 +1,15 @@
+# Deployment defaults and procedures
+
+Each problem was reproduced by following 1.0's documents as written.
+
+| Problem | Choice | Rejected |
+|---|---|---|
+| In a container, defaults came from the host: one worker for each of its CPUs, whatever the memory limit. | The lowest limit of the cgroup and its ancestors, read from the standard mount points. Default workers get half of the memory limit, because it includes the page cache. A quota is rounded up, since tasks also wait for I/O. | Refusing an explicit `--memory` above the limit: memory is touched on demand, so such a command works in 1.0 for small jobs. It gets a warning. |
+| With the store down, `submit` was silent for 60 s (30 s of retries each for the input and the output), and then said that no coordinator was available. | Interim replies carry the error that the coordinator is retrying, and the client shows it after 1 s. A store that does not answer gives no error, so any listing is reported after 5 s. The final error names storage, and the coordinator's retries count toward `--connect-timeout`. | Failing at the first error: a short outage would end an unattended submission, and a throttled listing that makes progress also reports errors. |
+| A drained worker left its runs, and so customer records, on a host that was about to be removed. | The worker deletes them before it closes its session, which is when it is listed as `drained`. Abandoned subdirectories go too, since no worker will remain to expire them. | Deleting at process exit: an operator who waits for `drained` could power off first. |
+| The nightly script's verification read the input and the output again, twice the data of the job, and failed on a correct output whose input had grown. | It verifies the output only: the commit has already compared count and checksum with the input as it was read. `RANGESORT_NIGHTLY_VERIFY` selects the full check or none. | No verification by default: it is the only check of what the store returns before billing starts. |
+| The script gave `--secret-file` to `submit` but not to `verify`. The secret can also be a key of `--config`. | It forwards the connection options, and `verify --config` reads the connection keys of a job's file. | Parsing TOML in the script. |
+| `pip install` of the packaged reader needed root, because pip builds inside a source directory. | The package holds a source archive, which pip unpacks elsewhere. | A wheel: it would make Python a build dependency of the program. |
+| `RangesortNoRecentSuccess` ignored the timestamp 0, so a cluster that never succeeded never alerted. | For 0, the 26 hours start at the first scrape. | `for: 26h` on the value 0: any gap, such as a takeover, restarts that period. |
+
+The container tests supply cgroup files in a mount namespace. They show that the limits are read and applied to the defaults, not that the kernel's enforcement leaves enough room.
