@@ -1,5 +1,7 @@
 #include "scheduler/context.h"
 
+#include <algorithm>
+
 #include "proto/persistent_state.h"
 
 namespace rangesort::scheduler {
@@ -7,6 +9,7 @@ namespace {
 
 // Every snapshot of the log repeats the events of all retained jobs.
 constexpr int kMaxEventsPerJob = 2000;
+constexpr std::string_view kEventsOmittedType = "events_omitted";
 
 }  // namespace
 
@@ -38,7 +41,18 @@ uint64_t Context::update_job(const proto::JobRecord& job, proto::JobRecord updat
 
 void Context::record_event(const proto::JobRecord& job, std::string type, std::string message) {
   add_effect(WriteLogLine{fmt::format("{} job_id={} {}", type, job.job_id(), message)});
-  if (job.events_size() >= kMaxEventsPerJob && !type.starts_with("job_")) return;
+  if (job.events_size() >= kMaxEventsPerJob && !type.starts_with("job_")) {
+    const auto is_omission = [](const proto::JobEvent& event) {
+      return event.type() == kEventsOmittedType;
+    };
+    if (std::any_of(job.events().begin() + kMaxEventsPerJob, job.events().end(), is_omission))
+      return;
+    type = kEventsOmittedType;
+    message = fmt::format(
+        "after event_count={}, only events of type job_* are recorded; the coordinator's log has "
+        "all",
+        kMaxEventsPerJob);
+  }
   proto::JobRecord update;
   proto::JobEvent& event = *update.add_events();
   event.set_unix_ms(convert_to_unix_ms(now_));

@@ -42,17 +42,20 @@ def test_drained_worker_deletes_the_runs_of_a_failed_job_and_of_a_predecessor(cl
     gated_job.resume_to_success()
 
 
-def test_worker_drained_during_a_job_leaves_no_records(cluster):
+def test_worker_is_drained_before_the_job_ends_and_leaves_no_records(cluster):
     gated_job = GatedJob(cluster)
-    workers = gated_job.add_workers(3)
+    gated_job.add_workers(2)
+    own_gate = cluster.create_gate()
+    [worker] = cluster.start(1, faults=own_gate.make_rule("reduce.start", 2))
     gated_job.run_to_gate()
-    assert workers[0].list_run_files()
+    assert worker.list_run_files()
 
-    drain_worker(cluster, workers[0])
-    gated_job.gate.open()
-    wait_until_drained(cluster, workers[0])
+    drain_worker(cluster, worker)
+    own_gate.open()
+    wait_until_drained(cluster, worker)
 
-    assert list_record_files(workers[0]) == []
+    assert cluster.get_status(gated_job.job_id)["state"] == "running"
+    assert list_record_files(worker) == []
     assert gated_job.run_to_success()["workers"]["lost"] == 0
 
 
@@ -74,7 +77,7 @@ def restart_with_program(process, program_path, faults=""):
     process.start(faults)
 
 
-def test_upgrade_during_a_job_keeps_its_work_and_shows_each_version(cluster, old_release):
+def test_upgrade_during_a_job_keeps_its_ranges_and_shows_each_version(cluster, old_release):
     old_path, old_version, new_version = old_release
     gated_job = GatedJob(cluster)
     workers = gated_job.add_workers(2)
@@ -89,6 +92,7 @@ def test_upgrade_during_a_job_keeps_its_work_and_shows_each_version(cluster, old
 
     assert get_versions() == [old_version, old_version]
     gated_job.run_to_gate()
+    assert gated_job.wait_for_status(lambda status: status["reduces"]["completed"] > 0)
 
     restart_with_program(coordinator, BINARY)
     restart_with_program(workers[0], BINARY, gated_job.faults)
@@ -101,4 +105,4 @@ def test_upgrade_during_a_job_keeps_its_work_and_shows_each_version(cluster, old
 
     status = gated_job.run_to_success()
     assert status["job_id"] == gated_job.job_id
-    assert gated_job.count_starts("map") < 2 * status["maps"]["total"]
+    assert status["reduces"]["reruns"] == 0
