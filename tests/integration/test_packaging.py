@@ -1,7 +1,6 @@
-"""The packages, used outside the checkout by a user other than root; the scripts for users."""
+"""The packages, used outside the checkout by a user other than root; the units; the demo."""
 
 import contextlib
-import json
 import os
 import re
 import subprocess
@@ -11,16 +10,15 @@ from pathlib import Path
 
 import pytest
 
-from support.checker import check_no_output, check_output
+from support.checker import check_output
 from support.cluster import BINARY, REPOSITORY
-from support.outputs import damage_range, get_output_url
+from support.nightly import SYSTEM_PATH, get_nightly_arguments
 from support.process import Process, reserve_address
 from support.records import create_job, make_records
 from support.storage import PosixStorage
 
 UNPRIVILEGED_PREFIX = (["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
                        if os.geteuid() == 0 else [])
-SYSTEM_PATH = "/usr/sbin:/usr/bin:/sbin:/bin"
 
 
 def run_tool(*arguments):
@@ -51,11 +49,6 @@ def read_unit_arguments(unit_path, replacements):
     for old_text, new_text in {f"${name}": options, **replacements}.items():
         command = command.replace(old_text, new_text)
     return command.split()
-
-
-def get_nightly_arguments(address, job):
-    return [address, job.storage.get_url("input"), get_output_url(job), "--key", job.key,
-            "--stable"]
 
 
 @pytest.mark.parametrize("install_package", [install_debian_package, install_tarball])
@@ -126,49 +119,6 @@ def test_documented_coordinators_serve_the_metrics(page_name):
     commands = re.findall(r"^(?:COORDINATOR_OPTIONS=|rangesort coordinator ).*",
                           (REPOSITORY / "docs" / page_name).read_text(), re.MULTILINE)
     assert commands and all(" --http " in command for command in commands)
-
-
-@pytest.mark.all_storages
-def test_nightly_script_retries_and_reports_each_outcome(cluster, storage):
-    job = create_job(storage, make_records(20_000))
-    nightly = Process(
-        [REPOSITORY / "deploy/nightly.sh",
-         *get_nightly_arguments(cluster.coordinator_addresses[0], job), "--connect-timeout", "1s"],
-        cluster.directory / "logs/nightly.log",
-        {**cluster.environment, "PATH": f"{BINARY.parent}:{SYSTEM_PATH}",
-         "RANGESORT_NIGHTLY_RETRY_SECONDS": "0", "RANGESORT_NIGHTLY_ATTEMPTS": "1"})
-    cluster.callback(nightly.kill)
-    assert nightly.start().wait_for_exit() == 3
-    check_no_output(job)
-
-    nightly.environment["RANGESORT_NIGHTLY_ATTEMPTS"] = "200"
-    nightly.start().wait_for_log("outcome unknown after attempt 1 of 200")
-    cluster.start(2)
-    assert nightly.wait_for_exit() == 0, nightly.read_log()
-    assert json.loads(nightly.stdout_path.read_text())["state"] == "succeeded"
-    check_output(job)
-
-    storage.write_file("input/late.dat", make_records(10).tobytes())
-    assert nightly.start().wait_for_exit() == 4, nightly.read_log()
-    assert json.loads(nightly.stdout_path.read_text())["late_files"] == [
-        storage.get_url("input/late.dat")]
-
-    url = damage_range(job, 0, "corrupt")
-    assert nightly.start().wait_for_exit() == 1
-    assert url in nightly.read_log()
-
-
-def test_nightly_script_reports_an_input_warning(cluster, storage):
-    job = create_job(storage, make_records(1000))
-    coordinator = cluster.start_coordinator(faults="coordinator.late_files=eio")
-    cluster.start(1)
-    result = subprocess.run(
-        [REPOSITORY / "deploy/nightly.sh", *get_nightly_arguments(coordinator.address, job)],
-        env={**cluster.environment, "PATH": f"{BINARY.parent}:{SYSTEM_PATH}"},
-        capture_output=True, text=True)
-    assert result.returncode == 4 and "see input_warning" in result.stderr
-    assert "late files are unknown" in json.loads(result.stdout)["input_warning"]
-    check_output(job)
 
 
 def test_demo_loses_a_worker_verifies_and_cleans_up(tmp_path):
