@@ -23,4 +23,9 @@ inline std::string remove_change_time(std::string_view version) {
   return std::string(version.substr(0, version.find(kVersionSeparator, inode_offset)));
 }
 
+// Returns the part of a version that rangesort 1.0 stored too, and that `cp -p` preserves.
+inline std::string_view get_version_time_or_etag(std::string_view version) {
+  return version.substr(0, version.find(kVersionSeparator));
+}
+
 }  // namespace rangesort

@@ -14,10 +14,9 @@
 namespace rangesort {
 namespace {
 
-constexpr uint64_t kMaxTextFileBytes = 256 * kMiB;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
-Result<std::string> read_text(const std::string& path) {
+Result<std::string> read_text(const std::string& path, uint64_t max_size_bytes) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return make_errno_error(errno, "open", path);
   std::string text;
@@ -31,28 +30,40 @@ Result<std::string> read_text(const std::string& path) {
       return make_error(StatusCode::kInvalidArgument,
                         "{} holds NUL bytes: it is UTF-16 or binary; save it as UTF-8 text", path);
     }
-    text += chunk;
-    if (text.size() > kMaxTextFileBytes) {
+    if (text.size() + chunk.size() > max_size_bytes) {
       return make_error(StatusCode::kInvalidArgument, "{} exceeds the limit of {} MiB", path,
-                        kMaxTextFileBytes / kMiB);
+                        max_size_bytes / kMiB);
     }
+    text += chunk;
   }
 }
 
 }  // namespace
 
-Result<std::string> read_text_file(const std::string& path) {
-  Result<std::string> text = read_text(path);
+Result<std::string> read_text_file(const std::string& path, uint64_t max_size_bytes) {
+  Result<std::string> text = read_text(path, max_size_bytes);
   if (!text.ok()) return attach_path(absl::InvalidArgumentError(text.status().message()), path);
   if (text->starts_with(kByteOrderMark)) text->erase(0, kByteOrderMark.size());
   return text;
 }
 
 std::vector<std::string> split_nonblank_lines(std::string_view text) {
-  std::vector<std::string> lines =
-      absl::StrSplit(std::string(text), absl::ByAnyChar("\r\n"), absl::SkipWhitespace());
-  for (std::string& line : lines) absl::StripAsciiWhitespace(&line);
+  std::vector<std::string> lines;
+  visit_nonblank_lines(text, [&](std::string_view line) {
+    lines.emplace_back(line);
+    return absl::OkStatus();
+  }).IgnoreError();
   return lines;
+}
+
+Status visit_nonblank_lines(std::string_view text,
+                            const std::function<Status(std::string_view)>& visit_line) {
+  for (absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()),
+                                               absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
+    line = absl::StripAsciiWhitespace(line);
+    RS_RETURN_IF_ERROR(visit_line({line.data(), line.size()}));
+  }
+  return absl::OkStatus();
 }
 
 std::string expand_home_directory(std::string path) {

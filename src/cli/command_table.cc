@@ -5,6 +5,7 @@
 
 #include "base/memory_layout.h"
 #include "net/address.h"
+#include "output/input_list.h"
 
 namespace rangesort::cli {
 namespace {
@@ -79,6 +80,13 @@ void declare_job(OptionSet& set, CommandOptions& options) {
                   job.input_urls);
   set.add_string({"--input-list", "FILE", "More input URLs, one on each line"},
                  job.input_list_file);
+  set.add_strings({"--exclude", "GLOB", "Skip input files and directories with such a name"},
+                  job.exclude_patterns);
+  set.add_strings({"--exclude-sorted", "OUTPUT", "Skip the input files that these outputs hold"},
+                  job.excluded_output_urls);
+  set.add_value({"--record-terminator", "auto|lf|crlf|none",
+                 "Bytes that must end each record (default auto: LF in lines of text)"},
+                job.record_terminator, output::parse_terminator_name);
   set.add_string({"--output", "URL", "Directory to create; nothing is overwritten"},
                  job.output_url);
   set.add_string({"--key", "FIELD,...",

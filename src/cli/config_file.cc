@@ -8,6 +8,22 @@
 namespace rangesort::cli {
 namespace {
 
+// The parser recurses once for each dot of a key. No option's value has nearly as many.
+constexpr size_t kMaxDotCount = 256;
+
+Status check_key_depth(const std::string& text, const std::string& path) {
+  size_t dot_count = 0;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const char character = text[offset];
+    if (character == '\n' || character == ',') dot_count = 0;
+    // An ellipsis or a dotted rule in a comment is no key.
+    if (character != '.' || text[offset + 1] == '.' || ++dot_count <= kMaxDotCount) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "{}: a key or value exceeds the limit of {} dots", path, kMaxDotCount);
+  }
+  return absl::OkStatus();
+}
+
 Result<std::string> format_argument(const toml::node& value, std::string_view key,
                                     const std::string& path) {
   if (value.is_string()) return value.as_string()->get();
@@ -23,6 +39,7 @@ Result<std::string> format_argument(const toml::node& value, std::string_view ke
 }  // namespace
 
 Result<ConfigValues> parse_config(const std::string& text, const std::string& path) {
+  RS_RETURN_IF_ERROR(check_key_depth(text, path));
   toml::table document;
   try {
     document = toml::parse(text);

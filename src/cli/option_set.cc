@@ -69,7 +69,7 @@ CLI::Option* OptionSet::add_url(const Description& description, std::string& tar
 
 Status OptionSet::apply_config_file(const std::string& path,
                                     const std::set<std::string>& selected_keys) {
-  RS_ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  RS_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, kMaxConfigBytes));
   RS_ASSIGN_OR_RETURN(const ConfigValues values, parse_config(text, path));
   for (const auto& [name, arguments] : values) {
     if (!selected_keys.empty() && !selected_keys.contains(name)) continue;

@@ -1,1 +1,1 @@
-add_source_directory(client rpc sort storage)
+add_source_directory(client input rpc)

@@ -1,10 +1,46 @@
 #include "client/job_options.h"
 
 #include "base/text_file.h"
+#include "input/directory_reader.h"
+#include "input/file_names.h"
+#include "output/input_list.h"
 #include "sort/record_layout.h"
 #include "storage/url.h"
 
 namespace rangesort::client {
+namespace {
+
+Status add_listed_urls(const std::string& path, proto::JobRequest& request) {
+  RS_ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  const int given_count = request.input_urls_size();
+  input::ListingBudget budget;
+  RS_RETURN_IF_ERROR(visit_nonblank_lines(text, [&](std::string_view line) -> Status {
+    RS_ASSIGN_OR_RETURN(
+        std::string url,
+        resolve_url_option("--input-list", expand_home_directory(std::string(line))));
+    RS_RETURN_IF_ERROR(budget.add_bytes(path, output::get_list_entry_bytes(url)));
+    request.add_input_urls(std::move(url));
+    return absl::OkStatus();
+  }));
+  if (request.input_urls_size() > given_count) return absl::OkStatus();
+  return make_error(StatusCode::kInvalidArgument, "--input-list {} holds no URL", path);
+}
+
+Result<proto::InputOptions> make_input_options(const JobOptions& options) {
+  proto::InputOptions input_options;
+  for (const std::string& text : options.exclude_patterns) {
+    RS_ASSIGN_OR_RETURN(*input_options.add_exclude_patterns(),
+                        input::normalize_exclude_pattern(text));
+  }
+  for (const std::string& url : options.excluded_output_urls) {
+    RS_ASSIGN_OR_RETURN(*input_options.add_excluded_output_urls(),
+                        resolve_url_option("--exclude-sorted", url));
+  }
+  input_options.set_record_terminator(options.record_terminator);
+  return input_options;
+}
+
+}  // namespace
 
 Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
@@ -26,15 +62,9 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
     RS_ASSIGN_OR_RETURN(*request.add_input_urls(), resolve_url_option("--input", url));
   }
   if (!options.input_list_file.empty()) {
-    RS_ASSIGN_OR_RETURN(const std::string text, read_text_file(options.input_list_file));
-    for (const std::string& url : split_nonblank_lines(text)) {
-      RS_ASSIGN_OR_RETURN(*request.add_input_urls(),
-                          resolve_url_option("--input-list", expand_home_directory(url)));
-    }
-    if (request.input_urls_size() == static_cast<int>(options.input_urls.size())) {
-      return make_error(kInvalid, "--input-list {} holds no URL", options.input_list_file);
-    }
+    RS_RETURN_IF_ERROR(add_listed_urls(options.input_list_file, request));
   }
+  RS_ASSIGN_OR_RETURN(*request.mutable_input_options(), make_input_options(options));
   RS_ASSIGN_OR_RETURN(*request.mutable_output_url(),
                       resolve_url_option("--output", options.output_url));
   request.set_key(layout.format_specification());

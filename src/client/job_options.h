@@ -15,6 +15,9 @@ namespace rangesort::client {
 struct JobOptions {
   std::vector<std::string> input_urls;
   std::string input_list_file;
+  std::vector<std::string> exclude_patterns;
+  std::vector<std::string> excluded_output_urls;
+  proto::RecordTerminator record_terminator = proto::TERMINATOR_AUTO;
   std::string output_url;
   std::string key;
   uint32_t record_size = 100;

@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "base/random_id.h"
 #include "input/input_listing.h"
+#include "input/input_selection.h"
 #include "output/output_reader.h"
 #include "output/publication.h"
 #include "sort/record_layout.h"
@@ -16,6 +17,8 @@
 namespace rangesort::coordinator {
 namespace {
 
+using input::convert_to_refusal;
+
 constexpr uint64_t kSampleKeyCount = 5;
 
 Status check_absolute_url(const std::string& url) {
@@ -24,10 +27,21 @@ Status check_absolute_url(const std::string& url) {
                     "url={} must be an absolute path or s3://bucket/prefix", url);
 }
 
-// Any error but an outage is found before any work, and so is kInvalidArgument.
-Status convert_to_refusal(const Status& status) {
-  if (status.ok() || absl::IsUnavailable(status)) return status;
-  return attach_path({StatusCode::kInvalidArgument, status.message()}, get_attached_path(status));
+void inspect_input(scheduler::Submission& submission) {
+  Result<input::InputListing> listing = input::inspect_inputs(submission.request);
+  if (!listing.ok()) {
+    submission.inputs = listing.status();
+    return;
+  }
+  submission.notices = std::move(listing->notices);
+  submission.provenance = std::move(listing->provenance);
+  submission.is_listing_complete = listing->is_complete;
+  if (listing->refusal.ok()) {
+    submission.inputs = std::move(listing->files);
+  } else {
+    submission.inputs = listing->refusal;
+    submission.refused_inputs = std::move(listing->files);
+  }
 }
 
 Status inspect_output(scheduler::Submission& submission) {
@@ -67,12 +81,7 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
   // A client without the mount cannot resolve symbolic links, and an output must have one name.
   RS_ASSIGN_OR_RETURN(*submission.request.mutable_output_url(),
                       storage::normalize_url(request.output_url()));
-  if (Result<input::InputListing> listing = input::list_inputs(submission.request); listing.ok()) {
-    submission.inputs = std::move(listing->files);
-    submission.notices = std::move(listing->notices);
-  } else {
-    submission.inputs = listing.status();
-  }
+  inspect_input(submission);
   if (const Status status = convert_to_refusal(inspect_output(submission)); !status.ok()) {
     // Its mounts and credentials may differ from the client's.
     return make_error(status.code(), "the coordinator cannot use the output: {}",

@@ -32,15 +32,22 @@ Result<sort::ContentDigests> compute_extent_digests(
   return digester.get_digests();
 }
 
-Result<bool> has_same_content(const proto::InputFile& file, const proto::ContentDigest& digest,
-                              uint32_t record_size) {
+Result<proto::ContentDigest> compute_digest(const proto::Extent& extent, uint32_t record_size) {
   sort::Extents extents;
-  *extents.Add() = storage::make_extent(file, 0, file.size_bytes());
+  *extents.Add() = extent;
   std::vector<std::byte> buffer(
-      std::clamp<uint64_t>(file.size_bytes(), record_size, kComparisonBufferBytes));
+      std::clamp<uint64_t>(extent.size_bytes(), record_size, kComparisonBufferBytes));
   RS_ASSIGN_OR_RETURN(const sort::ContentDigests digests,
                       compute_extent_digests(extents, record_size, buffer));
-  return sort::is_same_content(digests[0], digest);
+  return digests[0];
+}
+
+Result<bool> has_same_content(const proto::InputFile& file, const proto::ContentDigest& digest,
+                              uint32_t record_size) {
+  RS_ASSIGN_OR_RETURN(
+      const proto::ContentDigest current,
+      compute_digest(storage::make_extent(file, 0, file.size_bytes()), record_size));
+  return sort::is_same_content(current, digest);
 }
 
 }  // namespace rangesort::input

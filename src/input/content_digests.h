@@ -18,6 +18,8 @@ Result<sort::ContentDigests> compute_extent_digests(
     const sort::Extents& extents, uint32_t record_size, std::span<std::byte> buffer,
     const std::function<Status(double)>& set_progress = {});
 
+Result<proto::ContentDigest> compute_digest(const proto::Extent& extent, uint32_t record_size);
+
 // Reads all of `file`. Requires: `record_size` divides its size.
 Result<bool> has_same_content(const proto::InputFile& file, const proto::ContentDigest& digest,
                               uint32_t record_size);

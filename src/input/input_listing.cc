@@ -1,213 +1,179 @@
 #include "input/input_listing.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-#include <absl/strings/ascii.h>
-#include <sys/stat.h>
 
-#include <algorithm>
 #include <array>
-#include <filesystem>
-#include <optional>
 #include <string_view>
-#include <tuple>
 
-#include "base/parallel.h"
-#include "input/url_expansion.h"
-#include "output/manifest.h"
-#include "storage/url.h"
+#include "base/file_version.h"
+#include "input/file_checks.h"
+#include "input/input_selection.h"
+#include "input/source_matching.h"
 
 namespace rangesort::input {
 namespace {
 
-constexpr size_t kMaxNoticeCount = 20;
-constexpr std::array<std::string_view, 13> kCompressedExtensions = {
-    ".gz",  ".bz2", ".xz",     ".zst", ".zstd",    ".lz4", ".lzo",
-    ".zip", ".7z",  ".snappy", ".tgz", ".deflate", ".br"};
-constexpr std::array<std::string_view, 8> kUnfinishedExtensions = {
-    ".tmp", ".temp", "._copying_", ".part", ".partial", ".filepart", ".crdownload", ".inprogress"};
+// By proto::SkippedFile::Reason.
+constexpr std::array<std::string_view, 4> kSkipReasons = {
+    "its name starts with '.' or '_', or is lost+found", "it matches --exclude",
+    "the directory's manifest does not list it",
+    "an output in --exclude-sorted holds its records under another name"};
 
-template <typename... Args>
-Status make_refusal(std::string_view url, fmt::format_string<Args...> format, Args&&... args) {
-  return attach_path(make_error(StatusCode::kInvalidArgument, "input={}: {}", url,
-                                fmt::format(format, std::forward<Args>(args)...)),
-                     url);
-}
-
-Result<std::vector<UrlExpansion>> expand_input_urls(const proto::JobRequest& request) {
-  std::vector<UrlExpansion> expansions(request.input_urls_size());
-  const auto expand_one_url = [&](size_t index, size_t) -> Status {
-    RS_ASSIGN_OR_RETURN(expansions[index], expand_url(request.input_urls(index)));
-    return absl::OkStatus();
-  };
-  const Status status = run_in_parallel(expansions.size(), kStorageConcurrency, expand_one_url);
-  if (status.ok()) return expansions;
-  if (absl::IsUnavailable(status)) return status;
-  return attach_path({StatusCode::kInvalidArgument, status.message()}, get_attached_path(status));
-}
-
-// A later run of the same command would otherwise read the output as input.
-Status check_output_outside(const std::string& output_url, const std::string& input_url,
-                            const UrlExpansion& expansion) {
-  if (output_url.empty()) return absl::OkStatus();
-  const std::string range_url = storage::join_url(output_url, output::format_range_name(0, 1));
-  const auto holds_output = [&](const std::string& directory_url) {
-    // A symbolic link in the input may lead to the output's parent.
-    return storage::is_below_url(range_url,
-                                 storage::normalize_url(directory_url).value_or(directory_url));
-  };
-  if ((expansion.is_glob && is_matched_by_glob(input_url, range_url)) ||
-      std::ranges::any_of(expansion.directory_urls, holds_output)) {
-    return make_refusal(input_url, "output={} is inside the input; choose an output outside it",
-                        output_url);
+// Refuses a source that the job would hold twice, and records those of its earlier outputs.
+Status inherit_sources(const proto::JobRequest& request, InputSelection& selection,
+                       InputListing& listing) {
+  RefusalList& refusals = selection.refusals;
+  for (const ListedOutput& output : selection.outputs) {
+    if (output.manifest.record_size == request.record_size()) continue;
+    refusals.add_refusal(output.url, "its manifest has record_size={}, not record_size={}",
+                         output.manifest.record_size, request.record_size());
   }
-  return absl::OkStatus();
-}
-
-Status check_expansion(const proto::JobRequest& request, const std::string& url,
-                       const UrlExpansion& expansion) {
-  RS_RETURN_IF_ERROR(check_output_outside(request.output_url(), url, expansion));
-  for (const UrlExpansion::SortedOutput& output : expansion.sorted_outputs) {
-    if (output.record_size != request.record_size()) {
-      return make_refusal(output.url, "its manifest has record_size={}, not record_size={}",
-                          output.record_size, request.record_size());
-    }
-  }
-  if (!expansion.files.empty() || !expansion.sorted_outputs.empty()) return absl::OkStatus();
-  std::error_code ignored;
-  const bool is_directory = is_s3_url(url) ? !expansion.is_glob && !expansion.hidden_urls.empty()
-                                           : std::filesystem::is_directory(url, ignored);
-  // Among several URLs, an empty directory is more likely a missing mount than an empty dataset.
-  if (is_directory && request.allow_empty() && request.input_urls_size() == 1) return {};
-  if (expansion.hidden_urls.empty()) return make_refusal(url, "matches no file");
-  return make_refusal(url,
-                      "matches no file; names starting with '.' or '_' are skipped, such as {}",
-                      expansion.hidden_urls.front());
-}
-
-Status check_file(const proto::InputFile& file, uint32_t record_size) {
-  const std::string name = storage::get_base_name(file.url());
-  const std::string extension = name.substr(std::min(name.rfind('.'), name.size()));
-  const std::string lower_extension = absl::AsciiStrToLower(extension);
-  if (std::ranges::count(kCompressedExtensions, lower_extension) > 0) {
-    return make_refusal(file.url(), "extension {} indicates a compressed file; decompress it first",
-                        extension);
-  }
-  if (std::ranges::count(kUnfinishedExtensions, lower_extension) > 0) {
-    return make_refusal(file.url(),
-                        "extension {} indicates an unfinished upload; wait for it or remove it",
-                        extension);
-  }
-  if (file.size_bytes() % record_size != 0) {
-    return make_refusal(file.url(),
-                        "size_bytes={} is not a multiple of record_size={} (remainder {})",
-                        file.size_bytes(), record_size, file.size_bytes() % record_size);
-  }
-  return absl::OkStatus();
-}
-
-// Two paths name one file if device and inode are equal. Size and version must agree too, because
-// some network file systems do not have unique inode numbers.
-Status check_distinct_files(const std::vector<proto::InputFile>& files) {
-  using Identity = std::tuple<uint64_t, std::string_view, dev_t, ino_t>;
-  std::vector<std::optional<Identity>> identities(files.size());
-  const auto read_identity = [&](size_t index, size_t) {
-    const proto::InputFile& file = files[index];
-    struct stat attributes {};
-    if (!is_s3_url(file.url()) && ::stat(file.url().c_str(), &attributes) == 0) {
-      identities[index].emplace(file.size_bytes(), file.version(), attributes.st_dev,
-                                attributes.st_ino);
-    }
-    return absl::OkStatus();
-  };
-  RS_RETURN_IF_ERROR(run_in_parallel(files.size(), kStorageConcurrency, read_identity));
-  absl::flat_hash_set<std::string_view> urls(files.size());
-  absl::flat_hash_map<Identity, std::string_view> url_by_identity(files.size());
+  RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
+                      read_all_sources(selection.outputs, refusals));
+  output::find_repeated_sources(all_sources, refusals);
+  const std::vector<const proto::InputFile*> files = find_source_files(selection.files);
+  RS_ASSIGN_OR_RETURN(const std::vector<SourceMatch> matches,
+                      match_sources(files, all_sources, request.record_size()));
   for (size_t index = 0; index < files.size(); ++index) {
-    const proto::InputFile& file = files[index];
-    if (!urls.insert(file.url()).second) return make_refusal(file.url(), "is named twice");
-    if (!identities[index]) continue;
-    const auto [entry, is_new] = url_by_identity.try_emplace(*identities[index], file.url());
-    if (!is_new) {
-      return make_refusal(file.url(), "is named twice: it is the same file as {}", entry->second);
+    const auto& [relation, source, output] = matches[index];
+    const bool is_identical = relation == SourceMatch::Relation::kIdentical;
+    if (!is_identical && relation != SourceMatch::Relation::kOverlapping) continue;
+    refusals.add_refusal(
+        files[index]->url(),
+        "this source file would be held twice: output={} already holds {}{}; name only one of them",
+        output->output_url, is_identical ? "it" : "an earlier version of it",
+        source->url() == files[index]->url() ? "" : " as " + source->url());
+  }
+  listing.notices = output::format_unknown_sources(all_sources);
+  for (size_t index = 0; index < all_sources.size(); ++index) {
+    output::OutputSources& sources = all_sources[index];
+    if (!selection.outputs[index].is_whole) {
+      listing.provenance.add_unknown_source_urls(sources.output_url);
+      listing.notices.push_back(
+          fmt::format("the input has only some range files of output={}", sources.output_url));
+      continue;
+    }
+    for (proto::SourceFile& file : sources.files) {
+      *listing.provenance.add_inherited_sources() = std::move(file);
+    }
+    for (const std::string& url : sources.unknown_urls) {
+      listing.provenance.add_unknown_source_urls(url);
     }
   }
   return absl::OkStatus();
 }
 
-Status check_record_count(const proto::JobRequest& request, const InputListing& listing) {
+void record_skipped_files(InputSelection& selection, InputListing& listing) {
+  if (selection.sorted_file_count > 0) {
+    listing.notices.push_back(
+        fmt::format("skipped file_count={} that the outputs in --exclude-sorted already hold",
+                    selection.sorted_file_count));
+  }
+  std::array<size_t, kSkipReasons.size()> counts{};
+  for (proto::SkippedFile& file : selection.skipped_files) {
+    if (++counts.at(file.reason()) <= RefusalList::kMaxShownCount) {
+      listing.notices.push_back(
+          fmt::format("skipped {}: {}", file.url(), kSkipReasons.at(file.reason())));
+    }
+    *listing.provenance.add_skipped_files() = std::move(file);
+  }
+  for (size_t reason = 0; reason < counts.size(); ++reason) {
+    if (counts[reason] <= RefusalList::kMaxShownCount) continue;
+    listing.notices.push_back(fmt::format("skipped {} more names, {} in all; for each, {}",
+                                          counts[reason] - RefusalList::kMaxShownCount,
+                                          counts[reason], kSkipReasons[reason]));
+  }
+}
+
+// The output's input list has to stay readable.
+Status check_list_size(const InputListing& listing) {
+  ListingBudget budget;
+  for (const proto::InputFile& file : listing.files) {
+    RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
+  }
+  for (const proto::SourceFile& file : listing.provenance.inherited_sources()) {
+    RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
+  }
+  for (const proto::SkippedFile& file : listing.provenance.skipped_files()) {
+    RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
+  }
+  return absl::OkStatus();
+}
+
+void check_record_count(const proto::JobRequest& request, const InputListing& listing,
+                        uint64_t sorted_file_count, RefusalList& refusals) {
   const std::string inputs =
       request.input_urls_size() == 1
           ? request.input_urls(0)
           : fmt::format("{} and {} more", request.input_urls(0), request.input_urls_size() - 1);
   const uint64_t record_count = listing.total_bytes / request.record_size();
   if (request.has_expected_record_count() && record_count != request.expected_record_count()) {
-    return make_refusal(inputs, "record_count={} in file_count={} differs from --expect-records={}",
-                        record_count, listing.files.size(), request.expected_record_count());
+    refusals.add_refusal(inputs,
+                         "record_count={} in file_count={} differs from --expect-records={}",
+                         record_count, listing.files.size(), request.expected_record_count());
+  } else if (record_count == 0 && !request.allow_empty()) {
+    std::string_view exception;
+    if (!request.input_options().exclude_patterns().empty()) exception = " outside --exclude";
+    if (sorted_file_count > 0) exception = " that the outputs in --exclude-sorted lack";
+    refusals.add_refusal(inputs, "has no records{}; pass --allow-empty to accept an empty dataset",
+                         exception);
   }
-  if (record_count == 0 && !request.allow_empty()) {
-    return make_refusal(inputs, "has no records; pass --allow-empty to accept an empty dataset");
-  }
-  return absl::OkStatus();
-}
-
-std::vector<std::string> format_notices(const std::vector<UrlExpansion>& expansions) {
-  std::vector<std::string> notices;
-  size_t omitted_count = 0;
-  const auto add_notices = [&](const std::vector<std::string>& urls, std::string_view reason) {
-    const size_t shown_count = std::min(urls.size(), kMaxNoticeCount - notices.size());
-    for (size_t index = 0; index < shown_count; ++index) {
-      notices.push_back(fmt::format("skipped {}: {}", urls[index], reason));
-    }
-    omitted_count += urls.size() - shown_count;
-  };
-  for (const UrlExpansion& expansion : expansions) {
-    add_notices(expansion.unlisted_urls, "the directory's manifest does not list it");
-    add_notices(expansion.hidden_urls, "its name starts with '.' or '_'");
-  }
-  if (omitted_count > 0) notices.push_back(fmt::format("skipped {} more names", omitted_count));
-  return notices;
 }
 
 }  // namespace
 
-Result<InputListing> list_inputs(const proto::JobRequest& request) {
-  if (request.input_urls().empty() || request.record_size() == 0) {
+Result<InputListing> inspect_inputs(const proto::JobRequest& request) {
+  const proto::RecordTerminator terminator = request.input_options().record_terminator();
+  if (request.input_urls().empty() || request.record_size() == 0 ||
+      !proto::RecordTerminator_IsValid(terminator)) {
     return make_error(StatusCode::kInvalidArgument,
-                      "input_url_count={} and record_size={} must both be at least 1",
-                      request.input_urls_size(), request.record_size());
+                      "input_url_count={} and record_size={} must both be at least 1, and "
+                      "record_terminator={} must be known",
+                      request.input_urls_size(), request.record_size(),
+                      static_cast<int>(terminator));
   }
-  RS_ASSIGN_OR_RETURN(std::vector<UrlExpansion> expansions, expand_input_urls(request));
-  InputListing listing;
-  for (size_t index = 0; index < expansions.size(); ++index) {
-    RS_RETURN_IF_ERROR(check_expansion(request, request.input_urls(index), expansions[index]));
-    for (proto::InputFile& file : expansions[index].files) {
-      RS_RETURN_IF_ERROR(check_file(file, request.record_size()));
-      listing.total_bytes += file.size_bytes();
-      listing.files.push_back(std::move(file));
-    }
+  RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request));
+  InputListing listing{.is_complete = selection.omissions.get_count() == 0};
+  check_files(selection.files, {request.record_size(), terminator}, selection.refusals);
+  check_distinct_files(selection.files, selection.refusals);
+  RS_RETURN_IF_ERROR(convert_to_refusal(inherit_sources(request, selection, listing)));
+  record_skipped_files(selection, listing);
+  listing.files.reserve(selection.files.size());
+  for (ListedFile& listed : selection.files) {
+    listing.total_bytes += listed.file.size_bytes();
+    listing.files.push_back(std::move(listed.file));
   }
-  RS_RETURN_IF_ERROR(check_distinct_files(listing.files));
-  RS_RETURN_IF_ERROR(check_record_count(request, listing));
-  listing.notices = format_notices(expansions);
+  RS_RETURN_IF_ERROR(check_list_size(listing));
+  RefusalList refusals = selection.omissions;
+  refusals.add_list(selection.refusals);
+  // Any other refusal changes the count.
+  if (refusals.get_count() == 0) {
+    check_record_count(request, listing, selection.sorted_file_count, refusals);
+  }
+  listing.refusal = refusals.get_status();
+  return listing;
+}
+
+Result<InputListing> list_inputs(const proto::JobRequest& request) {
+  RS_ASSIGN_OR_RETURN(InputListing listing, inspect_inputs(request));
+  RS_RETURN_IF_ERROR(listing.refusal);
   return listing;
 }
 
 Result<InputChanges> find_input_changes(const proto::JobRequest& request,
                                         const std::vector<proto::InputFile>& pinned_files) {
-  RS_ASSIGN_OR_RETURN(const std::vector<UrlExpansion> expansions, expand_input_urls(request));
+  RS_ASSIGN_OR_RETURN(const InputSelection selection, select_inputs(request));
+  RS_RETURN_IF_ERROR(selection.omissions.get_status());
   absl::flat_hash_map<std::string_view, const proto::InputFile*> known_files;
   for (const proto::InputFile& file : pinned_files) known_files[file.url()] = &file;
   InputChanges changes;
-  for (const UrlExpansion& expansion : expansions) {
-    for (const proto::InputFile& file : expansion.files) {
-      const auto [entry, is_late] = known_files.try_emplace(file.url(), &file);
-      if (is_late) {
-        changes.late_urls.push_back(file.url());
-      } else if (entry->second->size_bytes() != file.size_bytes() ||
-                 entry->second->version() != file.version()) {
-        changes.modified_urls.push_back(file.url());
-      }
+  for (const auto& [file, identity] : selection.files) {
+    const auto [entry, is_late] = known_files.try_emplace(file.url(), &file);
+    if (is_late) {
+      changes.late_urls.push_back(file.url());
+    } else if (entry->second->size_bytes() != file.size_bytes() ||
+               !is_same_version(entry->second->version(), file.version())) {
+      changes.modified_urls.push_back(file.url());
     }
   }
   return changes;

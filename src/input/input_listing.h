@@ -15,12 +15,19 @@ struct InputListing {
   // a job). Includes empty files.
   std::vector<proto::InputFile> files;
   uint64_t total_bytes = 0;
-  std::vector<std::string> notices;  // Skipped names, for standard error.
+  std::vector<std::string> notices;  // Such as skipped names, for standard error.
+  proto::Provenance provenance;
+  // Why no new job may read `files`: kInvalidArgument, with each offending file and its cause.
+  Status refusal;
+  bool is_complete = true;  // False if a refused name, such as a broken link, may hide more files.
 };
 
-// Lists and validates `request.input_urls`. Also uses record_size, expected_record_count,
-// allow_empty and, unless it is empty, output_url. Every refusal is kInvalidArgument and names the
-// file and the cause; kUnavailable means that storage could not be reached.
+// Lists and validates `request.input_urls`. Also uses input_options, record_size,
+// expected_record_count, allow_empty and, unless it is empty, output_url. An error means that there
+// is no listing: kUnavailable if storage could not be reached, and otherwise kInvalidArgument.
+Result<InputListing> inspect_inputs(const proto::JobRequest& request);
+
+// As inspect_inputs, but returns a refusal as the error.
 Result<InputListing> list_inputs(const proto::JobRequest& request);
 
 struct InputChanges {

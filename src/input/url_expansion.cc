@@ -5,184 +5,319 @@
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <span>
 #include <string_view>
 
+#include "input/file_names.h"
+#include "output/sources.h"
 #include "storage/extents.h"
 #include "storage/url.h"
 
 namespace rangesort::input {
 namespace {
 
-constexpr const char* kGlobCharacters = "*?[";
+using Type = Entry::Type;
+using Patterns = std::span<const std::string>;
 
-using Components = std::vector<std::string>;
-using FileSpan = std::span<const storage::FileInfo>;
+constexpr std::string_view kDataDirectoryName = "_data";
+constexpr std::string_view kInputListName = "_inputs.json";
 
-bool is_hidden_name(std::string_view name) {
-  return name.starts_with('.') || name.starts_with('_');
+std::string get_name(const Entry& entry) { return storage::get_base_name(entry.file.url); }
+
+const Entry* find_entry(const Entries& entries, std::string_view name) {
+  const auto entry = std::ranges::find_if(entries, [&](const Entry& candidate) {
+    const std::string& url = candidate.file.url;
+    return url.ends_with(name) && url[url.size() - name.size() - 1] == '/';
+  });
+  return entry == entries.end() ? nullptr : &*entry;
 }
 
-enum class NameMatch { kNone, kHidden, kMatch };
-
-// A wildcard does not select a hidden name.
-NameMatch match_name(const std::string& pattern, const std::string& name) {
-  if (pattern != name && fnmatch(pattern.c_str(), name.c_str(), 0) != 0) return NameMatch::kNone;
-  return is_hidden_name(name) && !is_hidden_name(pattern) ? NameMatch::kHidden : NameMatch::kMatch;
+bool is_range_file(const Entry& entry) {
+  return entry.type == Type::kFile && output::get_range_output_url(entry.file.url);
 }
 
-// Calls `visit` for each entry of a directory, given the sorted recursive listing of the directory.
-// `files` is the entry itself or the files below it.
-template <typename Visitor>
-Status visit_entries(const std::string& directory_url, FileSpan listing, const Visitor& visit) {
-  const size_t name_offset = storage::join_url(directory_url, "").size();
-  while (!listing.empty()) {
-    const std::string& first_url = listing.front().url;
-    const size_t slash = first_url.find('/', name_offset);
-    const bool is_directory = slash != std::string::npos;
-    size_t file_count = 1;
-    if (is_directory) {
-      const std::string_view prefix(first_url.data(), slash + 1);
-      file_count = std::ranges::partition_point(listing,
-                                                [&](const storage::FileInfo& file) {
-                                                  return file.url.starts_with(prefix);
-                                                }) -
-                   listing.begin();
-    }
-    RS_RETURN_IF_ERROR(visit(first_url.substr(0, slash), is_directory, listing.first(file_count)));
-    listing = listing.subspan(file_count);
-  }
-  return absl::OkStatus();
-}
+enum class Selection : uint8_t { kInput, kHidden, kOther };
 
 class UrlExpander {
  public:
-  UrlExpander(storage::Storage& storage, UrlExpansion& expansion)
-      : storage_(storage), expansion_(expansion) {}
+  UrlExpander(DirectoryReader& reader, const proto::JobRequest& request, ListingBudget& budget)
+      : reader_(reader),
+        options_(request.input_options()),
+        own_output_url_(request.output_url()),
+        budget_(budget) {}
 
-  // Returns whether `url` names a file, or a directory that holds files.
-  Result<bool> add_literal(const std::string& url) {
-    const Result<storage::FileInfo> file = storage_.get_file_info(url);
-    if (file.ok()) {
-      expansion_.files.push_back(storage::make_input_file(*file));
-      return true;
+  Result<UrlExpansion> expand_url(const std::string& url) {
+    const size_t glob_offset = url.find_first_of(kGlobCharacters);
+    if (glob_offset == std::string::npos) {
+      RS_RETURN_IF_ERROR(add_named_url(url));
+    } else {
+      const size_t slash = url.rfind('/', glob_offset);
+      const std::vector<std::string> patterns = absl::StrSplit(url.substr(slash + 1), '/');
+      // Treating it as `*` would leave out the files at other depths without a notice.
+      if (std::ranges::count(patterns, "**") > 0) {
+        expansion_.omissions.add_refusal(
+            url, "** is not supported; name the directory, which is read recursively");
+      } else {
+        RS_RETURN_IF_ERROR(add_matches(url.substr(0, std::max<size_t>(slash, 1)), patterns));
+      }
     }
-    if (!absl::IsNotFound(file.status())) return file.status();
-    RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> listing, storage_.list_files(url));
-    RS_RETURN_IF_ERROR(add_directory(url, listing));
-    return !listing.empty();
-  }
-
-  Status add_glob(const std::string& glob) {
-    const size_t slash = glob.rfind('/', glob.find_first_of(kGlobCharacters));
-    const std::string directory_url = glob.substr(0, std::max<size_t>(slash, 1));
-    const Components patterns = absl::StrSplit(glob.substr(slash + 1), '/');
-    // Treating it as `*` would leave out the files at other depths without a notice.
-    if (std::ranges::count(patterns, "**") > 0) {
-      return attach_path(make_error(StatusCode::kInvalidArgument,
-                                    "input={}: ** is not supported; name the directory, which is "
-                                    "read recursively",
-                                    glob),
-                         glob);
-    }
-    if (!is_s3_url(glob)) return add_path_matches(directory_url, patterns);
-    RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> listing,
-                        storage_.list_files(directory_url));
-    return add_listed_matches(directory_url, listing, patterns);
+    return std::move(expansion_);
   }
 
  private:
-  // Returns whether the entry at `url` is selected, and notes it if it is skipped as hidden.
-  bool select_entry(const std::string& pattern, const std::string& url) {
-    const NameMatch match = match_name(pattern, storage::get_base_name(url));
-    if (match == NameMatch::kHidden) expansion_.hidden_urls.push_back(url);
-    return match == NameMatch::kMatch;
+  Status add_named_url(const std::string& url) {
+    RS_ASSIGN_OR_RETURN(Entries entries, reader_.find_entries(url));
+    if (entries.size() > 1) {
+      expansion_.omissions.add_refusal(
+          url, "names both an object and a prefix; use '{0}/*' for the objects below it", url);
+    }
+    for (Entry& entry : entries) {
+      if (entry.type == Type::kDirectory || !skip_if_excluded(entry)) {
+        RS_RETURN_IF_ERROR(add_entry(std::move(entry)));
+      }
+    }
+    return absl::OkStatus();
   }
 
   // Reads only the directories that the patterns lead to, not the whole tree.
-  Status add_path_matches(const std::string& path, std::span<const std::string> patterns) {
-    namespace fs = std::filesystem;
-    if (patterns.empty()) return add_literal(path).status();
-    std::error_code error;
-    const std::string literal_path = storage::join_url(path, patterns.front());
-    if (fs::exists(fs::symlink_status(literal_path, error))) {
-      return add_path_matches(literal_path, patterns.subspan(1));
-    }
-    // With a slash after each directory's name, name order is the order of the files' paths.
-    std::vector<std::string> matches;
-    for (fs::directory_iterator entry(path, error), end; !error && entry != end;
-         entry.increment(error)) {
-      if (!select_entry(patterns.front(), entry->path())) continue;
-      std::error_code ignored_error;
-      matches.push_back(entry->path().string() + (entry->is_directory(ignored_error) ? "/" : ""));
-    }
-    if (error && error.value() != ENOENT && error.value() != ENOTDIR) {
-      return make_errno_error(error.value(), "readdir", path);
-    }
-    std::ranges::sort(matches);
-    for (std::string& match : matches) {
-      if (match.ends_with('/')) match.pop_back();
-      RS_RETURN_IF_ERROR(add_path_matches(match, patterns.subspan(1)));
+  Status add_matches(const std::string& directory_url, Patterns patterns) {
+    const std::string& pattern = patterns.front();
+    const bool is_last = patterns.size() == 1;
+    const bool selects_ranges =
+        is_last ||
+        (patterns.size() == 2 && matches_pattern(patterns[1], output::format_range_name(0, 1)));
+    RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, pattern, is_last));
+    for (Entry& entry : entries) {
+      if (!is_last && (entry.type == Type::kFile || entry.type == Type::kSpecial)) continue;
+      if (const Selection selection = select_entry(entry, pattern);
+          selection != Selection::kInput) {
+        if (selection == Selection::kHidden && selects_ranges) {
+          RS_RETURN_IF_ERROR(check_hidden_entry(directory_url, entry));
+        }
+      } else if (is_last) {
+        RS_RETURN_IF_ERROR(add_last_match(std::move(entry)));
+      } else if (entry.type == Type::kDirectory) {
+        RS_RETURN_IF_ERROR(add_matches(entry.file.url, patterns.subspan(1)));
+      } else {
+        RS_RETURN_IF_ERROR(add_omission(entry.error));
+      }
     }
     return absl::OkStatus();
   }
 
-  Status add_listed_matches(const std::string& directory_url, FileSpan listing,
-                            std::span<const std::string> patterns) {
-    if (patterns.empty()) return add_directory(directory_url, listing);
-    return visit_entries(directory_url, listing,
-                         [&](const std::string& url, bool is_directory, FileSpan files) {
-                           if (!select_entry(patterns.front(), url)) return absl::OkStatus();
-                           if (is_directory)
-                             return add_listed_matches(url, files, patterns.subspan(1));
-                           if (patterns.size() == 1)
-                             expansion_.files.push_back(storage::make_input_file(files.front()));
-                           return absl::OkStatus();
-                         });
-  }
-
-  Status add_directory(const std::string& directory_url, FileSpan listing) {
-    expansion_.directory_urls.push_back(directory_url);
-    if (std::ranges::binary_search(listing, storage::join_url(directory_url, output::kManifestName),
-                                   {}, &storage::FileInfo::url)) {
-      const Result<output::Manifest> manifest = output::read_manifest(directory_url);
-      if (manifest.ok()) return add_sorted_output(directory_url, *manifest, listing);
-      if (!absl::IsNotFound(manifest.status())) return manifest.status();
+  // A name that exists is no pattern. Also returns the staging directories of matching outputs.
+  Result<Entries> find_matches(const std::string& directory_url, const std::string& pattern,
+                               bool is_last) {
+    const std::string literal_url = storage::join_url(directory_url, pattern);
+    if (pattern.find_first_of(kGlobCharacters) == std::string::npos) {
+      return is_last ? reader_.find_entries(literal_url) : reader_.find_directory(literal_url);
     }
-    const std::string any_name = "*";
-    return add_listed_matches(directory_url, listing, {&any_name, 1});
+    const bool matches_itself = fnmatch(pattern.c_str(), pattern.c_str(), 0) == 0;
+    // A list of many names with brackets must not read the directory for each.
+    if (!matches_itself && !is_s3_url(directory_url)) {
+      Result<Entries> literal = reader_.find_entries(literal_url);
+      if (!literal.ok() || (!literal->empty() && literal->front().error.ok())) return literal;
+    }
+    const auto is_selected = [&](const std::string& name) {
+      const std::optional<std::string> output_name = parse_staging_name(name);
+      return matches_pattern(pattern, name) ||
+             (output_name && matches_pattern(pattern, *output_name));
+    };
+    RS_ASSIGN_OR_RETURN(
+        Entries entries,
+        read_entries(directory_url, {pattern.substr(0, pattern.find_first_of("*?[\\")), is_selected,
+                                     /*is_shallow=*/!is_last}));
+    if (find_entry(entries, pattern) == nullptr) return entries;
+    const size_t other_count =
+        std::erase_if(entries, [&](const Entry& entry) { return get_name(entry) != pattern; });
+    // A shell creates such a file from a pattern without matches, as in `touch *.dat`.
+    if (matches_itself && other_count > 0) {
+      expansion_.omissions.add_refusal(
+          literal_url,
+          "is both a name and a pattern that matches other names; rename it, or write "
+          "its * as [*] and its ? as [?]");
+    }
+    return entries;
   }
 
-  Status add_sorted_output(const std::string& output_url, const output::Manifest& manifest,
-                           FileSpan listing) {
-    expansion_.sorted_outputs.push_back({output_url, manifest.record_size});
-    expansion_.files.resize(expansion_.files.size() + manifest.ranges.size());
-    const auto files = std::span(expansion_.files).last(manifest.ranges.size());
-    RS_RETURN_IF_ERROR(output::pin_range_files(output_url, manifest.ranges, files));
+  // As for a directory that is named: without files, it may be a missing mount.
+  Status add_last_match(Entry entry) {
+    if (entry.type != Type::kDirectory) return add_entry(std::move(entry));
+    const std::string url = entry.file.url;
+    const auto count_results = [&] {
+      return expansion_.files.size() + expansion_.outputs.size() +
+             expansion_.omissions.get_count() + excluded_count_;
+    };
+    const size_t result_count = count_results();
+    RS_RETURN_IF_ERROR(add_entry(std::move(entry)));
+    if (count_results() == result_count) expansion_.empty_match_urls.push_back(url);
+    return absl::OkStatus();
+  }
+
+  // Returns whether an entry that `pattern` matches is input, and otherwise records why not.
+  Selection select_entry(const Entry& entry, const std::string& pattern) {
+    const std::string name = get_name(entry);
+    if (is_hidden_name(name) && !(is_hidden_name(pattern) && matches_pattern(pattern, name))) {
+      add_skipped_file(entry.file.url, proto::SkippedFile::HIDDEN);
+      return Selection::kHidden;
+    }
+    if (skip_if_excluded(entry)) return Selection::kOther;
+    if (entry.type == Type::kDirectory && name != pattern &&
+        (find_upload_suffix(name) || find_backup_suffix(name))) {
+      expansion_.omissions.add_refusal(
+          entry.file.url,
+          "the name of this directory indicates an unfinished upload or a backup copy; skip it "
+          "with --exclude, or name it in --input");
+      return Selection::kOther;
+    }
+    return Selection::kInput;
+  }
+
+  // A hidden directory in which a job stages its output stands for records.
+  Status check_hidden_entry(const std::string& directory_url, const Entry& entry) {
+    const std::string& url = entry.file.url;
+    if (entry.type != Type::kDirectory || is_excluded(options_, url)) return absl::OkStatus();
+    const std::string name = storage::get_base_name(url);
+    std::string output_url = directory_url;
+    if (const std::optional<std::string> output_name = parse_staging_name(name)) {
+      output_url = storage::join_url(directory_url, *output_name);
+      if (output_url == own_output_url_ || is_excluded(options_, output_url))
+        return absl::OkStatus();
+      RS_ASSIGN_OR_RETURN(const Entries manifest, reader_.find_entries(storage::join_url(
+                                                      output_url, output::kManifestName)));
+      if (!manifest.empty()) return absl::OkStatus();
+    } else {
+      RS_ASSIGN_OR_RETURN(const bool is_staging, is_data_directory(url));
+      if (!is_staging) return absl::OkStatus();
+    }
+    expansion_.omissions.add_refusal(
+        output_url,
+        "its records are in {}, and are read only through its manifest: the job is unfinished, "
+        "the manifest is missing, or a pattern selects the files within the output; finish that "
+        "job, name the output itself, or skip it with --exclude",
+        url);
+    return absl::OkStatus();
+  }
+
+  Result<bool> is_data_directory(const std::string& url) {
+    if (storage::get_base_name(url) != kDataDirectoryName) return false;
+    RS_ASSIGN_OR_RETURN(const Entries jobs, read_entries(url, {}));
+    for (const Entry& job : jobs) {
+      if (job.type != Type::kDirectory) continue;
+      if (is_job_id(get_name(job))) return true;
+      RS_ASSIGN_OR_RETURN(const Entries files, read_entries(job.file.url, {}));
+      if (std::ranges::any_of(files, is_range_file)) return true;
+    }
+    return false;
+  }
+
+  Status add_entry(Entry entry) {
+    if (entry.type == Type::kFile) {
+      expansion_.files.push_back({storage::make_input_file(entry.file), entry.identity});
+      return absl::OkStatus();
+    }
+    if (entry.type != Type::kDirectory) return add_omission(entry.error);
+    // The files of an enclosing directory are listed already.
+    if (!is_s3_url(entry.file.url) && std::ranges::count(ancestors_, entry.identity) > 0) return {};
+    ancestors_.push_back(entry.identity);
+    Status status = add_directory(entry.file.url);
+    ancestors_.pop_back();
+    return status;
+  }
+
+  Status add_directory(const std::string& url) {
+    expansion_.directory_urls.push_back(url);
+    RS_ASSIGN_OR_RETURN(Entries entries, read_entries(url, {}));
+    if (const Entry* const entry = find_entry(entries, output::kManifestName);
+        entry != nullptr && entry->type != Type::kDirectory) {
+      if (!entry->error.ok()) return add_omission(entry->error);
+      RS_RETURN_IF_ERROR(budget_.add_bytes(entry->file.url, entry->file.size_bytes));
+      Result<output::Manifest> manifest = output::read_manifest(url);
+      if (manifest.ok()) return add_output(url, *std::move(manifest), entries);
+      if (!absl::IsNotFound(manifest.status())) return add_omission(manifest.status());
+    }
+    if (const Entry* const entry = find_entry(entries, kInputListName);
+        entry != nullptr && !is_excluded(options_, entry->file.url) &&
+        std::ranges::any_of(entries, is_range_file)) {
+      expansion_.omissions.add_refusal(
+          url, "is an output without its manifest, so it may be an incomplete copy");
+    }
+    for (Entry& entry : entries) {
+      const Selection selection = select_entry(entry, "*");
+      if (selection == Selection::kHidden) RS_RETURN_IF_ERROR(check_hidden_entry(url, entry));
+      if (selection == Selection::kInput) RS_RETURN_IF_ERROR(add_entry(std::move(entry)));
+    }
+    return absl::OkStatus();
+  }
+
+  Status add_output(const std::string& url, output::Manifest manifest, const Entries& entries) {
+    std::vector<proto::InputFile> files(manifest.ranges.size());
+    if (Status status = output::pin_range_files(url, manifest.ranges, files); !status.ok()) {
+      return add_omission(status);
+    }
+    absl::flat_hash_set<std::string_view> listed_names;
     for (size_t index = 0; index < files.size(); ++index) {
-      files[index].set_sorted_output_url(output_url);
-      files[index].set_checksum(manifest.ranges[index].checksum);
+      const output::ManifestRange& range = manifest.ranges[index];
+      listed_names.insert(std::string_view(range.path).substr(0, range.path.find('/')));
+      files[index].set_sorted_output_url(url);
+      files[index].set_checksum(range.checksum);
+      const storage::FileIdentity identity =
+          is_s3_url(url) ? storage::FileIdentity()
+                         : storage::inspect_path(files[index].url()).identity;
+      expansion_.files.push_back({std::move(files[index]), identity});
     }
-    std::ranges::move(find_unlisted_urls(output_url, manifest, listing),
-                      std::back_inserter(expansion_.unlisted_urls));
+    for (const Entry& entry : entries) {
+      const std::string name = get_name(entry);
+      if (is_hidden_name(name) || listed_names.contains(name)) continue;
+      add_skipped_file(entry.file.url, proto::SkippedFile::UNLISTED);
+    }
+    expansion_.outputs.push_back({url, std::move(manifest)});
     return absl::OkStatus();
   }
 
-  storage::Storage& storage_;
-  UrlExpansion& expansion_;
+  // An unreadable directory is an omission, so that the refusal lists the others too.
+  Result<Entries> read_entries(const std::string& url, const EntryQuery& query) {
+    Result<Entries> entries = reader_.read_entries(url, query);
+    if (!absl::IsPermissionDenied(entries.status())) return entries;
+    expansion_.omissions.add_error(entries.status());
+    return Entries();
+  }
+
+  bool skip_if_excluded(const Entry& entry) {
+    if (!is_excluded(options_, entry.file.url)) return false;
+    add_skipped_file(entry.file.url, proto::SkippedFile::EXCLUDED);
+    ++excluded_count_;
+    return true;
+  }
+
+  void add_skipped_file(const std::string& url, proto::SkippedFile::Reason reason) {
+    proto::SkippedFile& file = expansion_.skipped_files.emplace_back();
+    file.set_url(url);
+    file.set_reason(reason);
+  }
+
+  // An outage is no property of the input.
+  Status add_omission(const Status& error) {
+    if (absl::IsUnavailable(error)) return error;
+    expansion_.omissions.add_error(error);
+    return absl::OkStatus();
+  }
+
+  DirectoryReader& reader_;
+  const proto::InputOptions& options_;
+  const std::string& own_output_url_;
+  ListingBudget& budget_;
+  UrlExpansion expansion_;
+  std::vector<storage::FileIdentity> ancestors_;
+  size_t excluded_count_ = 0;
 };
 
 }  // namespace
 
-Result<UrlExpansion> expand_url(const std::string& url) {
-  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
-  UrlExpansion expansion;
-  UrlExpander expander(*storage, expansion);
-  RS_ASSIGN_OR_RETURN(const bool is_literal, expander.add_literal(url));
-  expansion.is_glob = !is_literal && url.find_first_of(kGlobCharacters) != std::string::npos;
-  if (expansion.is_glob) RS_RETURN_IF_ERROR(expander.add_glob(url));
-  return expansion;
+Result<UrlExpansion> expand_url(const std::string& url, const proto::JobRequest& request,
+                                ListingBudget& budget) {
+  RS_ASSIGN_OR_RETURN(const std::unique_ptr<DirectoryReader> reader,
+                      DirectoryReader::create(url, budget));
+  return UrlExpander(*reader, request, budget).expand_url(url);
 }
 
 std::vector<std::string> find_unlisted_urls(const std::string& output_url,
@@ -197,16 +332,6 @@ std::vector<std::string> find_unlisted_urls(const std::string& output_url,
     if (!is_hidden_name(path) && !listed_paths.contains(path)) urls.push_back(file.url);
   }
   return urls;
-}
-
-bool is_matched_by_glob(const std::string& glob, const std::string& url) {
-  const Components patterns = absl::StrSplit(glob, '/');
-  const Components names = absl::StrSplit(url, '/');
-  return names.size() >= patterns.size() &&
-         std::equal(patterns.begin(), patterns.end(), names.begin(),
-                    [](const std::string& pattern, const std::string& name) {
-                      return match_name(pattern, name) == NameMatch::kMatch;
-                    });
 }
 
 }  // namespace rangesort::input

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "output/json_document.h"
+#include "sort/extent_digester.h"
 #include "storage/url.h"
 
 namespace rangesort::output {
@@ -16,7 +17,8 @@ constexpr uint64_t kMaxElementCount = kMaxInputListBytes / get_list_entry_bytes(
 
 // By the values of proto::RecordTerminator and proto::SkippedFile::Reason.
 constexpr std::array<std::string_view, 4> kTerminatorNames = {"auto", "lf", "crlf", "none"};
-constexpr std::array<std::string_view, 3> kSkipReasonNames = {"hidden", "excluded", "unlisted"};
+constexpr std::array<std::string_view, 4> kSkipReasonNames = {"hidden", "excluded", "unlisted",
+                                                              "sorted"};
 
 using OptionalDigest = std::optional<proto::ContentDigest>;
 using Strings = google::protobuf::RepeatedPtrField<std::string>;
@@ -39,8 +41,7 @@ std::vector<OptionalDigest> sum_extent_digests(const proto::JobRecord& job) {
       } else if (digest && record_index == begin_index) {
         digest = run->second.extent_digests(extent_index);
       } else if (digest) {
-        digest->set_checksum(digest->checksum() +
-                             run->second.extent_digests(extent_index).checksum());
+        sort::append_digest(*digest, run->second.extent_digests(extent_index));
       }
       record_index = std::min<uint64_t>(end_index, split_ends[run_id]);
       ++extent_index;
@@ -61,6 +62,7 @@ OutputJson encode_file(const File& file, const proto::ContentDigest* digest) {
                         {"version", encode_bytes(file.version())}};
   if (digest != nullptr) {
     element["checksum"] = format_checksum(digest->checksum());
+    element["ordered_checksum"] = format_checksum(digest->ordered_checksum());
     element["first_record_checksum"] = format_checksum(digest->first_record_checksum());
   }
   return element;
@@ -74,6 +76,7 @@ OptionalDigest decode_file(const JsonField& element, File& file) {
   if (!element.has_member("checksum")) return std::nullopt;
   proto::ContentDigest digest;
   digest.set_checksum(element["checksum"].get_checksum());
+  digest.set_ordered_checksum(element["ordered_checksum"].get_checksum());
   digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
   return digest;
 }

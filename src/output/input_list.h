@@ -16,11 +16,11 @@
 namespace rangesort::output {
 
 // Limits the sum of get_list_entry_bytes over a job's files, inherited sources and skipped names,
-// so that its input list stays below kMaxDocumentBytes. That is about 1.5 million files.
+// so that its input list stays below kMaxDocumentBytes. That is about 1.4 million files.
 inline constexpr uint64_t kMaxInputListBytes = 384 * kMiB;
 
 // Estimates the size of a file's entry, in the document and in memory.
-constexpr uint64_t get_list_entry_bytes(std::string_view url) { return url.size() + 200; }
+constexpr uint64_t get_list_entry_bytes(std::string_view url) { return url.size() + 230; }
 
 struct InputList {
   std::vector<proto::InputFile> files;                       // In input order.

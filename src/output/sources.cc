@@ -126,9 +126,7 @@ class SourceIndex {
   std::optional<HeldSource> add_source(const HeldSource& source) {
     const proto::SourceFile& file = *source.file;
     std::optional<HeldSource> match;
-    // Only the modification time: release 1.0 has no more, and a chmod changes the rest.
-    const std::string_view version =
-        std::string_view(file.version()).substr(0, file.version().find(kVersionSeparator));
+    const std::string_view version = get_version_time_or_etag(file.version());
     const auto [named, is_new] = by_version_.try_emplace(
         {is_s3_url(file.url()) ? "" : std::string_view(file.url()), file.size_bytes(), version},
         source);

@@ -21,6 +21,10 @@ struct Submission {
   std::string staging_url;  // For `job_id`.
   // The validated listing, or the refusal. A refusal does not prevent attaching to a running job.
   Result<std::vector<proto::InputFile>> inputs = std::vector<proto::InputFile>();
+  // The listing, if `inputs` is a refusal of some of its files. An existing job may not read those.
+  std::optional<std::vector<proto::InputFile>> refused_inputs;
+  bool is_listing_complete = true;  // See InputListing::is_complete.
+  proto::Provenance provenance;
   std::vector<std::string> notices;
 
   // Set if OUTPUT holds a manifest: its job_id, request, inputs, input_bytes and timestamps.

@@ -1,6 +1,9 @@
 #include "storage/storage.h"
 
+#include <utility>
+
 #include "storage/storage_errors.h"
+#include "storage/url.h"
 
 namespace rangesort::storage {
 
@@ -13,9 +16,16 @@ Result<std::vector<std::string>> Storage::read_files(const std::vector<std::stri
   return contents;
 }
 
-Status Storage::list_keys(const KeyQuery& query,
-                          const std::function<bool(FileInfo)>& /*visit_key*/) {
-  return make_storage_error(StatusCode::kUnimplemented, query.url_prefix, "not an object store");
+Status Storage::list_keys(const KeyQuery& query, const std::function<bool(FileInfo)>& visit_key) {
+  RS_ASSIGN_OR_RETURN(std::vector<FileInfo> files, list_files(get_parent_url(query.url_prefix)));
+  std::string previous_url;
+  for (FileInfo& file : files) {
+    if (!file.url.starts_with(query.url_prefix)) continue;
+    const size_t slash = file.url.find('/', query.url_prefix.size());
+    if (!query.is_recursive && slash != std::string::npos) file = {file.url.substr(0, slash + 1)};
+    if (std::exchange(previous_url, file.url) != file.url && !visit_key(std::move(file))) break;
+  }
+  return {};
 }
 
 Result<std::vector<FileInfo>> Storage::list_staged_files(const std::string& output_url,

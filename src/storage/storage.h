@@ -74,7 +74,7 @@ class Storage {
   virtual Result<std::vector<FileInfo>> list_files(const std::string& directory_url) = 0;
 
   // Calls `visit_key` for each key that `query` selects, in the store's order, until it returns
-  // false. Only S3 has keys; other back ends return kUnimplemented.
+  // false. S3 transfers no other keys; other back ends filter list_files.
   virtual Status list_keys(const KeyQuery& query, const std::function<bool(FileInfo)>& visit_key);
 
   // Returns kNotFound if `url` is absent or is a directory.

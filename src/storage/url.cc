@@ -13,7 +13,10 @@
 namespace rangesort::storage {
 namespace {
 
-constexpr int kMaxSymbolicLinkCount = 40;
+constexpr int kMaxSymbolicLinkCount = 40;  // As in Linux.
+// PATH_MAX. S3 allows less: 1,024 bytes for a key.
+constexpr size_t kMaxUrlBytes = 4096;
+constexpr size_t kShownUrlBytes = 100;
 
 Status make_url_error(std::string_view url, std::string_view reason) {
   return make_storage_error(StatusCode::kInvalidArgument, url, "{}", reason);
@@ -82,6 +85,10 @@ bool is_below_url(std::string_view url, std::string_view directory_url) {
 
 Result<std::string> normalize_url(std::string_view text) {
   if (text.empty()) return make_url_error(text, "must not be empty");
+  if (text.size() > kMaxUrlBytes) {
+    return make_url_error(fmt::format("{}...", text.substr(0, kShownUrlBytes)),
+                          fmt::format("exceeds the limit of {} bytes", kMaxUrlBytes));
+  }
   if (text.find('\0') != std::string_view::npos) return make_url_error(text, "contains a NUL byte");
   std::string path(text);
   const size_t scheme_size = path.find("://");

@@ -181,6 +181,10 @@ Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options,
     for (const std::string& url : options.input_urls) request.add_input_urls(url);
     request.set_record_size(manifest.record_size);
     request.set_allow_empty(true);
+    if (Result<output::InputList> list = output::read_input_list(options.output_url, manifest);
+        list.ok()) {
+      *request.mutable_input_options() = std::move(list->options);
+    }
     RS_ASSIGN_OR_RETURN(input::InputListing listing, input::list_inputs(request));
     report.notices = std::move(listing.notices);
     return std::vector<OptionalFile>(listing.files.begin(), listing.files.end());

@@ -6,10 +6,10 @@
 
 #include "base/fault_injection.h"
 #include "base/memory_layout.h"
+#include "input/record_scanner.h"
 #include "run/run_messages.h"
 #include "run/run_reader.h"
 #include "run/run_writer.h"
-#include "sort/extent_digester.h"
 #include "sort/record_merger.h"
 #include "sort/record_sorter.h"
 #include "storage/extents.h"
@@ -66,7 +66,7 @@ class SplitSorter {
             divide_rounding_up(record_count_, get_chunk_capacity(memory.size(), record_size_))),
         staging_(memory.first(get_staging_bytes(memory.size()))),
         memory_(memory.subspan(staging_.size())),
-        digester_(extents_, record_size_) {}
+        scanner_(extents_, {record_size_, task.record_terminator()}) {}
 
   Result<SortedFile> sort_split() {
     // The passes are read, sort and any merge.
@@ -99,7 +99,12 @@ class SplitSorter {
       RS_RETURN_IF_ERROR(attach_failure_cause(
           storage::read_extents(extents_, offset_bytes, part, add_progress), ErrorSource::kInput));
       context_.set_activity(Activity::kSort);
-      checksum += digester_.add_records(offset_bytes, part);
+      const Result<uint64_t> part_checksum = scanner_.scan_records(part);
+      if (input::is_malformed_input(part_checksum.status())) {
+        return attach_failure_cause(part_checksum.status(), proto::TaskFailure::INPUT_MALFORMED);
+      }
+      RS_RETURN_IF_ERROR(attach_failure_cause(part_checksum.status(), ErrorSource::kInput));
+      checksum += *part_checksum;
       offset_bytes += part.size();
     }
     return checksum;
@@ -155,7 +160,7 @@ class SplitSorter {
   std::string create_annotation() const {
     proto::RunSummary summary;
     summary.set_version_hash(sort::compute_version_hash(extents_));
-    *summary.mutable_extent_digests() = digester_.get_digests();
+    *summary.mutable_extent_digests() = scanner_.get_digests();
     return summary.SerializeAsString();
   }
 
@@ -216,7 +221,7 @@ class SplitSorter {
   const uint64_t chunk_count_;
   const std::span<std::byte> staging_;
   const std::span<std::byte> memory_;
-  sort::ExtentDigester digester_;
+  input::RecordScanner scanner_;
 };
 
 }  // namespace

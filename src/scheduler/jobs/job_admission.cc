@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/file_version.h"
 #include "proto/persistent_state.h"
@@ -10,9 +11,48 @@
 namespace rangesort::scheduler {
 namespace {
 
-bool is_same_job(const proto::JobRequest& left, const proto::JobRequest& right) {
+// Returns null if the input could not be listed.
+const std::vector<proto::InputFile>* get_listed_files(const Submission& submission) {
+  if (submission.inputs.ok()) return &*submission.inputs;
+  return submission.refused_inputs ? &*submission.refused_inputs : nullptr;
+}
+
+std::set<std::string_view> collect_urls(const auto& files) {
+  std::set<std::string_view> urls;
+  for (const proto::InputFile& file : files) urls.insert(file.url());
+  return urls;
+}
+
+// Exclusions count by their effect: one that is added for an unrelated file changes nothing.
+bool has_same_selection(const proto::JobRecord& job, const Submission& submission) {
+  const auto includes_exclusions = [](const proto::JobRequest& outer,
+                                      const proto::JobRequest& inner) {
+    const auto includes = [](const auto& values, const auto& subset) {
+      return std::ranges::includes(std::set<std::string_view>(values.begin(), values.end()),
+                                   std::set<std::string_view>(subset.begin(), subset.end()));
+    };
+    return includes(outer.input_options().exclude_patterns(),
+                    inner.input_options().exclude_patterns()) &&
+           includes(outer.input_options().excluded_output_urls(),
+                    inner.input_options().excluded_output_urls());
+  };
+  const bool keeps_exclusions = includes_exclusions(submission.request, job.request());
+  if (keeps_exclusions && includes_exclusions(job.request(), submission.request)) return true;
+  const std::vector<proto::InputFile>* const files = get_listed_files(submission);
+  if (files == nullptr) return false;
+  const std::set<std::string_view> listed_urls = collect_urls(*files);
+  const std::set<std::string_view> pinned_urls = collect_urls(job.inputs());
+  return keeps_exclusions ? std::ranges::includes(listed_urls, pinned_urls)
+                          : listed_urls == pinned_urls;
+}
+
+bool is_same_job(const proto::JobRecord& job, const Submission& submission) {
+  const proto::JobRequest& left = job.request();
+  const proto::JobRequest& right = submission.request;
   return std::ranges::equal(left.input_urls(), right.input_urls()) && left.key() == right.key() &&
-         left.record_size() == right.record_size();
+         left.record_size() == right.record_size() &&
+         left.input_options().record_terminator() == right.input_options().record_terminator() &&
+         has_same_selection(job, submission);
 }
 
 // Returns how the pinned input of `job` differs from the submission's, or an empty string.
@@ -23,9 +63,10 @@ std::string describe_input_change(const proto::JobRecord& job, const Submission&
     return fmt::format("it pinned record_count={}, not expect_records={}", record_count,
                        request.expected_record_count());
   }
-  if (!submission.inputs.ok()) return {};
+  const std::vector<proto::InputFile>* const files = get_listed_files(submission);
+  if (files == nullptr) return {};
   std::map<std::string_view, const proto::InputFile*> current_files;
-  for (const proto::InputFile& file : *submission.inputs) current_files[file.url()] = &file;
+  for (const proto::InputFile& file : *files) current_files[file.url()] = &file;
   for (const proto::InputFile& file : job.inputs()) {
     const auto current = current_files.find(file.url());
     if (current == current_files.end()) return fmt::format("path={} no longer exists", file.url());
@@ -61,20 +102,27 @@ Result<const proto::JobRecord*> JobRegistry::admit_submission(Submission& submis
     RS_RETURN_IF_ERROR(submission.output_status);
     return create_job(submission, latest);
   }
-  if (!is_same_job(latest->request(), request)) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "output={} is in use by job_id={}, which has other inputs, key or record "
-                      "size: cancel that job or choose another output",
-                      request.output_url(), latest->job_id());
+  const bool is_restartable =
+      latest->state() == proto::FAILED && !latest->commit_decided() && !submission.published_job;
+  const bool is_same = is_same_job(*latest, submission);
+  // Other options are the usual fix for malformed input.
+  if (!is_same && !(is_restartable && latest->error().code() == "input_malformed")) {
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "output={} is in use by job_id={}, which has other inputs, key or record "
+        "size, or other exclusions or terminator: cancel that job or choose another output",
+        request.output_url(), latest->job_id());
   }
-  if (latest->state() == proto::FAILED && !latest->commit_decided() && !submission.published_job) {
-    RS_RETURN_IF_ERROR(submission.inputs.status());
+  if (is_restartable) {
+    if (get_listed_files(submission) == nullptr) return submission.inputs.status();
     RS_RETURN_IF_ERROR(submission.output_status);
-    std::string reason = describe_input_change(*latest, submission);
+    std::string reason = is_same ? describe_input_change(*latest, submission) : "";
     if (!reason.empty()) reason = "its input changed: " + reason;
-    if (!latest->error().retryable()) reason = "it failed with: " + latest->error().message();
+    if (!is_same || !latest->error().retryable())
+      reason = "it failed with: " + latest->error().message();
     // Without a plan there is no work to keep, and the new options may be the fix.
     if (!reason.empty() || !latest->has_plan()) {
+      RS_RETURN_IF_ERROR(submission.inputs.status());
       if (!reason.empty()) {
         submission.notices.push_back(fmt::format(
             "starting a new job in place of job_id={}, because {}", latest->job_id(), reason));
@@ -122,14 +170,18 @@ Result<const proto::JobRecord*> JobRegistry::attach_to_published_job(const Submi
   RS_CHECK(submission.published_job.has_value());
   const proto::JobRecord& published = *submission.published_job;
   const std::string& output_url = submission.request.output_url();
-  if (!is_same_job(published.request(), submission.request)) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "output={} is not empty: it holds the result of job_id={}, which had other "
-                      "inputs, key or record size; nothing is overwritten",
-                      output_url, published.job_id());
+  if (!is_same_job(published, submission)) {
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "output={} is not empty: it holds the result of job_id={}, which had other "
+        "inputs, key or record size, or other exclusions or terminator; nothing is overwritten",
+        output_url, published.job_id());
   }
-  RS_RETURN_IF_ERROR(submission.inputs.status());
+  if (get_listed_files(submission) == nullptr || !submission.is_listing_complete) {
+    return submission.inputs.status();
+  }
   if (const std::string change = describe_input_change(published, submission); !change.empty()) {
+    RS_RETURN_IF_ERROR(submission.inputs.status());
     return make_error(StatusCode::kInvalidArgument,
                       "output={} holds the result of job_id={}, whose input changed: {}; nothing "
                       "is overwritten, so choose another output",
@@ -171,6 +223,7 @@ const proto::JobRecord* JobRegistry::create_job(Submission& submission,
     *record.add_inputs() = std::move(file);
   }
   record.set_input_bytes(input_bytes);
+  *record.mutable_provenance() = std::move(submission.provenance);
   set_job_state(record, record);
   const proto::JobRecord* job = proto::find_job(context_.get_state(), submission.job_id);
   context_.record_event(*job, "job_submitted",
@@ -181,11 +234,11 @@ const proto::JobRecord* JobRegistry::create_job(Submission& submission,
 
 void JobRegistry::update_late_files(const proto::JobRecord& job, const proto::JobRecord& pinned,
                                     const Submission& submission) {
-  if (!submission.inputs.ok()) return;
-  std::set<std::string_view> pinned_urls;
-  for (const proto::InputFile& file : pinned.inputs()) pinned_urls.insert(file.url());
+  const std::vector<proto::InputFile>* const files = get_listed_files(submission);
+  if (files == nullptr || !submission.is_listing_complete) return;
+  const std::set<std::string_view> pinned_urls = collect_urls(pinned.inputs());
   proto::LogRecord record;
-  for (const proto::InputFile& file : *submission.inputs) {
+  for (const proto::InputFile& file : *files) {
     if (!pinned_urls.contains(file.url())) record.mutable_job()->add_late_files(file.url());
   }
   const bool clears_warning =

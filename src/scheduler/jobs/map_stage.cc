@@ -54,6 +54,8 @@ TaskSet::Policy MapStage::create_policy() {
               [this](proto::Task& task) {
                 task.mutable_attempt()->set_task_hash(job_.job.partitioning().plan_hash());
                 task.mutable_map()->set_needs_compression(needs_compression_);
+                task.mutable_map()->set_record_terminator(
+                    job_.job.request().input_options().record_terminator());
                 job_.input.append_split_extents(task.attempt().index(),
                                                 *task.mutable_map()->mutable_extents());
               },

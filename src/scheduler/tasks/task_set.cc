@@ -253,11 +253,13 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
   if (failure.cause() == Failure::ABORTED) return false;
   const bool has_succeeded =
       cluster_.health.get_history(attempt.worker_index, policy_.kind).has_succeeded;
-  if (failure.cause() != Failure::INPUT_CHANGED) {
+  const bool is_input_at_fault =
+      failure.cause() == Failure::INPUT_CHANGED || failure.cause() == Failure::INPUT_MALFORMED;
+  if (!is_input_at_fault) {
     cluster_.health.record_failure(attempt.worker_index, policy_.kind, failure);
   }
   if (attempt.is_optional || needs_[task_index] != Need::kRequired) return false;
-  if (failure.cause() == Failure::INPUT_CHANGED) return true;
+  if (is_input_at_fault) return true;
   if (failure.cause() == Failure::STORAGE_UNAVAILABLE) {
     if (outage_message_.empty()) outage_start_time_ = context_.get_now();
     outage_message_ = failure.message();

@@ -1,0 +1,206 @@
+#include "input/directory_reader.h"
+
+#include <algorithm>
+#include <span>
+
+#include "output/input_list.h"
+#include "storage/url.h"
+
+namespace rangesort::input {
+namespace {
+
+using Type = Entry::Type;
+
+// Above this many subdirectories, one listing of all keys is faster than a request for each.
+constexpr size_t kMaxShallowEntryCount = 64;
+
+// A directory sorts as if its name ended with a slash, which is the order of the files below it.
+void sort_entries(Entries& entries) {
+  for (Entry& entry : entries) {
+    if (entry.type == Type::kDirectory) entry.file.url += '/';
+  }
+  std::ranges::sort(
+      entries, {}, [](const Entry& entry) -> const auto& { return entry.file.url; });
+  for (Entry& entry : entries) {
+    if (entry.type == Type::kDirectory) entry.file.url.pop_back();
+  }
+}
+
+class PosixReader final : public DirectoryReader {
+ public:
+  explicit PosixReader(ListingBudget& budget) : budget_(budget) {}
+
+  Result<Entries> find_entries(const std::string& url) override {
+    RS_RETURN_IF_ERROR(budget_.add_entry(url));
+    Entry entry = storage::inspect_path(url);
+    if (absl::IsNotFound(entry.error)) {
+      // Unlike inspect_path, this bypasses the absence that an NFS client has cached.
+      RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
+      if (!storage->get_file_info(url).ok()) return Entries();
+      entry = storage::inspect_path(url);
+    }
+    return Entries{std::move(entry)};
+  }
+
+  Result<Entries> find_directory(const std::string& url) override { return find_entries(url); }
+
+  Result<Entries> read_entries(const std::string& directory_url, const EntryQuery& query) override {
+    Status status;
+    const auto is_selected = [&](const std::string& name) {
+      if (!status.ok() || !query.is_selected(name)) return false;
+      status = budget_.add_bytes(directory_url,
+                                 output::get_list_entry_bytes(directory_url) + 1 + name.size());
+      return status.ok();
+    };
+    RS_ASSIGN_OR_RETURN(Entries entries,
+                        storage::read_directory_entries(directory_url, is_selected));
+    RS_RETURN_IF_ERROR(status);
+    sort_entries(entries);
+    return entries;
+  }
+
+ private:
+  ListingBudget& budget_;
+};
+
+// Lists a prefix recursively, and answers all questions about the keys below it from that listing.
+class S3Reader final : public DirectoryReader {
+ public:
+  S3Reader(storage::Storage& storage, ListingBudget& budget) : storage_(storage), budget_(budget) {}
+
+  // The prefix comes first: a policy for `scans/*` denies every request for the key `scans`.
+  Result<Entries> find_entries(const std::string& url) override {
+    const bool is_listed = is_cached(url);
+    const Result<Keys> keys = get_keys(url + '/');
+    if (!keys.ok() && !absl::IsPermissionDenied(keys.status())) return keys.status();
+    const bool is_directory = keys.ok() && !keys->empty();
+    Result<storage::FileInfo> file = absl::NotFoundError(url);
+    if (is_listed) {
+      const Keys named_keys = *get_keys(url);
+      if (!named_keys.empty() && named_keys.front().url == url) file = named_keys.front();
+    } else {
+      file = is_directory ? find_listed_object(url) : storage_.get_file_info(url);
+    }
+    if (!file.ok() && !absl::IsNotFound(file.status())) return file.status();
+    // An empty object may only mark a prefix.
+    const bool has_records = file.ok() && file->size_bytes > 0;
+    if (!keys.ok() && !has_records) return keys.status();
+    Entries entries;
+    if (file.ok() && (has_records || !is_directory)) {
+      RS_RETURN_IF_ERROR(budget_.add_entry(url));
+      entries.push_back({Type::kFile, *std::move(file)});
+    }
+    if (is_directory) entries.push_back({Type::kDirectory, {.url = url}});
+    return entries;
+  }
+
+  Result<Entries> find_directory(const std::string& url) override {
+    return Entries{{Type::kDirectory, {.url = url}}};
+  }
+
+  Result<Entries> read_entries(const std::string& directory_url, const EntryQuery& query) override {
+    const std::string prefix = directory_url + '/' + query.name_prefix;
+    if (query.is_shallow && !is_cached(prefix)) {
+      RS_ASSIGN_OR_RETURN(const auto keys, list_keys({prefix, /*is_recursive=*/false}));
+      Entries entries = group_keys(directory_url, keys, query);
+      if (entries.size() <= kMaxShallowEntryCount) return entries;
+    }
+    RS_ASSIGN_OR_RETURN(const Keys keys, get_keys(prefix));
+    return group_keys(directory_url, keys, query);
+  }
+
+ private:
+  using Keys = std::span<const storage::FileInfo>;
+
+  static Keys select_keys(Keys keys, std::string_view prefix) {
+    keys = {std::ranges::lower_bound(keys, prefix, {}, &storage::FileInfo::url), keys.end()};
+    return {keys.begin(), std::ranges::partition_point(keys, [&](const storage::FileInfo& key) {
+              return key.url.starts_with(prefix);
+            })};
+  }
+
+  static Entries group_keys(const std::string& directory_url, Keys keys, const EntryQuery& query) {
+    const size_t name_offset = directory_url.size() + 1;
+    Entries entries;
+    while (!keys.empty()) {
+      const std::string_view url = keys.front().url;
+      const size_t slash = url.find('/', name_offset);
+      const bool is_file = slash == std::string::npos;
+      if (query.is_selected(std::string(url.substr(0, slash).substr(name_offset)))) {
+        entries.push_back(is_file ? Entry{Type::kFile, keys.front()}
+                                  : Entry{Type::kDirectory, {std::string(url.substr(0, slash))}});
+      }
+      keys = keys.subspan(is_file ? 1 : select_keys(keys, url.substr(0, slash + 1)).size());
+    }
+    return entries;
+  }
+
+  bool is_cached(std::string_view prefix) const {
+    return !cached_prefix_.empty() && prefix.starts_with(cached_prefix_);
+  }
+
+  // The result is valid until the next call with a prefix that is not cached.
+  Result<Keys> get_keys(const std::string& prefix) {
+    if (!is_cached(prefix)) {
+      RS_ASSIGN_OR_RETURN(cached_keys_, list_keys({prefix}));
+      cached_prefix_ = prefix;
+    }
+    return select_keys(cached_keys_, prefix);
+  }
+
+  Result<std::vector<storage::FileInfo>> list_keys(const storage::KeyQuery& query) {
+    std::vector<storage::FileInfo> keys;
+    Status status;
+    RS_RETURN_IF_ERROR(storage_.list_keys(query, [&](storage::FileInfo key) {
+      status = budget_.add_entry(key.url);
+      keys.push_back(std::move(key));
+      return status.ok();
+    }));
+    RS_RETURN_IF_ERROR(status);
+    std::ranges::sort(keys, {}, &storage::FileInfo::url);
+    return keys;
+  }
+
+  // Returns kNotFound also if a policy hides the key: the user then cannot mean that object.
+  Result<storage::FileInfo> find_listed_object(const std::string& url) {
+    Result<storage::FileInfo> file = absl::NotFoundError(url);
+    if (storage::get_parent_url(url) == url) return file;
+    const Status status = storage_.list_keys(
+        {.url_prefix = url, .is_recursive = false, .page_size = 1}, [&](storage::FileInfo key) {
+          if (key.url == url) file = std::move(key);
+          return false;
+        });
+    if (!status.ok() && !absl::IsPermissionDenied(status)) return status;
+    return file;
+  }
+
+  storage::Storage& storage_;
+  ListingBudget& budget_;
+  std::string cached_prefix_;
+  std::vector<storage::FileInfo> cached_keys_;
+};
+
+}  // namespace
+
+Status ListingBudget::add_bytes(std::string_view url, uint64_t size_bytes) {
+  if ((used_bytes_ += size_bytes) <= output::kMaxInputListBytes) return absl::OkStatus();
+  return attach_path(
+      make_error(StatusCode::kInvalidArgument,
+                 "input={}: the list of input files exceeds the limit of {} MiB, or about 1.4 "
+                 "million names; check for overlapping URLs, or concatenate small files",
+                 url, output::kMaxInputListBytes / kMiB),
+      url);
+}
+
+Status ListingBudget::add_entry(std::string_view url) {
+  return add_bytes(url, output::get_list_entry_bytes(url));
+}
+
+Result<std::unique_ptr<DirectoryReader>> DirectoryReader::create(const std::string& url,
+                                                                 ListingBudget& budget) {
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
+  if (is_s3_url(url)) return std::make_unique<S3Reader>(*storage, budget);
+  return std::make_unique<PosixReader>(budget);
+}
+
+}  // namespace rangesort::input

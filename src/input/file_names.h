@@ -1,0 +1,40 @@
+// What the name of a file or directory says about it, and the patterns that select names.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::input {
+
+inline constexpr const char* kGlobCharacters = "*?[";
+
+// Returns whether `name` starts with '.' or '_', or is lost+found.
+bool is_hidden_name(std::string_view name);
+
+bool matches_pattern(const std::string& pattern, const std::string& name);
+
+// Returns whether `url`, or a directory that holds it, matches `glob`.
+bool is_matched_by_glob(const std::string& glob, const std::string& url);
+
+// Returns the canonical form of a value of --exclude, or kInvalidArgument.
+Result<std::string> normalize_exclude_pattern(std::string pattern);
+
+// Returns whether an exclude pattern matches the last components of `url`.
+bool is_excluded(const proto::InputOptions& options, const std::string& url);
+
+// Each returns the part of `name` that indicates a compressed file, an unfinished upload or a
+// backup copy.
+std::optional<std::string> find_compression_suffix(std::string_view name);
+std::optional<std::string> find_upload_suffix(std::string_view name);
+std::optional<std::string> find_backup_suffix(std::string_view name);
+
+// Returns OUTPUT if `name` is that of a POSIX staging directory, .OUTPUT.rangesort-JOB_ID.
+std::optional<std::string> parse_staging_name(std::string_view name);
+
+bool is_job_id(std::string_view name);
+
+}  // namespace rangesort::input

@@ -1,0 +1,203 @@
+#include "input/input_selection.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <map>
+#include <string_view>
+
+#include "base/parallel.h"
+#include "input/file_names.h"
+#include "input/sorted_exclusion.h"
+#include "storage/url.h"
+
+namespace rangesort::input {
+namespace {
+
+// On S3 a URL costs two requests in succession, one for the prefix and one for the object.
+constexpr size_t kExpansionConcurrency = 2 * kStorageConcurrency;
+
+// A later run of the same command would otherwise read the output as input.
+void check_output_outside(const std::string& output_url, const std::string& input_url,
+                          const UrlExpansion& expansion, RefusalList& refusals) {
+  if (output_url.empty()) return;
+  const std::string range_url = storage::join_url(output_url, output::format_range_name(0, 1));
+  const auto holds_output = [&](const std::string& directory_url) {
+    // A symbolic link in the input may lead to the output's parent.
+    return storage::is_below_url(range_url,
+                                 storage::normalize_url(directory_url).value_or(directory_url));
+  };
+  const bool is_glob = input_url.find_first_of(kGlobCharacters) != std::string::npos;
+  if ((is_glob && is_matched_by_glob(input_url, range_url)) ||
+      std::ranges::any_of(expansion.directory_urls, holds_output)) {
+    refusals.add_refusal(input_url, "output={} is inside the input; choose an output outside it",
+                         output_url);
+  }
+}
+
+void check_not_empty(const proto::JobRequest& request, const std::string& url,
+                     const UrlExpansion& expansion, RefusalList& refusals) {
+  const auto& skipped = expansion.skipped_files;
+  if (!expansion.files.empty() || !expansion.outputs.empty() ||
+      expansion.omissions.get_count() > 0 ||
+      std::ranges::count(skipped, proto::SkippedFile::EXCLUDED, &proto::SkippedFile::reason) > 0) {
+    for (const std::string& directory_url : expansion.empty_match_urls) {
+      refusals.add_refusal(directory_url,
+                           "this directory has no input file, as if a mount were missing; skip it "
+                           "with --exclude if it is meant to be empty");
+    }
+    return;
+  }
+  // Among several URLs, an empty directory is more likely a missing mount than an empty dataset.
+  if (request.allow_empty() && request.input_urls_size() == 1 &&
+      std::ranges::count(expansion.directory_urls, url) > 0) {
+    return;
+  }
+  if (skipped.empty()) return refusals.add_refusal(url, "matches no file");
+  refusals.add_refusal(url,
+                       "matches no file; names starting with '.' or '_' are skipped, such as {}",
+                       skipped.front().url());
+}
+
+// Expands a repeated URL only once.
+Result<std::vector<UrlExpansion>> expand_urls(const proto::JobRequest& request,
+                                              RefusalList& refusals) {
+  absl::flat_hash_set<std::string_view> urls;
+  std::vector<const std::string*> distinct_urls;
+  for (const std::string& url : request.input_urls()) {
+    if (urls.insert(url).second) {
+      distinct_urls.push_back(&url);
+    } else {
+      refusals.add_refusal(url, "is named twice");
+    }
+  }
+  ListingBudget budget;
+  std::vector<UrlExpansion> expansions(distinct_urls.size());
+  RS_RETURN_IF_ERROR(run_in_parallel(
+      expansions.size(), kExpansionConcurrency, [&](size_t index, size_t) -> Status {
+        RS_ASSIGN_OR_RETURN(expansions[index], expand_url(*distinct_urls[index], request, budget));
+        return absl::OkStatus();
+      }));
+  for (size_t index = 0; index < expansions.size(); ++index) {
+    check_output_outside(request.output_url(), *distinct_urls[index], expansions[index], refusals);
+    check_not_empty(request, *distinct_urls[index], expansions[index], refusals);
+  }
+  return expansions;
+}
+
+// Finds the output that `files`, which are named like its ranges, belong to.
+Status identify_range_files(const std::string& output_url, std::span<proto::InputFile* const> files,
+                            InputSelection& selection) {
+  Result<output::Manifest> manifest = output::read_manifest(output_url);
+  if (absl::IsUnavailable(manifest.status())) return manifest.status();
+  std::map<std::string, const output::ManifestRange*> unnamed_ranges;
+  if (manifest.ok()) {
+    for (const output::ManifestRange& range : manifest->ranges) {
+      unnamed_ranges[storage::join_url(output_url, range.path)] = &range;
+    }
+  }
+  std::vector<std::pair<proto::InputFile*, uint64_t>> range_checksums;
+  for (proto::InputFile* const file : files) {
+    const auto range = unnamed_ranges.find(file->url());
+    if (range != unnamed_ranges.end() && range->second->size_bytes == file->size_bytes()) {
+      range_checksums.emplace_back(file, range->second->checksum);
+      unnamed_ranges.erase(range);
+    } else if (storage::get_parent_url(file->url()) != output_url) {
+      selection.refusals.add_refusal(
+          file->url(),
+          "is a staged file that no manifest lists, and may repeat the records of another; name "
+          "the finished output={} instead",
+          output_url);
+    }
+  }
+  if (range_checksums.empty()) return absl::OkStatus();
+  const bool is_whole = unnamed_ranges.empty();
+  for (const auto& [file, checksum] : range_checksums) {
+    if (!is_whole) break;
+    file->set_sorted_output_url(output_url);
+    file->set_checksum(checksum);
+  }
+  selection.outputs.push_back({output_url, *std::move(manifest), is_whole});
+  return absl::OkStatus();
+}
+
+// A list or a glob such as `sorted/part-*` reaches the files of an output without its manifest.
+Status identify_outputs(const absl::flat_hash_set<std::string>& read_directory_urls,
+                        InputSelection& selection) {
+  std::map<std::string, std::vector<proto::InputFile*>> files_by_output;
+  for (ListedFile& listed : selection.files) {
+    if (!listed.file.sorted_output_url().empty()) continue;
+    const std::optional<std::string> url = output::get_range_output_url(listed.file.url());
+    if (url && !read_directory_urls.contains(*url)) files_by_output[*url].push_back(&listed.file);
+  }
+  for (const auto& [url, files] : files_by_output) {
+    RS_RETURN_IF_ERROR(identify_range_files(url, files, selection));
+  }
+  return absl::OkStatus();
+}
+
+template <typename Element>
+void append_elements(std::vector<Element> source, std::vector<Element>& target) {
+  if (target.empty()) return target.swap(source);
+  std::ranges::move(source, std::back_inserter(target));
+}
+
+Result<InputSelection> select_files(const proto::JobRequest& request) {
+  InputSelection selection;
+  RS_ASSIGN_OR_RETURN(std::vector<UrlExpansion> expansions,
+                      expand_urls(request, selection.refusals));
+  absl::flat_hash_set<std::string> read_directory_urls;
+  for (UrlExpansion& expansion : expansions) {
+    append_elements(std::move(expansion.files), selection.files);
+    append_elements(std::move(expansion.outputs), selection.outputs);
+    append_elements(std::move(expansion.skipped_files), selection.skipped_files);
+    selection.omissions.add_list(expansion.omissions);
+    read_directory_urls.insert(expansion.directory_urls.begin(), expansion.directory_urls.end());
+  }
+  RS_RETURN_IF_ERROR(identify_outputs(read_directory_urls, selection));
+  RS_RETURN_IF_ERROR(exclude_sorted_files(request, selection));
+  return selection;
+}
+
+}  // namespace
+
+Result<InputSelection> select_inputs(const proto::JobRequest& request) {
+  Result<InputSelection> selection = select_files(request);
+  if (!selection.ok()) return convert_to_refusal(selection.status());
+  return selection;
+}
+
+Result<std::vector<output::OutputSources>> read_all_sources(std::span<const ListedOutput> outputs,
+                                                            RefusalList& refusals) {
+  std::vector<output::OutputSources> all_sources;
+  ListingBudget budget;
+  for (const ListedOutput& output : outputs) {
+    Result<output::OutputSources> sources = output::read_sources(output.url, output.manifest);
+    if (absl::IsUnavailable(sources.status())) return sources.status();
+    if (!sources.ok()) {
+      refusals.add_refusal(output.url, "its source files cannot be read: {}",
+                           get_message(sources.status()));
+      sources = output::OutputSources{output.url};
+    }
+    for (const proto::SourceFile& file : sources->files) {
+      RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
+    }
+    all_sources.push_back(*std::move(sources));
+  }
+  return all_sources;
+}
+
+std::vector<const proto::InputFile*> find_source_files(const std::vector<ListedFile>& files) {
+  std::vector<const proto::InputFile*> source_files;
+  for (const ListedFile& listed : files) {
+    if (listed.file.sorted_output_url().empty()) source_files.push_back(&listed.file);
+  }
+  return source_files;
+}
+
+Status convert_to_refusal(const Status& status) {
+  if (status.ok() || absl::IsUnavailable(status)) return status;
+  return attach_path({StatusCode::kInvalidArgument, status.message()}, get_attached_path(status));
+}
+
+}  // namespace rangesort::input

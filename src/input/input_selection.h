@@ -1,0 +1,39 @@
+// Decides which files a job reads: those that its URLs name, without the excluded ones.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/refusal_list.h"
+#include "base/status.h"
+#include "input/url_expansion.h"
+#include "output/sources.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::input {
+
+struct InputSelection {
+  std::vector<ListedFile> files;      // In input order.
+  std::vector<ListedOutput> outputs;  // Those whose range files are in `files`.
+  std::vector<proto::SkippedFile> skipped_files;
+  uint64_t sorted_file_count = 0;  // Of the files that --exclude-sorted removed.
+  RefusalList omissions;           // See UrlExpansion.
+  RefusalList refusals;            // The other reasons why a job may not start.
+};
+
+// Errors are kUnavailable for an outage, and otherwise kInvalidArgument.
+Result<InputSelection> select_inputs(const proto::JobRequest& request);
+
+// Returns the sources of each of `outputs`. Adds a refusal for one whose list is unreadable.
+Result<std::vector<output::OutputSources>> read_all_sources(std::span<const ListedOutput> outputs,
+                                                            RefusalList& refusals);
+
+// Returns the files that are not known to be ranges of an output.
+std::vector<const proto::InputFile*> find_source_files(const std::vector<ListedFile>& files);
+
+// Makes any error but an outage kInvalidArgument.
+Status convert_to_refusal(const Status& status);
+
+}  // namespace rangesort::input

@@ -1,0 +1,48 @@
+// Checks that the bytes of an input file are records of the job's size. See "Framing" in
+// docs/formats.md.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/status.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::input {
+
+struct RecordFormat {
+  uint32_t record_size = 0;
+  proto::RecordTerminator terminator = proto::TERMINATOR_AUTO;
+};
+
+// Returns whether `status` says that a file's content is not records, which no retry can change.
+bool is_malformed_input(const Status& status);
+
+// Checks consecutive records of one file. Errors are kInvalidArgument with the path, the offset and
+// the likely cause, or those of the occasional read of the file's start or end.
+class FramingChecker {
+ public:
+  // The size of the `records` that check_records expects, unless the interval ends before.
+  static uint64_t get_block_bytes(uint32_t record_size);
+
+  // `file` must outlive the checker.
+  FramingChecker(const proto::InputFile& file, uint64_t offset_bytes, const RecordFormat& format);
+
+  // Checks the whole records that follow those of the previous call.
+  Status check_records(std::string_view records);
+
+ private:
+  // Checks the signature, and decides whether TERMINATOR_AUTO applies.
+  Status inspect_first_block(std::string_view records);
+  Status report_misframed_record(uint64_t offset_bytes, std::string_view following_bytes);
+
+  const proto::InputFile& file_;
+  const uint64_t begin_offset_bytes_;
+  uint64_t offset_bytes_;
+  RecordFormat format_;
+};
+
+// Reads the start of `file` and checks it as a map would. Its size may be any.
+Status check_file_head(const proto::InputFile& file, const RecordFormat& format);
+
+}  // namespace rangesort::input

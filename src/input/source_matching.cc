@@ -1,0 +1,150 @@
+#include "input/source_matching.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <string_view>
+
+#include "base/file_version.h"
+#include "base/parallel.h"
+#include "base/s3_url.h"
+#include "base/sizes.h"
+#include "input/content_digests.h"
+#include "storage/extents.h"
+
+namespace rangesort::input {
+namespace {
+
+using Relation = SourceMatch::Relation;
+
+// The coordinator reads this much in seconds. Further files are compared by their versions.
+constexpr uint64_t kMaxComparedBytes = 16 * kGiB;
+
+class SourceMatcher {
+ public:
+  SourceMatcher(std::span<const output::OutputSources> outputs, uint32_t record_size)
+      : record_size_(record_size) {
+    for (const output::OutputSources& output : outputs) {
+      for (const proto::SourceFile& file : output.files) {
+        const SourceMatch source{.source = &file, .output = &output};
+        by_url_[file.url()].push_back(source);
+        if (file.has_digest()) {
+          digest_sizes_.insert(file.size_bytes());
+          by_start_[{file.size_bytes(), file.digest().first_record_checksum()}].push_back(source);
+        } else {
+          by_version_[{file.size_bytes(), get_version_time_or_etag(file.version())}].push_back(
+              source);
+        }
+      }
+    }
+  }
+
+  Result<SourceMatch> match_file(const proto::InputFile& file) {
+    const Sources named = find_sources(by_url_, file.url());
+    for (const SourceMatch& match : named) {
+      if (match.source->size_bytes() == file.size_bytes() &&
+          is_same_version(match.source->version(), file.version())) {
+        return relate(match, Relation::kIdentical);
+      }
+    }
+    if (file.size_bytes() < record_size_) {
+      return named.empty() ? SourceMatch() : relate(named.front(), Relation::kReplaced);
+    }
+    if (named.empty() && !digest_sizes_.contains(file.size_bytes())) return match_version(file);
+    RS_ASSIGN_OR_RETURN(const proto::ContentDigest first,
+                        compute_prefix_digest(file, record_size_));
+    const uint64_t first_checksum = first.checksum();
+    RS_ASSIGN_OR_RETURN(SourceMatch match, match_content(file, first_checksum));
+    if (match.relation != Relation::kUnrelated) return match;
+    for (const SourceMatch& source : named) {
+      if (!source.source->has_digest() ||
+          source.source->digest().first_record_checksum() == first_checksum) {
+        return relate(source, Relation::kOverlapping);
+      }
+    }
+    return named.empty() ? match_version(file) : relate(named.front(), Relation::kReplaced);
+  }
+
+ private:
+  using Sources = std::span<const SourceMatch>;
+  template <typename Key>
+  using SourceMap = absl::flat_hash_map<Key, absl::InlinedVector<SourceMatch, 1>>;
+
+  template <typename Key>
+  static Sources find_sources(const SourceMap<Key>& map, const std::type_identity_t<Key>& key) {
+    const auto entry = map.find(key);
+    return entry == map.end() ? Sources() : Sources(entry->second.data(), entry->second.size());
+  }
+
+  static SourceMatch relate(SourceMatch match, Relation relation) {
+    match.relation = relation;
+    return match;
+  }
+
+  Result<SourceMatch> match_content(const proto::InputFile& file, uint64_t first_checksum) {
+    const Sources candidates = find_sources(by_start_, {file.size_bytes(), first_checksum});
+    if (candidates.empty()) return SourceMatch();
+    if ((compared_bytes_ += file.size_bytes()) > kMaxComparedBytes) {
+      // A rename or a chmod keeps the inode and the modification time, or the ETag.
+      for (const SourceMatch& match : candidates) {
+        if (is_same_version(remove_change_time(match.source->version()), file.version())) {
+          return relate(match, Relation::kIdentical);
+        }
+      }
+      return relate(candidates.front(), Relation::kOverlapping);
+    }
+    RS_ASSIGN_OR_RETURN(const proto::ContentDigest digest,
+                        compute_prefix_digest(file, file.size_bytes()));
+    for (const SourceMatch& match : candidates) {
+      if (match.source->digest().checksum() == digest.checksum())
+        return relate(match, Relation::kIdentical);
+    }
+    return SourceMatch();
+  }
+
+  // Finds a renamed source of release 1.0. Different files can have one modification time, so that
+  // suggests a rename only if the source has gone.
+  Result<SourceMatch> match_version(const proto::InputFile& file) const {
+    for (const SourceMatch& match :
+         find_sources(by_version_, {file.size_bytes(), get_version_time_or_etag(file.version())})) {
+      if (is_s3_url(file.url())) return relate(match, Relation::kIdentical);
+      const Status status = storage::pin_file(match.source->url()).status();
+      if (absl::IsUnavailable(status)) return status;
+      if (!status.ok()) return relate(match, Relation::kOverlapping);
+    }
+    return SourceMatch();
+  }
+
+  Result<proto::ContentDigest> compute_prefix_digest(const proto::InputFile& file,
+                                                     uint64_t size_bytes) const {
+    return compute_digest(storage::make_extent(file, 0, size_bytes - size_bytes % record_size_),
+                          record_size_);
+  }
+
+  const uint32_t record_size_;
+  SourceMap<std::string_view> by_url_;
+  SourceMap<std::pair<uint64_t, uint64_t>> by_start_;            // Size and first record.
+  SourceMap<std::pair<uint64_t, std::string_view>> by_version_;  // Only those without a digest.
+  absl::flat_hash_set<uint64_t> digest_sizes_;
+  std::atomic<uint64_t> compared_bytes_ = 0;
+};
+
+}  // namespace
+
+Result<std::vector<SourceMatch>> match_sources(std::span<const proto::InputFile* const> files,
+                                               std::span<const output::OutputSources> outputs,
+                                               uint32_t record_size) {
+  std::vector<SourceMatch> matches(files.size());
+  if (outputs.empty()) return matches;
+  SourceMatcher matcher(outputs, record_size);
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
+        RS_ASSIGN_OR_RETURN(matches[index], matcher.match_file(*files[index]));
+        return absl::OkStatus();
+      }));
+  return matches;
+}
+
+}  // namespace rangesort::input

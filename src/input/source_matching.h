@@ -1,0 +1,35 @@
+// Decides whether a file that is in storage now is a source of an earlier output.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/status.h"
+#include "output/sources.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::input {
+
+struct SourceMatch {
+  enum class Relation : uint8_t {
+    kUnrelated,
+    kIdentical,  // It has the source's records, under any name.
+    // It has or may have some of the source's records: it was appended to, cut or corrected, or
+    // cannot be compared.
+    kOverlapping,
+    kReplaced,  // It has the source's name and starts with another record.
+  };
+  Relation relation = Relation::kUnrelated;
+  const proto::SourceFile* source = nullptr;
+  const output::OutputSources* output = nullptr;
+};
+
+// Returns one match for each of `files`. Reads nothing of a file that still has a source's URL and
+// version, the first record of one that has a source's URL or size, and all of it if that record is
+// the source's too.
+Result<std::vector<SourceMatch>> match_sources(std::span<const proto::InputFile* const> files,
+                                               std::span<const output::OutputSources> outputs,
+                                               uint32_t record_size);
+
+}  // namespace rangesort::input
