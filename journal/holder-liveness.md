@@ -44,6 +44,21 @@ Only the last was built. The others were judged by the costs in `connections.md`
   copy that stalls, it retries the earlier ones after 1, 2, 4, ... s. Without that, one connection
   error would tie it to a dead disk; without the doubling, a slow copy would never finish.
 
+## Cost
+
+`bench/micro/fetch_benchmark`, pinned to 2 cores of an otherwise idle AMD EPYC VM, three alternating
+runs of 9f56bb4 and 72c66b5. CPU microseconds per request of 4 slices: median and range of six
+values, since the benchmark's 32 connections are persistent in both of its modes.
+
+| Slices | Without frames | With frames |
+|---|---|---|
+| 5 KB, Unix | 43 (38 to 46) | 44 (40 to 54) |
+| 5 KB, TLS | 97 (74 to 111) | 79 (77 to 98) |
+| 1 MB, Unix | 1,427 (1,295 to 1,498) | 1,472 (1,426 to 1,498) |
+| 1 MB, TLS | 7,293 (6,978 to 8,566) | 7,443 (7,272 to 7,644) |
+
+Every median lies within the range without frames.
+
 ## Limits
 
 A reducer reads its own worker's runs on its own thread. A stall of that disk blocks it, so that it

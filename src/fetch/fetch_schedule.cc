@@ -106,8 +106,9 @@ bool FetchSchedule::update_assignments() {
   }
   std::shuffle(queue_.begin(), queue_.end(), random_);
   // Holders that have not been tried go first, so that all of them are tried soon.
-  std::ranges::stable_partition(
-      queue_, [&](uint32_t index) { return holders_[index].retry_delay == Duration::zero(); });
+  std::stable_partition(queue_.begin(), queue_.end(), [&](uint32_t index) {
+    return holders_[index].retry_delay == Duration::zero();
+  });
   return true;
 }
 

@@ -79,6 +79,10 @@ Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffe
   const uint64_t read_size =
       storage::get_read_size(std::min(buffer.size(), kMaxReadBytes), record_size);
   uint64_t read_offset = 0;
+  const auto add_read_bytes = [&](uint64_t size_bytes) {
+    read_offset += size_bytes;
+    return on_progress ? on_progress(static_cast<double>(read_offset) / total_bytes) : Status();
+  };
   std::span<std::byte> unscanned;
   for (const proto::Extent& extent : task.extents()) {
     proto::ScanSummary& summary = *result.add_scans();
@@ -88,12 +92,9 @@ Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffe
     }
     for (uint64_t remaining_bytes = extent.size_bytes(); remaining_bytes > 0;) {
       if (unscanned.empty()) {
-        if (on_progress) {
-          RS_RETURN_IF_ERROR(on_progress(static_cast<double>(read_offset) / total_bytes));
-        }
         unscanned = buffer.first(std::min(read_size, total_bytes - read_offset));
-        RS_RETURN_IF_ERROR(storage::read_extents(task.extents(), read_offset, unscanned));
-        read_offset += unscanned.size();
+        RS_RETURN_IF_ERROR(
+            storage::read_extents(task.extents(), read_offset, unscanned, add_read_bytes));
       }
       const std::span<const std::byte> records = take_prefix(
           unscanned,

@@ -24,7 +24,7 @@ struct WorkerResources {
   ScratchSpace& scratch;
   RunStore& runs;
   TaskArena& arena;
-  TaskMemory default_memory;  // For a task that names no size.
+  TaskMemory default_memory;  // For each size that a task does not name.
   fetch::FetchClient& fetch_client;
 };
 

@@ -23,6 +23,12 @@ const storage::ExtentList& get_input_extents(const proto::Task& task) {
   return task.has_digest() ? task.digest().extents() : task.map().extents();
 }
 
+TaskMemory get_task_memory(const proto::Task& task, TaskMemory memory) {
+  if (task.memory_bytes() > 0) memory.memory_bytes = task.memory_bytes();
+  if (task.output_buffer_bytes() > 0) memory.output_buffer_bytes = task.output_buffer_bytes();
+  return memory;
+}
+
 }  // namespace
 
 TaskExecutor::TaskExecutor(const WorkerResources& resources,
@@ -37,10 +43,8 @@ TaskExecutor::~TaskExecutor() {
 
 void TaskExecutor::start_task(proto::Task task, std::shared_ptr<const ActiveJob> job) {
   const MutexLock lock(&mutex_);
-  const auto running = tasks_.emplace(
-      tasks_.end(), task.memory_bytes() == 0
-                        ? resources_.default_memory
-                        : TaskMemory{task.memory_bytes(), task.output_buffer_bytes()});
+  const auto running =
+      tasks_.emplace(tasks_.end(), get_task_memory(task, resources_.default_memory));
   if (needs_job(task)) running->job = std::move(job);
   running->task = std::move(task);
   running->thread = std::jthread([this, running] { run_task(running); });

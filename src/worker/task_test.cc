@@ -36,7 +36,7 @@ class TaskTest : public testing::Test {
                                          *net::ClusterSecret::create("0123456789abcdef"), *runs_);
     const WorkerResources resources{
         *scratch_, *runs_, *arena_, {kLayout.slot_bytes, kLayout.output_buffer_bytes}, *client_};
-    executor_ = std::make_unique<TaskExecutor>(resources, [this](proto::TaskResult result) {
+    executor_ = std::make_unique<TaskExecutor>(resources, [this](const proto::TaskResult& result) {
       promises_.at(result.attempt().attempt_id()).set_value(result);
     });
   }
@@ -114,6 +114,15 @@ TEST_F(TaskTest, ReducerThatFillsTheArenaReleasesItForTheMapOfItsRun) {
   const proto::RangeFile range = reduce_result.get().range_file();
   EXPECT_EQ(range.record_count(), kRecordCount);
   EXPECT_EQ(range.checksum(), map_result.run().checksum());
+}
+
+TEST_F(TaskTest, ReduceThatNamesNoOutputBufferGetsTheDefaultOne) {
+  start_worker();
+  ASSERT_FALSE(run_task(make_map(write_input(10, Content::kRandom))).has_failure());
+  announce_run();
+  proto::Task reduce = make_reduce(10, "range");
+  reduce.set_memory_bytes(kLayout.slot_bytes);
+  EXPECT_EQ(run_task(reduce).range_file().record_count(), 10U);
 }
 
 TEST_F(TaskTest, TaskLargerThanTheArenaFailsWithBothSizes) {

@@ -114,9 +114,9 @@ double CostModelWorker::reserve_step(const RunningTask& running) {
                      outbound_link_.reserve_time(now_ms, link_seconds / costs_.compression_ratio),
                      disk_.reserve_time(now_ms, disk_seconds)});
   }
-  const uint64_t slot_bytes = context_message_->job_context().slot_bytes();
+  const uint64_t memory_bytes = running.message->task().memory_bytes();
   const bool merges =
-      !is_map || running.record_count > get_chunk_capacity(slot_bytes, CostModel::kRecordSize);
+      !is_map || running.record_count > get_chunk_capacity(memory_bytes, CostModel::kRecordSize);
   const double cpu_seconds = gb * ((is_map ? costs_.map_cpu_seconds_per_gb : 0) +
                                    (merges ? costs_.reduce_cpu_seconds_per_gb : 0));
   return std::max({Resource().reserve_time(now_ms, cpu_seconds),  // A task has one thread.
