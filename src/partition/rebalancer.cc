@@ -96,12 +96,12 @@ void Rebalancer::choose_boundary_targets() {
   for (const uint64_t rank : ranks) boundary_targets_.push_back({rank, 0});
 
   const double mean = static_cast<double>(parameters_.record_count) / range_count;
-  const auto has_room = [&](size_t lower, size_t upper) {
+  const auto has_capacity = [&](size_t lower, size_t upper) {
     const double average = static_cast<double>(ranks[upper] - ranks[lower]) / (upper - lower);
     return upper - lower == range_count ||
            (average >= std::max(1.0, mean / 2) && average <= mean + 0.4 * (balance_limit_ - mean));
   };
-  std::vector<std::pair<size_t, size_t>> neighbourhoods;
+  std::vector<std::pair<size_t, size_t>> boundary_intervals;
   for (size_t index = 0; index < range_count;) {
     const uint64_t size = ranks[index + 1] - ranks[index];
     size_t lower = index;
@@ -110,15 +110,15 @@ void Rebalancer::choose_boundary_targets() {
     do {
       lower -= lower > 0 ? 1 : 0;
       upper += upper < range_count ? 1 : 0;
-      while (!neighbourhoods.empty() && neighbourhoods.back().second > lower) {
-        lower = std::min(lower, neighbourhoods.back().first);
-        neighbourhoods.pop_back();
+      while (!boundary_intervals.empty() && boundary_intervals.back().second > lower) {
+        lower = std::min(lower, boundary_intervals.back().first);
+        boundary_intervals.pop_back();
       }
-    } while (!has_room(lower, upper));
-    neighbourhoods.emplace_back(lower, upper);
+    } while (!has_capacity(lower, upper));
+    boundary_intervals.emplace_back(lower, upper);
     index = upper;
   }
-  for (const auto& [lower, upper] : neighbourhoods) {
+  for (const auto& [lower, upper] : boundary_intervals) {
     const uint64_t size = ranks[upper] - ranks[lower];
     const uint64_t count = upper - lower;
     const uint64_t tolerance = get_tolerance(size / count, divide_rounding_up(size, count));
@@ -338,7 +338,7 @@ void Rebalancer::start_count_round() {
 }
 
 void Rebalancer::move_boundaries_to_value_edges(std::vector<RankedCut>& boundaries) const {
-  // Moving one boundary can make room for a neighbour, so repeat until none moves.
+  // Moving one boundary can let an adjacent one move, so repeat until none moves.
   for (bool moved = true; moved;) {
     moved = false;
     for (size_t index = 1; index + 1 < boundaries.size(); ++index) {

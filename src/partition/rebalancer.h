@@ -23,10 +23,10 @@ uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count);
 //
 // It keeps the exact rank of every cut counted so far. A predicted boundary stays where it is
 // unless a range next to it is empty or too large; then the boundaries of the smallest
-// neighbourhood with enough room get evenly spaced target ranks. Each round samples the intervals
-// in which a target has no cut near enough, proposes cuts there, and counts them. A boundary
-// inside a value moves to that value's edge if the limit allows; if other boundaries must make room
-// for that, they get new targets. Measurements: journal/rebalancing.md.
+// interval of ranges with enough capacity get evenly spaced target ranks. Each round samples the
+// intervals in which a target has no cut near enough, proposes cuts there, and counts them. A
+// boundary inside a value moves to that value's edge if the limit allows; if other boundaries must
+// move for that, they get new targets. Measurements: journal/rebalancing.md.
 class Rebalancer {
  public:
   struct Parameters {

@@ -6,15 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "base/memory_layout.h"
 #include "scheduler/cluster/worker_table.h"
 
 namespace rangesort::scheduler {
-
-// What a task takes from a worker's arena; see proto::Task. Zero stands for an equal share.
-struct TaskMemory {
-  uint64_t memory_bytes = 0;
-  uint64_t output_buffer_bytes = 0;
-};
 
 // Identifies the attempts that one task set or query round waits for. 0: nothing waits.
 using GroupId = uint64_t;
@@ -28,7 +23,7 @@ struct Attempt {
   proto::Attempt identity;
   WorkerIndex worker_index = 0;
   GroupId group_id = 0;
-  TaskMemory memory;
+  TaskMemory memory;  // Zero stands for an equal share; see proto::Task.
   Instant start_time;
   ProgressSample progress;  // The last increase.
   // One to two progress windows old, and less than one.
