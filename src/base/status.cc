@@ -7,10 +7,13 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "base/error_number.h"
+
 namespace rangesort {
 namespace {
 
 constexpr char kPathPayload[] = "rangesort/path";
+constexpr char kErrorNumberPayload[] = "rangesort/errno";
 
 StatusCode get_status_code(int error_number) {
   switch (error_number) {
@@ -41,10 +44,16 @@ StatusCode get_status_code(int error_number) {
 
 Status make_errno_error(int error_number, std::string_view operation, std::string_view path) {
   const char* name = strerrorname_np(error_number);
-  return attach_path(
+  Status status =
       make_error(get_status_code(error_number), "{} failed: path={}: {} ({})", operation, path,
-                 std::strerror(error_number), name != nullptr ? name : "unknown errno"),
-      path);
+                 std::strerror(error_number), name != nullptr ? name : "unknown errno");
+  status.SetPayload(kErrorNumberPayload, absl::Cord(std::to_string(error_number)));
+  return attach_path(std::move(status), path);
+}
+
+bool has_error_number(const Status& status, int error_number) {
+  const auto payload = status.GetPayload(kErrorNumberPayload);
+  return payload && *payload == std::to_string(error_number);
 }
 
 Status attach_path(Status status, std::string_view path) {

@@ -1,9 +1,9 @@
 // Selects the back end of a URL. The simulator replaces this file at link time.
 
 #include <cstdlib>
-#include <mutex>
 
-#include "storage/posix_storage.h"
+#include "base/mutex.h"
+#include "storage/mounted_storage.h"
 #include "storage/s3_storage.h"
 #include "storage/storage.h"
 #include "storage/storage_errors.h"
@@ -14,9 +14,9 @@ namespace {
 
 // A failure is not cached: the credentials file may appear later.
 Result<Storage*> get_s3_storage() {
-  static std::mutex mutex;
+  static Mutex mutex;
   static S3Storage* storage = nullptr;
-  const std::lock_guard lock(mutex);
+  const MutexLock lock(&mutex);
   if (storage == nullptr) {
     RS_ASSIGN_OR_RETURN(const S3Settings settings, read_s3_settings(std::getenv));
     RS_ASSIGN_OR_RETURN(std::unique_ptr<S3Client> client, S3Client::create(settings));
@@ -37,7 +37,7 @@ Result<Storage*> get_storage(std::string_view url) {
     return make_storage_error(StatusCode::kInvalidArgument, url,
                               "expected an absolute path or s3://bucket/key");
   }
-  static auto* const posix_storage = new PosixStorage;
+  static auto* const posix_storage = create_mounted_storage().release();
   return posix_storage;
 }
 

@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/sysmacros.h>
 
 #include <cerrno>
 #include <filesystem>
@@ -9,8 +10,40 @@
 
 #include "base/file_io.h"
 #include "base/file_version.h"
+#include "storage/url.h"
 
 namespace rangesort::storage {
+namespace {
+
+// NFS would otherwise answer from attributes that are up to a minute old.
+int fetch_attributes(int descriptor, const char* path, int flags, struct stat& attributes) {
+  struct statx reply {};
+  if (::statx(descriptor, path, flags | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &reply) != 0) {
+    return -1;
+  }
+  attributes.st_dev = makedev(reply.stx_dev_major, reply.stx_dev_minor);
+  attributes.st_ino = reply.stx_ino;
+  attributes.st_mode = reply.stx_mode;
+  attributes.st_size = reply.stx_size;
+  attributes.st_mtim = {reply.stx_mtime.tv_sec, reply.stx_mtime.tv_nsec};
+  attributes.st_ctim = {reply.stx_ctime.tv_sec, reply.stx_ctime.tv_nsec};
+  return 0;
+}
+
+}  // namespace
+
+int stat_uncached(const std::string& path, struct stat& attributes, int flags) {
+  if (fetch_attributes(AT_FDCWD, path.c_str(), flags, attributes) == 0) return 0;
+  if (errno != ENOENT || !path.starts_with('/') || path == "/") return -1;
+  // NFS caches the absence of a name, and so of each ancestor, until it sees a change in the
+  // attributes of the directory that would hold it.
+  if (stat_uncached(get_parent_url(path), attributes) != 0) return -1;
+  return fetch_attributes(AT_FDCWD, path.c_str(), flags, attributes);
+}
+
+int stat_uncached(const FileDescriptor& file, struct stat& attributes) {
+  return fetch_attributes(file.get(), "", AT_EMPTY_PATH, attributes);
+}
 
 FileInfo make_file_info(std::string path, const struct stat& attributes) {
   return {std::move(path), static_cast<uint64_t>(attributes.st_size),
@@ -20,7 +53,7 @@ FileInfo make_file_info(std::string path, const struct stat& attributes) {
 
 Result<FileInfo> read_file_info(const std::string& path) {
   struct stat attributes {};
-  if (::stat(path.c_str(), &attributes) != 0) return make_errno_error(errno, "stat", path);
+  if (stat_uncached(path, attributes) != 0) return make_errno_error(errno, "stat", path);
   return make_file_info(path, attributes);
 }
 

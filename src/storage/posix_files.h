@@ -7,10 +7,16 @@
 #include <string_view>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/status.h"
 #include "storage/storage.h"
 
 namespace rangesort::storage {
+
+// As stat(2), or lstat(2) with AT_SYMLINK_NOFOLLOW in `flags`, but past the caches of a network
+// file system. Sets only the mode, size, times, device and inode.
+int stat_uncached(const std::string& path, struct stat& attributes, int flags = 0);
+int stat_uncached(const FileDescriptor& file, struct stat& attributes);
 
 FileInfo make_file_info(std::string path, const struct stat& attributes);
 

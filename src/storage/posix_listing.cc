@@ -1,6 +1,7 @@
 #include "storage/posix_listing.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fcntl.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -28,7 +29,7 @@ class DirectoryWalker {
  public:
   Result<std::vector<FileInfo>> list_files(const std::string& path) {
     struct stat attributes {};
-    if (::stat(path.c_str(), &attributes) == 0) {
+    if (stat_uncached(path, attributes) == 0) {
       RS_RETURN_IF_ERROR(visit_directory(path, {attributes.st_dev, attributes.st_ino}));
     } else if (errno != ENOENT && errno != ENOTDIR) {
       return make_errno_error(errno, "stat", path);
@@ -67,9 +68,9 @@ class DirectoryWalker {
 DirectoryEntry inspect_path(std::string path) {
   struct stat attributes {};
   Status error;
-  if (::lstat(path.c_str(), &attributes) != 0) {
+  if (stat_uncached(path, attributes, AT_SYMLINK_NOFOLLOW) != 0) {
     error = make_errno_error(errno == ENOTDIR ? ENOENT : errno, "stat", path);
-  } else if (S_ISLNK(attributes.st_mode) && ::stat(path.c_str(), &attributes) != 0) {
+  } else if (S_ISLNK(attributes.st_mode) && stat_uncached(path, attributes) != 0) {
     error = errno == ENOENT || errno == ELOOP || errno == ENOTDIR
                 ? make_storage_error(StatusCode::kInvalidArgument, path, "broken symbolic link")
                 : make_errno_error(errno, "stat", path);

@@ -41,7 +41,7 @@ Result<FileDescriptor> open_for_reading(const std::string& path) {
 
 Result<FileInfo> get_open_file_info(const FileDescriptor& file, const std::string& path) {
   struct stat attributes {};
-  if (::fstat(file.get(), &attributes) != 0) return make_errno_error(errno, "stat", path);
+  if (stat_uncached(file, attributes) != 0) return make_errno_error(errno, "stat", path);
   return make_file_info(path, attributes);
 }
 
@@ -95,13 +95,8 @@ class PosixPendingFile final : public BufferedPendingFile {
 
 Result<FileInfo> PosixStorage::get_file_info(const std::string& url) {
   struct stat attributes {};
-  if (::stat(url.c_str(), &attributes) != 0) {
-    if (errno != ENOENT && errno != ENOTDIR) return make_errno_error(errno, "stat", url);
-    // NFS caches absence. Opening the directory revalidates it, which drops that cache entry.
-    if (!open_file(get_parent_url(url), O_RDONLY | O_DIRECTORY).ok() ||
-        ::stat(url.c_str(), &attributes) != 0) {
-      return make_errno_error(ENOENT, "stat", url);
-    }
+  if (stat_uncached(url, attributes) != 0) {
+    return make_errno_error(errno == ENOTDIR ? ENOENT : errno, "stat", url);
   }
   if (S_ISDIR(attributes.st_mode)) {
     return make_storage_error(StatusCode::kNotFound, url, "is a directory, expected a file");

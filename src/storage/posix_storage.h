@@ -5,7 +5,7 @@
 namespace rangesort::storage {
 
 // Storage in a local or shared POSIX file system that supports hard links.
-class PosixStorage final : public Storage {
+class PosixStorage : public Storage {
  public:
   Result<std::vector<FileInfo>> list_files(const std::string& directory_url) override;
   Result<FileInfo> get_file_info(const std::string& url) override;

@@ -151,11 +151,11 @@ def test_file_that_grows_after_its_map_is_reported(cluster, storage):
 
 def test_dry_run_reads_every_input_file(cluster, storage):
     job = create_job(storage, make_records(3000), file_count=20)
-    cluster.start_coordinator(faults="input.read=eio@20")
+    cluster.start_coordinator(faults="input.read=enospc@20")
     cluster.start(1)
     error = cluster.run_client("submit", "--dry-run", *job.get_options(),
                                expected_status=2)["error"]
-    assert "input/scans-" in error["message"] and "Input/output error" in error["message"]
+    assert "input/scans-" in error["message"] and "ENOSPC" in error["message"]
 
 
 def test_generate_and_verify_on_workers_show_progress(cluster, storage, job):

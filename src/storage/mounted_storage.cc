@@ -1,0 +1,92 @@
+#include "storage/mounted_storage.h"
+
+#include <cerrno>
+
+#include "base/error_number.h"
+#include "storage/posix_storage.h"
+
+namespace rangesort::storage {
+namespace {
+
+// As long as an S3 request is retried. A damaged file fails its job this much later.
+constexpr std::chrono::seconds kMaxOutageDuration{30};
+
+class MountedStorage final : public PosixStorage {
+ public:
+  Result<std::vector<FileInfo>> list_files(const std::string& directory_url) override {
+    return classify_result(PosixStorage::list_files(directory_url));
+  }
+  Result<FileInfo> get_file_info(const std::string& url) override {
+    return classify_result(PosixStorage::get_file_info(url));
+  }
+  Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) override {
+    return classify_result(PosixStorage::read_range(file, offset, buffer));
+  }
+  Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override {
+    return classify_result(PosixStorage::read_file(url, max_size_bytes));
+  }
+  Result<std::unique_ptr<PendingFile>> create_pending_file(const std::string& url,
+                                                           uint64_t size_bytes,
+                                                           std::span<std::byte> buffer) override {
+    RS_ASSIGN_OR_RETURN(
+        std::unique_ptr<PendingFile> file,
+        classify_result(PosixStorage::create_pending_file(url, size_bytes, buffer)));
+    return std::make_unique<MountedFile>(*this, std::move(file));
+  }
+  Status create_if_absent(const std::string& url, std::string_view content) override {
+    return classify_result(PosixStorage::create_if_absent(url, content));
+  }
+  Status prepare_directory(const std::string& directory_url) override {
+    return classify_result(PosixStorage::prepare_directory(directory_url));
+  }
+  Status check_output_unused(const std::string& output_url) override {
+    return classify_result(PosixStorage::check_output_unused(output_url));
+  }
+  Status publish(const PublishRequest& request) override {
+    return classify_result(PosixStorage::publish(request));
+  }
+
+ private:
+  class MountedFile final : public PendingFile {
+   public:
+    MountedFile(MountedStorage& storage, std::unique_ptr<PendingFile> file)
+        : storage_(storage), file_(std::move(file)) {}
+
+    Status append_segment(const FileSegment& segment) override {
+      return storage_.classify_result(file_->append_segment(segment));
+    }
+    Status finish() override { return storage_.classify_result(file_->finish()); }
+    std::string get_version() const override { return file_->get_version(); }
+
+   private:
+    MountedStorage& storage_;
+    std::unique_ptr<PendingFile> file_;
+  };
+
+  Status classify_result(Status status) {
+    return classifier_.classify_error(std::move(status), IoErrorClassifier::Clock::now());
+  }
+
+  template <typename T>
+  Result<T> classify_result(Result<T> result) {
+    if (result.ok()) return result;
+    return classify_result(result.status());
+  }
+
+  IoErrorClassifier classifier_;
+};
+
+}  // namespace
+
+Status IoErrorClassifier::classify_error(Status status, Clock::time_point now) {
+  if (!has_error_number(status, EIO)) return status;
+  const MutexLock lock(&mutex_);
+  if (now > last_error_time_ + kMaxOutageDuration) first_error_time_ = now;
+  last_error_time_ = now;
+  if (now > first_error_time_ + kMaxOutageDuration) return status;
+  return attach_path({StatusCode::kUnavailable, status.message()}, get_attached_path(status));
+}
+
+std::unique_ptr<Storage> create_mounted_storage() { return std::make_unique<MountedStorage>(); }
+
+}  // namespace rangesort::storage
