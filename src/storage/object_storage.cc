@@ -40,7 +40,8 @@ Result<std::vector<FileInfo>> ObjectStorage::list_staged_files(const std::string
     return make_storage_error(StatusCode::kInvalidArgument, output_url,
                               "the output exists and is not a directory");
   }
-  if (!absl::IsNotFound(status)) return status;
+  // A policy for OUTPUT/* does not cover the key OUTPUT, and nothing is written to that key.
+  if (!absl::IsNotFound(status) && !absl::IsPermissionDenied(status)) return status;
   RS_ASSIGN_OR_RETURN(std::vector<FileInfo> files, list_files(output_url));
   const std::string data_url = join_url(output_url, kDataDirectoryName);
   for (const FileInfo& file : files) {

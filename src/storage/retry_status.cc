@@ -1,14 +1,15 @@
 #include "storage/retry_status.h"
 
 #include <map>
-#include <mutex>
+
+#include "base/mutex.h"
 
 namespace rangesort::storage {
 namespace {
 
 struct Registry {
-  std::mutex mutex;
-  std::map<const RetryReporter*, std::string> errors;
+  Mutex mutex;
+  std::map<const RetryReporter*, std::string> errors ABSL_GUARDED_BY(mutex);
 };
 
 Registry& get_registry() {
@@ -20,20 +21,22 @@ Registry& get_registry() {
 
 std::string get_storage_retry_error() {
   Registry& registry = get_registry();
-  const std::lock_guard lock(registry.mutex);
+  const MutexLock lock(&registry.mutex);
   return registry.errors.empty() ? "" : registry.errors.begin()->second;
 }
 
 RetryReporter::~RetryReporter() {
   if (!has_reported_) return;
-  const std::lock_guard lock(get_registry().mutex);
-  get_registry().errors.erase(this);
+  Registry& registry = get_registry();
+  const MutexLock lock(&registry.mutex);
+  registry.errors.erase(this);
 }
 
 void RetryReporter::report_error(const Status& error) {
   has_reported_ = true;
-  const std::lock_guard lock(get_registry().mutex);
-  get_registry().errors[this] = get_message(error);
+  Registry& registry = get_registry();
+  const MutexLock lock(&registry.mutex);
+  registry.errors[this] = get_message(error);
 }
 
 }  // namespace rangesort::storage

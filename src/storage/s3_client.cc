@@ -1,13 +1,15 @@
 #include "storage/s3_client.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
-#include <condition_variable>
-#include <random>
 
+#include "base/backoff.h"
 #include "base/logging.h"
+#include "base/sleep.h"
 #include "base/units.h"
+#include "storage/credential_sources.h"
 #include "storage/retry_status.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
@@ -27,13 +29,27 @@ constexpr milliseconds kBestEffortTimeout = 3s;
 // The coordinator retries for longer. An endpoint that has never replied is probably mistyped.
 constexpr milliseconds kRetryPeriod = 30s;
 constexpr milliseconds kInitialRetryPeriod = 3s;
-constexpr milliseconds kMinBackoff = 20ms;
-constexpr milliseconds kMaxBackoff = 2s;
+constexpr Backoff kRetryBackoff(20ms, 2s, Backoff::Jitter::kFull);
 // Less than a standby waits for a silent leader, so no successor has written within this time.
 constexpr milliseconds kMaxAbsenceAge = 2s;
 constexpr size_t kMaxServerMessageBytes = 400;
 
-StatusCode classify_reply(unsigned http_status, std::string_view error_code) {
+// MinIO's SlowDownRead and SlowDownWrite report a lost quorum, which fewer requests do not restore.
+bool is_throttling(unsigned http_status, std::string_view error_code) {
+  return http_status == 429 || error_code == "SlowDown" ||
+         error_code.ends_with("ThrottlingException");
+}
+
+StatusCode classify_reply(const S3Response& response) {
+  const unsigned http_status = response.http.status_code;
+  const std::string error_code = response.get_field("Code");
+  if (is_throttling(http_status, error_code)) return StatusCode::kUnavailable;
+  // MinIO reports a volume that fills during a write as an internal error.
+  const std::string message = absl::AsciiStrToLower(response.get_field("Message"));
+  if (error_code == "InternalError" && (absl::StrContains(message, "no space left on device") ||
+                                        absl::StrContains(message, "disk quota exceeded"))) {
+    return StatusCode::kResourceExhausted;
+  }
   static constexpr std::pair<std::string_view, StatusCode> kCodes[] = {
       {"BadDigest", StatusCode::kUnavailable},
       {"XAmzContentChecksumMismatch", StatusCode::kUnavailable},
@@ -42,8 +58,6 @@ StatusCode classify_reply(unsigned http_status, std::string_view error_code) {
       {"ConditionalRequestConflict", StatusCode::kUnavailable},
       {"OperationAborted", StatusCode::kUnavailable},
       {"TemporaryRedirect", StatusCode::kUnavailable},
-      {"ThrottlingException", StatusCode::kUnavailable},
-      {"KMS.ThrottlingException", StatusCode::kUnavailable},
       {"NoSuchBucket", StatusCode::kInvalidArgument},
       {"NoSuchUpload", StatusCode::kNotFound},
       {"InvalidPart", StatusCode::kDataLoss},
@@ -59,7 +73,6 @@ StatusCode classify_reply(unsigned http_status, std::string_view error_code) {
   switch (http_status) {
     case 200:  // An error that occurred after the status line was sent.
     case 408:
-    case 429:
       return StatusCode::kUnavailable;
     case 401:
     case 403:
@@ -96,13 +109,6 @@ std::string describe_reply(const S3Response& response, const std::string& config
   return text.substr(0, kMaxServerMessageBytes);
 }
 
-void sleep_with_jitter(milliseconds max_duration, const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  const milliseconds duration(std::random_device{}() % max_duration.count());
-  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
-}
-
 }  // namespace
 
 std::string get_s3_bucket(const std::string& url) {
@@ -115,27 +121,28 @@ std::string get_s3_key(const std::string& url) {
 }
 
 Result<std::unique_ptr<S3Client>> S3Client::create(const S3Settings& settings) {
-  RS_ASSIGN_OR_RETURN(const S3Credentials credentials, settings.load_credentials());
+  RS_ASSIGN_OR_RETURN(std::unique_ptr<CredentialCache> credentials, load_credentials(settings));
   net::CertificateStore certificates;
-  if (settings.uses_tls) {
-    RS_ASSIGN_OR_RETURN(certificates, load_ca_bundle(settings.ca_bundle_path));
+  if (settings.uses_tls()) {
+    RS_ASSIGN_OR_RETURN(certificates,
+                        load_ca_bundle(settings.environment.get_value({"AWS_CA_BUNDLE"})));
   }
-  return std::make_unique<S3Client>(settings, credentials, certificates);
+  return std::make_unique<S3Client>(settings, std::move(credentials), certificates);
 }
 
-S3Client::S3Client(S3Settings settings, S3Credentials credentials,
+S3Client::S3Client(S3Settings settings, std::unique_ptr<CredentialCache> credentials,
                    net::CertificateStore certificates)
     : settings_(std::move(settings)),
-      http_client_(std::move(certificates)),
-      credentials_(std::move(credentials)) {}
+      credentials_(std::move(credentials)),
+      http_client_(std::move(certificates)) {}
 
-Result<S3Response> S3Client::send_request(const S3Request& request) {
+Result<S3Response> S3Client::send_request(S3Request request) {
   std::chrono::steady_clock::time_point first_failure_time;
   RetryReporter retry_reporter;
   milliseconds timeout = request.is_best_effort ? kBestEffortTimeout : kFirstAttemptTimeout;
   // Repeating a large upload would add to the overload that delayed it.
   if (request.http.stream_body) timeout = kRetryTimeout;
-  milliseconds backoff = kMinBackoff;
+  Backoff backoff = kRetryBackoff;
   for (int attempt_count = 1; !request.http.stop_token.stop_requested(); ++attempt_count) {
     Result<S3Response> response = send_attempt(request, timeout);
     if (response.ok()) response->was_retried = attempt_count > 1;
@@ -154,8 +161,8 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
       return response;
     }
     retry_reporter.report_error(response.status());
-    sleep_with_jitter(backoff, request.http.stop_token);
-    backoff = std::min(2 * backoff, kMaxBackoff);
+    sleep_unless_stopped(backoff.take_delay(), request.http.stop_token);
+    request.http.needs_new_connection = true;
     timeout = kRetryTimeout;
   }
   return make_storage_error(StatusCode::kCancelled, request.url, "the request was cancelled");
@@ -171,7 +178,9 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   const std::string target = format_request_target(
       endpoint.bucket_path + "/" + (request.addresses_bucket ? "" : get_s3_key(request.url)),
       request.query);
-  const S3Credentials credentials = get_credentials();
+  if (request.is_paced && !request.is_best_effort) wait_for_pacer(request.http.stop_token);
+  const auto start_time = std::chrono::steady_clock::now();
+  const S3Credentials credentials = credentials_->get_credentials();
   HttpClientRequest signed_request = request.http;
   signed_request.headers["host"] = endpoint.host_header;
   const int64_t signing_unix_ms = get_unix_ms();
@@ -182,6 +191,7 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   has_received_reply_ = true;
 
   S3Response response{.http = *std::move(reply)};
+  if (response.http.is_success()) pacer_.record_success();
   if (response.http.is_success() && request.result_element == nullptr) return response;
   const bool is_well_formed =
       response.xml.load_buffer(response.http.body.data(), response.http.body.size());
@@ -189,10 +199,12 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
     return response;
   }
   const std::string error_code = response.get_field("Code");
-  StatusCode code = classify_reply(response.http.status_code, error_code);
-  // The program that maintains the credentials file may not have renewed an expired token yet.
-  if (code == StatusCode::kPermissionDenied && !settings_.credentials_path.empty() &&
-      (refresh_credentials(credentials) || error_code == "ExpiredToken")) {
+  if (is_throttling(response.http.status_code, error_code)) {
+    pacer_.record_throttling(start_time, std::chrono::steady_clock::now());
+  }
+  StatusCode code = classify_reply(response);
+  if (code == StatusCode::kPermissionDenied &&
+      credentials_->handle_refusal(credentials, error_code)) {
     code = StatusCode::kUnavailable;
   }
   // MinIO's reply to chunk framing that was corrupted in transit.
@@ -208,8 +220,10 @@ Status S3Client::check_absence(const S3Request& request, milliseconds timeout) {
   // Unlike that of a HEAD, the reply to a GET names the cause of an error.
   const S3Request check{.http = {.method = "GET",
                                  .headers = {{"range", "bytes=0-0"}},
-                                 .stop_token = request.http.stop_token},
-                        .url = request.url};
+                                 .stop_token = request.http.stop_token,
+                                 .needs_new_connection = request.http.needs_new_connection},
+                        .url = request.url,
+                        .is_paced = request.is_paced};
   const auto start_time = std::chrono::steady_clock::now();
   Status status = send_attempt(check, timeout).status();
   // This process may have been paused while the reply waited. A store that is just slow must still
@@ -221,16 +235,10 @@ Status S3Client::check_absence(const S3Request& request, milliseconds timeout) {
   return absl::IsNotFound(status) ? Status() : status;
 }
 
-S3Credentials S3Client::get_credentials() {
-  const std::lock_guard lock(credentials_mutex_);
-  return credentials_;
-}
-
-bool S3Client::refresh_credentials(const S3Credentials& used_credentials) {
-  const std::lock_guard lock(credentials_mutex_);
-  // A file that is being rewritten may be incomplete.
-  credentials_ = settings_.load_credentials().value_or(credentials_);
-  return credentials_ != used_credentials;
+void S3Client::wait_for_pacer(const std::stop_token& stop_token) {
+  while (const std::optional wait = pacer_.try_start_request(std::chrono::steady_clock::now())) {
+    if (!sleep_unless_stopped(*wait, stop_token)) return;
+  }
 }
 
 }  // namespace rangesort::storage

@@ -3,11 +3,12 @@
 #include <atomic>
 #include <chrono>
 #include <memory>
-#include <mutex>
 #include <pugixml.hpp>
 #include <string>
 
 #include "storage/http_client.h"
+#include "storage/request_pacer.h"
+#include "storage/s3_credentials.h"
 #include "storage/s3_settings.h"
 #include "storage/s3_signature.h"
 
@@ -24,6 +25,8 @@ struct S3Request {
   // If-None-Match for an object that it cannot read, and accepts writes with fewer drives than it
   // needs for reads.
   bool requires_absence = false;
+  // False for the few requests that must not queue behind others while the store throttles.
+  bool is_paced = true;
   bool is_best_effort = false;  // One attempt, with a short timeout.
 };
 
@@ -44,25 +47,24 @@ std::string get_s3_key(const std::string& url);
 class S3Client {
  public:
   static Result<std::unique_ptr<S3Client>> create(const S3Settings& settings);
-  S3Client(S3Settings settings, S3Credentials credentials, net::CertificateStore certificates);
+  S3Client(S3Settings settings, std::unique_ptr<CredentialCache> credentials,
+           net::CertificateStore certificates);
 
   // Returns a successful reply. Among the errors are kFailedPrecondition (412, 416), kNotFound
   // (key or upload), and kUnavailable once transient errors outlast the retry period.
-  Result<S3Response> send_request(const S3Request& request);
+  Result<S3Response> send_request(S3Request request);
 
  private:
   Result<S3Response> send_attempt(const S3Request& request, std::chrono::milliseconds timeout);
   // Returns kFailedPrecondition if request.url exists.
   Status check_absence(const S3Request& request, std::chrono::milliseconds timeout);
-  S3Credentials get_credentials();
-  // Reads the credentials file again, and returns whether `used_credentials` are outdated.
-  bool refresh_credentials(const S3Credentials& used_credentials);
+  void wait_for_pacer(const std::stop_token& stop_token);
 
-  S3Settings settings_;
+  const S3Settings settings_;
+  const std::unique_ptr<CredentialCache> credentials_;
   HttpClient http_client_;
+  RequestPacer pacer_;
   std::atomic<bool> has_received_reply_ = false;
-  std::mutex credentials_mutex_;
-  S3Credentials credentials_;
 };
 
 }  // namespace rangesort::storage

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/random_id.h"
+#include "storage/credential_sources.h"
 
 namespace rangesort::storage {
 namespace {
@@ -14,7 +15,7 @@ namespace {
 using Environment = std::map<std::string, std::string>;
 
 Result<S3Settings> read_settings(const Environment& environment) {
-  return read_s3_settings([&](const char* name) {
+  return read_s3_settings([environment](const char* name) {
     return environment.contains(name) ? environment.at(name).c_str() : nullptr;
   });
 }
@@ -36,7 +37,7 @@ TEST(S3SettingsTest, ChoosesEndpoint) {
             .value();
     const S3Endpoint endpoint = settings.get_endpoint(bucket);
     EXPECT_EQ(fmt::format("{} {}{} tls={}", net::format_address(endpoint.address),
-                          endpoint.host_header, endpoint.bucket_path, settings.uses_tls),
+                          endpoint.host_header, endpoint.bucket_path, settings.uses_tls()),
               expected);
   }
 }
@@ -69,16 +70,28 @@ TEST(S3SettingsTest, NamesInvalidVariableWithoutCredentials) {
   }
 }
 
+TEST(S3SettingsTest, UsesInstanceRoleOnlyForAmazonUnlessDisabled) {
+  const auto may_use_role = [](const Environment& environment) {
+    return may_use_instance_role(read_settings(environment).value());
+  };
+  EXPECT_TRUE(may_use_role({}));
+  EXPECT_TRUE(may_use_role({{"AWS_ENDPOINT_URL", "https://s3.eu-west-1.amazonaws.com"}}));
+  EXPECT_FALSE(may_use_role({{"AWS_ENDPOINT_URL", "https://amazonaws.com.store.invalid"}}));
+  EXPECT_FALSE(may_use_role({{"AWS_ENDPOINT_URL", "http://127.0.0.1:9000"}}));
+  EXPECT_FALSE(may_use_role({{"AWS_EC2_METADATA_DISABLED", "True"}}));
+}
+
 TEST(S3SettingsTest, ReadsProfileOfCredentialsFile) {
   const std::string path = testing::TempDir() + generate_random_id();
   std::ofstream(path) << "\xEF\xBB\xBF[ batch ]\r\nAWS_ACCESS_KEY_ID = id # comment\r\n"
                          "#aws_access_key_id=old\r\naws_secret_access_key=a/b+c\r\n"
                          "aws_session_token: token==\r\n[default]\r\naws_access_key_id=other";
-  Environment environment = {{"AWS_SHARED_CREDENTIALS_FILE", path}};
-  EXPECT_EQ(read_settings(environment)->load_credentials().status().code(),
+  Environment environment = {{"AWS_SHARED_CREDENTIALS_FILE", path},
+                             {"AWS_EC2_METADATA_DISABLED", "true"}};
+  EXPECT_EQ(load_credentials(*read_settings(environment)).status().code(),
             StatusCode::kInvalidArgument);
   environment["AWS_PROFILE"] = "batch";
-  EXPECT_EQ(read_settings(environment)->load_credentials().value(),
+  EXPECT_EQ(load_credentials(*read_settings(environment)).value()->get_credentials(),
             (S3Credentials{"id", "a/b+c", "token=="}));
   std::filesystem::remove(path);
 }

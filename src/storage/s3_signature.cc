@@ -43,14 +43,17 @@ std::string compute_hmac(std::string_view key, std::string_view data) {
 
 }  // namespace
 
-std::string format_request_target(std::string_view path, const QueryParameters& query) {
-  std::string target = encode_uri(path, /*keeps_slash=*/true);
-  char separator = '?';
+std::string format_query(const QueryParameters& query) {
+  std::string text;
   for (const auto& [name, value] : query) {
-    target += fmt::format("{}{}={}", std::exchange(separator, '&'), name,
-                          encode_uri(value, /*keeps_slash=*/false));
+    text += fmt::format("{}{}={}", text.empty() ? "" : "&", name,
+                        encode_uri(value, /*keeps_slash=*/false));
   }
-  return target;
+  return text;
+}
+
+std::string format_request_target(std::string_view path, const QueryParameters& query) {
+  return encode_uri(path, /*keeps_slash=*/true) + (query.empty() ? "" : "?") + format_query(query);
 }
 
 void sign_request(HttpClientRequest& request, std::string_view target,

@@ -7,11 +7,14 @@
 #include <string_view>
 
 #include "storage/http_client.h"
-#include "storage/s3_settings.h"
+#include "storage/s3_credentials.h"
 
 namespace rangesort::storage {
 
 using QueryParameters = std::map<std::string, std::string>;
+
+// Returns NAME=VALUE&..., with percent-encoded values.
+std::string format_query(const QueryParameters& query);
 
 // Returns PATH[?QUERY] in the canonical encoding that a signature covers.
 std::string format_request_target(std::string_view path, const QueryParameters& query);

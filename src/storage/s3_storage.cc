@@ -7,8 +7,8 @@
 
 #include "base/fault_injection.h"
 #include "base/parallel.h"
+#include "storage/s3_hedging.h"
 #include "storage/s3_probe.h"
-#include "storage/s3_put.h"
 #include "storage/s3_upload.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
@@ -110,7 +110,7 @@ Result<FileInfo> S3Storage::get_file_info(const std::string& url) {
     return make_storage_error(StatusCode::kNotFound, url, "is a bucket, expected a file");
   }
   const S3Request request{.http = {.method = "HEAD"}, .url = url};
-  Result<S3Response> response = client_->send_request(request);
+  Result<S3Response> response = send_hedged_read(*client_, request);
   if (absl::IsPermissionDenied(response.status()) || absl::IsInvalidArgument(response.status())) {
     // Only a reply with a body tells the cause, such as an expired token.
     Status cause =
@@ -195,22 +195,15 @@ Result<std::unique_ptr<PendingFile>> S3Storage::create_pending_file(const std::s
 
 Status S3Storage::create_if_absent(const std::string& url, std::string_view content) {
   RS_RETURN_IF_ERROR(inject_fault("create.write", url));
-  S3Request request = make_put_request(url, content);
-  request.http.headers.emplace("if-none-match", "*");
-  request.requires_absence = true;
-  Status status = client_->send_request(request).status();
-  if (absl::IsFailedPrecondition(status)) {
-    return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
-  }
-  RS_RETURN_IF_ERROR(status);
+  RS_RETURN_IF_ERROR(create_object(*client_, url, content));
   return inject_fault("create.done", url);
 }
 
 Status S3Storage::prepare_directory(const std::string& directory_url) {
   const std::string bucket = get_s3_bucket(directory_url);
-  if (const std::lock_guard lock(mutex_); probed_buckets_.contains(bucket)) return {};
+  if (const MutexLock lock(&mutex_); probed_buckets_.contains(bucket)) return {};
   RS_RETURN_IF_ERROR(probe_store(*client_, directory_url));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   probed_buckets_.insert(bucket);
   return {};
 }

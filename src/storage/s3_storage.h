@@ -1,8 +1,8 @@
 #pragma once
 
-#include <mutex>
 #include <set>
 
+#include "base/mutex.h"
 #include "storage/object_storage.h"
 #include "storage/s3_client.h"
 
@@ -33,8 +33,8 @@ class S3Storage final : public ObjectStorage {
   Status get_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer);
 
   std::unique_ptr<S3Client> client_;
-  std::mutex mutex_;
-  std::set<std::string> probed_buckets_;
+  Mutex mutex_;
+  std::set<std::string> probed_buckets_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::storage

@@ -1,0 +1,52 @@
+// The variables and profile files through which programs for AWS are configured.
+#pragma once
+
+#include <functional>
+#include <initializer_list>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "storage/http_url.h"
+
+namespace rangesort::storage {
+
+class AwsEnvironment {
+ public:
+  using Profile = std::map<std::string, std::string>;  // Names are in lower case.
+
+  // `get_variable` behaves like getenv.
+  explicit AwsEnvironment(std::function<const char*(const char*)> get_variable)
+      : get_variable_(std::move(get_variable)) {}
+
+  // Returns the first value that is not empty, without surrounding white space.
+  std::string get_value(std::initializer_list<const char*> names,
+                        const std::string& default_value = "") const;
+  bool is_true(const char* name) const;
+
+  // Returns the endpoint in `name` or else in AWS_ENDPOINT_URL, if any. Refuses plain HTTP to
+  // another host unless AWS_ALLOW_HTTP is true.
+  Result<std::optional<HttpUrl>> get_endpoint(const char* name) const;
+
+  std::string get_profile_name() const { return get_value({"AWS_PROFILE"}, "default"); }
+  std::string get_credentials_path() const;
+  std::string get_config_path() const;
+
+  // Returns the profile's entries in the credentials file, and its other entries in the
+  // configuration file. An absent file has none.
+  Result<Profile> read_profile() const;
+
+ private:
+  std::string get_path(const char* name, const std::string& default_path) const;
+
+  std::function<const char*(const char*)> get_variable_;
+};
+
+// Returns SERVICE.REGION.amazonaws.com, or its equivalent in China.
+std::string get_amazon_host(const std::string& service, const std::string& region);
+
+// Returns the content of a small file, such as a token, without surrounding white space.
+Result<std::string> read_settings_file(const std::string& path);
+
+}  // namespace rangesort::storage

@@ -1,0 +1,245 @@
+#include "storage/role_credentials.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <pugixml.hpp>
+#include <thread>
+
+#include "base/backoff.h"
+#include "base/random_id.h"
+#include "storage/command_output.h"
+#include "storage/http_client.h"
+#include "storage/s3_signature.h"
+
+namespace rangesort::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A session token has a few KiB.
+constexpr size_t kMaxReplyBytes = 64 * kKiB;
+// A process may call several services in turn.
+constexpr auto kProcessTimeout = 60s;
+constexpr auto kServiceTimeout = 10s;
+// The service is on this host, and outside a cloud its address may drop packets.
+constexpr auto kMetadataTimeout = 1s;
+// All workers of a host ask at once when they start, and may be throttled.
+constexpr int kMaxAttemptCount = 3;
+constexpr Backoff kAttemptBackoff(250ms, 1s, Backoff::Jitter::kFull);
+
+constexpr const char* kMetadataUrl = "http://169.254.169.254";
+constexpr const char* kRolesPath = "/latest/meta-data/iam/security-credentials/";
+// The link-local addresses of the agents of Amazon ECS and EKS.
+constexpr std::string_view kContainerAgentHosts[] = {"169.254.170.2", "169.254.170.23",
+                                                     "fd00:ec2::23"};
+
+using FieldGetter = std::function<std::string(const char* name)>;
+
+Result<S3Credentials> make_credentials(std::string_view source, const FieldGetter& get_field) {
+  S3Credentials credentials{get_field("AccessKeyId"), get_field("SecretAccessKey"),
+                            get_field("SessionToken")};
+  if (credentials.session_token.empty()) credentials.session_token = get_field("Token");
+  if (credentials.access_key_id.empty() || credentials.secret_access_key.empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the reply of {} is malformed or lacks AccessKeyId or SecretAccessKey",
+                      source);
+  }
+  if (const std::string expiration = get_field("Expiration"); !expiration.empty()) {
+    absl::Time time;
+    if (!absl::ParseTime(absl::RFC3339_full, expiration, &time, nullptr)) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "the reply of {} has an Expiration that is not an RFC 3339 time", source);
+    }
+    credentials.expiry_time = absl::ToChronoTime(time);
+  }
+  return credentials;
+}
+
+Result<S3Credentials> parse_json_credentials(std::string_view source, const std::string& text) {
+  const nlohmann::json reply = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  return make_credentials(source, [&](const char* name) {
+    const auto field = reply.find(name);
+    return field != reply.end() && field->is_string() ? field->get<std::string>() : "";
+  });
+}
+
+// Sends requests to one source of credentials.
+class ServiceClient {
+ public:
+  static Result<std::unique_ptr<ServiceClient>> create(const AwsEnvironment& environment,
+                                                       std::string_view name, const HttpUrl& url,
+                                                       std::chrono::milliseconds timeout) {
+    net::CertificateStore certificates;
+    if (url.uses_tls) {
+      RS_ASSIGN_OR_RETURN(certificates, load_ca_bundle(environment.get_value({"AWS_CA_BUNDLE"})));
+    }
+    return std::make_unique<ServiceClient>(name, url, timeout, std::move(certificates));
+  }
+
+  ServiceClient(std::string_view name, HttpUrl url, std::chrono::milliseconds timeout,
+                net::CertificateStore certificates)
+      : description_(fmt::format("{} at endpoint={}", name, url.host_header)),
+        url_(std::move(url)),
+        timeout_(timeout),
+        client_(std::move(certificates)) {}
+
+  // Returns the body of a successful reply.
+  Result<std::string> send_request(const std::string& target, HttpClientRequest request) {
+    request.headers["host"] = url_.host_header;
+    request.max_body_bytes = kMaxReplyBytes;
+    Backoff backoff = kAttemptBackoff;
+    for (int attempt_count = 1;; ++attempt_count) {
+      Result<std::string> body = send_attempt(target, request);
+      if (!absl::IsUnavailable(body.status()) || attempt_count == kMaxAttemptCount) return body;
+      std::this_thread::sleep_for(backoff.take_delay());
+    }
+  }
+
+  const std::string& get_description() const { return description_; }
+  // Returns 0 if there was no reply.
+  unsigned get_last_http_status() const { return last_http_status_; }
+
+ private:
+  Result<std::string> send_attempt(const std::string& target, const HttpClientRequest& request) {
+    Result<HttpClientResponse> reply =
+        client_.send_request(url_.address, target, request, timeout_);
+    if (!reply.ok()) {
+      return make_failure(absl::IsUnavailable(reply.status()), get_message(reply.status()));
+    }
+    last_http_status_ = reply->status_code;
+    if (reply->is_success()) return std::move(reply->body);
+    pugi::xml_document document;
+    document.load_buffer(reply->body.data(), reply->body.size());
+    // Only the code is quoted, because the message may repeat the token.
+    std::string code = document.document_element().child("Error").child_value("Code");
+    std::erase_if(code, [](char character) { return !absl::ascii_isalnum(character); });
+    return make_failure(
+        reply->status_code >= 500 || reply->status_code == 429 || code == "Throttling" ||
+            code == "IDPCommunicationError",
+        fmt::format("http_status={}{}{}", reply->status_code, code.empty() ? "" : " code=", code));
+  }
+
+  Status make_failure(bool is_transient, const std::string& cause) const {
+    return make_error(is_transient ? StatusCode::kUnavailable : StatusCode::kInvalidArgument,
+                      "the request to {} failed: {}", description_, cause);
+  }
+
+  std::string description_;
+  HttpUrl url_;
+  std::chrono::milliseconds timeout_;
+  HttpClient client_;
+  unsigned last_http_status_ = 0;
+};
+
+Result<HttpUrl> get_container_url(const AwsEnvironment& environment) {
+  const char* name = "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI";
+  std::string text = environment.get_value({name});
+  if (text.empty()) {
+    name = "AWS_CONTAINER_CREDENTIALS_FULL_URI";
+    text = environment.get_value({name});
+  } else {
+    text = fmt::format("http://{}{}", kContainerAgentHosts[0], text);
+  }
+  RS_ASSIGN_OR_RETURN(const HttpUrl url, parse_http_url(name, text));
+  if (url.uses_tls || net::is_loopback_address(url.address) ||
+      std::ranges::count(kContainerAgentHosts, url.address.host) > 0) {
+    return url;
+  }
+  return make_error(
+      StatusCode::kInvalidArgument,
+      "{} names host={}, which is neither loopback nor a container agent: use https://", name,
+      url.address.host);
+}
+
+Result<S3Credentials> query_metadata_service(ServiceClient& client) {
+  RS_ASSIGN_OR_RETURN(
+      const std::string token,
+      client.send_request(
+          "/latest/api/token",
+          {.method = "PUT", .headers = {{"x-aws-ec2-metadata-token-ttl-seconds", "60"}}}));
+  const HttpClientRequest request{.method = "GET",
+                                  .headers = {{"x-aws-ec2-metadata-token", token}}};
+  RS_ASSIGN_OR_RETURN(const std::string roles, client.send_request(kRolesPath, request));
+  const std::string role = roles.substr(0, roles.find_first_of(" \r\n"));
+  RS_ASSIGN_OR_RETURN(const std::string reply, client.send_request(kRolesPath + role, request));
+  return parse_json_credentials(client.get_description(), reply);
+}
+
+}  // namespace
+
+Result<S3Credentials> run_credential_process(const std::string& command) {
+  const Result<std::string> output = read_command_output(command, kMaxReplyBytes, kProcessTimeout);
+  if (output.ok()) return parse_json_credentials("credential_process", *output);
+  // The command is not quoted: its arguments may hold a secret.
+  return make_error(output.status().code(), "credential_process failed: {}",
+                    get_message(output.status()));
+}
+
+Result<S3Credentials> assume_role(const AwsEnvironment& environment, const std::string& region,
+                                  const WebIdentity& identity) {
+  if (identity.role_arn.empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "a web identity needs AWS_ROLE_ARN or role_arn");
+  }
+  RS_ASSIGN_OR_RETURN(const std::optional<HttpUrl> custom_url,
+                      environment.get_endpoint("AWS_ENDPOINT_URL_STS"));
+  const std::string host = get_amazon_host("sts", region);
+  RS_ASSIGN_OR_RETURN(const std::unique_ptr<ServiceClient> client,
+                      ServiceClient::create(environment, "the token service",
+                                            custom_url.value_or(HttpUrl{true, {host, 443}, host}),
+                                            kServiceTimeout));
+  // The token is rotated, so it is read for each request.
+  RS_ASSIGN_OR_RETURN(const std::string token, read_settings_file(identity.token_path));
+  const std::string form = format_query(
+      {{"Action", "AssumeRoleWithWebIdentity"},
+       {"RoleArn", identity.role_arn},
+       {"RoleSessionName", identity.session_name.empty() ? "rangesort-" + generate_random_id()
+                                                         : identity.session_name},
+       {"Version", "2011-06-15"},
+       {"WebIdentityToken", token}});
+  RS_ASSIGN_OR_RETURN(
+      const std::string reply,
+      client->send_request("/", {.method = "POST",
+                                 .headers = {{"content-type", "application/x-www-form-urlencoded"}},
+                                 .body = form}));
+  pugi::xml_document document;
+  document.load_buffer(reply.data(), reply.size());
+  const pugi::xml_node fields =
+      document.document_element().child("AssumeRoleWithWebIdentityResult").child("Credentials");
+  return make_credentials(client->get_description(),
+                          [&](const char* name) { return fields.child_value(name); });
+}
+
+Result<S3Credentials> fetch_container_credentials(const AwsEnvironment& environment) {
+  RS_ASSIGN_OR_RETURN(const HttpUrl url, get_container_url(environment));
+  std::string token = environment.get_value({"AWS_CONTAINER_AUTHORIZATION_TOKEN"});
+  const std::string token_path = environment.get_value({"AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"});
+  if (!token_path.empty()) {
+    RS_ASSIGN_OR_RETURN(token, read_settings_file(token_path));
+  }
+  HttpClientRequest request{.method = "GET"};
+  if (!token.empty()) request.headers["authorization"] = token;
+  RS_ASSIGN_OR_RETURN(
+      const std::unique_ptr<ServiceClient> client,
+      ServiceClient::create(environment, "the container agent", url, kServiceTimeout));
+  RS_ASSIGN_OR_RETURN(const std::string reply, client->send_request(url.target, request));
+  return parse_json_credentials(client->get_description(), reply);
+}
+
+Result<S3Credentials> fetch_instance_credentials(const AwsEnvironment& environment) {
+  const char* name = "AWS_EC2_METADATA_SERVICE_ENDPOINT";
+  RS_ASSIGN_OR_RETURN(const HttpUrl url,
+                      parse_http_url(name, environment.get_value({name}, kMetadataUrl)));
+  RS_ASSIGN_OR_RETURN(
+      const std::unique_ptr<ServiceClient> client,
+      ServiceClient::create(environment, "the instance metadata service", url, kMetadataTimeout));
+  Result<S3Credentials> credentials = query_metadata_service(*client);
+  const unsigned http_status = client->get_last_http_status();
+  if (credentials.ok() || (http_status != 0 && http_status != 404)) return credentials;
+  return Status(StatusCode::kNotFound, credentials.status().message());
+}
+
+}  // namespace rangesort::storage

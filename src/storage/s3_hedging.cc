@@ -1,0 +1,80 @@
+#include "storage/s3_hedging.h"
+
+#include <optional>
+#include <thread>
+
+#include "base/sleep.h"
+#include "storage/s3_put.h"
+#include "storage/storage_errors.h"
+
+namespace rangesort::storage {
+namespace {
+
+// A leader writes every second, and a standby takes over after 3 s. This leaves 1.5 s for the
+// second request, and is several times the usual latency of Amazon S3.
+constexpr std::chrono::milliseconds kHedgeDelay{500};
+// A larger object can be late just because of its size.
+constexpr size_t kMaxHedgedBytes = kMiB;
+
+struct HedgedResult {
+  Result<S3Response> response;
+  bool was_sent_twice = false;
+};
+
+bool tells_object_state(const Result<S3Response>& response) {
+  return response.ok() || absl::IsFailedPrecondition(response.status()) ||
+         absl::IsNotFound(response.status());
+}
+
+HedgedResult send_hedged_request(S3Client& client, S3Request request) {
+  std::stop_source stop_source;
+  request.http.stop_token = stop_source.get_token();
+  std::optional<Result<S3Response>> second_response;
+  std::thread second_thread([&, second_request = request]() mutable {
+    if (!sleep_unless_stopped(kHedgeDelay, stop_source.get_token())) return;
+    second_request.http.needs_new_connection = true;
+    second_request.is_paced = false;
+    second_response = client.send_request(second_request);
+    if (tells_object_state(*second_response)) stop_source.request_stop();
+  });
+  Result<S3Response> response = client.send_request(request);
+  stop_source.request_stop();
+  second_thread.join();
+  if (!second_response) return {std::move(response)};
+  const bool prefers_second = !response.ok() && tells_object_state(*second_response);
+  return {prefers_second ? *std::move(second_response) : std::move(response), true};
+}
+
+// Returns kFailedPrecondition if the object exists.
+Status send_conditional_put(S3Client& client, const S3Request& request) {
+  if (request.http.body.size() > kMaxHedgedBytes) return client.send_request(request).status();
+  const HedgedResult result = send_hedged_request(client, request);
+  const Status& status = result.response.status();
+  if (status.ok() || !result.was_sent_twice) return status;
+  // The refusal of one request does not show that the store will not apply the other.
+  if (!absl::IsFailedPrecondition(status)) {
+    return attach_path({StatusCode::kUnavailable, status.message()}, request.url);
+  }
+  // One request may have found the object that the other had created.
+  const Result<S3Response> object =
+      send_hedged_read(client, {.http = {.method = "GET"}, .url = request.url});
+  return object.ok() && object->http.body == request.http.body ? Status() : status;
+}
+
+}  // namespace
+
+Result<S3Response> send_hedged_read(S3Client& client, const S3Request& request) {
+  return send_hedged_request(client, request).response;
+}
+
+Status create_object(S3Client& client, const std::string& url, std::string_view content) {
+  S3Request request = make_put_request(url, content);
+  request.http.headers.emplace("if-none-match", "*");
+  request.requires_absence = true;
+  request.is_paced = false;
+  Status status = send_conditional_put(client, request);
+  if (!absl::IsFailedPrecondition(status)) return status;
+  return make_storage_error(StatusCode::kAlreadyExists, url, "already exists");
+}
+
+}  // namespace rangesort::storage

@@ -1,0 +1,138 @@
+"""Which errors of durable storage fail a job at once, and which it outlasts."""
+
+import itertools
+import re
+import threading
+import time
+
+import pytest
+
+from support.checker import check_no_output, check_output
+from support.credential_service import issue_credentials, revoke_credentials
+from support.process import wait_until
+from support.records import create_job, make_records
+from support.s3_proxy import Reply, insert_s3_proxy, make_error_action
+
+on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+
+
+@pytest.fixture
+def proxy(cluster, minio_server):
+    return insert_s3_proxy(cluster, minio_server)
+
+
+@pytest.fixture
+def job(storage):
+    return create_job(storage, make_records(1000), "--ranges", 1)
+
+
+@on_s3
+def test_full_volume_of_the_store_fails_the_job_without_retries(cluster, proxy, job):
+    reply = Reply(500, b"<Error><Code>InternalError</Code><Message>We encountered an internal "
+                       b"error, please try again.: cause(write /data/.minio.sys/tmp/1/part.1: "
+                       b"no space left on device)</Message></Error>")
+    proxy.add_rule(r"^PUT \S*/part-", itertools.repeat(lambda request: request.send_reply(reply)))
+    cluster.start(1)
+    error = cluster.run_job(job, expected_status=1)["error"]
+    assert "no space left on device" in error["message"]
+    assert "retrying S3 request" not in cluster.read_logs()
+    check_no_output(job)
+
+
+@on_s3
+def test_job_waits_for_a_new_token_in_the_credentials_file(cluster, minio_server, proxy, job):
+    def write_credentials():
+        credentials = issue_credentials(minio_server)
+        path.write_text("[default]\naws_access_key_id={}\naws_secret_access_key={}\n"
+                        "aws_session_token={}\n".format(*credentials.values()))
+        return credentials
+
+    cluster.start_coordinator()
+    path = cluster.directory / "credentials"
+    cluster.environment = {**cluster.environment, "AWS_SHARED_CREDENTIALS_FILE": str(path),
+                           "AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": ""}
+    revoke_credentials(proxy, write_credentials())
+    cluster.start(1)
+    job_id = cluster.submit_job(job)
+    cluster.wait_for_status(
+        job_id, lambda status: "InvalidAccessKeyId" in (status["blocked_reason"] or ""))
+    write_credentials()
+    cluster.wait_for_job(job_id)
+    check_output(job)
+
+
+@pytest.mark.parametrize("point", ["input.read", "output.write", "output.fsync", "publish.link"])
+def test_job_outlasts_io_errors_of_a_shared_mount(cluster, storage, point):
+    job = create_job(storage, make_records(1000), "--ranges", 1, file_count=1)
+    error_count = 5  # More than the attempts that a task gets for a permanent error.
+    faults = ",".join(f"{point}=eio@1" for _ in range(error_count))
+    cluster.start_coordinator(faults=faults if point.startswith("publish") else "")
+    cluster.start(1, faults=faults)
+    cluster.run_job(job)
+    check_output(job)
+    assert cluster.count_faults(point) == error_count
+
+
+def test_attributes_bypass_the_caches_of_a_shared_mount(cluster, job):
+    """NFS may remember that the output directory was absent until it asks about its parent."""
+    cluster.start(1)
+    cluster.run_job(job)
+    output_path = cluster.storage.root / "output"
+    trace_path = cluster.directory / "logs/system_calls.txt"
+    paths = [output_path / "_manifest.json", output_path, output_path.parent]
+    cluster.prefix = ("strace", "--follow-forks", "-o", trace_path, "--trace=%%stat",
+                      *(f"--trace-path={path}" for path in paths),
+                      "--inject=%%stat:error=ENOENT:when=1..2")
+    result = cluster.run_command("read", output_path, environment={"ASAN_OPTIONS": "detect_leaks=0"})
+    assert len(result.stdout) == job.records.size
+    calls = re.findall(r'statx\(AT_FDCWD, "(.*?)", AT_STATX_FORCE_SYNC', trace_path.read_text())
+    assert calls[:5] == [str(path) for path in (*paths, *paths[1::-1])]
+
+
+@on_s3
+@pytest.mark.parametrize("pattern", [r"^PUT \S*\.segment", r"^HEAD \S*\.takeover"],
+                         ids=["segment", "takeover_request"])
+def test_one_stalled_request_does_not_interrupt_the_lease(cluster, storage, proxy, pattern):
+    is_released = threading.Event()
+    cluster.callback(is_released.set)
+    cluster.start_coordinator().wait_for_log("became leader")
+    rule = proxy.add_rule(pattern, [lambda request: is_released.wait()])
+    wait_until(lambda: rule.match_count, "a request stalls")
+    segment_count = len(storage.list_files("state"))
+    wait_until(lambda: len(storage.list_files("state")) >= segment_count + 2, "two more segments")
+    # Otherwise the lease continues only after the request's timeout, which outlasts a standby's.
+    assert "retrying S3 request" not in cluster.read_logs()
+
+
+@on_s3
+def test_interim_replies_are_skipped(cluster, proxy, job):
+    def send_interim_reply(request):
+        request.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        request.forward_request()
+
+    rule = proxy.add_rule("", itertools.repeat(send_interim_reply))
+    cluster.start(1)
+    cluster.run_job(job)
+    check_output(job)
+    assert rule.match_count == proxy.request_count
+
+
+@on_s3
+def test_threads_of_a_worker_share_one_rate_limit(cluster, storage, proxy):
+    request_times = []
+
+    def throttle_request(request):
+        request_times.append(time.monotonic())
+        make_error_action(503, "SlowDown")(request)
+
+    job = create_job(storage, make_records(1000), "--ranges", 1, file_count=64)
+    cluster.start_coordinator()
+    job_id = cluster.submit_job(job)
+    proxy.add_rule(r"^GET /[^/]+/input/", itertools.repeat(throttle_request))
+    cluster.start(1)
+    wait_until(lambda: request_times and time.monotonic() > request_times[0] + 6, "6 s pass")
+    proxy.rules.clear()
+    # The limit is 2 a second. With only their own backoff, each of 16 threads sends about 1.
+    assert sum(2 < seconds - request_times[0] < 6 for seconds in request_times) <= 32
+    cluster.wait_for_job(job_id)
+    check_output(job)

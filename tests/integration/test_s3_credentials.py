@@ -1,0 +1,154 @@
+"""Credentials of roles, from mocks on loopback, and policies that cover only a prefix."""
+
+import itertools
+import subprocess
+import sys
+
+import pytest
+
+from support.checker import check_output
+from support.cluster import REPOSITORY
+from support.credential_service import (ROLE_ARN, SERVICE_TOKEN, CredentialService,
+                                        issue_credentials, revoke_credentials)
+from support.process import wait_until
+from support.records import create_job, make_records
+from support.s3_proxy import Request, insert_s3_proxy, make_error_action
+
+pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+
+
+@pytest.fixture
+def service(cluster, minio_server):
+    del cluster.environment["AWS_ACCESS_KEY_ID"], cluster.environment["AWS_SECRET_ACCESS_KEY"]
+    return cluster.enter_context(CredentialService(issue_credentials(minio_server)))
+
+
+def write_config(cluster, text):
+    (cluster.directory / ".aws").mkdir(exist_ok=True)
+    (cluster.directory / ".aws/config").write_text(text)
+
+
+def write_token(cluster):
+    (cluster.directory / "token").write_text(f"{SERVICE_TOKEN}\n")
+    return str(cluster.directory / "token")
+
+
+def use_process(cluster, service):
+    script_path = cluster.directory / "print credentials.py"
+    script_path.write_text(f"""
+import json, urllib.request
+request = urllib.request.Request("{service.url}/container?id=1",
+                                 headers={{"authorization": "{SERVICE_TOKEN}"}})
+reply = json.load(urllib.request.build_opener(urllib.request.ProxyHandler({{}})).open(request))
+print(json.dumps({{"Version": 1, "SessionToken": reply.pop("Token"), **reply}}))""")
+    write_config(cluster,
+                 f'[profile batch]\r\ncredential_process = {sys.executable} "{script_path}"\r\n')
+    cluster.environment["AWS_PROFILE"] = "batch"
+
+
+def use_web_identity(cluster, service):
+    cluster.environment.update(AWS_ENDPOINT_URL_STS=service.url, AWS_ROLE_ARN=ROLE_ARN,
+                               AWS_WEB_IDENTITY_TOKEN_FILE=write_token(cluster))
+
+
+def use_web_identity_profile(cluster, service):
+    write_config(cluster, f"[default]\nrole_arn = {ROLE_ARN}\n"
+                          f"web_identity_token_file = {write_token(cluster)}\n")
+    cluster.environment["AWS_ENDPOINT_URL_STS"] = service.url
+
+
+def use_container(cluster, service):
+    cluster.environment.update(AWS_CONTAINER_CREDENTIALS_FULL_URI=f"{service.url}/container?id=1",
+                               AWS_CONTAINER_AUTHORIZATION_TOKEN=SERVICE_TOKEN,
+                               AWS_SHARED_CREDENTIALS_FILE="/dev/null")
+
+
+def use_container_token_file(cluster, service):
+    use_container(cluster, service)
+    cluster.environment.update(AWS_CONTAINER_AUTHORIZATION_TOKEN="outdated",
+                               AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE=write_token(cluster))
+
+
+def use_instance(cluster, service):
+    cluster.environment.update(AWS_EC2_METADATA_SERVICE_ENDPOINT=f"{service.url}/",
+                               AWS_EC2_METADATA_DISABLED="false")
+
+
+def run_job(cluster, name="output"):
+    job = create_job(cluster.storage, make_records(1000), output=name)
+    cluster.run_job(job)
+    check_output(job)
+
+
+def read_error(cluster):
+    return cluster.run_command("read", cluster.storage.get_url("output"),
+                               expected_status=None).stderr
+
+
+@pytest.mark.parametrize("use_source", [use_process, use_web_identity, use_web_identity_profile,
+                                        use_container, use_container_token_file, use_instance])
+def test_role_credentials_are_fetched_and_replaced_once_refused(cluster, minio_server, service,
+                                                                use_source):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    use_source(cluster, service)
+    cluster.start(1)
+    run_job(cluster, "first")
+    old_credentials, service.credentials = service.credentials, issue_credentials(minio_server)
+    rule = revoke_credentials(proxy, old_credentials)
+    run_job(cluster, "second")
+    assert rule.match_count > 0
+    assert not any(text in cluster.read_logs() for text in (
+        SERVICE_TOKEN, old_credentials["SecretAccessKey"], old_credentials["SessionToken"]))
+
+
+@pytest.mark.parametrize("use_source", [use_process, use_container, use_instance])
+def test_python_reader_uses_role_credentials(cluster, service, use_source):
+    use_source(cluster, service)
+    cluster.start(1)
+    run_job(cluster)
+    script = "import rangesort, sys; print(rangesort.SortedOutput(sys.argv[1]).manifest.record_count)"
+    assert subprocess.check_output(
+        [sys.executable, "-c", script, cluster.storage.get_url("output")],
+        env={**cluster.environment, "no_proxy": "*", "PYTHONPATH": REPOSITORY / "python"}
+    ) == b"1000\n"
+
+
+def test_credentials_are_renewed_before_any_refusal_despite_an_outage(cluster, minio_server, service):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    use_container(cluster, service)
+    service.lifetime_seconds = 4
+    coordinator = cluster.start_coordinator()
+    coordinator.wait_for_log("became leader")
+    service.error_status = 503
+    coordinator.wait_for_log("renewal of S3 credentials failed")
+    service.credentials, service.error_status = issue_credentials(minio_server), None
+    rule = proxy.add_rule(f"Credential={service.credentials['AccessKeyId']}/",
+                          [Request.forward_request])
+    wait_until(lambda: rule.match_count, "the new credentials are used")
+    assert "retrying S3 request" not in coordinator.read_log()
+
+
+def test_denied_access_of_a_role_is_not_retried(cluster, minio_server, service):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    proxy.add_rule("", itertools.repeat(make_error_action(403, "AccessDenied")))
+    use_instance(cluster, service)
+    error = read_error(cluster)
+    assert "AccessDenied" in error and "retrying" not in error
+    assert service.fetch_count == 1
+
+
+@pytest.mark.parametrize("config, environment, expected_message", [
+    ("", {"AWS_EC2_METADATA_DISABLED": "true"}, "no S3 credentials: set AWS_ACCESS_KEY_ID"),
+    ("", {"AWS_PROFILE": "misspelled"}, "profile=misspelled"),
+    ("[default]\nrole_arn = other\nsource_profile = base", {}, "has role_arn"),
+    ("[default]\ncredential_process = exit 7", {}, "credential_process failed: exit_status=7"),
+    ("[default]\ncredential_process = yes", {}, "exceeds max_size_bytes"),
+    ("[default]\ncredential_process = echo []", {}, "lacks AccessKeyId"),
+], ids=["disabled", "absent_profile", "chained_role", "failure", "endless", "malformed"])
+def test_unusable_source_is_named_and_not_replaced_by_the_instance_role(
+        cluster, service, config, environment, expected_message):
+    use_instance(cluster, service)
+    write_config(cluster, config)
+    cluster.environment.update(environment)
+    assert expected_message in read_error(cluster)
+    assert service.fetch_count == 0
