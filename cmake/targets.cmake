@@ -50,6 +50,7 @@ function(add_source_directory name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE rangesort_${name} GTest::gmock_main)
     gtest_discover_tests(${name}_test TEST_PREFIX ${name}/ NO_PRETTY_VALUES
-      DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+      DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
+      PROPERTIES ENVIRONMENT AWS_EC2_METADATA_DISABLED=true)
   endif()
 endfunction()

@@ -3,8 +3,7 @@
 #include <google/protobuf/message_lite.h>
 #include <poll.h>
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "net/tls_stream.h"
 #include "rpc/frame_reader.h"
 
@@ -18,21 +17,18 @@ constexpr std::chrono::seconds kSendTimeout(30);
 class TlsMessageConnection final : public MessageConnection {
  public:
   TlsMessageConnection(net::ClusterSecret secret, std::unique_ptr<net::Stream> stream)
-      : secret_(std::move(secret)), stream_(std::move(stream)) {}
+      : secret_(std::move(secret)), socket_(stream->get_socket()), stream_(std::move(stream)) {}
 
   Status send_message(const google::protobuf::MessageLite& message) override {
     const Frame frame = make_frame(message);
-    const std::lock_guard send_lock(send_mutex_);
+    const MutexLock send_lock(&send_mutex_);
     std::span<const std::byte> remainder = std::as_bytes(std::span(*frame));
     while (true) {
-      std::unique_lock lock(stream_mutex_);
-      RS_RETURN_IF_ERROR(final_error_);
-      const Result<size_t> size = stream_->write_some(remainder, false);
-      lock.unlock();
+      const Result<size_t> size = write_some(remainder);
       if (!size.ok()) return close_with_error(size.status());
       remainder = remainder.subspan(*size);
       if (remainder.empty()) return {};
-      if (!net::wait_for_socket(stream_->get_socket(), POLLOUT, Clock::now() + kSendTimeout)) {
+      if (!net::wait_for_socket(socket_, POLLOUT, Clock::now() + kSendTimeout)) {
         return close_with_error(make_error(StatusCode::kUnavailable,
                                            "the peer accepted no byte for timeout_seconds={}",
                                            kSendTimeout.count()));
@@ -43,10 +39,7 @@ class TlsMessageConnection final : public MessageConnection {
   Status receive_message(google::protobuf::MessageLite& message,
                          std::chrono::milliseconds timeout) override {
     do {
-      std::unique_lock lock(stream_mutex_);
-      RS_RETURN_IF_ERROR(final_error_);
-      const Result<std::optional<std::string>> result = reader_.read_frame(*stream_);
-      lock.unlock();
+      const Result<std::optional<std::string>> result = read_frame();
       if (!result.ok()) return close_with_error(result.status());
       if (const std::optional<std::string>& payload = *result) {
         if (message.ParseFromString(*payload)) return {};
@@ -54,7 +47,7 @@ class TlsMessageConnection final : public MessageConnection {
                                            "a frame of payload_bytes={} is not a valid {}",
                                            payload->size(), message.GetTypeName()));
       }
-    } while (net::wait_for_socket(stream_->get_socket(), POLLIN, Clock::now() + timeout));
+    } while (net::wait_for_socket(socket_, POLLIN, Clock::now() + timeout));
     return make_error(StatusCode::kDeadlineExceeded, "no byte arrived for timeout_ms={}",
                       timeout.count());
   }
@@ -64,25 +57,36 @@ class TlsMessageConnection final : public MessageConnection {
         .IgnoreError();
   }
 
-  net::Address get_local_address() const override {
-    return net::get_socket_address(stream_->get_socket());
-  }
+  net::Address get_local_address() const override { return net::get_socket_address(socket_); }
 
  private:
+  Result<size_t> write_some(std::span<const std::byte> bytes) {
+    const MutexLock lock(&stream_mutex_);
+    RS_RETURN_IF_ERROR(final_error_);
+    return stream_->write_some(bytes, /*has_more=*/false);
+  }
+
+  Result<std::optional<std::string>> read_frame() {
+    const MutexLock lock(&stream_mutex_);
+    RS_RETURN_IF_ERROR(final_error_);
+    return reader_.read_frame(*stream_);
+  }
+
   // Wakes the threads that wait on the socket, and returns the connection's first error.
   Status close_with_error(const Status& error) {
-    const std::lock_guard lock(stream_mutex_);
+    const MutexLock lock(&stream_mutex_);
     final_error_.Update(error);
-    ::shutdown(stream_->get_socket(), SHUT_RDWR);
+    ::shutdown(socket_, SHUT_RDWR);
     return final_error_;
   }
 
   const net::ClusterSecret secret_;
-  std::mutex send_mutex_;    // Held for a whole frame.
-  std::mutex stream_mutex_;  // Guards the members below; never held while waiting.
-  const std::unique_ptr<net::Stream> stream_;
-  FrameReader reader_;
-  Status final_error_;
+  const int socket_;
+  Mutex send_mutex_;    // Held for a whole frame.
+  Mutex stream_mutex_;  // Never held while waiting.
+  std::unique_ptr<net::Stream> stream_ ABSL_GUARDED_BY(stream_mutex_);
+  FrameReader reader_ ABSL_GUARDED_BY(stream_mutex_);
+  Status final_error_ ABSL_GUARDED_BY(stream_mutex_);
 };
 
 Result<std::unique_ptr<net::Stream>> connect_and_authenticate(const net::SocketAddress& address,

@@ -4,10 +4,10 @@
 
 #include <atomic>
 #include <deque>
-#include <mutex>
 #include <thread>
 
 #include "base/logging.h"
+#include "base/mutex.h"
 #include "net/acceptor.h"
 #include "rpc/frame_reader.h"
 
@@ -72,7 +72,7 @@ class EpollMessageServer final : public MessageServer {
   };
 
   void post_command(Command command) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(&mutex_);
     commands_.push_back(std::move(command));
     // The event loop reads the flag without the lock, so it must be set before the wake-up.
     if (!has_commands_.exchange(true)) poller_.wake();
@@ -136,7 +136,7 @@ class EpollMessageServer final : public MessageServer {
     if (!has_commands_) return;
     std::vector<Command> commands;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(&mutex_);
       commands.swap(commands_);
       has_commands_ = false;
     }
@@ -203,8 +203,8 @@ class EpollMessageServer final : public MessageServer {
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
 
-  std::mutex mutex_;
-  std::vector<Command> commands_;
+  Mutex mutex_;
+  std::vector<Command> commands_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_commands_ = false;
 
   // Used only by the event thread.

@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/backoff.h"
 #include "base/logging.h"
 #include "proto/client.pb.h"
 #include "rpc/message_connection.h"
@@ -16,7 +17,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
-constexpr milliseconds kMinRetryDelay(2);
+constexpr milliseconds kMinRetryDelay(4);
 constexpr milliseconds kMaxRetryDelay(200);
 constexpr milliseconds kWelcomeTimeout(10'000);
 constexpr milliseconds kInitialHeartbeatInterval(250);
@@ -72,8 +73,7 @@ class CoordinatorLink {
                     get_message(error));
       }
       if (++failure_count_ % addresses_.size() == 0) {
-        const size_t round = std::min<size_t>(failure_count_ / addresses_.size(), 16);
-        std::this_thread::sleep_for(std::min(kMinRetryDelay * (1 << round), kMaxRetryDelay));
+        std::this_thread::sleep_for(backoff_.take_delay());
       }
     }
     return absl::OkStatus();
@@ -111,6 +111,7 @@ class CoordinatorLink {
     highest_epoch_ = welcome.epoch();
     heartbeat_interval_ = milliseconds(welcome.heartbeat_interval_ms());
     failure_count_ = 0;
+    backoff_.reset_delay();
     log_info("coordinator_connected address={} epoch={}", net::format_address(address),
              welcome.epoch());
     while (true) {
@@ -155,7 +156,8 @@ class CoordinatorLink {
   const std::stop_token stop_token_;
   uint64_t highest_epoch_ = 0;
   Clock::time_point next_leader_query_time_;
-  size_t failure_count_ = 0;  // Since the last Welcome.
+  size_t failure_count_ = 0;                         // Since the last Welcome.
+  Backoff backoff_{kMinRetryDelay, kMaxRetryDelay};  // Between rounds over all addresses.
   std::atomic<milliseconds> heartbeat_interval_ = kInitialHeartbeatInterval;
 };
 
