@@ -25,13 +25,15 @@ struct StateLogOptions {
 inline bool is_fenced(const Status& status) { return status.code() == StatusCode::kAborted; }
 
 // Writes one snapshot and deletes the files that it covers. Independent of its StateLog: it may
-// run on another thread, arbitrarily late or never, and a failure needs no handling.
+// run on another thread, arbitrarily late or never, and a failure needs no handling. Deletes
+// nothing unless the directory still holds its log, and the stored snapshot is intact.
 struct LogCompaction {
   Status compact_log() const;
 
   storage::Storage* storage;
   std::string directory_url;
   uint64_t segment_number;
+  uint64_t segment_checksum;
   uint64_t epoch;
   std::vector<uint64_t> epoch_segment_numbers;
   std::string snapshot;

@@ -149,6 +149,38 @@ TEST(StateLogTest, FailedOrLateCompactionLosesNoRecord) {
   }
 }
 
+// Returns a compaction of the first four segments.
+LogCompaction prepare_compaction(StateLog& leader) {
+  for (int index = 0; index < 3; ++index) EXPECT_EQ(append_name(leader, "old"), Status());
+  return leader.take_compaction().value();
+}
+
+TEST(StateLogTest, LateCompactionLeavesAnotherLogInItsDirectoryAlone) {
+  for (const size_t record_count : {1, 5}) {
+    LogDirectory directory;
+    StateLog old_leader = directory.start_leader("old");
+    const LogCompaction compaction = prepare_compaction(old_leader);
+    directory.storage.set_files({});
+    StateLog new_leader = directory.start_leader("new");
+    for (size_t index = 0; index < record_count; ++index) {
+      ASSERT_EQ(append_name(new_leader, "new"), Status());
+    }
+    compaction.compact_log().IgnoreError();
+    EXPECT_EQ(get_names(directory.start_leader("last")), Names(record_count, "new"));
+  }
+}
+
+TEST(StateLogTest, CompactionKeepsSegmentsIfTheStoredSnapshotIsDamaged) {
+  LogDirectory directory;
+  StateLog leader = directory.start_leader("first");
+  const LogCompaction compaction = prepare_compaction(leader);
+  const std::string url = fmt::format("/state/{:020}.snapshot", compaction.segment_number);
+  directory.storage.put_file(url, compaction.snapshot.substr(1));
+  EXPECT_EQ(compaction.compact_log().code(), StatusCode::kDataLoss);
+  ASSERT_EQ(directory.storage.delete_file(url), Status());
+  EXPECT_EQ(get_names(directory.start_leader("last")), Names(3, "old"));
+}
+
 TEST(StateLogTest, TakeoverFencesLeaderThatWinsEveryRace) {
   LogDirectory directory;
   StateLog leader = directory.start_leader("first");
