@@ -1,6 +1,7 @@
 """Read access to the files of a POSIX directory or an S3 prefix."""
 
 import contextlib
+import os
 import re
 import time
 from collections.abc import Iterator
@@ -31,12 +32,21 @@ class PosixDirectory:
         self.url = str(self._root)
 
     def get_size(self, path: str) -> int:
-        return (self._root / path).stat().st_size
+        return self._locate_file(path).stat().st_size
 
     def read_range(self, path: str, offset_bytes: int, size_bytes: int) -> bytes:
-        with open(self._root / path, "rb") as file:
+        with open(self._locate_file(path), "rb") as file:
             file.seek(offset_bytes)
             return file.read(size_bytes)
+
+    def _locate_file(self, path: str) -> Path:
+        full_path = self._root / path
+        if not full_path.exists():
+            # NFS caches the absence of a name until the directory that would hold it is opened.
+            for directory in reversed(full_path.parents):
+                with contextlib.suppress(OSError):
+                    os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
+        return full_path
 
 
 class S3Directory:

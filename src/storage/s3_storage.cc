@@ -42,8 +42,14 @@ std::string decode_form_value(std::string_view text) {
 Result<FileInfo> parse_file_info(const std::string& url, const std::string& size,
                                  const std::string& etag) {
   FileInfo file{.url = url, .version = parse_version(etag)};
-  if (absl::SimpleAtoi(size, &file.size_bytes)) return file;
-  return make_storage_error(StatusCode::kUnavailable, url, "the reply has no valid size");
+  if (!absl::SimpleAtoi(size, &file.size_bytes)) {
+    return make_storage_error(StatusCode::kUnavailable, url, "the reply has no valid size");
+  }
+  if (file.version.empty() && file.size_bytes > 0) {
+    return make_storage_error(StatusCode::kInvalidArgument, url,
+                              "the store gives no ETag, so a change would go undetected");
+  }
+  return file;
 }
 
 Result<std::vector<FileInfo>> parse_listed_keys(const S3Response& page, const std::string& url) {
@@ -94,6 +100,12 @@ Status S3Storage::list_keys(const KeyQuery& query, const std::function<bool(File
     RS_ASSIGN_OR_RETURN(const S3Response page, client_->send_request(request));
     RS_ASSIGN_OR_RETURN(std::vector<FileInfo> keys, parse_listed_keys(page, url));
     for (FileInfo& key : keys) {
+      // Callers sort or delete what is listed.
+      if (!key.url.starts_with(query.url_prefix)) {
+        return make_storage_error(StatusCode::kInvalidArgument, url,
+                                  "the store ignores the prefix of a listing: it listed url={}",
+                                  key.url);
+      }
       if (!visit_key(std::move(key))) return {};
     }
     if (page.get_field("IsTruncated") == "false") return {};

@@ -1,12 +1,14 @@
 """Which errors of durable storage fail a job at once, and which it outlasts."""
 
 import itertools
+import os
 import re
 import threading
 import time
 
 import pytest
 
+import rangesort
 from support.checker import check_no_output, check_output
 from support.credential_service import issue_credentials, revoke_credentials
 from support.process import wait_until
@@ -87,6 +89,21 @@ def test_attributes_bypass_the_caches_of_a_shared_mount(cluster, job):
     assert len(result.stdout) == job.records.size
     calls = re.findall(r'statx\(AT_FDCWD, "(.*?)", AT_STATX_FORCE_SYNC', trace_path.read_text())
     assert calls[:5] == [str(path) for path in (*paths, *paths[1::-1])]
+
+
+def test_python_reader_revalidates_a_cached_absence(cluster, job, monkeypatch):
+    """Models NFS: the output directory stays hidden until its parent is opened."""
+    def open_and_revalidate(path, *arguments, **options):
+        if path == root and hidden_path.exists():
+            hidden_path.rename(root / "output")
+        return original_open(path, *arguments, **options)
+
+    cluster.start(1)
+    cluster.run_job(job)
+    root, original_open = cluster.storage.root, os.open
+    hidden_path = (root / "output").rename(root / "hidden")
+    monkeypatch.setattr(os, "open", open_and_revalidate)
+    assert rangesort.SortedOutput(str(root / "output")).manifest.record_count == len(job.records)
 
 
 @on_s3

@@ -2,6 +2,7 @@
 
 import io
 import itertools
+import re
 import subprocess
 import sys
 import time
@@ -136,6 +137,22 @@ def test_store_that_keeps_the_chunk_framing_is_refused(cluster, storage, proxy, 
     assert result.returncode > 0 and "aws-chunked" in result.stderr
     assert rule.match_count == 1
     assert storage.list_files("output") == []
+
+
+@on_s3
+@pytest.mark.parametrize("pattern, replacement, expected_message", [
+    (rb"<Key>input(/|%2F)scans-000003", b"<Key>other/scans-000003", "ignores the prefix"),
+    (rb"<ETag>.*?</ETag>", b"", "no ETag")], ids=["foreign_key", "no_version"])
+def test_unusable_listing_is_refused(cluster, storage, proxy, pattern, replacement,
+                                     expected_message):
+    def change_listing(request):
+        request.send_reply(Reply(200, re.sub(pattern, replacement, request.fetch_reply().body)))
+
+    job = create_job(storage, make_records(1000))
+    create_job(storage, make_records(1000, seed=2), directory="other")
+    proxy.add_rule(r"^GET .*prefix=input", itertools.repeat(change_listing))
+    cluster.start(1)
+    assert expected_message in cluster.run_job(job, expected_status=2)["error"]["message"]
 
 
 @on_s3

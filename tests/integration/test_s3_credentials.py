@@ -152,3 +152,25 @@ def test_unusable_source_is_named_and_not_replaced_by_the_instance_role(
     cluster.environment.update(environment)
     assert expected_message in read_error(cluster)
     assert service.fetch_count == 0
+
+
+def test_policy_for_prefixes_suffices(cluster, storage, minio_server):
+    def allow(actions, *prefixes):
+        return {"Effect": "Allow", "Action": [f"s3:{action}" for action in actions.split()],
+                "Resource": [f"arn:aws:s3:::{storage.bucket}{prefix}" for prefix in prefixes]}
+
+    credentials = issue_credentials(minio_server, {"Version": "2012-10-17", "Statement": [
+        allow("GetObject", "/input/*"),
+        allow("GetObject PutObject DeleteObject AbortMultipartUpload", "/state/*", "/output/*"),
+        allow("ListBucketMultipartUploads", ""),
+        {**allow("ListBucket", ""),
+         "Condition": {"StringLike": {"s3:prefix": ["input/*", "state/*", "output/*"]}}}]})
+    cluster.environment.update(zip(
+        ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"), credentials.values()))
+    assert "AccessDenied" in cluster.run_command("read", storage.get_url("other"),
+                                                 expected_status=None).stderr
+    job = create_job(storage, make_records(1000)).replace(inputs=("input/",))
+    cluster.start(1)
+    cluster.run_job(job)
+    check_output(job)
+    cluster.run_command("verify", storage.get_url("output"))

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import boto3
 import pytest
+from botocore.handlers import add_expect_header
 
 from support import NO_METADATA_ENVIRONMENT
 from support.process import Process, reserve_address, wait_until
@@ -113,6 +114,8 @@ class MinioServer(contextlib.ExitStack):
         self.client = boto3.client(
             "s3", endpoint_url=endpoint_url, region_name="us-east-1", aws_access_key_id=access_key,
             aws_secret_access_key=secret_key, config=boto3.session.Config(proxies={}))
+        # After an empty PUT with this header, MinIO's reply to the next request takes 30 s.
+        self.client.meta.events.unregister("before-call.s3", add_expect_header)
         self.process = Process(
             ["minio", "server", "--quiet", "--address", self.address, directory / "data"],
             directory / "minio.log",
