@@ -128,7 +128,8 @@ std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now
   }
   if (job.has_error()) add_line("error", format_error(job.error()));
   if (job.state() == proto::SUCCEEDED && job.late_files_size() > 0) {
-    add_line("next step", "sort this output and the late files into a new --output");
+    add_line("next step",
+             "repeat the command with a new --output, and add --exclude-sorted " + job.output());
   } else if (job.state() == proto::FAILED && job.phase() == proto::DONE) {
     add_line("next step", "none: the job was replaced or has expired, and its work is deleted");
   } else if (job.error().retryable()) {
