@@ -95,3 +95,15 @@ Their number had no limit at that time.
 In the third run no heartbeat reached the scheduler for about 8 s, twice, while it kept ticking, so
 it suspected every worker. It now suspects none while most of 64 or more workers are silent; the
 20 s loss timeout still applies. The effect of that rule on this workload is not measured.
+
+## Idle connections
+
+Every accepted connection took one of at most 128 handshake slots, for 2 s under contention. 200 idle connections delayed a worker's peers by 10 s or more, and its runs were recomputed.
+
+| Option | Result |
+|---|---|
+| More slots, or a shorter timeout | Not built: it only raises the number of connections needed, and a slot holds 64 KiB and a descriptor. |
+| Evict the oldest handshake for a new one | Not built: a burst of real peers would evict each other. |
+| Count only peers that have shown the secret | Chosen |
+
+A TLS client proves the pre-shared key in its first message, and `TCP_DEFER_ACCEPT` keeps a connection in the kernel until it has data. A real peer is therefore known in the same step that accepts it. All others share 16 slots, from which the oldest is evicted. On a Unix socket, a peer can be descheduled between connecting and writing, so its user id makes it known. The tests put 2,000 silent or incomplete connections ahead of a client of the coordinator, and 400 ahead of each holder's peers.

@@ -1,0 +1,27 @@
+# Which storage errors to wait for
+
+## Classification
+
+| Error | 1.0 | Now | Why |
+|---|---|---|---|
+| MinIO's 500 with `no space left on device` | Retried for 15 minutes | Fails | Only the message tells it from other internal errors. Confirmed with MinIO on a full 60 MB tmpfs. |
+| `InvalidAccessKeyId` for a renewable session token | Fails | Waits | MinIO forgets an expired token. Without a token, the key is mistyped. |
+| `EIO` on durable storage | Fails | Waits 30 s | A mount that fails over and a bad sector give the same error. |
+
+For `EIO`, retrying inside the call was rejected: a failed `fsync` cannot be repeated, and another worker may have a healthy mount. Deciding by file system type was rejected because `statfs` fails during the same outage. The error is reported as transient until a process has seen it for 30 s, and the scheduler retries.
+
+## A stalled lease
+
+A request may stall for 15 s before it is retried, and a standby waits for 3 s. A short first timeout was rejected: on a store that is only slow, it discards progress and makes every append later. Instead a second request starts after 0.5 s, and the first to answer wins. The check for a takeover request precedes every eighth append, so it is hedged too. Either PUT may find the other's object, so a refusal is followed by a comparison of the content.
+
+## Throttling
+
+Each request had its own backoff, so the rate grew with the number of threads. With all input reads refused, one worker of 1.0 sent 53 requests between the second and the sixth second. One interval per process now doubles on a refusal, up to 0.5 s, and shrinks by an eighth on a success. Processes converge on a store's limit without coordination. Log appends bypass the interval. MinIO's `SlowDownRead` and `SlowDownWrite` do not count: they mean lost quorum for some objects, and would slow the reads of all others.
+
+## Several addresses
+
+New connections go to the address that failed longest ago, and a connection attempt that is 250 ms late is joined by one to the next address. Rotating through all addresses was rejected: it keeps returning to the broken one.
+
+## Credentials
+
+1.0 treated any refusal as transient if the credentials file had changed. That rule would retry `AccessDenied` without end for a role, since every fetch returns new keys, so credentials with an expiry are fetched again only for the codes that mean expiry. Renewal has its own thread, because a slow token service must not delay the lease. An instance's role is used only for Amazon's endpoints: otherwise a forgotten variable would send its token to another store.
