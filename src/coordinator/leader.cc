@@ -5,69 +5,14 @@
 #include <utility>
 #include <variant>
 
-#include "base/fault_injection.h"
 #include "base/logging.h"
 #include "base/units.h"
 #include "coordinator/output_operation.h"
 #include "coordinator/submission.h"
-#include "input/input_listing.h"
 #include "storage/retry_status.h"
 
 namespace rangesort::coordinator {
 namespace {
-
-// Late files are only reported, so unreachable input storage must not hold up a commit.
-constexpr std::chrono::seconds kLateFileTimeout{10};
-
-using InputListing = AsyncValue<Result<input::InputChanges>>;
-
-InputListing start_input_listing(const proto::JobRecord& job, BackgroundThreads& threads) {
-  InputListing listing;
-  threads.start_thread(
-      [listing, request = job.request(),
-       inputs = std::vector<proto::InputFile>(job.inputs().begin(), job.inputs().end())] {
-        const Status fault = inject_fault("coordinator.late_files");
-        listing.set_value(fault.ok() ? input::find_input_changes(request, inputs) : fault);
-      });
-  return listing;
-}
-
-// Sets late_files and input_warning of `result`.
-void report_input_changes(const proto::JobRecord& job, const InputListing& listing,
-                          scheduler::OutputResult& result) {
-  Result<input::InputChanges> changes =
-      listing.take_value(kLateFileTimeout)
-          .value_or(absl::DeadlineExceededError("the listing timed out"));
-  if (!changes.ok()) {
-    result.late_files.assign(job.late_files().begin(), job.late_files().end());
-    result.input_warning =
-        "late files are unknown until the job is submitted again: " + get_message(changes.status());
-    return;
-  }
-  result.late_files = std::move(changes->late_urls);
-  if (changes->modified_urls.empty()) return;
-  result.input_warning = fmt::format(
-      "file_count={} changed after being read, first path={}; the output has the earlier content",
-      changes->modified_urls.size(), changes->modified_urls[0]);
-}
-
-scheduler::OutputResult run_output_operation(const scheduler::OutputOperation& operation,
-                                             const std::string& epoch_id,
-                                             BackgroundThreads& threads) {
-  const Result<storage::Storage*> storage =
-      storage::get_storage(operation.job.request().output_url());
-  if (!storage.ok()) return {.status = storage.status()};
-  std::optional<InputListing> input_changes;
-  if (operation.kind == scheduler::OutputOperation::Kind::kCheck) {
-    input_changes = start_input_listing(operation.job, threads);
-  }
-  scheduler::OutputResult result =
-      execute_output_operation(**storage, operation, epoch_id, get_unix_ms());
-  if (input_changes && result.status.ok()) {
-    report_input_changes(operation.job, *input_changes, result);
-  }
-  return result;
-}
 
 proto::ClientRequest make_probe_request(const scheduler::Submission& submission) {
   proto::ClientRequest request;
@@ -303,17 +248,18 @@ void Leader::apply_effect(scheduler::RaiseEpoch& effect) {
 }
 
 void Leader::apply_effect(scheduler::OutputOperation& effect) {
-  run_in_background([operation = std::move(effect), epoch_id = epoch_id_,
-                     &threads = services_.threads]() -> Continuation {
-    return [result = run_output_operation(operation, epoch_id, threads),
-            job_id = operation.job.job_id(),
-            output_url = operation.job.request().output_url()](Leader& leader) {
-      if (result.manifest == scheduler::OutputResult::Manifest::kPublished) {
-        leader.last_publications_[output_url] = ++leader.publication_count_;
-      }
-      leader.scheduler_.handle_output_result(job_id, result);
-    };
-  });
+  run_in_background(
+      [operation = std::make_shared<const scheduler::OutputOperation>(std::move(effect)),
+       epoch_id = epoch_id_, &threads = services_.threads]() -> Continuation {
+        return [result = run_output_operation(operation, epoch_id, threads),
+                job_id = operation->job.job_id(),
+                output_url = operation->job.request().output_url()](Leader& leader) {
+          if (result.manifest == scheduler::OutputResult::Manifest::kPublished) {
+            leader.last_publications_[output_url] = ++leader.publication_count_;
+          }
+          leader.scheduler_.handle_output_result(job_id, result);
+        };
+      });
 }
 
 void Leader::apply_effect(scheduler::WriteLogLine& effect) {

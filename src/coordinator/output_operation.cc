@@ -6,17 +6,40 @@
 #include <optional>
 #include <vector>
 
+#include "base/fault_injection.h"
 #include "base/file_version.h"
+#include "base/units.h"
+#include "input/input_listing.h"
 #include "output/checksum_staging.h"
 #include "output/manifest.h"
 #include "output/publication.h"
 #include "proto/persistent_state.h"
+#include "storage/extents.h"
 #include "storage/url.h"
 
 namespace rangesort::coordinator {
 namespace {
 
 using Kind = scheduler::OutputOperation::Kind;
+using InputChanges = scheduler::OutputResult::InputChanges;
+
+// Unreachable input storage must not hold up a commit, whose manifest then says that the listing is
+// unknown. S3 lists 1,000 files in a request of about 200 ms.
+constexpr std::chrono::seconds kMinInputListingTimeout{10};
+constexpr std::chrono::milliseconds kInputListingTimeoutPerFile{1};
+
+Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
+  RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
+  RS_ASSIGN_OR_RETURN(input::InputChanges changes,
+      input::find_input_changes(job.request(), {job.inputs().begin(), job.inputs().end()}));
+  InputChanges result{std::move(changes.late_urls)};
+  for (const std::string& url : changes.modified_urls) {
+    RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
+    RS_ASSIGN_OR_RETURN(const storage::FileInfo file, storage->get_file_info(url));
+    result.modified_files.push_back(storage::make_input_file(file));
+  }
+  return result;
+}
 
 Result<std::optional<output::Manifest>> find_manifest(storage::Storage& storage,
                                                       const proto::JobRecord& job) {
@@ -81,12 +104,12 @@ scheduler::OutputResult check_output(storage::Storage& storage, const proto::Job
     return {.manifest = scheduler::OutputResult::Manifest::kForeign};
   }
   if (!damaged_indexes.ok()) return {.status = damaged_indexes.status()};
-  return {.missing_range_indexes = *std::move(damaged_indexes)};
+  return {.damaged_range_indexes = *std::move(damaged_indexes)};
 }
 
 bool is_publishable(const scheduler::OutputResult& check) {
   return check.status.ok() && check.manifest == scheduler::OutputResult::Manifest::kAbsent &&
-         check.missing_range_indexes.empty();
+         check.damaged_range_indexes.empty();
 }
 
 // As check_output, but recognizes that an occupied output or missing staged files are the effect
@@ -100,11 +123,14 @@ scheduler::OutputResult check_output_or_manifest(storage::Storage& storage,
   return *manifest ? confirm_manifest(storage, job, **manifest) : check;
 }
 
-scheduler::OutputResult publish_output(storage::Storage& storage, const proto::JobRecord& job,
+scheduler::OutputResult publish_output(storage::Storage& storage,
+                                       const scheduler::OutputOperation& operation,
                                        const std::string& epoch_id, int64_t now_unix_ms) {
-  const Result<storage::PublishRequest> request =
+  const proto::JobRecord& job = operation.job;
+  Result<storage::PublishRequest> request =
       output::make_publish_request(storage, job, epoch_id, now_unix_ms);
   if (!request.ok()) return {.status = request.status()};
+  request->listing_expiry_time = operation.listing_expiry_time;
   Status status = storage.publish(*request);
   if (status.ok()) return {.manifest = scheduler::OutputResult::Manifest::kPublished};
   scheduler::OutputResult result = check_output_or_manifest(storage, job);
@@ -161,7 +187,31 @@ scheduler::OutputResult execute_output_operation(storage::Storage& storage,
     return {.status = storage.prepare_directory(job.staging_url())};
   }
   if (operation.kind == Kind::kCheck) return check_output_or_manifest(storage, job);
-  return publish_output(storage, job, epoch_id, now_unix_ms);
+  return publish_output(storage, operation, epoch_id, now_unix_ms);
+}
+
+scheduler::OutputResult run_output_operation(
+    const std::shared_ptr<const scheduler::OutputOperation>& operation, const std::string& epoch_id,
+    BackgroundThreads& threads) {
+  const Result<storage::Storage*> storage =
+      storage::get_storage(operation->job.request().output_url());
+  if (!storage.ok()) return {.status = storage.status()};
+  const AsyncValue<Result<InputChanges>> input_changes;
+  if (operation->kind == Kind::kCheck) {
+    threads.start_thread([=] { input_changes.set_value(list_input_changes(operation->job)); });
+  }
+  const SteadyTime start_time = get_steady_time();
+  scheduler::OutputResult result =
+      execute_output_operation(**storage, *operation, epoch_id, get_unix_ms());
+  if (operation->kind != Kind::kCheck || !is_publishable(result)) return result;
+  // Until then, a second listing could at best halve the age of what the publisher knows.
+  const SteadyTime end_time = get_steady_time();
+  result.listing_expiry_time = end_time + (end_time - start_time);
+  const std::chrono::milliseconds timeout =
+      kMinInputListingTimeout + kInputListingTimeoutPerFile * operation->job.inputs_size();
+  result.input_changes = input_changes.take_value(timeout).value_or(make_error(
+      StatusCode::kDeadlineExceeded, "the listing exceeded timeout_ms={}", timeout.count()));
+  return result;
 }
 
 }  // namespace rangesort::coordinator

@@ -2,15 +2,22 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 
+#include "base/background_threads.h"
 #include "scheduler/effects.h"
 #include "storage/storage.h"
 
 namespace rangesort::coordinator {
 
-// Blocks on `storage`, the back end of the job's output, and uses no thread, clock or randomness.
-// Safe at any time, even in a fenced coordinator. Leaves OutputResult::late_files empty.
+// Blocks on storage. Safe at any time, even in a fenced coordinator. A kCheck lists the input on
+// one of `threads`, which may outlast this call.
+scheduler::OutputResult run_output_operation(
+    const std::shared_ptr<const scheduler::OutputOperation>& operation, const std::string& epoch_id,
+    BackgroundThreads& threads);
+
+// The part of run_output_operation that uses `storage`, the back end of the job's output.
 scheduler::OutputResult execute_output_operation(storage::Storage& storage,
                                                  const scheduler::OutputOperation& operation,
                                                  const std::string& epoch_id, int64_t now_unix_ms);

@@ -70,18 +70,18 @@ TEST_F(OutputOperationTest, EveryOperationRecognizesOwnManifestAndChangesNothing
 
 TEST_F(OutputOperationTest, ReportsAbsentAndTruncatedFiles) {
   storage_.put_file(job_.accepted_files().at(1).url(), "ke");
-  EXPECT_EQ(run_operation(Kind::kCheck, job_).missing_range_indexes, std::vector<uint32_t>{1});
+  EXPECT_EQ(run_operation(Kind::kCheck, job_).damaged_range_indexes, std::vector<uint32_t>{1});
   ASSERT_TRUE(storage_.delete_file(job_.accepted_files().at(0).url()).ok());
   const scheduler::OutputResult result = run_operation(Kind::kPublish, job_);
   EXPECT_EQ(result.status, Status());
-  EXPECT_EQ(result.missing_range_indexes, (std::vector<uint32_t>{0, 1}));
+  EXPECT_EQ(result.damaged_range_indexes, (std::vector<uint32_t>{0, 1}));
   EXPECT_FALSE(list_urls().contains(kManifestUrl));
 }
 
 TEST_F(OutputOperationTest, ReportsFileThatWasOverwrittenAtEqualSize) {
   storage_.put_file(job_.accepted_files().at(1).url(), "KEY1");
   for (const Kind kind : {Kind::kCheck, Kind::kPublish}) {
-    EXPECT_EQ(run_operation(kind, job_).missing_range_indexes, std::vector<uint32_t>{1});
+    EXPECT_EQ(run_operation(kind, job_).damaged_range_indexes, std::vector<uint32_t>{1});
   }
   EXPECT_FALSE(list_urls().contains(kManifestUrl));
 }

@@ -1,11 +1,16 @@
 #include "coordinator/submission.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <vector>
 
 #include "base/fault_injection.h"
+#include "base/file_version.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "base/sizes.h"
+#include "input/content_digests.h"
 #include "input/input_listing.h"
 #include "input/input_selection.h"
 #include "output/output_reader.h"
@@ -20,6 +25,8 @@ namespace {
 using input::convert_to_refusal;
 
 constexpr uint64_t kSampleKeyCount = 5;
+// The coordinator reads this much in well under a minute, while the client waits.
+constexpr uint64_t kMaxComparedBytes = 4 * kGiB;
 
 Status check_absolute_url(const std::string& url) {
   if (url.starts_with('/') || is_s3_url(url)) return {};
@@ -44,6 +51,47 @@ void inspect_input(scheduler::Submission& submission) {
   }
 }
 
+// Gives each input file of `published` its current version, if that has the recorded content.
+Status repin_equal_files(output::PublishedJob& published, scheduler::Submission& submission) {
+  if (!submission.inputs.ok() && !submission.refused_inputs) return {};
+  absl::flat_hash_map<std::string_view, const proto::InputFile*> current_files;
+  for (const proto::InputFile& file :
+       submission.refused_inputs ? *submission.refused_inputs : *submission.inputs) {
+    current_files[file.url()] = &file;
+  }
+  std::vector<int> compared_indexes;
+  uint64_t compared_bytes = 0;
+  size_t omitted_count = 0;
+  for (int index = 0; index < published.job.inputs_size(); ++index) {
+    proto::InputFile& pinned = *published.job.mutable_inputs(index);
+    const auto entry = current_files.find(pinned.url());
+    if (entry == current_files.end() || entry->second->size_bytes() != pinned.size_bytes() ||
+        is_same_version(pinned.version(), entry->second->version())) {
+      continue;
+    }
+    if (compared_bytes + pinned.size_bytes() <= kMaxComparedBytes) {
+      compared_bytes += pinned.size_bytes();
+      compared_indexes.push_back(index);
+    } else if (is_same_version(remove_change_time(pinned.version()), entry->second->version())) {
+      pinned.set_version(entry->second->version());
+      submission.input_warning = fmt::format(
+          "file_count={} have another change time, last path={}; `rangesort verify` compares them",
+          ++omitted_count, pinned.url());
+    }
+  }
+  return run_in_parallel(compared_indexes.size(), kStorageConcurrency, [&](size_t item, size_t) {
+    proto::InputFile& pinned = *published.job.mutable_inputs(compared_indexes[item]);
+    const proto::InputFile& current = *current_files.at(pinned.url());
+    const std::optional<proto::ContentDigest>& digest =
+        published.input_digests[compared_indexes[item]];
+    if (!digest) return Status();
+    const Result<bool> is_equal =
+        input::has_same_content(current, *digest, published.job.request().record_size());
+    if (is_equal.value_or(false)) pinned.set_version(current.version());
+    return absl::IsUnavailable(is_equal.status()) ? is_equal.status() : Status();
+  });
+}
+
 Status inspect_output(scheduler::Submission& submission) {
   const std::string& output_url = submission.request.output_url();
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
@@ -51,8 +99,11 @@ Status inspect_output(scheduler::Submission& submission) {
   Status status = storage->check_output_unused(output_url);
   submission.output_status = convert_to_refusal(status);
   if (!absl::IsAlreadyExists(status)) return status;
-  RS_ASSIGN_OR_RETURN(submission.published_job, output::read_published_job(*storage, output_url));
-  if (submission.published_job) {
+  RS_ASSIGN_OR_RETURN(std::optional<output::PublishedJob> published,
+                      output::read_published_job(*storage, output_url));
+  if (published) {
+    RS_RETURN_IF_ERROR(repin_equal_files(*published, submission));
+    submission.published_job = std::move(published->job);
     const std::string& job_id = submission.published_job->job_id();
     // The id becomes part of a path that cleanup deletes.
     if (job_id.empty() || job_id.find_first_not_of("0123456789abcdef") != std::string::npos) {

@@ -63,6 +63,8 @@ Json convert_to_json(const proto::JobStatus& status) {
       {"deadline_at_risk", status.deadline_at_risk()},
       {"late_files",
        std::vector<std::string>(status.late_files().begin(), status.late_files().end())},
+      {"changed_files",
+       std::vector<std::string>(status.changed_files().begin(), status.changed_files().end())},
       {"input_warning", convert_empty_to_null(status.input_warning())},
       {"output", status.output()},
       {"progress", status.progress()},

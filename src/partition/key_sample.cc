@@ -188,6 +188,7 @@ proto::Partitioning KeySample::choose_partitioning() const {
 uint64_t compute_plan_hash(const proto::JobRecord& job, const proto::Partitioning& partitioning) {
   proto::JobRecord identity;
   identity.set_previous_job_id(job.previous_job_id());
+  *identity.mutable_discarded_plan_hashes() = job.discarded_plan_hashes();
   identity.mutable_request()->set_output_url(job.request().output_url());
   identity.mutable_request()->set_key(job.request().key());
   identity.mutable_request()->set_record_size(job.request().record_size());

@@ -206,6 +206,7 @@ void plan_sample(uint64_t record_count, const sort::RecordLayout& layout,
 Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordLayout& layout,
                                 const std::vector<WorkerCapacity>& workers, bool force_map_merge) {
   proto::Plan plan;
+  plan.set_format_version(kPlanFormatVersion);
   const uint32_t record_size = layout.get_record_size();
   const uint64_t record_count = job.input_bytes() / record_size;
   if (record_count == 0) return plan;
@@ -254,6 +255,16 @@ uint64_t InputIndex::get_split_start(uint32_t split_index) const {
 
 uint64_t InputIndex::get_split_record_count(uint32_t split_index) const {
   return job_.plan().split_ends(split_index) - get_split_start(split_index);
+}
+
+std::ranges::iota_view<uint32_t, uint32_t> InputIndex::get_file_splits(uint32_t file_index) const {
+  const auto& split_ends = job_.plan().split_ends();
+  const auto find_split = [&](uint64_t record_index) -> uint32_t {
+    return std::ranges::upper_bound(split_ends, record_index) - split_ends.begin();
+  };
+  const uint64_t file_start = file_index == 0 ? 0 : file_ends_[file_index - 1];
+  if (file_start == file_ends_[file_index]) return {0, 0};
+  return {find_split(file_start), find_split(file_ends_[file_index] - 1) + 1};
 }
 
 uint64_t InputIndex::get_sample_count(uint32_t split_index) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <ranges>
 #include <vector>
 
 #include "base/status.h"
@@ -9,6 +10,9 @@
 #include "sort/record_layout.h"
 
 namespace rangesort::partition {
+
+// A job with an older plan is planned again. Raise it when stored plans or runs change meaning.
+inline constexpr uint32_t kPlanFormatVersion = 2;
 
 struct WorkerCapacity {
   uint64_t memory_bytes;
@@ -33,6 +37,8 @@ class InputIndex {
 
   // The following require that the job has a plan.
   uint64_t get_split_record_count(uint32_t split_index) const;
+  // Returns the indexes of the splits that hold records of a file.
+  std::ranges::iota_view<uint32_t, uint32_t> get_file_splits(uint32_t file_index) const;
   void append_split_extents(uint32_t split_index, Extents& extents) const;
   // Appends extents that hold get_sample_count(split_index) records. They depend only on the plan.
   void append_sample_extents(uint32_t split_index, Extents& extents) const;

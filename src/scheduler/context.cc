@@ -11,6 +11,29 @@ namespace {
 constexpr int kMaxEventsPerJob = 2000;
 constexpr std::string_view kEventsOmittedType = "events_omitted";
 
+std::string format_log_line(const proto::JobRecord& job, std::string_view type,
+                            std::string_view message) {
+  return fmt::format("{} job_id={} {}", type, job.job_id(), message);
+}
+
+const char* get_event_name(LifecycleEvent type) {
+  switch (type) {
+    case LifecycleEvent::kSubmitted:
+      return "job_submitted";
+    case LifecycleEvent::kResumed:
+      return "job_resumed";
+    case LifecycleEvent::kSucceeded:
+      return "job_succeeded";
+    case LifecycleEvent::kFailed:
+      return "job_failed";
+    case LifecycleEvent::kCancelled:
+      return "job_cancelled";
+    case LifecycleEvent::kExpired:
+      return "job_expired";
+  }
+  __builtin_unreachable();
+}
+
 }  // namespace
 
 void Context::send_message(SessionId session_id, proto::CoordinatorMessage message) {
@@ -40,19 +63,26 @@ uint64_t Context::update_job(const proto::JobRecord& job, proto::JobRecord updat
 }
 
 void Context::record_event(const proto::JobRecord& job, std::string type, std::string message) {
-  add_effect(WriteLogLine{fmt::format("{} job_id={} {}", type, job.job_id(), message)});
-  if (job.events_size() >= kMaxEventsPerJob && !type.starts_with("job_")) {
-    const auto is_omission = [](const proto::JobEvent& event) {
-      return event.type() == kEventsOmittedType;
-    };
-    if (std::any_of(job.events().begin() + kMaxEventsPerJob, job.events().end(), is_omission))
-      return;
-    type = kEventsOmittedType;
-    message = fmt::format(
-        "after event_count={}, only events of type job_* are recorded; the coordinator's log has "
-        "all",
-        kMaxEventsPerJob);
+  add_effect(WriteLogLine{format_log_line(job, type, message)});
+  if (job.events_size() < kMaxEventsPerJob) {
+    return append_event(job, std::move(type), std::move(message));
   }
+  const auto is_omission = [](const proto::JobEvent& event) {
+    return event.type() == kEventsOmittedType;
+  };
+  if (std::any_of(job.events().begin() + kMaxEventsPerJob, job.events().end(), is_omission)) return;
+  append_event(job, std::string(kEventsOmittedType),
+               fmt::format("after event_count={}, only events of type job_* are recorded; the "
+                           "coordinator's log has all",
+                           kMaxEventsPerJob));
+}
+
+void Context::record_event(const proto::JobRecord& job, LifecycleEvent type, std::string message) {
+  add_effect(WriteLogLine{format_log_line(job, get_event_name(type), message)});
+  append_event(job, get_event_name(type), std::move(message));
+}
+
+void Context::append_event(const proto::JobRecord& job, std::string type, std::string message) {
   proto::JobRecord update;
   proto::JobEvent& event = *update.add_events();
   event.set_unix_ms(convert_to_unix_ms(now_));
@@ -76,8 +106,9 @@ void Context::handle_log_durable(uint64_t sequence) {
   }
 }
 
-std::optional<OutputResult> Context::poll_output_operation(const proto::JobRecord& job,
-                                                           OutputOperation::Kind kind) {
+std::optional<OutputResult> Context::poll_output_operation(
+    const proto::JobRecord& job, OutputOperation::Kind kind,
+    std::optional<SteadyTime> listing_expiry_time) {
   OutputState& state = output_states_[job.job_id()];
   if (state.result && state.kind == kind) {
     return std::move(output_states_.extract(job.job_id()).mapped().result);
@@ -86,14 +117,15 @@ std::optional<OutputResult> Context::poll_output_operation(const proto::JobRecor
   state.kind = kind;
   state.in_flight = true;
   state.result.reset();
-  OutputOperation operation{kind};
+  OutputOperation operation{.kind = kind, .listing_expiry_time = listing_expiry_time};
   if (kind == OutputOperation::Kind::kCheck || kind == OutputOperation::Kind::kPublish) {
     operation.job = job;
   } else {
     operation.job.set_job_id(job.job_id());
     operation.job.set_state(job.state());
     operation.job.set_staging_url(job.staging_url());
-    *operation.job.mutable_request() = job.request();
+    operation.job.mutable_request()->set_output_url(job.request().output_url());
+    *operation.job.mutable_committed_url_hashes() = job.committed_url_hashes();
   }
   add_effect(std::move(operation));
   return std::nullopt;

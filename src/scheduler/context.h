@@ -14,6 +14,8 @@
 
 namespace rangesort::scheduler {
 
+enum class LifecycleEvent { kSubmitted, kResumed, kSucceeded, kFailed, kCancelled, kExpired };
+
 // What all parts of the scheduler share: the time, the persistent state and the pending effects.
 // The state changes only through append_record, so it always equals a replay of the log.
 class Context {
@@ -25,7 +27,6 @@ class Context {
   const proto::PersistentState& get_state() const { return state_; }
   const FailurePolicy& get_policy() const { return options_.policy; }
   Instant get_now() const { return now_; }
-  int64_t get_time() const { return convert_to_unix_ms(now_); }
   void set_time(int64_t now_ms) { now_ = Instant(Duration(now_ms)); }
 
   void add_effect(Effect effect) { effects_.push_back(std::move(effect)); }
@@ -39,6 +40,8 @@ class Context {
 
   // Writes to the process log and, up to a limit, to the job's events.
   void record_event(const proto::JobRecord& job, std::string type, std::string message);
+  // As record_event, without the limit.
+  void record_event(const proto::JobRecord& job, LifecycleEvent type, std::string message);
 
   uint64_t get_last_sequence() const { return last_sequence_; }
   bool is_durable(uint64_t sequence) const { return sequence <= durable_sequence_; }
@@ -48,8 +51,9 @@ class Context {
 
   // Starts the operation unless the job has one in flight, and returns its result in a later
   // call. An operation with an unknown outcome is repeated, and never returns a result.
-  std::optional<OutputResult> poll_output_operation(const proto::JobRecord& job,
-                                                    OutputOperation::Kind kind);
+  std::optional<OutputResult> poll_output_operation(
+      const proto::JobRecord& job, OutputOperation::Kind kind,
+      std::optional<SteadyTime> listing_expiry_time = {});
   void handle_output_result(const std::string& job_id, const OutputResult& result);
 
   void set_log_error(const Status& status) { log_error_ = status; }
@@ -65,6 +69,8 @@ class Context {
     std::optional<OutputResult> result;
     Status last_error;
   };
+
+  void append_event(const proto::JobRecord& job, std::string type, std::string message);
 
   SchedulerOptions options_;
   proto::PersistentState state_;

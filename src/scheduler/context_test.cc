@@ -11,8 +11,9 @@ TEST(ContextTest, RecordsOnceThatEventsAreOmitted) {
   Context context({}, state, /*now_ms=*/0);
   const proto::JobRecord& job = context.get_state().jobs(0);
   for (int index = 0; index < 2000; ++index) context.record_event(job, "task_failed", "");
-  for (const char* type : {"job_failed", "task_failed", "job_resumed", "task_failed"}) {
+  for (const LifecycleEvent type : {LifecycleEvent::kFailed, LifecycleEvent::kResumed}) {
     context.record_event(job, type, "");
+    context.record_event(job, "task_failed", "");
   }
   ASSERT_EQ(job.events_size(), 2003);
   EXPECT_EQ(job.events(2001).type(), "events_omitted");

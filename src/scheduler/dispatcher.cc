@@ -95,9 +95,9 @@ void Dispatcher::handle_result(Worker& worker, const proto::TaskResult& result) 
   const proto::Attempt& identity = result.attempt();
   end_attempt(worker, identity.attempt_id(), &result);
   if (identity.kind() != proto::REDUCE_TASK) return;
-  registry_.repeat_cleanup(identity.job_id());
+  registry_.get_cleanup().repeat_cleanup(identity.job_id());
   if (result.has_failure()) return;
-  if (registry_.judge_reduce_result(result) && execution_ &&
+  if (registry_.try_accept_reduce_result(result) && execution_ &&
       execution_->get_job().job_id() == identity.job_id()) {
     execution_->handle_range_accepted(identity.index());
   }
@@ -120,7 +120,7 @@ void Dispatcher::end_attempt(Worker& worker, const std::string& attempt_id,
   } else if (execution_ && execution_->get_job().job_id() == owner_id) {
     execution_->handle_attempt_end(*attempt, result);
   } else if (result == nullptr && attempt->identity.kind() == proto::REDUCE_TASK) {
-    registry_.repeat_cleanup(owner_id);
+    registry_.get_cleanup().repeat_cleanup(owner_id);
   }
 }
 
@@ -255,6 +255,12 @@ void Dispatcher::advance_jobs() {
       end_job(execution_->get_job(), proto::SUCCEEDED);
     } else if (const std::optional<proto::JobError> error = execution_->get_error()) {
       end_job(execution_->get_job(), proto::FAILED, error);
+    } else if (execution_->needs_new_plan()) {
+      const proto::JobRecord& job = execution_->get_job();
+      execution_.reset();
+      registry_.discard_plan(job);
+      execution_ =
+          std::make_unique<JobExecution>(context_, cluster_, job, get_or_add_details(job.job_id()));
     } else {
       return;
     }

@@ -3,10 +3,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "base/runtime.h"
 #include "base/status.h"
 #include "proto/client.pb.h"
 #include "proto/state.pb.h"
@@ -52,22 +54,29 @@ struct RaiseEpoch {
 struct OutputOperation {
   enum class Kind {
     kPrepare,  // Prepare the staging directory.
-    kCheck,    // Find accepted files that are absent or of the wrong size, and late input files.
-    kPublish,  // Publish the accepted files. If one is absent, answer as for kCheck.
-    kCleanUp,  // Delete the staged files that the manifest does not list.
+    kCheck,    // Find damaged accepted files, and list the input again.
+    kPublish,  // Publish the accepted files. If one is damaged, answer as for kCheck.
+    kCleanUp,  // Delete the staged files that the commit record does not list.
   };
   Kind kind;
-  // kCheck and kPublish get the whole record; the others, job_id, state, request and staging_url.
+  // kCheck and kPublish get the whole record; the others, job_id, state, request.output_url,
+  // staging_url and committed_url_hashes.
   proto::JobRecord job;
+  std::optional<SteadyTime> listing_expiry_time;  // For kPublish: that of the preceding kCheck.
 };
 
 struct OutputResult {
   enum class Manifest { kAbsent, kPublished, kForeign };  // kForeign: other data is in OUTPUT.
+  struct InputChanges {
+    std::vector<std::string> late_urls;
+    std::vector<proto::InputFile> modified_files;  // With their current size and version.
+  };
   Status status;  // kUnavailable: outcome unknown; the scheduler repeats the operation.
   Manifest manifest = Manifest::kAbsent;
-  std::vector<uint32_t> missing_range_indexes;
-  std::vector<std::string> late_files;
-  std::string input_warning;  // As in JobRecord.
+  std::vector<uint32_t> damaged_range_indexes;  // Absent, or of another size or version.
+  // Set by kCheck. For the time, see storage::PublishRequest.
+  Result<InputChanges> input_changes = InputChanges();
+  std::optional<SteadyTime> listing_expiry_time;
   bool was_repeated = false;  // Set by the scheduler: an earlier attempt had an unknown outcome.
 };
 

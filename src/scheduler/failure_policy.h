@@ -13,6 +13,7 @@ using Duration = std::chrono::milliseconds;
 using Instant = std::chrono::sys_time<Duration>;
 
 inline int64_t convert_to_unix_ms(Instant time) { return time.time_since_epoch().count(); }
+inline Instant convert_to_instant(int64_t unix_ms) { return Instant(Duration(unix_ms)); }
 
 struct FailurePolicy {
   using Seconds = std::chrono::seconds;
@@ -156,6 +157,8 @@ struct FailurePolicy {
   Duration output_retry_delay{500};
   // More revocations of one range mean that workers and coordinator see different storage.
   size_t max_revocations_per_range = 3;
+  // An input file that gets more versions than this is being written, and counts as changed.
+  uint32_t max_versions_per_file = 8;
   // How long cleanup waits for aborted reduces, which may still create a file.
   Duration abort_timeout{500};
   // S3 may complete a PUT after its sender has died, so cleanup is repeated after this delay, and

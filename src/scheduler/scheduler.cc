@@ -6,6 +6,7 @@
 
 #include "proto/persistent_state.h"
 #include "scheduler/dispatcher.h"
+#include "scheduler/jobs/job_admission.h"
 #include "scheduler/jobs/status_builder.h"
 
 namespace rangesort::scheduler {
@@ -82,7 +83,8 @@ class Scheduler::Implementation {
       const proto::JobRecord* job = proto::find_job(context.get_state(), entry.second.job_id);
       if (job == nullptr) {
         context.send_error(entry.first, find_durable_job(entry.second.job_id).status());
-      } else if (registry.is_settled(*job) || context.get_now() >= entry.second.deadline) {
+      } else if (registry.is_final_state_durable(*job) ||
+                 context.get_now() >= entry.second.deadline) {
         send_job_status(entry.first, *job);
       } else {
         return false;
@@ -123,7 +125,8 @@ void Scheduler::handle_session_closed(SessionId session_id) {
 
 void Scheduler::handle_submission(RequestId request_id, Submission submission) {
   Implementation& self = *implementation_;
-  const Result<const proto::JobRecord*> job = self.registry.admit_submission(submission);
+  const Result<const proto::JobRecord*> job =
+      JobAdmission(self.context, self.registry).admit_submission(submission);
   if (!job.ok()) return self.context.send_error(request_id, job.status());
   self.context.run_when_durable(
       [&self, request_id, job_id = (*job)->job_id(), notices = std::move(submission.notices)] {

@@ -29,6 +29,9 @@ struct Submission {
 
   // Set if OUTPUT holds a manifest: its job_id, request, inputs, input_bytes and timestamps.
   std::optional<proto::JobRecord> published_job;
+  // The inputs of `published_job` have the current version where the content is the same. If that
+  // is unknown for some, this says so.
+  std::string input_warning;
   std::string published_staging_url;  // For the published job's id.
   // Why OUTPUT cannot take a new job (not empty, not writable), if it holds no manifest.
   Status output_status;

@@ -72,8 +72,7 @@ Status ObjectStorage::check_publishable(const PublishRequest& request) {
 Status ObjectStorage::publish(const PublishRequest& request) {
   RS_RETURN_IF_ERROR(inject_fault("publish.start", request.output_url));
   // Before any write: a stale publisher must not add files to a finished output.
-  if (!request.listing_expiry_time ||
-      std::chrono::steady_clock::now() > *request.listing_expiry_time) {
+  if (!request.listing_expiry_time || get_steady_time() > *request.listing_expiry_time) {
     RS_RETURN_IF_ERROR(check_publishable(request));
   }
   const std::string manifest_url = join_url(request.output_url, request.manifest.published_path);

@@ -47,8 +47,9 @@ int stat_uncached(const FileDescriptor& file, struct stat& attributes) {
 
 FileInfo make_file_info(std::string path, const struct stat& attributes) {
   return {std::move(path), static_cast<uint64_t>(attributes.st_size),
-          fmt::format("{}.{:09}{}{}", attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec,
-                      kVersionSeparator, attributes.st_ino)};
+          fmt::format("{1}.{2:09}{0}{3}{0}{4}.{5:09}", kVersionSeparator, attributes.st_mtim.tv_sec,
+                      attributes.st_mtim.tv_nsec, attributes.st_ino, attributes.st_ctim.tv_sec,
+                      attributes.st_ctim.tv_nsec)};
 }
 
 Result<FileInfo> read_file_info(const std::string& path) {

@@ -4,7 +4,6 @@
 // means that the outcome is unknown.
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -15,6 +14,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/runtime.h"
 #include "base/status.h"
 #include "storage/pending_file.h"
 
@@ -58,7 +58,7 @@ struct PublishRequest {
   std::vector<GeneratedFile> generated_files;
   MetadataFile manifest;
   // Until this time, S3 relies on the caller's listing of the data files and makes none of its own.
-  std::optional<std::chrono::steady_clock::time_point> listing_expiry_time;
+  std::optional<SteadyTime> listing_expiry_time;
 };
 
 using UrlPredicate = std::function<bool(const std::string& url)>;

@@ -1,11 +1,15 @@
 """Output storage that is full, fails, or loses a file before the commit."""
 
+import os
+import time
+
 import pytest
 
 from support.checker import check_no_output, check_output, is_published
 from support.gated_job import GatedJob
 from support.namespace import Namespace
 from support.process import wait_until
+from support.records import create_job, make_records
 from support.storage import PosixStorage, parametrize_points
 
 
@@ -115,7 +119,7 @@ def test_error_after_an_applied_commit_is_reported_as_success(cluster):
 
 
 @pytest.mark.all_storages
-@pytest.mark.parametrize("damage", ["deleted", "truncated"])
+@pytest.mark.parametrize("damage", ["deleted", "truncated", "overwritten"])
 def test_damaged_accepted_file_is_recomputed(cluster, damage):
     storage = cluster.storage
     gated = GatedJob(cluster)
@@ -125,10 +129,65 @@ def test_damaged_accepted_file_is_recomputed(cluster, damage):
     if damage == "deleted":
         storage.delete_file(path)
     else:
-        storage.write_file(path, storage.read_file(path)[:1000])
+        content = storage.read_file(path)
+        storage.write_file(path, content[:1000] if damage == "truncated" else content[::-1])
     assert gated.run_to_success()["reduces"]["reruns"] == 1
     [event] = gated.list_events("range_revoked")
     assert path in event["message"]
+
+
+def test_accepted_file_overwritten_with_its_modification_time_is_recomputed(cluster):
+    gated_job = GatedJob(cluster)
+    gated_job.add_workers(2)
+    gated_job.run_to_gate()
+    path = next(cluster.storage.root.glob(".output.*/part-*.dat"))
+    attributes = path.stat()
+    path.write_bytes(path.read_bytes()[::-1])
+    os.utime(path, ns=(attributes.st_atime_ns, attributes.st_mtime_ns))
+    assert gated_job.run_to_success()["reduces"]["reruns"] == 1
+
+
+@pytest.mark.all_storages
+def test_file_overwritten_after_the_commit_decision_is_recomputed(cluster):
+    storage = cluster.storage
+    publish_gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=publish_gate.make_rule("publish.start"))
+    gated_job = GatedJob(cluster)
+    gated_job.add_workers(2)
+    gated_job.gate.open()
+    start_time = time.monotonic()
+    gated_job.submit()
+    coordinator.wait_for_fault("publish.start")
+    # The publisher relies on the check's listing for as long as that took.
+    time.sleep(time.monotonic() - start_time)
+    path = next(path for path in storage.list_files() if "/part-" in path)
+    storage.write_file(path, storage.read_file(path)[::-1])
+    publish_gate.open()
+    assert gated_job.run_to_success()["reduces"]["reruns"] == 1
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_cleanup_keeps_the_files_of_a_moved_manifest_when_another_job_takes_its_url(cluster):
+    storage = cluster.storage
+    cleanup_gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=cleanup_gate.make_rule("cleanup.delete"))
+    cluster.start(1)
+    first_job = create_job(storage, make_records(1000), "--ranges", 3)
+    second_job = create_job(storage, make_records(1000, seed=7), directory="second-input")
+    first_id = cluster.submit_job(first_job)
+    coordinator.wait_for_fault("cleanup.delete")
+    manifest = storage.read_file("output/_manifest.json")
+    storage.delete_file("output/_manifest.json")
+    cluster.wait_for_status(cluster.submit_job(second_job),
+                            lambda status: status["state"] == "succeeded")
+    stale_path = f"output/_data/{first_id}/part-00000-stale.dat"
+    storage.write_file(stale_path, b"stale")
+    # The successor repeats the unfinished cleanup, and finds the second job's manifest.
+    coordinator.restart()
+    cluster.wait_for_job(first_id)
+    storage.write_file("output/_manifest.json", manifest)
+    check_output(first_job, is_cleaned_up=False)
+    assert stale_path not in storage.list_files("output")
 
 
 @pytest.mark.all_storages

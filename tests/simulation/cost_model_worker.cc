@@ -4,6 +4,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/memory_layout.h"
+#include "sort/extent_digester.h"
 
 namespace rangesort::simulation {
 namespace {
@@ -149,6 +150,7 @@ void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult&
     run_sizes_[task.attempt().index()] = running.record_count;
     result.mutable_run()->set_run_id(task.attempt().index());
     result.mutable_run()->set_record_count(running.record_count);
+    result.mutable_run()->set_version_hash(sort::compute_version_hash(task.map().extents()));
   } else if (task.has_reduce()) {
     proto::RangeFile& file = *result.mutable_range_file();
     file.set_url(task.reduce().output_url());

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/status.h"
+#include "sort/extent_digester.h"
 
 namespace rangesort::simulation {
 namespace {
@@ -98,6 +99,7 @@ RunPointer ModelInput::create_run(uint32_t run_id, const Extents& extents, bool 
   if (is_modified) run->records.back() |= kKeyIncrement - 1;
   std::ranges::sort(run->records);
   run->summary.set_run_id(run_id);
+  run->summary.set_version_hash(sort::compute_version_hash(extents));
   run->summary.set_record_count(run->records.size());
   run->summary.set_stored_bytes(run->records.size() * kRecordSize);
   for (const Record record : run->records) {

@@ -1,4 +1,6 @@
-// The part of JobRegistry that makes submissions idempotent.
+#include "scheduler/jobs/job_admission.h"
+
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <map>
@@ -6,7 +8,6 @@
 
 #include "base/file_version.h"
 #include "proto/persistent_state.h"
-#include "scheduler/jobs/job_registry.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -55,32 +56,57 @@ bool is_same_job(const proto::JobRecord& job, const Submission& submission) {
          has_same_selection(job, submission);
 }
 
-// Returns how the pinned input of `job` differs from the submission's, or an empty string.
-std::string describe_input_change(const proto::JobRecord& job, const Submission& submission) {
+// How the pinned input of a job differs from a submission's.
+struct InputDifference {
+  bool is_empty() const { return change.empty() && other_versions.empty(); }
+
+  // Requires: !is_empty().
+  std::string format_difference(const proto::JobRecord& job) const {
+    if (!change.empty()) return change;
+    return fmt::format("path={} has a different version",
+                       job.inputs(static_cast<int>(other_versions.begin()->first)).url());
+  }
+
+  std::string change;  // The first difference that implies other content.
+  std::map<uint32_t, std::string> other_versions;  // By file index; the sizes are equal.
+};
+
+InputDifference compare_input(const proto::JobRecord& job, const Submission& submission) {
   const proto::JobRequest& request = submission.request;
   const uint64_t record_count = job.input_bytes() / request.record_size();
   if (request.has_expected_record_count() && request.expected_record_count() != record_count) {
-    return fmt::format("it pinned record_count={}, not expect_records={}", record_count,
-                       request.expected_record_count());
+    return {fmt::format("it pinned record_count={}, not expect_records={}", record_count,
+                        request.expected_record_count())};
   }
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
   if (files == nullptr) return {};
-  std::map<std::string_view, const proto::InputFile*> current_files;
+  absl::flat_hash_map<std::string_view, const proto::InputFile*> current_files(files->size());
   for (const proto::InputFile& file : *files) current_files[file.url()] = &file;
-  for (const proto::InputFile& file : job.inputs()) {
+  InputDifference difference;
+  for (int index = 0; index < job.inputs_size(); ++index) {
+    const proto::InputFile& file = job.inputs(index);
     const auto current = current_files.find(file.url());
-    if (current == current_files.end()) return fmt::format("path={} no longer exists", file.url());
-    if (current->second->size_bytes() != file.size_bytes() ||
-        !is_same_version(file.version(), current->second->version())) {
-      return fmt::format("path={} has a different size or version", file.url());
+    if (current == current_files.end())
+      return {fmt::format("path={} no longer exists", file.url())};
+    if (current->second->size_bytes() != file.size_bytes()) {
+      return {fmt::format("path={} has a different size", file.url())};
+    }
+    if (!is_same_version(file.version(), current->second->version())) {
+      difference.other_versions[index] = current->second->version();
     }
   }
-  return {};
+  return difference;
+}
+
+// With other content the job would be planned again, which must neither read a refused file nor
+// reuse the metadata files that a rejected publication left in its staging directory.
+bool can_compare_content(const proto::JobRecord& job, const Submission& submission) {
+  return submission.inputs.ok() && !(job.has_commit_decided() && proto::is_published_in_place(job));
 }
 
 }  // namespace
 
-const proto::JobRecord* JobRegistry::find_latest_job(const std::string& output_url) const {
+const proto::JobRecord* JobAdmission::find_latest_job(const std::string& output_url) const {
   const auto& jobs = context_.get_state().jobs();
   const auto match = std::find_if(jobs.rbegin(), jobs.rend(), [&](const proto::JobRecord& job) {
     return job.request().output_url() == output_url;
@@ -88,7 +114,7 @@ const proto::JobRecord* JobRegistry::find_latest_job(const std::string& output_u
   return match == jobs.rend() ? nullptr : &*match;
 }
 
-Result<const proto::JobRecord*> JobRegistry::admit_submission(Submission& submission) {
+Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submission) {
   const proto::JobRequest& request = submission.request;
   const proto::JobRecord* latest = find_latest_job(request.output_url());
   const bool is_in_use = latest != nullptr && !latest->released();
@@ -113,13 +139,18 @@ Result<const proto::JobRecord*> JobRegistry::admit_submission(Submission& submis
         "size, or other exclusions or terminator: cancel that job or choose another output",
         request.output_url(), latest->job_id());
   }
+  InputDifference difference;
   if (is_restartable) {
     if (get_listed_files(submission) == nullptr) return submission.inputs.status();
     RS_RETURN_IF_ERROR(submission.output_status);
-    std::string reason = is_same ? describe_input_change(*latest, submission) : "";
-    if (!reason.empty()) reason = "its input changed: " + reason;
-    if (!is_same || !latest->error().retryable())
+    difference = compare_input(*latest, submission);
+    std::string reason;
+    if (!is_same || !latest->error().retryable()) {
       reason = "it failed with: " + latest->error().message();
+    } else if (!difference.change.empty() ||
+               (!difference.is_empty() && !can_compare_content(*latest, submission))) {
+      reason = "its input changed: " + difference.format_difference(*latest);
+    }
     // Without a plan there is no work to keep, and the new options may be the fix.
     if (!reason.empty() || !latest->has_plan()) {
       RS_RETURN_IF_ERROR(submission.inputs.status());
@@ -127,7 +158,7 @@ Result<const proto::JobRecord*> JobRegistry::admit_submission(Submission& submis
         submission.notices.push_back(fmt::format(
             "starting a new job in place of job_id={}, because {}", latest->job_id(), reason));
       }
-      release_job(*latest);
+      registry_.release_job(*latest);
       return create_job(submission, latest);
     }
   }
@@ -136,27 +167,31 @@ Result<const proto::JobRecord*> JobRegistry::admit_submission(Submission& submis
     submission.notices.push_back(fmt::format(
         "job_id={} keeps the --ranges or --range-size of its first submission", latest->job_id()));
   }
-  return attach_to_job(*latest, submission);
+  return attach_to_job(*latest, submission, difference.other_versions);
 }
 
-Result<const proto::JobRecord*> JobRegistry::attach_to_job(const proto::JobRecord& job,
-                                                           const Submission& submission) {
+Result<const proto::JobRecord*> JobAdmission::attach_to_job(
+    const proto::JobRecord& job, const Submission& submission,
+    const std::map<uint32_t, std::string>& resubmitted_versions) {
   const proto::JobRequest& request = submission.request;
   if (request.has_expected_record_count() &&
       request.expected_record_count() != job.input_bytes() / request.record_size()) {
     return make_error(StatusCode::kInvalidArgument, "job_id={} already writes output={}, and {}",
-                      job.job_id(), request.output_url(), describe_input_change(job, submission));
+                      job.job_id(), request.output_url(), compare_input(job, submission).change);
   }
   update_late_files(job, job, submission);
   if (job.state() == proto::FAILED) {
     proto::JobRecord update;
     update.set_state(proto::QUEUED);
     update.set_end_unix_ms(0);
-    update.set_stopped_ms(job.stopped_ms() +
-                          std::max<int64_t>(context_.get_time() - job.end_unix_ms(), 0));
+    update.mutable_resubmitted_versions()->insert(resubmitted_versions.begin(),
+                                                  resubmitted_versions.end());
+    update.set_stopped_ms(
+        job.stopped_ms() +
+        std::max<int64_t>(convert_to_unix_ms(context_.get_now()) - job.end_unix_ms(), 0));
     update.set_deadline_unix_ms(request.deadline_unix_ms());
-    set_job_state(job, std::move(update));
-    context_.record_event(job, "job_resumed", "submitted again");
+    registry_.set_job_state(job.job_id(), std::move(update));
+    context_.record_event(job, LifecycleEvent::kResumed, "submitted again");
   } else if (job.deadline_unix_ms() == 0 && request.deadline_unix_ms() != 0) {
     // An existing deadline stays: repeating `--deadline 4h` would postpone it each time.
     proto::JobRecord update;
@@ -166,7 +201,8 @@ Result<const proto::JobRecord*> JobRegistry::attach_to_job(const proto::JobRecor
   return &job;
 }
 
-Result<const proto::JobRecord*> JobRegistry::attach_to_published_job(const Submission& submission) {
+Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
+    const Submission& submission) {
   RS_CHECK(submission.published_job.has_value());
   const proto::JobRecord& published = *submission.published_job;
   const std::string& output_url = submission.request.output_url();
@@ -180,17 +216,23 @@ Result<const proto::JobRecord*> JobRegistry::attach_to_published_job(const Submi
   if (get_listed_files(submission) == nullptr || !submission.is_listing_complete) {
     return submission.inputs.status();
   }
-  if (const std::string change = describe_input_change(published, submission); !change.empty()) {
+  if (const InputDifference difference = compare_input(published, submission);
+      !difference.is_empty()) {
     RS_RETURN_IF_ERROR(submission.inputs.status());
     return make_error(StatusCode::kInvalidArgument,
                       "output={} holds the result of job_id={}, whose input changed: {}; nothing "
                       "is overwritten, so choose another output",
-                      output_url, published.job_id(), change);
+                      output_url, published.job_id(), difference.format_difference(published));
   }
   const proto::JobRecord* job = proto::find_job(context_.get_state(), published.job_id());
+  if (job != nullptr && !job->released()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} holds the result of job_id={}, which is still open for output={}: "
+                      "move it back there and submit that job again",
+                      output_url, job->job_id(), job->request().output_url());
+  }
   if (job == nullptr || job->state() != proto::SUCCEEDED) {
     proto::JobRecord update;
-    update.set_job_id(published.job_id());
     if (job == nullptr) {
       *update.mutable_request() = submission.request;
       update.set_staging_url(submission.published_staging_url);
@@ -199,22 +241,21 @@ Result<const proto::JobRecord*> JobRegistry::attach_to_published_job(const Submi
     update.set_submit_unix_ms(published.submit_unix_ms());
     update.set_end_unix_ms(published.end_unix_ms());
     update.set_state(proto::SUCCEEDED);
-    set_job_state(update, update);
+    registry_.set_job_state(published.job_id(), std::move(update));
     job = proto::find_job(context_.get_state(), published.job_id());
-    release_job(*job);
+    registry_.release_job(*job);
   }
   update_late_files(*job, published, submission);
   return job;
 }
 
-const proto::JobRecord* JobRegistry::create_job(Submission& submission,
-                                                const proto::JobRecord* previous) {
+const proto::JobRecord* JobAdmission::create_job(Submission& submission,
+                                                 const proto::JobRecord* previous) {
   proto::JobRecord record;
-  record.set_job_id(submission.job_id);
   *record.mutable_request() = submission.request;
   record.set_staging_url(submission.staging_url);
   record.set_state(proto::QUEUED);
-  record.set_submit_unix_ms(context_.get_time());
+  record.set_submit_unix_ms(convert_to_unix_ms(context_.get_now()));
   record.set_deadline_unix_ms(submission.request.deadline_unix_ms());
   if (previous != nullptr) record.set_previous_job_id(previous->job_id());
   uint64_t input_bytes = 0;
@@ -224,27 +265,36 @@ const proto::JobRecord* JobRegistry::create_job(Submission& submission,
   }
   record.set_input_bytes(input_bytes);
   *record.mutable_provenance() = std::move(submission.provenance);
-  set_job_state(record, record);
+  registry_.set_job_state(submission.job_id, std::move(record));
   const proto::JobRecord* job = proto::find_job(context_.get_state(), submission.job_id);
-  context_.record_event(*job, "job_submitted",
+  context_.record_event(*job, LifecycleEvent::kSubmitted,
                         fmt::format("input_files={} input_bytes={} output={}", job->inputs_size(),
                                     input_bytes, submission.request.output_url()));
   return job;
 }
 
-void JobRegistry::update_late_files(const proto::JobRecord& job, const proto::JobRecord& pinned,
-                                    const Submission& submission) {
+void JobAdmission::update_late_files(const proto::JobRecord& job, const proto::JobRecord& pinned,
+                                     const Submission& submission) {
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
-  if (files == nullptr || !submission.is_listing_complete) return;
+  // The commit's own listing, which goes into the manifest, may be the more recent one.
+  const bool is_committing = proto::is_unfinished(job.state()) && job.commit_decided();
+  if (files == nullptr || !submission.is_listing_complete || is_committing) return;
   const std::set<std::string_view> pinned_urls = collect_urls(pinned.inputs());
   proto::LogRecord record;
   for (const proto::InputFile& file : *files) {
     if (!pinned_urls.contains(file.url())) record.mutable_job()->add_late_files(file.url());
   }
-  const bool clears_warning =
-      !job.input_warning().empty() && describe_input_change(pinned, submission).empty();
-  if (!clears_warning && std::ranges::equal(record.job().late_files(), job.late_files())) return;
-  if (clears_warning) record.mutable_job()->set_input_warning("");
+  if (compare_input(pinned, submission).is_empty()) {
+    record.mutable_job()->set_input_warning(submission.input_warning);
+  } else {
+    record.mutable_job()->set_input_warning(job.input_warning());
+    *record.mutable_job()->mutable_changed_files() = job.changed_files();
+  }
+  if (record.job().input_warning() == job.input_warning() &&
+      record.job().changed_files_size() == job.changed_files_size() &&
+      std::ranges::equal(record.job().late_files(), job.late_files())) {
+    return;
+  }
   record.set_replaces_late_files(true);
   record.mutable_job()->set_job_id(job.job_id());
   context_.append_record(std::move(record));

@@ -16,23 +16,35 @@ constexpr double kMinProgressForEstimate = 0.01;
 JobExecution::JobExecution(Context& context, Cluster& cluster, const proto::JobRecord& job,
                            proto::JobDetails& details)
     : job_(context, cluster, job, details),
-      commit_(job_),
+      recheck_(job_),
+      commit_(job_, recheck_),
       planning_(job_),
       barrier_sequence_(job.state() == proto::RUNNING ? 0 : context.get_last_sequence()),
       start_time_(context.get_now()),
       start_progress_(compute_progress()) {}
 
+bool JobExecution::needs_new_plan() const {
+  const proto::JobRecord& job = job_.job;
+  // A decided commit needs no task, so it is finished under any plan.
+  return recheck_.needs_new_plan() ||
+         (job.has_plan() && job.plan().format_version() < partition::kPlanFormatVersion &&
+          !(job.commit_decided() && proto::get_phase(job) == proto::COMMIT));
+}
+
 void JobExecution::advance_stages() {
-  if (!job_.error) advance_data_stages();
+  if (!job_.error && !needs_new_plan()) recheck_.advance();
+  if (job_.error || needs_new_plan()) return;
+  advance_data_stages();
   if (job_.error) return;
   for (const uint32_t range_index : commit_.advance()) {
     if (reduces_) reduces_->rerun_range(range_index);
   }
-  if (job_.error || is_published()) return;
+  if (job_.error || is_published() || needs_new_plan()) return;
+  recheck_.advance();  // The commit's listing may have found other versions.
   if (maps_) maps_->update_needs();
   if (maps_ && commit_.get_state() != OutputCommit::State::kPreparing &&
       !maps_->is_awaiting_runs()) {
-    maps_->get_tasks().assign_tasks();
+    if (!recheck_.is_active()) maps_->get_tasks().assign_tasks();
     if (reduces_) {
       maps_->get_runs().send_locations();
       reduces_->get_tasks().assign_tasks();
@@ -77,6 +89,7 @@ void JobExecution::advance_data_stages() {
 void JobExecution::handle_tick() {
   if (sampling_) sampling_->get_tasks().handle_tick();
   if (rebalancing_) rebalancing_->handle_tick();
+  if (TaskSet* digests = recheck_.find_tasks()) digests->handle_tick();
   if (!maps_) return;
   maps_->handle_tick();
   if (!reduces_) return;
@@ -97,12 +110,13 @@ TaskSet* JobExecution::find_task_set(proto::TaskKind kind) {
   if (kind == proto::SAMPLE_TASK && sampling_) return &sampling_->get_tasks();
   if (kind == proto::MAP_TASK && maps_) return &maps_->get_tasks();
   if (kind == proto::REDUCE_TASK && reduces_) return &reduces_->get_tasks();
-  return nullptr;
+  return kind == proto::DIGEST_TASK ? recheck_.find_tasks() : nullptr;
 }
 
 std::vector<TaskSet*> JobExecution::list_task_sets() {
   std::vector<TaskSet*> task_sets;
-  for (const proto::TaskKind kind : {proto::SAMPLE_TASK, proto::MAP_TASK, proto::REDUCE_TASK}) {
+  for (const proto::TaskKind kind :
+       {proto::SAMPLE_TASK, proto::MAP_TASK, proto::REDUCE_TASK, proto::DIGEST_TASK}) {
     if (TaskSet* tasks = find_task_set(kind)) task_sets.push_back(tasks);
   }
   return task_sets;
@@ -168,12 +182,17 @@ void JobExecution::handle_attempt_end(const Attempt& attempt, const proto::TaskR
   if (identity.kind() == proto::MAP_TASK) job_.shortage.clear();
   tasks->handle_success(attempt);
   if (identity.kind() == proto::SAMPLE_TASK && sampling_) sampling_->handle_result(*result);
+  if (identity.kind() == proto::DIGEST_TASK) recheck_.handle_digests(*result);
 }
 
 void JobExecution::handle_final_failure(const Attempt& attempt, const proto::TaskFailure& failure) {
   const uint32_t index = attempt.identity.index();
   proto::JobError error = proto::convert_to_job_error(
       failure, job_.cluster.workers.get_worker(attempt.worker_index).get_id());
+  if (attempt.identity.kind() == proto::DIGEST_TASK) {
+    return recheck_.handle_final_failure(index, failure);
+  }
+  if (recheck_.try_recover_task(failure, error)) return;
   if (attempt.identity.kind() == proto::MAP_TASK && maps_ &&
       failure.cause() != proto::TaskFailure::INPUT_CHANGED &&
       !maps_->get_runs().get_holders(index).empty()) {

@@ -23,6 +23,8 @@ class JobExecution {
 
   const proto::JobRecord& get_job() const { return job_.job; }
   bool is_published() const { return commit_.get_state() == OutputCommit::State::kPublished; }
+  // Whether this execution must be replaced by one that starts from a new plan.
+  bool needs_new_plan() const;
   const std::optional<proto::JobError>& get_error() const { return job_.error; }
 
   // Starts all work that the last events made possible.
@@ -60,6 +62,7 @@ class JobExecution {
   double compute_progress();
 
   JobContext job_;
+  InputRecheck recheck_;
   OutputCommit commit_;
   PlanStage planning_;
   std::optional<SampleStage> sampling_;

@@ -2,29 +2,24 @@
 
 #include <algorithm>
 
-#include "base/s3_url.h"
 #include "partition/key_sample.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::scheduler {
-namespace {
-
-// How long cleanup waits for aborted reduces, which may still create a file.
-constexpr int64_t kAbortTimeoutMs = 500;
-constexpr int64_t kSweepDelayMs = 5000;
-constexpr int64_t kCleanupRetryDelayMs = 30'000;
-
-}  // namespace
 
 JobRegistry::JobRegistry(Context& context, Cluster& cluster)
-    : context_(context), cluster_(cluster) {
+    : context_(context),
+      cluster_(cluster),
+      cleanup_(context, cluster,
+               [this](const proto::JobRecord& job) { end_job(job, proto::SUCCEEDED); }) {
   for (const proto::JobRecord& job : context.get_state().jobs()) {
     durable_states_[job.job_id()] = job.state();
-    if (!job.released()) continue;
-    if (job.has_partitioning()) released_plan_hashes_.insert(job.partitioning().plan_hash());
-    if (!job.cleaned_up()) cleanups_[job.job_id()] = {};
-    if (context.get_time() - job.end_unix_ms() < 12 * kSweepDelayMs) schedule_sweep(job);
+    released_plan_hashes_.insert(job.discarded_plan_hashes().begin(),
+                                 job.discarded_plan_hashes().end());
+    if (job.released() && job.has_partitioning()) {
+      released_plan_hashes_.insert(job.partitioning().plan_hash());
+    }
   }
 }
 
@@ -37,18 +32,21 @@ const proto::JobRecord* JobRegistry::find_next_job() const {
   return next;
 }
 
-void JobRegistry::set_job_state(const proto::JobRecord& job, proto::JobRecord update) {
+void JobRegistry::set_job_state(std::string job_id, proto::JobRecord update) {
   const proto::JobState state = update.state();
-  context_.update_job(job, std::move(update));
+  proto::LogRecord record;
+  update.set_job_id(job_id);
+  *record.mutable_job() = std::move(update);
+  context_.append_record(std::move(record));
   context_.run_when_durable(
-      [this, job_id = job.job_id(), state] { durable_states_[job_id] = state; });
+      [this, job_id = std::move(job_id), state] { durable_states_[job_id] = state; });
 }
 
 void JobRegistry::start_job(const proto::JobRecord& job) {
   proto::JobRecord update;
   if (job.state() == proto::RUNNING) {
     if (job.request().stops_with_client()) {
-      int64_t stopped_ms = context_.get_time() - job.submit_unix_ms();
+      int64_t stopped_ms = convert_to_unix_ms(context_.get_now()) - job.submit_unix_ms();
       for (const auto& [phase, duration_ms] : job.phase_ms()) stopped_ms -= duration_ms;
       update.set_stopped_ms(std::max<int64_t>(stopped_ms, 0));
       context_.update_job(job, std::move(update));
@@ -57,7 +55,7 @@ void JobRegistry::start_job(const proto::JobRecord& job) {
                                  fmt::format("epoch={}", context_.get_options().epoch));
   }
   update.set_state(proto::RUNNING);
-  set_job_state(job, std::move(update));
+  set_job_state(job.job_id(), std::move(update));
 }
 
 void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
@@ -68,18 +66,19 @@ void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
                                     error->path());
   }
   if (error) {
-    context_.record_event(job, "job_failed",
+    context_.record_event(job, LifecycleEvent::kFailed,
                           fmt::format("{}: {}", error->code(), error->message()));
   } else {
-    context_.record_event(job, state == proto::SUCCEEDED ? "job_succeeded" : "job_cancelled",
-                          fmt::format("output={}", job.request().output_url()));
+    context_.record_event(
+        job, state == proto::SUCCEEDED ? LifecycleEvent::kSucceeded : LifecycleEvent::kCancelled,
+        fmt::format("output={}", job.request().output_url()));
   }
   proto::JobRecord update;
   update.set_state(state);
-  update.set_end_unix_ms(context_.get_time());
+  update.set_end_unix_ms(convert_to_unix_ms(context_.get_now()));
   if (error) *update.mutable_error() = *error;
   if (state != proto::FAILED) update.set_released(true);
-  set_job_state(job, std::move(update));
+  set_job_state(job.job_id(), std::move(update));
   if (state != proto::FAILED) release_job(job);
 }
 
@@ -88,9 +87,26 @@ void JobRegistry::release_job(const proto::JobRecord& job) {
   update.set_released(true);
   update.set_cleaned_up(false);
   if (!job.released()) context_.update_job(job, std::move(update));
-  cleanups_.try_emplace(job.job_id(), Cleanup{context_.get_time(), context_.get_last_sequence()});
-  if (!job.has_partitioning()) return;
-  context_.run_when_durable([this, plan_hash = job.partitioning().plan_hash()] {
+  cleanup_.add_job(job);
+  if (job.has_partitioning()) release_plan(job.partitioning().plan_hash());
+}
+
+void JobRegistry::discard_plan(const proto::JobRecord& job) {
+  const bool has_runs = job.has_partitioning();
+  const uint64_t plan_hash = job.partitioning().plan_hash();
+  context_.record_event(job, "plan_discarded",
+                        fmt::format("plan_format_version={} resubmitted_file_count={}",
+                                    job.plan().format_version(), job.resubmitted_versions_size()));
+  proto::LogRecord record;
+  record.mutable_job()->set_job_id(job.job_id());
+  record.set_discards_plan(true);
+  *record.mutable_pinned_versions() = job.resubmitted_versions();
+  context_.append_record(std::move(record));
+  if (has_runs) release_plan(plan_hash);
+}
+
+void JobRegistry::release_plan(uint64_t plan_hash) {
+  context_.run_when_durable([this, plan_hash] {
     released_plan_hashes_.insert(plan_hash);
     for (const Worker& worker : cluster_.workers.get_workers()) {
       if (worker.is_connected()) send_released_plans(cluster_.workers.get_worker(worker.index));
@@ -108,7 +124,7 @@ void JobRegistry::send_released_plans(Worker& worker) {
   });
 }
 
-bool JobRegistry::judge_reduce_result(const proto::TaskResult& result) {
+bool JobRegistry::try_accept_reduce_result(const proto::TaskResult& result) {
   const proto::Attempt& attempt = result.attempt();
   const proto::JobRecord* job = proto::find_job(context_.get_state(), attempt.job_id());
   if (job == nullptr ||
@@ -134,69 +150,17 @@ bool JobRegistry::judge_reduce_result(const proto::TaskResult& result) {
   return is_acceptable;
 }
 
-void JobRegistry::repeat_cleanup(const std::string& job_id) {
-  const proto::JobRecord* job = proto::find_job(context_.get_state(), job_id);
-  if (job == nullptr || !job->released()) return;
-  const auto [entry, is_new] = cleanups_.try_emplace(job_id);
-  entry->second.is_stale = entry->second.is_started;
-  if (!is_new) return;
-  proto::JobRecord update;
-  update.set_cleaned_up(false);
-  entry->second.barrier_sequence = context_.update_job(*job, std::move(update));
-}
-
-bool JobRegistry::continue_cleanup(const proto::JobRecord& job, Cleanup& cleanup) {
-  const int64_t age_ms = context_.get_time() - cleanup.start_ms;
-  if (!cleanup.is_started &&
-      (!context_.is_durable(cleanup.barrier_sequence) || age_ms < 0 ||
-       (age_ms < kAbortTimeoutMs && cluster_.has_reduce_attempts(job.job_id())))) {
-    return false;
-  }
-  cleanup.is_started = true;
-  const auto result = context_.poll_output_operation(job, OutputOperation::Kind::kCleanUp);
-  if (!result) return false;
-  if (!result->status.ok()) {
-    context_.record_event(job, "cleanup_failed", get_message(result->status));
-    cleanup = {.start_ms = context_.get_time() + kCleanupRetryDelayMs, .has_failed = true};
-    return false;
-  }
-  if (std::exchange(cleanup.is_stale, false)) return continue_cleanup(job, cleanup);
-  // Only a log that was restored from an older copy can have missed its own commit.
-  if (result->manifest == OutputResult::Manifest::kPublished && job.state() != proto::SUCCEEDED) {
-    end_job(job, proto::SUCCEEDED);
-  }
-  proto::JobRecord update;
-  update.set_cleaned_up(true);
-  context_.update_job(job, std::move(update));
-  schedule_sweep(job);
-  return true;
-}
-
-void JobRegistry::schedule_sweep(const proto::JobRecord& job) {
-  if (!is_s3_url(job.staging_url())) return;
-  sweep_times_ms_[job.job_id()] = context_.get_time() + kSweepDelayMs;
-}
-
-void JobRegistry::continue_sweeps() {
-  std::erase_if(sweep_times_ms_, [&](const auto& entry) {
-    if (context_.get_time() < entry.second || cleanups_.contains(entry.first)) return false;
-    const proto::JobRecord* job = proto::find_job(context_.get_state(), entry.first);
-    return job == nullptr ||
-           context_.poll_output_operation(*job, OutputOperation::Kind::kCleanUp).has_value();
-  });
-}
-
 void JobRegistry::maintain_jobs() {
-  continue_sweeps();
-  const int64_t now_ms = context_.get_time();
-  if (now_ms >= next_expiry_check_ms_) {
-    next_expiry_check_ms_ = now_ms + 500;
+  const Instant now = context_.get_now();
+  if (now >= next_expiry_check_time_) {
+    next_expiry_check_time_ = now + context_.get_policy().expiry_check_interval;
     for (const proto::JobRecord& job : context_.get_state().jobs()) {
       if (job.state() != proto::FAILED || job.released() || job.commit_decided() ||
-          now_ms - job.end_unix_ms() < context_.get_options().retain_failed_ms) {
+          now - convert_to_instant(job.end_unix_ms()) <
+              Duration(context_.get_options().retain_failed_ms)) {
         continue;
       }
-      context_.record_event(job, "job_expired", "its runs and staged files are deleted");
+      context_.record_event(job, LifecycleEvent::kExpired, "its runs and staged files are deleted");
       release_job(job);
     }
     std::erase_if(durable_states_, [&](const auto& entry) {
@@ -204,11 +168,7 @@ void JobRegistry::maintain_jobs() {
              proto::find_job(context_.get_state(), entry.first) == nullptr;
     });
   }
-  for (auto entry = cleanups_.begin(); entry != cleanups_.end();) {
-    const proto::JobRecord* job = proto::find_job(context_.get_state(), entry->first);
-    const bool is_done = job == nullptr || continue_cleanup(*job, entry->second);
-    entry = is_done ? cleanups_.erase(entry) : std::next(entry);
-  }
+  cleanup_.advance();
 }
 
 std::optional<proto::JobState> JobRegistry::get_durable_state(const proto::JobRecord& job) const {
@@ -216,11 +176,9 @@ std::optional<proto::JobState> JobRegistry::get_durable_state(const proto::JobRe
   return match == durable_states_.end() ? std::nullopt : std::optional(match->second);
 }
 
-bool JobRegistry::is_settled(const proto::JobRecord& job) const {
-  const auto cleanup = cleanups_.find(job.job_id());
+bool JobRegistry::is_final_state_durable(const proto::JobRecord& job) const {
   return !proto::is_unfinished(job.state()) && get_durable_state(job) == job.state() &&
-         (cleanup == cleanups_.end() || cleanup->second.has_failed ||
-          !context_.get_storage_error(job.job_id()).ok());
+         !cleanup_.is_pending(job.job_id());
 }
 
 }  // namespace rangesort::scheduler

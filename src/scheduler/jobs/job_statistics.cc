@@ -49,7 +49,7 @@ void JobStatistics::record_start(Attempt& attempt, bool is_rerun, bool is_backup
   entry.set_backup(is_backup);
   if (entry.kind() == proto::SAMPLE_TASK) return;
   proto::TaskCounters& counters =
-      entry.kind() == proto::MAP_TASK ? *counters_.mutable_maps() : *counters_.mutable_reduces();
+      entry.kind() == proto::REDUCE_TASK ? *counters_.mutable_reduces() : *counters_.mutable_maps();
   counters.set_attempts(counters.attempts() + 1);
   counters.set_reruns(counters.reruns() + (is_rerun ? 1 : 0));
   has_changed_ = true;

@@ -146,7 +146,8 @@ void MapStage::handle_inventory(const Worker& worker, const proto::RunInventory&
 }
 
 void MapStage::handle_run_stored(const Worker& worker, const proto::RunSummary& run) {
-  if (ledger_.try_accept_run(run, worker)) runs_.add_copy(run.run_id(), worker.index);
+  const bool is_holder = runs_.get_runs_on(worker.index).contains(run.run_id());
+  if (ledger_.try_accept_run(run, worker, is_holder)) runs_.add_copy(run.run_id(), worker.index);
 }
 
 void MapStage::handle_run_lost(const Worker& worker, uint32_t run_id, const std::string& reason) {

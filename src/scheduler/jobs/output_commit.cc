@@ -1,14 +1,54 @@
 #include "scheduler/jobs/output_commit.h"
 
+#include <set>
+
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::scheduler {
+namespace {
 
 using Kind = OutputOperation::Kind;
 
-OutputCommit::OutputCommit(JobContext& job)
+// Compares the accepted files with the runs: counts, checksums and order. Returns the first
+// difference. Requires: every range has an accepted file.
+std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
+  uint64_t input_checksum = 0;
+  for (const auto& [run_id, run] : job.runs()) input_checksum += run.checksum();
+  uint64_t record_count = 0;
+  uint64_t checksum = 0;
+  const std::string* previous_key = nullptr;
+  for (uint32_t index = 0; index < job.plan().range_count(); ++index) {
+    const proto::RangeFile& file = job.accepted_files().at(index);
+    if (file.last_key() < file.first_key() ||
+        (previous_key != nullptr && file.first_key() < *previous_key)) {
+      return fmt::format("range_index={} is out of order", index);
+    }
+    previous_key = &file.last_key();
+    record_count += file.record_count();
+    checksum += file.checksum();
+  }
+  const uint64_t input_count = job.input_bytes() / job.request().record_size();
+  if (record_count == input_count && checksum == input_checksum) return std::nullopt;
+  return fmt::format(
+      "output has record_count={} checksum={:016x}, but input has record_count={} checksum={:016x}",
+      record_count, checksum, input_count, input_checksum);
+}
+
+void add_committed_urls(const proto::JobRecord& job, proto::JobRecord& update) {
+  const std::set<uint64_t> known_hashes(job.committed_url_hashes().begin(),
+                                        job.committed_url_hashes().end());
+  for (uint32_t index = 0; index < job.plan().range_count(); ++index) {
+    const uint64_t hash = proto::hash_committed_url(job.accepted_files().at(index).url());
+    if (!known_hashes.contains(hash)) update.add_committed_url_hashes(hash);
+  }
+}
+
+}  // namespace
+
+OutputCommit::OutputCommit(JobContext& job, InputRecheck& recheck)
     : job_(job),
+      recheck_(recheck),
       barrier_sequence_(job.job.state() == proto::RUNNING ? 0 : job.context.get_last_sequence()) {}
 
 std::vector<uint32_t> OutputCommit::advance() {
@@ -19,26 +59,28 @@ std::vector<uint32_t> OutputCommit::advance() {
     const auto result = context.poll_output_operation(job, Kind::kPrepare);
     if (result && handle_result(*result)) state_ = State::kStaging;
   }
-  if (state_ == State::kStaging && proto::get_phase(job) == proto::COMMIT) {
+  if (state_ == State::kStaging && proto::get_phase(job) == proto::COMMIT &&
+      !recheck_.is_active()) {
     state_ = State::kChecking;
   }
   if (state_ == State::kDeciding) state_ = State::kPublishing;
   if (state_ != State::kChecking && state_ != State::kPublishing) return {};
 
-  const auto result = context.poll_output_operation(
-      job, state_ == State::kChecking ? Kind::kCheck : Kind::kPublish);
+  const auto result =
+      context.poll_output_operation(job, state_ == State::kChecking ? Kind::kCheck : Kind::kPublish,
+                                    std::exchange(listing_expiry_time_, std::nullopt));
   if (!result) return {};
   if (state_ == State::kPublishing && is_only_publisher_ && !result->was_repeated &&
-      result->manifest == OutputResult::Manifest::kAbsent) {
-    withdraw_commit();
+      result->manifest != OutputResult::Manifest::kPublished) {
+    withdraw_commit(/*clears_committed_urls=*/is_only_decision_);
   }
   if (!handle_result(*result)) return {};
-  if (!result->missing_range_indexes.empty()) {
-    revoke_ranges(result->missing_range_indexes);
+  if (!result->damaged_range_indexes.empty()) {
+    revoke_ranges(result->damaged_range_indexes);
   } else if (state_ == State::kChecking) {
-    decide_commit(*result);
+    handle_check(*result);
   }
-  return result->missing_range_indexes;
+  return result->damaged_range_indexes;
 }
 
 void OutputCommit::handle_reduce_failure() {
@@ -52,31 +94,59 @@ bool OutputCommit::handle_result(const OutputResult& result) {
     const std::string& url = job_.job.request().output_url();
     job_.error = proto::create_job_error(
         "output_exists", fmt::format("output={} holds data that this job did not write", url), url);
-    withdraw_commit();
+    // The job may have been published, and its manifest moved, before the other data arrived.
+    if (job_.job.commit_decided()) withdraw_commit(/*clears_committed_urls=*/false);
   } else if (!result.status.ok()) {
     job_.error = proto::convert_to_job_error("output_unwritable", result.status);
   }
   return state_ != State::kPublished && !job_.error;
 }
 
-void OutputCommit::decide_commit(const OutputResult& check) {
-  if ((job_.error = proto::find_commit_error(job_.job))) return;
-  is_only_publisher_ = !job_.job.commit_decided();
+void OutputCommit::handle_check(const OutputResult& check) {
+  if (std::optional<std::string> difference = verify_accepted_files(job_.job)) {
+    job_.error = proto::create_job_error("verification_failed", *std::move(difference),
+                                         job_.job.request().output_url());
+    return job_.error->set_retryable(false);
+  }
   proto::LogRecord record;
-  record.set_replaces_late_files(true);
-  record.mutable_job()->set_job_id(job_.job.job_id());
+  proto::JobRecord& update = *record.mutable_job();
+  if (check.input_changes.ok()) {
+    record.set_replaces_late_files(true);
+    update.set_input_warning("");
+    for (const std::string& url : check.input_changes->late_urls) update.add_late_files(url);
+    for (const proto::InputFile& file : check.input_changes->modified_files) {
+      if (!recheck_.try_add_file(file)) update.add_changed_files(file.url());
+    }
+  } else {
+    update.set_input_warning("late files are unknown until the job is submitted again: " +
+                             get_message(check.input_changes.status()));
+  }
+  if (recheck_.is_active()) {
+    state_ = State::kStaging;
+  } else {
+    listing_expiry_time_ = check.listing_expiry_time;
+    decide_commit(std::move(record));
+  }
+}
+
+void OutputCommit::decide_commit(proto::LogRecord record) {
+  const proto::JobRecord& job = job_.job;
+  is_only_publisher_ = !job.commit_decided();
+  is_only_decision_ = job.committed_url_hashes().empty();
+  record.mutable_job()->set_job_id(job.job_id());
   record.mutable_job()->set_commit_decided(true);
-  record.mutable_job()->set_input_warning(check.input_warning);
-  record.mutable_job()->mutable_late_files()->Add(check.late_files.begin(), check.late_files.end());
+  if (proto::is_published_in_place(job)) add_committed_urls(job, *record.mutable_job());
   barrier_sequence_ = job_.context.append_record(std::move(record));
   state_ = State::kDeciding;
 }
 
 // Lets the job be cancelled, be replaced or expire. Requires: no publication can still succeed.
-void OutputCommit::withdraw_commit() {
-  proto::JobRecord update;
-  update.set_commit_decided(false);
-  job_.context.update_job(job_.job, std::move(update));
+void OutputCommit::withdraw_commit(bool clears_committed_urls) {
+  proto::LogRecord record;
+  record.set_clears_committed_urls(clears_committed_urls);
+  record.mutable_job()->set_job_id(job_.job.job_id());
+  record.mutable_job()->set_commit_decided(false);
+  job_.context.append_record(std::move(record));
 }
 
 void OutputCommit::revoke_ranges(const std::vector<uint32_t>& range_indexes) {
@@ -85,7 +155,8 @@ void OutputCommit::revoke_ranges(const std::vector<uint32_t>& range_indexes) {
   for (const uint32_t index : range_indexes) {
     const std::string url = job_.job.accepted_files().at(index).url();
     const std::string message = fmt::format(
-        "range_index={}: accepted file path={} is absent or has the wrong size", index, url);
+        "range_index={}: accepted file path={} is absent or has another size or version", index,
+        url);
     job_.context.record_event(job_.job, "range_revoked", message);
     record.add_revoked_range_indexes(index);
     if (++revocation_counts_[index] > job_.context.get_policy().max_revocations_per_range) {

@@ -2,28 +2,30 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
+#include "scheduler/jobs/input_recheck.h"
 #include "scheduler/jobs/job_context.h"
 
 namespace rangesort::scheduler {
 
 // Takes a job's output from an empty staging directory to a published manifest. Errors go to
-// JobContext::error.
+// JobContext::error. docs/architecture.md has a diagram of the states.
 class OutputCommit {
  public:
   enum class State {
     // The staging directory is being created. An earlier coordinator may turn out to have
     // published the output, so no task starts.
     kPreparing,
-    kStaging,     // Some range has no accepted file.
-    kChecking,    // The accepted files are being compared with storage.
+    kStaging,     // Some range has no accepted file, or InputRecheck is comparing input files.
+    kChecking,    // The staged files and the input are being listed.
     kDeciding,    // The commit record is not durable yet.
     kPublishing,  // The output may become visible at any time.
     kPublished,
   };
 
-  explicit OutputCommit(JobContext& job);
+  OutputCommit(JobContext& job, InputRecheck& recheck);
 
   State get_state() const { return state_; }
   // Makes every transition that is possible now. Returns the ranges whose files it revoked.
@@ -34,16 +36,21 @@ class OutputCommit {
  private:
   // Returns true if the operation succeeded and the job has more to do.
   bool handle_result(const OutputResult& result);
-  void decide_commit(const OutputResult& check);
-  void withdraw_commit();
+  void handle_check(const OutputResult& check);
+  void decide_commit(proto::LogRecord record);
+  void withdraw_commit(bool clears_committed_urls);
   void revoke_ranges(const std::vector<uint32_t>& range_indexes);
 
   JobContext& job_;
+  InputRecheck& recheck_;
   State state_ = State::kPreparing;
   uint64_t barrier_sequence_;  // The next operation waits for this record.
   // False if the job already had a commit record, on which an earlier leader may still act.
   bool is_only_publisher_ = false;
-  std::map<uint32_t, size_t> revocation_counts_;  // By range.
+  // False if files of an earlier commit record may have been published.
+  bool is_only_decision_ = false;
+  std::optional<SteadyTime> listing_expiry_time_;  // Of the last check.
+  std::map<uint32_t, size_t> revocation_counts_;   // By range.
 };
 
 }  // namespace rangesort::scheduler

@@ -39,6 +39,13 @@ std::string describe_missing_workers(const Cluster& cluster, const proto::Plan& 
   return draining_count > 0 ? "no worker is available: all are draining" : "no worker is available";
 }
 
+std::string format_input_warning(const proto::JobRecord& job) {
+  if (!job.input_warning().empty() || job.changed_files().empty()) return job.input_warning();
+  return fmt::format(
+      "file_count={} changed after being read, first path={}; the output has the earlier content",
+      job.changed_files_size(), job.changed_files(0));
+}
+
 }  // namespace
 
 double compute_job_progress(const proto::JobRecord& job, double running_map_count,
@@ -86,7 +93,8 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   status.mutable_workers()->set_lost(job.lost_worker_count());
   status.set_rejected_stale_commits(job.rejected_attempt_ids_size());
   *status.mutable_late_files() = job.late_files();
-  status.set_input_warning(job.input_warning());
+  *status.mutable_changed_files() = job.changed_files();
+  status.set_input_warning(format_input_warning(job));
   status.set_reexecuted_bytes(job.reexecuted_bytes());
   status.set_shuffle_bytes(job.shuffle_bytes());
   status.set_min_worker_memory_bytes(job.plan().min_worker_memory_bytes());
@@ -111,7 +119,10 @@ std::string describe_blocked_job(const JobContext& job, const std::vector<TaskSe
     return fmt::format("{}storage is unavailable: {}", job.context.is_log_blocked() ? "state " : "",
                        get_message(error));
   }
-  if (proto::get_phase(job.job) == proto::COMMIT) return {};
+  if (proto::get_phase(job.job) == proto::COMMIT &&
+      std::ranges::none_of(task_sets, &TaskSet::get_required_count)) {
+    return {};
+  }
   for (const Worker& worker : cluster.workers.get_workers()) {
     if (cluster.is_responsive(worker.index) && !worker.heartbeat.storage_error().empty()) {
       return "storage is unavailable: " + worker.heartbeat.storage_error();

@@ -14,6 +14,11 @@ uint64_t get_reserved_bytes(const Worker& worker, const TaskMemory& memory) {
                                   : memory.memory_bytes + memory.output_buffer_bytes;
 }
 
+// Reducers may be waiting for a map, and the map for a digest.
+bool preempts_reducers(proto::TaskKind kind) {
+  return kind == proto::MAP_TASK || kind == proto::DIGEST_TASK;
+}
+
 }  // namespace
 
 bool SlotAllocator::fits_arena(const Worker& worker) const { return has_free_slot(worker, {}); }
@@ -25,7 +30,7 @@ SlotAllocator::Usage SlotAllocator::compute_usage(const Worker& worker) const {
     if (kind == proto::QUERY_TASK) continue;
     ++usage.task_count;
     usage.reduce_count += kind == proto::REDUCE_TASK ? 1 : 0;
-    usage.reserved_bytes += kind == proto::REDUCE_TASK && kind_ == proto::MAP_TASK
+    usage.reserved_bytes += kind == proto::REDUCE_TASK && preempts_reducers(kind_)
                                 ? attempt->memory.output_buffer_bytes
                                 : get_reserved_bytes(worker, attempt->memory);
   }
@@ -33,7 +38,7 @@ SlotAllocator::Usage SlotAllocator::compute_usage(const Worker& worker) const {
 }
 
 bool SlotAllocator::has_free_slot(const Worker& worker, const Usage& usage) const {
-  const uint32_t yielding_count = kind_ == proto::MAP_TASK ? usage.reduce_count : 0;
+  const uint32_t yielding_count = preempts_reducers(kind_) ? usage.reduce_count : 0;
   return usage.task_count - yielding_count < worker.hello.max_task_count() &&
          usage.reserved_bytes + get_reserved_bytes(worker, memory_) <= worker.hello.arena_bytes();
 }
