@@ -47,10 +47,11 @@ Result<proto::LogSegment> decode_log_segment(std::string_view content, std::stri
                                        content.size());
   }
   const Header header = read_header(content);
-  if (header.format_version != kStateLogFormatVersion) {
-    return storage::make_storage_error(StatusCode::kFailedPrecondition, url,
-                                       "state log has format_version={}, expected {}",
-                                       header.format_version, kStateLogFormatVersion);
+  if (header.format_version < kMinStateLogFormatVersion ||
+      header.format_version > kStateLogFormatVersion) {
+    return storage::make_storage_error(
+        StatusCode::kFailedPrecondition, url, "state log has format_version={}, expected {} to {}",
+        header.format_version, kMinStateLogFormatVersion, kStateLogFormatVersion);
   }
   const uint64_t checksum = compute_checksum(content);
   if (checksum != header.checksum) {

@@ -11,11 +11,14 @@
 
 namespace rangesort::state_log {
 
-inline constexpr uint32_t kStateLogFormatVersion = 1;
+// Version 2 only adds fields, so both have one schema. A coordinator that ignored those fields
+// would mix versions of an input file and delete committed files, so that of release 1.0 must stop.
+inline constexpr uint32_t kMinStateLogFormatVersion = 1;
+inline constexpr uint32_t kStateLogFormatVersion = 2;
 
 std::string encode_log_segment(const proto::LogSegment& segment);
 
-// Returns kDataLoss for corrupt `content`, and kFailedPrecondition for another format version.
+// Returns kDataLoss for corrupt `content`, and kFailedPrecondition for an unknown version.
 Result<proto::LogSegment> decode_log_segment(std::string_view content, std::string_view url);
 
 // Requires: `content` is a valid encoding.

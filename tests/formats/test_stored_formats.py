@@ -10,14 +10,20 @@ import pytest
 import rangesort
 from support.checker import check_output, read_manifest
 from support.cluster import REPOSITORY
-from support.format_sample import RANGE_COUNT, load_job, mount_sample
+from support.format_sample import MOUNT_POINT, RANGE_COUNT, load_job, mount_sample
 from support.gated_job import TRACE_RULES
+from support.process import wait_until
 from support.records import sort_records
+from support.storage import PosixStorage
 
 
-@pytest.fixture(params=["version-1"])
+def copy_sample(name, tmp_path):
+    return shutil.copytree(Path(__file__).parent / name, tmp_path / "sample")
+
+
+@pytest.fixture(params=["version-1", "version-2"])
 def sample_directory(request, tmp_path):
-    return shutil.copytree(Path(__file__).parent / request.param, tmp_path / "sample")
+    return copy_sample(request.param, tmp_path)
 
 
 @pytest.mark.filterwarnings("ignore:.*has no block checksums")
@@ -32,17 +38,49 @@ def test_output_and_manifest_are_readable(cluster, sample_directory):
     cluster.run_command("verify", output_path, "--input", sample_directory / "input")
 
 
-def test_unfinished_job_resumes_from_state_runs_and_staged_ranges(cluster, sample_directory):
+@pytest.mark.parametrize("name, keeps_plan", [("version-1", False), ("version-2", True)])
+def test_state_opens_with_its_history_and_its_job_finishes(cluster, tmp_path, name, keeps_plan):
+    sample_directory = copy_sample(name, tmp_path)
     mount_sample(cluster, sample_directory)
     cluster.start_coordinator()
     finished, unfinished = cluster.run_client("status")["jobs"]
     assert (finished["state"], unfinished["state"]) == ("succeeded", "running")
     assert finished["job_id"] == read_manifest(load_job(sample_directory, "finished"))["job_id"]
-    assert unfinished["reduces"]["completed"] == RANGE_COUNT // 2
+    assert finished["reduces"]["completed"] == RANGE_COUNT
+    assert cluster.list_events(finished["job_id"], "job_succeeded")
+    assert unfinished["reduces"]["completed"] == (RANGE_COUNT // 2 if keeps_plan else 0)
     cluster.run_command("verify", finished["output"])
+    finished_job = load_job(sample_directory, "finished").replace(storage=PosixStorage(MOUNT_POINT))
+    assert cluster.run_job(finished_job)["job_id"] == finished["job_id"]
 
     [worker] = cluster.start(1, scratch_directory=sample_directory / "scratch", faults=TRACE_RULES)
-    cluster.wait_for_job(unfinished["job_id"])
+    status = cluster.wait_for_job(unfinished["job_id"])
     assert check_output(load_job(sample_directory, "unfinished"))["job_id"] == unfinished["job_id"]
-    assert worker.count_faults("map.start") == 0
-    assert worker.count_faults("reduce.start") == RANGE_COUNT // 2
+    assert status["input_warning"] is None
+    assert bool(cluster.list_events(unfinished["job_id"], "plan_discarded")) != keeps_plan
+    # A later release need not adopt the runs of a plan that it keeps.
+    assert keeps_plan or worker.count_faults("map.start") == status["maps"]["total"]
+    # The copy has given the staged ranges other versions, so all ranges are computed.
+    assert worker.count_faults("reduce.start") == RANGE_COUNT
+    wait_until(lambda: not worker.list_run_files(), "the runs of every plan are deleted")
+
+
+@pytest.mark.parametrize("loses_range", [False, True])
+def test_decided_commit_of_version_1_is_finished(cluster, tmp_path, loses_range):
+    sample_directory = copy_sample("version-1-decided", tmp_path)
+    mount_sample(cluster, sample_directory)
+    if loses_range:
+        next(sample_directory.glob(".decided.*/part-*")).unlink()
+    cluster.start(1 if loses_range else 0)
+    [job_id] = (status["job_id"] for status in cluster.run_client("status")["jobs"])
+    assert cluster.wait_for_job(job_id)["input_warning"] is None
+    assert check_output(load_job(sample_directory, "decided"))["job_id"] == job_id
+    assert bool(cluster.list_events(job_id, "plan_discarded")) == loses_range
+
+
+def test_opened_state_gets_a_version_that_release_1_0_refuses(cluster, tmp_path):
+    sample_directory = copy_sample("version-1", tmp_path)
+    mount_sample(cluster, sample_directory)
+    cluster.start(0)
+    last_segment = max((sample_directory / "state").glob("*.segment"))
+    assert last_segment.read_bytes()[:8] == b"RSLG" + (2).to_bytes(4, "little")

@@ -1,7 +1,10 @@
 """Stored files of two jobs with the same input: one finished, and one with half of its ranges.
 
-To add the sample of a new format version, run this in tests/:
+To add the samples of a new format version, run this in tests/:
     python3 -m support.format_sample formats/version-N
+    python3 -m support.format_sample formats/version-N-decided
+
+A sample whose name ends in -decided has one job, whose commit is decided but not published.
 """
 
 import os
@@ -37,10 +40,22 @@ def mount_sample(cluster, directory):
     cluster.state_url = MOUNT_POINT / "state"
 
 
-def create_sample(cluster, directory):
+def create_mounted_job(cluster, directory, output):
     write_records(cluster.storage, "input", make_records(40), file_count=2)
     mount_sample(cluster, directory)
-    job = load_job(directory, "finished").replace(storage=PosixStorage(MOUNT_POINT))
+    return load_job(directory, output).replace(storage=PosixStorage(MOUNT_POINT))
+
+
+def create_decided_sample(cluster, directory):
+    job = create_mounted_job(cluster, directory, "decided")
+    coordinator = cluster.start_coordinator(faults="publish.start=stop")
+    cluster.start(1)
+    cluster.submit_job(job)
+    coordinator.wait_for_pause()
+
+
+def create_sample(cluster, directory):
+    job = create_mounted_job(cluster, directory, "finished")
     cluster.start(1, scratch_directory=directory / "scratch",
                   faults=cluster.create_gate().make_rule("reduce.start", RANGE_COUNT * 3 // 2 + 1))
     cluster.run_job(job)
@@ -57,4 +72,5 @@ if __name__ == "__main__":
     sample_directory.mkdir()
     with (tempfile.TemporaryDirectory() as temporary_directory,
           Cluster(Path(temporary_directory), PosixStorage(sample_directory)) as sample_cluster):
-        create_sample(sample_cluster, sample_directory)
+        create = create_decided_sample if sys.argv[1].endswith("-decided") else create_sample
+        create(sample_cluster, sample_directory)
