@@ -66,6 +66,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--rounds", type=int, default=3, help="0 only prepares the store, dataset and floor")
     add("--json", type=Path, metavar="FILE", help="receives one line for each job, on host 0")
     add("--timeout", default="15m", help="of one job")
+    add("--skip-verify", action="store_true", help="for tuning; such a job is no result")
     add("--refresh-floor", action="store_true", help="measures the floor's rates again")
     add("--floor-seconds", type=int, default=12, help="duration of each rate's measurement")
     add = parser.add_argument_group("dataset; another one replaces that in the store").add_argument
@@ -182,8 +183,8 @@ class Benchmark:
 
     def _compare_with_first_job(self, job: dict[str, Any]) -> None:
         """The first verified job fixes the dataset's checksum, and its runs' size in the floor."""
-        checksum = job["verification"]["checksum"]
-        if self._dataset.setdefault("output_checksum", checksum) != checksum:
+        checksum = job["verification"]["checksum"] if "verification" in job else None
+        if checksum and self._dataset.setdefault("output_checksum", checksum) != checksum:
             job["error"] = f"checksum={checksum} differs from {self._dataset['output_checksum']}"
         self._dataset.setdefault("shuffle_bytes", job["status"]["shuffle_bytes"])
         self._dataset_path.write_text(json.dumps(self._dataset))
@@ -199,7 +200,8 @@ class Benchmark:
                                              sum(self._compute_floor_seconds().values()))
             self.results.setdefault(name, []).append(job["figures"])
             print_job(name, job, usage, job["figures"])
-            self._print_step(f"verified in {job['verify_seconds']:.0f} s")
+            self._print_step(f"verified in {job['verify_seconds']:.0f} s" if "verification" in job
+                             else "not verified")
         if self._options.json:
             with open(self._options.json, "a") as file:
                 print(json.dumps({"name": name, "options": vars(self._options), **job,

@@ -77,7 +77,7 @@ def measure_job(options: argparse.Namespace, group: HostGroup, store: Store, ser
                                  for phase, interval in phases.items()})
     if any(group.gather_values(has_fault_started is not None and not has_fault_started.is_set())):
         job.setdefault("error", f"the job ended before fault={fault}")
-    if group.index == 0 and "error" not in job:
+    if group.index == 0 and "error" not in job and not options.skip_verify:
         verify_output(services, output_url, job)
     group.wait_for_all()
     return job, {phase: [host[phase] for host in hosts] for phase in phases}
