@@ -2,12 +2,16 @@
 
 import dataclasses
 import operator
+import re
 
 import numpy as np
 
 FieldValue = bytes | str | int
 # The value of the first key field, or the values of the leading key fields.
 Key = FieldValue | tuple[FieldValue, ...]
+
+FIELD_SYNTAX = re.compile(r"(?:([^=:\"]+)=)?(\d+):(\d+)(?::(bytes|text|u?int-[bl]e))?(:desc)?",
+                          re.ASCII | re.IGNORECASE)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -19,15 +23,22 @@ class KeyField:
     is_descending: bool
 
     @classmethod
-    def parse(cls, text: str, index: int) -> "KeyField":
-        """Parses `[NAME=]OFFSET:LENGTH[:TYPE][:desc]`."""
-        name, _, definition = "".join(text.split()).rpartition("=")
-        offset, length, *modifiers = definition.lower().split(":")
-        type_name = next((modifier for modifier in modifiers if modifier != "desc"), "bytes")
-        if type_name not in ("bytes", "uint-be", "uint-le", "int-be", "int-le"):
-            raise ValueError(f"key field {text!r}: type={type_name} is unknown")
-        return cls(name or f"field_{index}", int(offset), int(length), type_name,
-                   "desc" in modifiers)
+    def parse(cls, text: str, default_name: str, record_size: int) -> "KeyField":
+        match = FIELD_SYNTAX.fullmatch("".join(text.split()))
+        if match is None:
+            raise ValueError(f"field {text!r}: expected [NAME=]OFFSET:LENGTH[:TYPE][:desc], where "
+                             "TYPE is text, bytes, uint-be, uint-le, int-be or int-le")
+        field = cls(match[1] or default_name, int(match[2]), int(match[3]),
+                    (match[4] or "bytes").lower(), bool(match[5]))
+        if not 0 < field.length <= record_size - field.offset:
+            raise ValueError(f"field {text!r} is empty or exceeds record_size={record_size}")
+        if field.is_integer and field.length not in (1, 2, 4, 8):
+            raise ValueError(f"field {text!r}: the length of an integer must be 1, 2, 4 or 8")
+        return field
+
+    @property
+    def is_integer(self) -> bool:
+        return self.type_name not in ("bytes", "text")
 
     @property
     def is_signed(self) -> bool:
@@ -39,7 +50,7 @@ class KeyField:
 
     @property
     def numpy_format(self) -> str:
-        if self.type_name == "bytes":
+        if not self.is_integer:
             return f"S{self.length}"
         byte_order = "<" if self.is_little_endian else ">"
         return f"{byte_order}{'i' if self.is_signed else 'u'}{self.length}"
@@ -70,7 +81,7 @@ class KeyField:
 class RecordLayout:
     def __init__(self, key_specification: str, record_size: int) -> None:
         self.record_size = record_size
-        self.fields = [KeyField.parse(text, index)
+        self.fields = [KeyField.parse(text, f"field_{index}", record_size)
                        for index, text in enumerate(key_specification.split(","))]
         self.dtype = np.dtype({"names": [field.name for field in self.fields],
                                "formats": [field.numpy_format for field in self.fields],
@@ -80,6 +91,21 @@ class RecordLayout:
             np.arange(field.offset, field.offset + field.length)[::-1 if field.is_little_endian
                                                                  else 1] for field in self.fields])
         self._key_masks = np.frombuffer(self.extract_key(bytes(record_size)), np.uint8)
+
+    def list_table_fields(self, columns: str) -> list[KeyField]:
+        """Returns the key fields, then the other `columns`. A column with the name, offset and
+        length of a key field gives that field another type."""
+        fields = {field.name: field for field in self.fields}
+        column_names = set()
+        for index, text in enumerate(columns.split(",") if columns else []):
+            column = KeyField.parse(text, f"column_{index}", self.record_size)
+            earlier = fields.get(column.name, column)
+            if (column.name in column_names
+                    or (earlier.offset, earlier.length) != (column.offset, column.length)):
+                raise ValueError(f"columns={columns}: name={column.name} is given to two fields")
+            column_names.add(column.name)
+            fields[column.name] = column
+        return list(fields.values())
 
     def extract_key(self, record: bytes) -> bytes:
         """Returns the normalized key of `record`."""

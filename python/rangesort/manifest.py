@@ -48,6 +48,7 @@ class Manifest:
     record_count: int
     checksum: int
     ranges: tuple[Range, ...]
+    columns: str = ""
     submit_time: str = ""  # RFC 3339 in UTC, so text order is time order.
     commit_time: str = ""
     input_list: str = ""
@@ -70,6 +71,7 @@ def read_manifest(directory: Directory) -> Manifest:
             document["job_id"], document["record_size"], document["key"], document["stable"],
             document["record_count"], int(document["checksum"], 16),
             tuple(_parse_range(entry, document["record_size"]) for entry in document["ranges"]),
+            columns=document.get("columns", ""),
             submit_time=document["submit_time"], commit_time=document["commit_time"],
             input_list=_parse_path(document["input_list"]),
             late_files=tuple(map(decode_url, document.get("late_files", ()))),

@@ -5,6 +5,7 @@ import itertools
 import os
 import warnings
 from collections.abc import Iterator
+from typing import TYPE_CHECKING
 
 import numpy as np
 import numpy.typing
@@ -16,6 +17,9 @@ from rangesort.output_files import OutputFiles
 from rangesort.range_reader import Records, split_records
 from rangesort.selection import Selection, count_records, locate_selection
 from rangesort.sources import OutputSources, check_disjoint_sources
+
+if TYPE_CHECKING:
+    import pyarrow
 
 MAX_ARRAY_BYTES = 8 * 2**20
 # Merged outputs share MAX_ARRAY_BYTES in proportion to their sizes, but each reads this much.
@@ -84,6 +88,26 @@ class SortedOutput:
                              f"record_size={self._layout.record_size}")
         chunks = self._read_selection(Selection(from_key, to_key, prefix, key, shard))
         return (np.frombuffer(chunk.data.toreadonly(), record_dtype) for chunk in chunks)
+
+    def read_batches(self, *, from_key: Key | None = None, to_key: Key | None = None,
+                     prefix: Key | None = None, key: Key | None = None,
+                     shard: tuple[int, int] | None = None,
+                     columns: str | None = None) -> "pyarrow.RecordBatchReader":
+        """Returns the records of read_records() as a table of the key fields and the columns.
+
+        `columns` is in the syntax of `--columns`; the default is that of the job. Needs pyarrow.
+        """
+        from rangesort.arrow import make_batch_reader  # The optional dependency `arrow`.
+
+        if columns is None:
+            choices = {manifest.columns for manifest in self.manifests} - {""}
+            if len(choices) > 1:
+                raise ValueError(f"the outputs have different columns={sorted(choices)}: choose "
+                                 "with the argument `columns`")
+            columns = "".join(choices)
+        fields = self._layout.list_table_fields(columns)
+        return make_batch_reader(
+            fields, self._read_selection(Selection(from_key, to_key, prefix, key, shard)))
 
     def _read_selection(self, selection: Selection) -> Iterator[Records]:
         intervals = locate_selection(selection, self._outputs)

@@ -28,7 +28,8 @@ Result<output::Shard> parse_shard(std::string_view text) {
 Result<RecordFormat> parse_record_format(const std::string& text) {
   if (absl::EqualsIgnoreCase(text, "raw")) return RecordFormat::kRaw;
   if (absl::EqualsIgnoreCase(text, "csv")) return RecordFormat::kCsv;
-  return make_error(StatusCode::kInvalidArgument, "\"{}\" is neither raw nor csv", text);
+  if (absl::EqualsIgnoreCase(text, "jsonl")) return RecordFormat::kJsonLines;
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not raw, csv or jsonl", text);
 }
 
 Result<std::string> validate_key(const std::string& text) {
@@ -93,6 +94,10 @@ void declare_job(OptionSet& set, CommandOptions& options) {
                   "FIELD is [NAME=]OFFSET:LENGTH[:TYPE][:desc]\n"
                   "TYPE is bytes (default), uint-be, uint-le, int-be or int-le"},
                  job.key);
+  set.add_string({"--columns", "COLUMN,...",
+                  "Fields outside the key, for `read`: as in --key, and\n"
+                  "TYPE may be text. No effect on order"},
+                 job.columns);
   set.add_integer({"--record-size", "N", "Bytes in a record (default 100)"}, job.record_size, 1,
                   sort::kMaxRecordSize);
   set.add_flag("--stable", "Keep records with equal keys in input order", job.stable);
@@ -263,6 +268,7 @@ void declare_read(OptionSet& set, CommandOptions& options) {
   set.add_strings(
          {"OUTPUT", "URL", "Output of a job; several are merged, equal keys in this order"},
          options.read_urls)
+      ->allow_extra_args()
       ->required();
   set.add_value({"--from", "KEY",
                  "Lower bound, inclusive. KEY is comma-separated field values\n"
@@ -278,8 +284,10 @@ void declare_read(OptionSet& set, CommandOptions& options) {
   set.add_value({"--shard", "I/N", "Part I, from 0, of N; never divides a first key field value"},
                 selection.shard, parse_shard);
   declare_json(set, options);
-  set.add_value({"--format", "raw|csv", "Output format (default raw)"}, options.record_format,
+  set.add_value({"--format", "raw|csv|jsonl", "Output format (default raw)"}, options.record_format,
                 parse_record_format);
+  set.add_string({"--columns", "COLUMN,...", "Columns of csv or jsonl (default: those of the job)"},
+                 options.job.columns);
 }
 
 void declare_generate(OptionSet& set, CommandOptions& options) {

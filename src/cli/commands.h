@@ -18,7 +18,7 @@ namespace rangesort::cli {
 // The default of `cluster --listen`.
 inline constexpr std::string_view kClusterAddress = "127.0.0.1:7400";
 
-enum class RecordFormat : uint8_t { kRaw, kCsv };
+enum class RecordFormat : uint8_t { kRaw, kCsv, kJsonLines };
 
 // The parsed command line. Each command uses the fields for which it declares options.
 struct CommandOptions {

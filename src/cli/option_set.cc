@@ -83,7 +83,7 @@ Status OptionSet::apply_config_file(const std::string& path,
     });
     if (is_overridden || arguments.empty()) continue;
     try {
-      const bool is_comma_separated = name == "key" || name == "coordinator";
+      const bool is_comma_separated = name == "key" || name == "columns" || name == "coordinator";
       option
           ->add_result(is_comma_separated ? std::vector{absl::StrJoin(arguments, ",")} : arguments)
           ->run_callback();

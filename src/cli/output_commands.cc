@@ -6,7 +6,8 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "monitoring/status_json.h"
-#include "output/csv_format.h"
+#include "output/columns.h"
+#include "output/row_writer.h"
 #include "sort/key_text.h"
 #include "storage/url.h"
 
@@ -47,6 +48,7 @@ void print_ranges_json(const output::OutputReader& reader) {
   console::print_json({{"job_id", manifest.job_id},
                        {"record_size", manifest.record_size},
                        {"key", manifest.key},
+                       {"columns", manifest.columns},
                        {"record_count", manifest.record_count},
                        {"late_files", manifest.late_files},
                        {"changed_files", manifest.changed_files},
@@ -80,18 +82,22 @@ Status write_raw_records(const output::OutputReader& reader,
   });
 }
 
-Status write_csv_records(const output::OutputReader& reader,
-                         const output::RecordSelection& selection) {
-  // The header is written with the first rows, so that a refused selection prints nothing.
-  std::string text = output::format_csv_header(reader.get_layout());
-  RS_RETURN_IF_ERROR(reader.read_records(selection, [&](const output::RecordChunk& chunk) {
-    std::span<const std::byte> records = chunk.records;
-    output::append_csv_rows(reader.get_layout(), records, text);
-    Status status = console::write_output(text);
-    text.clear();
-    return status;
+Status write_rows(const output::OutputReader& reader, const CommandOptions& options) {
+  std::string specification = options.job.columns;
+  if (specification.empty()) {
+    RS_ASSIGN_OR_RETURN(specification, reader.get_columns());
+  }
+  const sort::RecordLayout& layout = reader.get_layout();
+  RS_ASSIGN_OR_RETURN(const auto columns, output::parse_columns(specification, layout));
+  const output::RowFormatter formatter(options.record_format == RecordFormat::kCsv
+                                           ? output::RowFormat::kCsv
+                                           : output::RowFormat::kJsonLines,
+                                       layout, columns);
+  output::RowWriter writer(formatter, layout.get_record_size(), console::write_output);
+  RS_RETURN_IF_ERROR(reader.read_records(options.selection, [&](const output::RecordChunk& chunk) {
+    return writer.add_records(chunk);
   }));
-  return console::write_output(text);
+  return writer.finish();
 }
 
 // Streams one object. An error, which may follow some records, becomes its `error` member.
@@ -133,14 +139,19 @@ Result<console::ExitStatus> run_ranges(const CommandOptions& options) {
 }
 
 Result<console::ExitStatus> run_read(const CommandOptions& options) {
-  const bool is_csv = options.record_format == RecordFormat::kCsv;
-  if (is_csv && options.client.json) {
-    return make_error(StatusCode::kInvalidArgument, "--json excludes --format csv");
+  const bool is_raw = options.record_format == RecordFormat::kRaw;
+  if (!is_raw && options.client.json) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "--json excludes --format csv and --format jsonl");
+  }
+  if (is_raw && !options.job.columns.empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "--columns requires --format csv or --format jsonl");
   }
   RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(options.read_urls));
   if (options.client.json) return write_json_records(reader, options.selection);
-  RS_RETURN_IF_ERROR(is_csv ? write_csv_records(reader, options.selection)
-                            : write_raw_records(reader, options.selection));
+  RS_RETURN_IF_ERROR(is_raw ? write_raw_records(reader, options.selection)
+                            : write_rows(reader, options));
   return console::ExitStatus::kSuccess;
 }
 

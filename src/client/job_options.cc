@@ -3,6 +3,7 @@
 #include "base/text_file.h"
 #include "input/directory_reader.h"
 #include "input/file_names.h"
+#include "output/columns.h"
 #include "output/input_list.h"
 #include "sort/record_layout.h"
 #include "storage/url.h"
@@ -68,6 +69,8 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   RS_ASSIGN_OR_RETURN(*request.mutable_output_url(),
                       resolve_url_option("--output", options.output_url));
   request.set_key(layout.format_specification());
+  RS_ASSIGN_OR_RETURN(*request.mutable_columns(),
+                      output::normalize_columns(options.columns, layout));
   request.set_record_size(options.record_size);
   request.set_stable(options.stable);
   request.set_range_count(options.range_count);

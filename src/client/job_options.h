@@ -20,6 +20,7 @@ struct JobOptions {
   proto::RecordTerminator record_terminator = proto::TERMINATOR_AUTO;
   std::string output_url;
   std::string key;
+  std::string columns;
   uint32_t record_size = 100;
   bool stable = false;
   uint32_t range_count = 0;

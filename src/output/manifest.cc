@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "output/block_checksums.h"
+#include "output/columns.h"
 #include "output/json_document.h"
 #include "storage/extents.h"
 #include "storage/storage.h"
@@ -164,6 +165,9 @@ Status validate_manifest(const Manifest& manifest) {
   const Result<sort::RecordLayout> layout =
       sort::RecordLayout::parse(manifest.key, manifest.record_size);
   if (!layout.ok()) return make_data_loss_error("{}", get_message(layout.status()));
+  if (const Status status = parse_columns(manifest.columns, *layout).status(); !status.ok()) {
+    return make_data_loss_error("{}", get_message(status));
+  }
   RS_RETURN_IF_ERROR(validate_path(manifest.input_list_path));
   absl::flat_hash_set<std::string_view> paths;
   uint64_t size_bytes = 0;

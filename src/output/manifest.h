@@ -42,7 +42,8 @@ struct ChecksumFile {
 struct Manifest {
   std::string job_id;
   uint32_t record_size = 0;
-  std::string key;  // Key specification.
+  std::string key;      // Key specification.
+  std::string columns;  // See columns.h. Empty if the job named none.
   bool stable = false;
   uint64_t record_count = 0;
   uint64_t checksum = 0;

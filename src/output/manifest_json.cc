@@ -63,6 +63,7 @@ void decode_scalars(const JsonField& root, Manifest& manifest) {
   manifest.job_id = root["job_id"].get_string();
   manifest.record_size = root["record_size"].get_unsigned(sort::kMaxRecordSize);
   manifest.key = root["key"].get_string();
+  if (root.has_member("columns")) manifest.columns = root["columns"].get_string();
   manifest.stable = root["stable"].get_boolean();
   manifest.record_count = root["record_count"].get_unsigned();
   manifest.checksum = root["checksum"].get_checksum();
@@ -97,6 +98,7 @@ std::string serialize_manifest(const Manifest& manifest) {
   writer.add_member("job_id", manifest.job_id);
   writer.add_member("record_size", manifest.record_size);
   writer.add_member("key", manifest.key);
+  if (!manifest.columns.empty()) writer.add_member("columns", manifest.columns);
   writer.add_member("stable", manifest.stable);
   writer.add_member("record_count", manifest.record_count);
   writer.add_member("checksum", format_checksum(manifest.checksum));

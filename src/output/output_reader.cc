@@ -79,6 +79,21 @@ Result<OutputReader> OutputReader::open(const std::vector<std::string>& output_u
   return OutputReader(std::move(outputs), std::move(layouts.at(0)), std::move(warnings));
 }
 
+Result<std::string> OutputReader::get_columns() const {
+  const Output* first = nullptr;
+  for (const Output& output : outputs_) {
+    if (output.manifest.columns.empty()) continue;
+    if (first == nullptr) first = &output;
+    if (output.manifest.columns != first->manifest.columns) {
+      return make_error(
+          StatusCode::kInvalidArgument,
+          "output={} has columns={}, but output={} has columns={}: choose with --columns",
+          output.url, output.manifest.columns, first->url, first->manifest.columns);
+    }
+  }
+  return first == nullptr ? "" : first->manifest.columns;
+}
+
 Status OutputReader::check_files() const {
   for (const auto& [url, manifest] : outputs_) {
     RS_RETURN_IF_ERROR(OutputFiles(url, manifest).open_ranges({0, manifest.record_count}));

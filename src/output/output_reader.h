@@ -30,6 +30,9 @@ class OutputReader {
   // Why the records may be incomplete or not fully checked. The user must see these.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
 
+  // Returns the columns of the outputs that have any, or kInvalidArgument if those differ.
+  Result<std::string> get_columns() const;
+
   // Checks that every range file and checksum file exists and has its size.
   Status check_files() const;
 

@@ -27,6 +27,7 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
   Manifest manifest{.job_id = job.job_id(),
                     .record_size = request.record_size(),
                     .key = request.key(),
+                    .columns = request.columns(),
                     .stable = request.stable(),
                     .program_version = std::string(get_program_version()),
                     .submit_unix_ms = job.submit_unix_ms(),
@@ -98,6 +99,7 @@ Result<std::optional<PublishedJob>> read_published_job(storage::Storage& storage
   *request.mutable_input_options() = std::move(inputs.options);
   request.set_key(manifest->key);
   request.set_record_size(manifest->record_size);
+  request.set_columns(manifest->columns);
   request.set_stable(manifest->stable);
   for (uint32_t index = 0; index < manifest->ranges.size(); ++index) {
     const ManifestRange& range = manifest->ranges[index];

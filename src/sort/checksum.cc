@@ -57,6 +57,19 @@ void for_each_record_hash(std::span<const std::byte> records, uint32_t record_si
   return sums;
 }
 
+[[gnu::flatten]] OrderedChecksum compute_ordered_checksum(std::span<const std::byte> records,
+                                                          uint32_t record_size,
+                                                          const std::vector<KeyWord>& key_words) {
+  uint64_t sum = 0;
+  size_t offset = 0;
+  for (; offset < records.size(); offset += record_size) {
+    if (offset > 0 && has_smaller_key(key_words, &records[offset], &records[offset - record_size]))
+      break;
+    sum += XXH3_64bits(&records[offset], record_size);
+  }
+  return {sum, offset};
+}
+
 CrcSum compute_crc_sum(std::span<const std::byte> records, uint32_t record_size) {
   CrcSum sum = 0;
   for (size_t offset = 0; offset < records.size(); offset += record_size) {

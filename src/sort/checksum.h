@@ -6,6 +6,9 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
+
+#include "sort/key_words.h"
 
 namespace rangesort::sort {
 
@@ -23,6 +26,16 @@ struct RecordChecksums {
 // file.
 RecordChecksums compute_record_checksums(std::span<const std::byte> records, uint32_t record_size,
                                          uint64_t first_index);
+
+struct OrderedChecksum {
+  uint64_t checksum = 0;
+  size_t size_bytes = 0;  // Of the records in `checksum`.
+};
+
+// As compute_record_checksum, but stops before a record whose key is below its predecessor's. For
+// records in the processor's cache, one pass takes a fifth less time than two.
+OrderedChecksum compute_ordered_checksum(std::span<const std::byte> records, uint32_t record_size,
+                                         const std::vector<KeyWord>& key_words);
 
 // Returns valsort's checksum: the sum of the zlib CRC32 of each record.
 CrcSum compute_crc_sum(std::span<const std::byte> records, uint32_t record_size);

@@ -7,7 +7,8 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <cstring>
+#include <array>
+#include <charconv>
 
 namespace rangesort::sort {
 namespace {
@@ -17,20 +18,13 @@ bool has_hex_prefix(std::string_view text) {
 }
 
 // `bytes` holds the field as it is stored in a record.
-std::string format_stored_bytes(const KeyField& field, std::string bytes) {
-  if (field.type == FieldType::kBytes) {
-    std::string text = bytes.substr(0, bytes.find_last_not_of('\0') + 1);
-    const bool is_text = std::ranges::all_of(
-        text, [](char character) { return absl::ascii_isprint(character) && character != ','; });
-    if (is_text && !text.empty() && !has_hex_prefix(text)) return text;
-    return "0x" + absl::BytesToHexString(bytes);
+std::string format_stored_bytes(const KeyField& field, const std::string& bytes) {
+  if (field.is_integer()) {
+    std::array<char, kMaxDecimalBytes> digits;
+    return {digits.data(), write_decimal(field, bytes, digits.data())};
   }
-  if (!field.is_little_endian()) std::ranges::reverse(bytes);
-  uint64_t value = 0;
-  std::memcpy(&value, bytes.data(), bytes.size());
-  if (!field.is_signed()) return std::to_string(value);
-  const uint32_t unused_bits = 64 - 8 * field.length;
-  return std::to_string(static_cast<int64_t>(value << unused_bits) >> unused_bits);
+  const std::string_view text = find_plain_text(bytes);
+  return text.empty() ? "0x" + absl::BytesToHexString(bytes) : std::string(text);
 }
 
 Result<std::string> parse_bytes(const KeyField& field, const std::string& text) {
@@ -104,9 +98,34 @@ Result<std::string> parse_value(const KeyField& field, const std::string& text) 
 
 }  // namespace
 
-std::string format_field(const KeyField& field, const std::byte* record) {
-  return format_stored_bytes(field,
-                             {reinterpret_cast<const char*>(record + field.offset), field.length});
+char* write_decimal(const KeyField& field, std::string_view bytes, char* output) {
+  uint64_t value = 0;
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    const char byte = bytes[field.is_little_endian() ? bytes.size() - 1 - index : index];
+    value = value << 8 | static_cast<uint8_t>(byte);
+  }
+  char* const limit = output + kMaxDecimalBytes;
+  if (!field.is_signed()) return std::to_chars(output, limit, value).ptr;
+  const uint32_t unused_bits = 64 - 8 * field.length;
+  return std::to_chars(output, limit, static_cast<int64_t>(value << unused_bits) >> unused_bits)
+      .ptr;
+}
+
+char* write_hex_digits(std::string_view bytes, char* output) {
+  constexpr std::string_view kHexDigits = "0123456789abcdef";
+  for (const char byte : bytes) {
+    *output++ = kHexDigits[static_cast<uint8_t>(byte) / 16];
+    *output++ = kHexDigits[static_cast<uint8_t>(byte) % 16];
+  }
+  return output;
+}
+
+std::string_view find_plain_text(std::string_view bytes) {
+  const std::string_view text = bytes.substr(0, bytes.find_last_not_of('\0') + 1);
+  const bool is_plain = std::ranges::all_of(text, [](char character) {
+    return character >= ' ' && character <= '~' && character != ',';
+  });
+  return is_plain && !has_hex_prefix(text) ? text : std::string_view();
 }
 
 std::vector<std::string> format_key_fields(const RecordLayout& layout, std::string_view key) {
@@ -117,7 +136,7 @@ std::vector<std::string> format_key_fields(const RecordLayout& layout, std::stri
   for (const KeyField& field : layout.get_fields()) {
     std::string bytes = big_endian_fields.substr(key_offset, field.length);
     if (field.is_little_endian()) std::ranges::reverse(bytes);
-    values.push_back(format_stored_bytes(field, std::move(bytes)));
+    values.push_back(format_stored_bytes(field, bytes));
     key_offset += field.length;
   }
   return values;

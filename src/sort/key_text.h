@@ -16,8 +16,15 @@
 
 namespace rangesort::sort {
 
-// Returns the value of `field` in `record`.
-std::string format_field(const KeyField& field, const std::byte* record);
+// Of a 64-bit integer, with its sign.
+inline constexpr size_t kMaxDecimalBytes = 20;
+
+// `bytes` holds a field as a record stores it. These return the end of what they write.
+char* write_decimal(const KeyField& field, std::string_view bytes, char* output);
+char* write_hex_digits(std::string_view bytes, char* output);
+
+// Returns the text for a `bytes` field, or an empty one if the field is written in hex.
+std::string_view find_plain_text(std::string_view bytes);
 
 // Returns the value of each field. Requires: key.size() == layout.get_key_size().
 std::vector<std::string> format_key_fields(const RecordLayout& layout, std::string_view key);

@@ -75,8 +75,18 @@ TEST(KeyTextTest, FormattedKeysParseToSameKey) {
     std::string parsed_key = sort::parse_key_prefix(layout, sort::format_key(layout, key)).value();
     parsed_key.resize(key.size(), layout.get_fields().back().descending ? '\xff' : '\0');
     ASSERT_EQ(parsed_key, key);
-    EXPECT_EQ(sort::format_key_fields(layout, key).back(),
-              sort::format_field(layout.get_fields().back(), record.data()));
+    const sort::KeyField& field = layout.get_fields().back();
+    const std::string stored(reinterpret_cast<const char*>(&record[field.offset]), field.length);
+    std::string text(sort::kMaxDecimalBytes + 2 * stored.size(), '\0');
+    if (field.is_integer()) {
+      text.resize(sort::write_decimal(field, stored, text.data()) - text.data());
+    } else if (sort::find_plain_text(stored).empty()) {
+      text.resize(sort::write_hex_digits(stored, text.data()) - text.data());
+      text.insert(0, "0x");
+    } else {
+      text = sort::find_plain_text(stored);
+    }
+    EXPECT_EQ(sort::format_key_fields(layout, key).back(), text);
   }
 }
 

@@ -12,8 +12,8 @@ namespace rangesort::sort {
 namespace {
 
 // Indexed by FieldType.
-constexpr std::array<std::string_view, 5> kTypeNames = {"bytes", "uint-be", "uint-le", "int-be",
-                                                        "int-le"};
+constexpr std::array<std::string_view, 6> kTypeNames = {"bytes",  "uint-be", "uint-le",
+                                                        "int-be", "int-le",  "text"};
 
 std::vector<std::string> split_and_trim(std::string_view text, char separator) {
   std::vector<std::string> parts = absl::StrSplit(std::string(text), separator);
@@ -27,9 +27,13 @@ bool is_valid_name(std::string_view name) {
   });
 }
 
-Result<KeyField> parse_field(std::string_view text, uint32_t record_size) {
-  const auto make_field_error = [text](std::string_view reason) {
-    return make_error(StatusCode::kInvalidArgument, "key field \"{}\": {}", text, reason);
+}  // namespace
+
+Result<KeyField> parse_field(std::string_view text, uint32_t record_size, FieldRole role) {
+  const bool is_key = role == FieldRole::kKey;
+  const auto make_field_error = [=](std::string_view reason) {
+    return make_error(StatusCode::kInvalidArgument, "{} \"{}\": {}",
+                      is_key ? "key field" : "column", text, reason);
   };
   constexpr std::string_view kSyntax = "expected [NAME=]OFFSET:LENGTH[:TYPE][:desc]";
 
@@ -51,14 +55,15 @@ Result<KeyField> parse_field(std::string_view text, uint32_t record_size) {
   }
   if (parts.size() == 3) {
     const auto* type_name = std::ranges::find(kTypeNames, parts[2]);
-    if (type_name == kTypeNames.end()) {
+    if (type_name == kTypeNames.end() || (is_key && *type_name == "text")) {
       return make_field_error(
-          fmt::format("type=\"{}\" is not bytes, uint-be, uint-le, int-be or int-le", parts[2]));
+          fmt::format("type=\"{}\" is not {}bytes, uint-be, uint-le, int-be or int-le", parts[2],
+                      is_key ? "" : "text, "));
     }
     field.type = static_cast<FieldType>(type_name - kTypeNames.begin());
   }
   if (field.length == 0) return make_field_error("length=0 must be at least 1");
-  if (field.type != FieldType::kBytes && (field.length > 8 || !std::has_single_bit(field.length))) {
+  if (field.is_integer() && (field.length > 8 || !std::has_single_bit(field.length))) {
     return make_field_error(
         fmt::format("length={} of an integer must be 1, 2, 4 or 8", field.length));
   }
@@ -68,8 +73,6 @@ Result<KeyField> parse_field(std::string_view text, uint32_t record_size) {
   }
   return field;
 }
-
-}  // namespace
 
 Result<RecordLayout> RecordLayout::parse(std::string_view key_specification, uint32_t record_size) {
   if (record_size == 0 || record_size > kMaxRecordSize) {
@@ -84,7 +87,7 @@ Result<RecordLayout> RecordLayout::parse(std::string_view key_specification, uin
   std::vector<KeyField> fields;
   uint32_t key_size = 0;
   for (const std::string& text : field_texts) {
-    RS_ASSIGN_OR_RETURN(KeyField field, parse_field(text, record_size));
+    RS_ASSIGN_OR_RETURN(KeyField field, parse_field(text, record_size, FieldRole::kKey));
     if (!field.name.empty() && std::ranges::count(fields, field.name, &KeyField::name) > 0) {
       return make_error(StatusCode::kInvalidArgument, "key: name=\"{}\" is given to two fields",
                         field.name);
@@ -111,9 +114,9 @@ RecordLayout::RecordLayout(uint32_t record_size, std::vector<KeyField> fields)
   }
 }
 
-std::string RecordLayout::format_specification() const {
+std::string format_field_list(const std::vector<KeyField>& fields) {
   std::string text;
-  for (const KeyField& field : fields_) {
+  for (const KeyField& field : fields) {
     if (!text.empty()) text += ',';
     if (!field.name.empty()) text += field.name + '=';
     text += fmt::format("{}:{}", field.offset, field.length);

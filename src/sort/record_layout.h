@@ -14,7 +14,16 @@ inline constexpr uint32_t kMaxRecordSize = 65536;
 inline constexpr uint32_t kMaxKeySize = 256;
 inline constexpr uint32_t kMaxKeyFieldCount = 16;
 
-enum class FieldType { kBytes, kUintBigEndian, kUintLittleEndian, kIntBigEndian, kIntLittleEndian };
+enum class FieldType {
+  kBytes,
+  kUintBigEndian,
+  kUintLittleEndian,
+  kIntBigEndian,
+  kIntLittleEndian,
+  kText,  // Only of a column.
+};
+
+enum class FieldRole { kKey, kColumn };
 
 struct KeyField {
   std::string name;     // Empty if the specification gives none.
@@ -23,6 +32,7 @@ struct KeyField {
   FieldType type = FieldType::kBytes;
   bool descending = false;
 
+  bool is_integer() const { return type != FieldType::kBytes && type != FieldType::kText; }
   bool is_signed() const {
     return type == FieldType::kIntBigEndian || type == FieldType::kIntLittleEndian;
   }
@@ -30,6 +40,13 @@ struct KeyField {
     return type == FieldType::kUintLittleEndian || type == FieldType::kIntLittleEndian;
   }
 };
+
+// Parses [NAME=]OFFSET:LENGTH[:TYPE][:desc]. Returns kInvalidArgument naming the field and the
+// violated constraint.
+Result<KeyField> parse_field(std::string_view text, uint32_t record_size, FieldRole role);
+
+// Returns the canonical specification: lower-case types, no spaces, and `bytes` omitted.
+std::string format_field_list(const std::vector<KeyField>& fields);
 
 // One byte of a normalized key: record[record_offset] ^ xor_mask.
 struct KeyByte {
@@ -53,8 +70,7 @@ class RecordLayout {
   const std::vector<KeyField>& get_fields() const { return fields_; }
   const std::vector<KeyByte>& get_key_bytes() const { return key_bytes_; }
 
-  // Returns the canonical specification: lower-case types, no spaces, and `bytes` omitted.
-  std::string format_specification() const;
+  std::string format_specification() const { return format_field_list(fields_); }
 
   // Writes the get_key_size() bytes of the normalized key of `record` to `key`.
   void normalize_key(const std::byte* record, std::byte* key) const;

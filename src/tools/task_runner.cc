@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <mutex>
-#include <thread>
 #include <utility>
 
 #include "base/aligned_buffer.h"
 #include "base/parallel.h"
+#include "base/resource_limits.h"
 #include "base/sizes.h"
 #include "storage/url.h"
 #include "tools/generator.h"
@@ -36,7 +36,7 @@ TaskRunner make_local_task_runner(ProgressCallback on_progress) {
   return [on_progress = std::move(on_progress)](
              const std::vector<proto::Task>& tasks) -> Result<std::vector<proto::TaskResult>> {
     // More threads than cores, so that one task's I/O overlaps another's computation.
-    const size_t thread_count = std::clamp(2 * std::thread::hardware_concurrency(), 8U, 64U);
+    const size_t thread_count = std::clamp<size_t>(2 * get_usable_cpu_count(), 8, 64);
     std::vector<AlignedBuffer> buffers(thread_count);
     std::vector<proto::TaskResult> results(tasks.size());
     std::mutex progress_mutex;

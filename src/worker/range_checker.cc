@@ -25,14 +25,12 @@ Status RangeChecker::add_records(std::span<const std::byte> records) {
   } else if (layout_.compare_key(records.data(), summary.last_key()) < 0) {
     return make_order_error(0);
   }
-  for (size_t offset = record_size; offset < records.size(); offset += record_size) {
-    if (sort::has_smaller_key(key_words_, &records[offset], &records[offset - record_size])) {
-      return make_order_error(offset);
-    }
-  }
+  const auto [checksum, ordered_bytes] =
+      sort::compute_ordered_checksum(records, record_size, key_words_);
+  if (ordered_bytes < records.size()) return make_order_error(ordered_bytes);
   summary.set_last_key(layout_.get_normalized_key(records.last(record_size).data()));
   summary.set_record_count(summary.record_count() + records.size() / record_size);
-  summary.set_checksum(summary.checksum() + sort::compute_record_checksum(records, record_size));
+  summary.set_checksum(summary.checksum() + checksum);
   state_.block_hasher.add_bytes(records);
   return absl::OkStatus();
 }

@@ -36,10 +36,11 @@ def parse_parcel_id(text):
 def test_schema_describes_every_member_and_rejects_invalid_ranges(cluster):
     schema = json.loads((REPOSITORY / "docs/manifest.schema.json").read_text())
     validator = jsonschema.Draft202012Validator(schema)
-    manifest = read_manifest(publish_records(cluster, make_skewed_records(1000)))
+    manifest = read_manifest(publish_records(cluster, make_skewed_records(1000),
+                                             columns="depot=28:8:text"))
     validator.validate(manifest)
     entry = manifest["ranges"][0]
-    assert set(manifest) == set(schema["properties"]) == {*schema["required"],
+    assert set(manifest) == set(schema["properties"]) == {*schema["required"], "columns",
                                                           *schema["else"]["required"]}
     range_schema = schema["$defs"]["range"]
     assert set(entry) == set(range_schema["properties"]) == {*range_schema["required"],

@@ -64,6 +64,23 @@ def test_compares_with_moved_or_changed_input(cluster, storage, run_verify):
     assert "but the input has" in problem
 
 
+def test_output_only_needs_no_input_and_still_finds_damage(cluster, storage, run_verify):
+    job = publish_records(cluster, make_skewed_records())
+    storage.delete_directory("input")
+    report = run_verify(job, "--output-only")
+    assert report["ok"] and report["record_count"] == len(job.records)
+    assert report["input_record_count"] is None
+    run_verify(job, "--output-only", "--input", storage.get_url("output"), expected_status=2)
+    url = damage_range(job, 2, "corrupt")
+    [problem] = run_verify(job, "--output-only", expected_status=1)["problems"]
+    assert url in problem
+
+
+def test_file_that_several_tasks_scan_is_verified(cluster, run_verify):
+    assert run_verify(publish_records(cluster, make_skewed_records(400_000), range_count=2),
+                      "--output-only")["ok"]
+
+
 def test_workers_generate_the_same_files_as_the_client(cluster, storage):
     def generate_files(directory, *options):
         cluster.run_command("generate", "--output", storage.get_url(directory), "--size", "20MB",

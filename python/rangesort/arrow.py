@@ -1,0 +1,70 @@
+"""Converts records to Arrow record batches. Needs the optional dependency `arrow`."""
+
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+import pyarrow
+import pyarrow.compute
+
+from rangesort.layout import KeyField
+from rangesort.range_reader import Records
+
+TEXT_PADDING = " \0"
+# Each field is copied in a pass of its own, so the records must fit in the processor's cache.
+COPY_BYTES = 2**19
+
+
+def make_batch_reader(fields: list[KeyField],
+                      chunks: Iterable[Records]) -> pyarrow.RecordBatchReader:
+    schema = pyarrow.schema(pyarrow.field(field.name, _get_type(field), nullable=False)
+                            for field in fields)
+
+    def convert_chunks() -> Iterator[pyarrow.RecordBatch]:
+        for records in chunks:
+            yield pyarrow.RecordBatch.from_arrays(
+                list(map(_make_array, fields, _copy_fields(fields, records))), schema=schema)
+
+    return pyarrow.RecordBatchReader.from_batches(schema, convert_chunks())
+
+
+def _get_type(field: KeyField) -> pyarrow.DataType:
+    if field.type_name == "text":
+        return pyarrow.string()
+    if field.type_name == "bytes":
+        return pyarrow.binary(field.length)
+    return pyarrow.from_numpy_dtype(_get_dtype(field).newbyteorder("="))
+
+
+def _get_dtype(field: KeyField) -> np.dtype:
+    return np.dtype(field.numpy_format if field.is_integer else f"V{field.length}")
+
+
+def _copy_fields(fields: list[KeyField], records: Records) -> list[np.ndarray]:
+    """Returns one contiguous array for each field, with integers in native byte order."""
+    sources = [np.ndarray(len(records), _get_dtype(field), records, field.offset,
+                          records.strides[:1]) for field in fields]
+    targets = [np.empty(len(records), source.dtype.newbyteorder("=")) for source in sources]
+    step = COPY_BYTES // records.shape[1]
+    for begin in range(0, len(records), step):
+        for source, target in zip(sources, targets):
+            target[begin:begin + step] = source[begin:begin + step]
+    return targets
+
+
+def _make_array(field: KeyField, values: np.ndarray) -> pyarrow.Array:
+    content = values.view(np.uint8)
+    if field.type_name != "text":
+        return pyarrow.Array.from_buffers(_get_type(field), len(values),
+                                          [None, pyarrow.py_buffer(content)])
+    offsets = np.arange(0, len(content) + 1, field.length, np.int32)
+    padded = pyarrow.StringArray.from_buffers(len(values), pyarrow.py_buffer(offsets),
+                                              pyarrow.py_buffer(content))
+    if content.max() >= 0x80:
+        try:
+            padded.validate(full=True)
+        except pyarrow.ArrowInvalid:
+            padded = pyarrow.array([value.decode(errors="backslashreplace")
+                                    for value in values.tolist()], pyarrow.string())
+    if content[field.length - 1::field.length].min() > ord(" "):
+        return padded
+    return pyarrow.compute.ascii_rtrim(padded, characters=TEXT_PADDING)

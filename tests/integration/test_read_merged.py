@@ -1,0 +1,143 @@
+"""Reads of several outputs, in the `read` command and the Python reader."""
+
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import rangesort
+from support.gated_job import GatedJob
+from support.outputs import (HOT_PARCEL_ID, damage_range, get_output_url, make_skewed_records,
+                             publish_records)
+from support.records import KEY, create_job, make_random_records, make_records, sort_records
+
+pytestmark = pytest.mark.usefixtures("storage_environment")
+
+
+def publish_parts(cluster, parts, **fields):
+    return [get_output_url(publish_records(cluster, part, range_count=3, directory=f"input-{index}",
+                                           output=f"output-{index}", **fields))
+            for index, part in enumerate(parts)]
+
+
+def read_with_both(cluster, urls, *options, **conditions):
+    content = cluster.run_command("read", *urls, *options).stdout
+    output = rangesort.SortedOutput(*urls)
+    arrays = list(output.read_arrays(dtype=f"V{output.manifests[0].record_size}", **conditions))
+    assert all(0 < array.nbytes <= 8 * 2**20 and not array.flags.writeable for array in arrays)
+    assert b"".join(array.tobytes() for array in arrays) == content
+    return content
+
+
+@pytest.mark.parametrize(("storage", "boundaries", "is_disjoint"), [
+    ("posix", [40_000, 80_000], False), ("posix", [200, 119_500, 119_500], False),
+    ("posix", [30_000, 110_000], True), ("s3", [119_000], False)], indirect=["storage"])
+def test_merged_read_equals_one_sort_of_all_records(cluster, boundaries, is_disjoint):
+    records = make_skewed_records(120_000, hot_fraction=0.3)
+    if is_disjoint:
+        records = sort_records(records, KEY)[::-1]
+    urls = publish_parts(cluster, np.split(records, boundaries))
+    whole_url = get_output_url(publish_records(cluster, records))
+    assert read_with_both(cluster, urls) == sort_records(records, KEY).tobytes()
+
+    hot_key = f"0x{HOT_PARCEL_ID.hex()}"
+    for options, conditions, shard_count in [
+            ([], {}, 7), (["--from", f"{hot_key},0"], {"from_key": (HOT_PARCEL_ID, 0)}, 3),
+            (["--key", hot_key], {"key": HOT_PARCEL_ID}, 2)]:
+        for index in range(shard_count):
+            shard_options = [*options, "--shard", f"{index}/{shard_count}"]
+            shard = read_with_both(cluster, urls, *shard_options, **conditions,
+                                   shard=(index, shard_count))
+            assert shard == cluster.run_command("read", whole_url, *shard_options).stdout
+
+
+def test_equal_keys_are_in_argument_order_for_any_key_type(cluster):
+    key = "0:1:int-be:desc,2:2:uint-le"
+    records = make_random_records(20_000, record_size=6)
+    records[:, :4] &= 0x81
+    parts = np.split(records, [100, 19_900])
+    urls = publish_parts(cluster, parts, key=key)
+    for order in ([0, 1, 2], [2, 1, 0], [2, 0]):
+        assert read_with_both(cluster, [urls[index] for index in order]) == sort_records(
+            np.concatenate([parts[index] for index in order]), key).tobytes()
+
+
+def check_refusal(cluster, urls, expected_text):
+    result = cluster.run_command("read", *urls, "--format", "csv", expected_status=2)
+    assert expected_text in result.stderr and result.stdout == b""
+    with pytest.raises(ValueError) as caught:
+        rangesort.SortedOutput(*urls)
+    assert expected_text in str(caught.value)
+
+
+def sort_inputs(cluster, input_urls, output):
+    url = cluster.storage.get_url(output)
+    cluster.run_command("sort", *(f"--input={item}" for item in input_urls), "--output", url,
+                        "--key", KEY, "--workers", 1, "--memory", cluster.storage.worker_memory)
+    return url
+
+
+@pytest.mark.all_storages
+def test_source_file_that_two_outputs_hold_is_refused(cluster, storage):
+    urls = publish_parts(cluster, np.split(make_records(3000), 3))
+    first_source = storage.get_url("input-0/scans-000000.dat")
+    check_refusal(cluster, [urls[0], urls[1], urls[0]], first_source)
+
+    weekly_url = sort_inputs(cluster, urls[:2], "weekly")
+    check_refusal(cluster, [weekly_url, urls[0]], first_source)
+    assert len(read_with_both(cluster, [weekly_url, urls[2]])) == 3000 * 100
+
+    storage.write_file("resent/renamed.dat", storage.read_file("input-0/scans-000000.dat"))
+    check_refusal(cluster, [weekly_url, sort_inputs(cluster, [storage.get_url("resent")], "copy")],
+                  "renamed.dat")
+
+
+@pytest.mark.filterwarnings("ignore:.*has no block checksums")
+def test_output_of_release_1_0_is_merged_and_its_sources_are_known(cluster, tmp_path):
+    old_url = shutil.copytree(Path(__file__).parents[1] / "formats/version-1/finished",
+                              tmp_path / "old")
+    [new_url] = publish_parts(cluster, [make_records(100, seed=5)])
+    assert len(read_with_both(cluster, [old_url, new_url])) == 140 * 100
+    check_refusal(cluster, [sort_inputs(cluster, [old_url, new_url], "weekly"), old_url],
+                  "/media/input/scans-000000.dat")
+
+
+def test_outputs_in_another_order_are_refused_but_names_may_differ(cluster):
+    keys = ["id=0:20", "0:20", "id=0:20:desc"]
+    urls = [get_output_url(publish_records(cluster, make_records(100, seed=index), key=key,
+                                           directory=f"input-{index}", output=f"output-{index}"))
+            for index, key in enumerate(keys)]
+    assert len(read_with_both(cluster, urls[:2])) == 200 * 100
+    check_refusal(cluster, urls, "cannot be merged")
+    with pytest.raises(AttributeError, match="manifests"):
+        rangesort.SortedOutput(*urls[:2]).manifest
+
+
+def test_corruption_of_any_merged_output_is_an_error(cluster):
+    [url] = publish_parts(cluster, [make_records(1000)])
+    job = publish_records(cluster, make_records(1000, seed=3))
+    damaged_url = damage_range(job, 2, "corrupt")
+    assert damaged_url in cluster.run_command("read", url, get_output_url(job),
+                                              expected_status=1).stderr
+    with pytest.raises(rangesort.DataLossError, match="checksum="):
+        list(rangesort.SortedOutput(url, get_output_url(job)).read_records())
+
+
+def test_late_file_is_no_longer_reported_once_a_merged_output_holds_it(cluster, storage, recwarn):
+    gated = GatedJob(cluster, first_occurrence=1, job=create_job(storage, make_records(1000)))
+    [worker] = gated.add_workers(1)
+    gated.submit()
+    worker.wait_for_fault("reduce.start", "block")
+    storage.write_file("input/late.dat", make_records(10, seed=3).tobytes())
+    gated.run_to_success()
+    url = get_output_url(gated.job)
+    late_url = sort_inputs(cluster, [storage.get_url("input/late.dat")], "late")
+    assert cluster.run_command("read", url, late_url).stderr == ""
+    rangesort.SortedOutput(url, late_url)
+    assert len(recwarn) == 0
+
+    [other_url] = publish_parts(cluster, [make_records(10, seed=5)])
+    assert "late.dat" in cluster.run_command("read", url, other_url).stderr
+    with pytest.warns(rangesort.OutputWarning, match="late.dat"):
+        rangesort.SortedOutput(url, other_url)
