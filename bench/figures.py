@@ -1,5 +1,6 @@
 """Tables of the figures that a benchmark measures."""
 
+import math
 import statistics
 
 Figures = dict[str, float]
@@ -14,6 +15,18 @@ def format_cell(runs: list[Figures], figure: str) -> str:
     worst = min(values) if figure in MAXIMIZED_FIGURES else max(values)
     precision = 0 if isinstance(worst, int) else 2
     return f"{statistics.median(values):.{precision}f} ({worst:.{precision}f})"
+
+
+def format_paired_ratios(runs: list[Figures], reference_runs: list[Figures]) -> str:
+    """Returns the geometric mean of each round's ratio of times, with its standard error."""
+    cells = []
+    for figure in ("wall_seconds", "cpu_seconds_per_gb"):
+        logarithms = [math.log(run[figure] / reference[figure])
+                      for run, reference in zip(runs, reference_runs)]
+        ratio = math.exp(statistics.mean(logarithms))
+        error = ratio * statistics.stdev(logarithms) / math.sqrt(len(logarithms))
+        cells.append(f"{figure}={ratio:.3f} +- {error:.3f}")
+    return ", ".join(cells)
 
 
 def print_rows(rows: list[list[str]]) -> None:

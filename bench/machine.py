@@ -9,6 +9,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -69,14 +70,17 @@ def measure_disk_usage(directory: Path) -> int:
 
 def prepare_cache(directory: Path, cache: str) -> None:
     """Evicts the files from the page cache if `cache` is "cold", and otherwise loads them."""
-    run_command(["sync", "--file-system", directory])
-    for path in list_files(directory):
+    def prepare_file(path: Path) -> None:
         with open(path, "rb", buffering=0) as file:
             if cache == "cold":
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
             else:
                 while file.read(1 << 20):
                     pass
+
+    run_command(["sync", "--file-system", directory])
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(prepare_file, list_files(directory)))
 
 
 @contextlib.contextmanager

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import peers
 from dataset import Dataset, Run, generate_dataset, verify_output
-from figures import Figures, print_table
+from figures import Figures, format_paired_ratios, print_table
 from local_cluster import PHASES, measure_rangesort
 from machine import build_tool, limit_cores, limit_memory, prepare_cache
 from workloads import GB, TEXT_DISTRIBUTION, WORKLOADS, Fault, Workload, parse_fault, parse_size
@@ -34,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     add("workload", choices=WORKLOADS)
     add("--binary", type=Path, action="append", help="repeat to alternate versions")
     add("--repeats", type=int, default=3)
+    add("--verified-repeats", type=int, help="verifies only this many repeats; default all")
     add("--fault", type=parse_fault, action="append", default=[],
         metavar="ACTION:PHASE:FRACTION[:WORKER_COUNT]",
         help="adds a run in which workers are killed with their scratch (kill), paused (pause) "
@@ -81,10 +82,14 @@ class Benchmark:
         self._arguments = arguments
         self._workload: Workload = arguments.workload
         self._dataset = dataset
+        self._should_verify = True
 
-    def measure_round(self) -> None:
-        """Measures each version, floor and peer once."""
-        for index, binary in enumerate(self._arguments.binary):
+    def measure_round(self, round_index: int) -> None:
+        """Measures each version, floor and peer once. Odd rounds reverse the versions' order."""
+        verified_count = self._arguments.verified_repeats
+        self._should_verify = verified_count is None or round_index < verified_count
+        binaries = list(enumerate(self._arguments.binary))
+        for index, binary in reversed(binaries) if round_index % 2 else binaries:
             name = "rangesort" + (f"[{index}]" if len(self._arguments.binary) > 1 else "")
             reference = self._measure_rangesort(name, binary, None, 0)
             if reference is None:
@@ -151,7 +156,7 @@ class Benchmark:
             with limit_cores(self._workload.cores), limit_memory(self._workload.cgroup_memory):
                 prepare_cache(self._dataset.directory, self._workload.cache)
                 figures = measure_run(run)
-            if is_stable is not None:
+            if is_stable is not None and self._should_verify:
                 verify_output(run, is_stable)
         size_gb = self._workload.size / GB
         return {"wall_seconds": figures["wall_seconds"],
@@ -175,12 +180,16 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="rangesort-bench-", dir=workload.directory) as root:
         dataset = generate_dataset(workload, Path(root, "input").resolve(), arguments.binary[-1])
         benchmark = Benchmark(arguments, dataset)
-        for _ in range(arguments.repeats):
-            benchmark.measure_round()
+        for round_index in range(arguments.repeats):
+            benchmark.measure_round(round_index)
     print(workload)
     for index, binary in enumerate(arguments.binary):
         print(f"binary[{index}]={binary}")
     print_table(benchmark.results)
+    if arguments.repeats > 1 and not benchmark.failures:
+        for index in range(1, len(arguments.binary)):
+            print(f"rangesort[{index}] / rangesort[0]:", format_paired_ratios(
+                benchmark.results[f"rangesort[{index}]"], benchmark.results["rangesort[0]"]))
     if arguments.json:
         arguments.json.write_text(json.dumps(
             {"workload": dataclasses.asdict(workload), "binaries": arguments.binary,

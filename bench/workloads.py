@@ -34,6 +34,7 @@ WORKLOADS = {
     "capped-cache": Workload("uniform", 10 * GB, 32, cgroup_memory=10 * 1024 * MIB),
     "cpu-bound": Workload(TEXT_DISTRIBUTION, 4 * GB, 4, cache="warm", cores=4,
                           directory=Path("/dev/shm")),
+    "all-cores": Workload("scan-events", 20 * GB, 32, cache="warm", directory=Path("/dev/shm")),
     "one-worker": Workload("scan-events", 10 * GB, 1, memory=4096 * MIB, threads=16),
     "many-workers": Workload("scan-events", 10 * GB, 1000, memory=32 * MIB),
     "fault-costs": Workload("scan-events", 10 * GB, 100, memory=32 * MIB, hosts=100,
