@@ -9,6 +9,7 @@ source scripts/setup.sh
 
 # shellcheck disable=SC2119
 install_test_dependencies
+install_arrow_python arrow
 # Packages need the static binary, which sanitizers do not support.
 (($# > 0)) || set -- tests --ignore tests/integration/test_packaging.py
 

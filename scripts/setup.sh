@@ -77,6 +77,22 @@ install_test_dependencies() {
   fi
 }
 
+# Usage: install_arrow_python NAME [PACKAGE]...
+# Creates build-tools/NAME, the Python environment in which the tests use pyarrow.
+install_arrow_python() {
+  export RANGESORT_TEST_ARROW_PREFIX=$repository/build-tools/$1
+  if [[ -x $RANGESORT_TEST_ARROW_PREFIX/bin/python ]]; then
+    return
+  elif command -v micromamba >/dev/null || [[ -n ${CI:-} ]]; then
+    echo "Installing pyarrow from conda-forge into $RANGESORT_TEST_ARROW_PREFIX"
+    micromamba create --yes --quiet --prefix "$RANGESORT_TEST_ARROW_PREFIX" --channel conda-forge \
+      python=3.11 pyarrow numpy python-xxhash botocore "${@:2}"
+  else
+    echo "warning: micromamba is not on PATH: the tests that need pyarrow will be skipped"
+    export RANGESORT_TEST_SKIP_ARROW=1
+  fi
+}
+
 # Usage: build_target BUILD_DIRECTORY TARGET [CMAKE_OPTION]...
 build_target() (
   build_directory=$repository/$1

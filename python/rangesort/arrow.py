@@ -41,8 +41,8 @@ def _get_dtype(field: KeyField) -> np.dtype:
 
 def _copy_fields(fields: list[KeyField], records: Records) -> list[np.ndarray]:
     """Returns one contiguous array for each field, with integers in native byte order."""
-    sources = [np.ndarray(len(records), _get_dtype(field), records, field.offset,
-                          records.strides[:1]) for field in fields]
+    sources = [records[:, field.offset:field.offset + field.length].view(_get_dtype(field))[:, 0]
+               for field in fields]
     targets = [np.empty(len(records), source.dtype.newbyteorder("=")) for source in sources]
     step = COPY_BYTES // records.shape[1]
     for begin in range(0, len(records), step):

@@ -51,7 +51,7 @@ class OutputSources:
         except FileNotFoundError as error:
             raise DataLossError(f"file={directory.url}/{manifest.input_list}: it is in the "
                                 "manifest but is missing") from error
-        files_by_output = collections.defaultdict(list)
+        files_by_output: dict[str, list[SourceFile]] = collections.defaultdict(list)
         for file in files:
             match = RANGE_URL.fullmatch(file.url)
             (files_by_output[match[1]] if match else self.files).append(file)

@@ -1,8 +1,10 @@
 // `ranges` and `read`, which need only a job's output.
 #include <absl/strings/escaping.h>
+#include <fcntl.h>
 #include <unistd.h>
 #include <nlohmann/json.hpp>
 
+#include "base/sizes.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "monitoring/status_json.h"
@@ -15,6 +17,9 @@ namespace rangesort::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+// The most that Linux grants by default. The usual 64 KiB cost a context switch each.
+constexpr int kPipeBytes = kMiB;
 
 // Prints the outputs' warnings.
 Result<output::OutputReader> open_outputs(const std::vector<std::string>& arguments) {
@@ -149,6 +154,7 @@ Result<console::ExitStatus> run_read(const CommandOptions& options) {
                       "--columns requires --format csv or --format jsonl");
   }
   RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(options.read_urls));
+  ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly unless it is a pipe.
   if (options.client.json) return write_json_records(reader, options.selection);
   RS_RETURN_IF_ERROR(is_raw ? write_raw_records(reader, options.selection)
                             : write_rows(reader, options));

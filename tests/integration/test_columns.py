@@ -18,8 +18,8 @@ def read_csv(cluster, *arguments):
 
 
 def read_json_lines(cluster, *arguments):
-    return list(map(json.loads,
-                    cluster.run_command("read", *arguments, "--format", "jsonl").stdout.splitlines()))
+    text = cluster.run_command("read", *arguments, "--format", "jsonl").stdout
+    return list(map(json.loads, text.splitlines()))
 
 
 def test_rows_have_typed_key_fields_and_columns(cluster):
@@ -70,10 +70,11 @@ def test_columns_are_a_configuration_key(cluster, storage, tmp_path):
 
 
 @pytest.mark.parametrize("option, value, expected_cause", [
-    ("--columns", "a=99:2:text", "exceeds record_size=100"), ("--columns", "a=30:3:int-be", "1, 2, 4"),
-    ("--columns", "a=30:4:float", "is not text, bytes"), ("--columns", "a=30:1,a=31:1", "two columns"),
-    ("--columns", "id=30:20", "key field"), ("--key", "0:20:text", "is not bytes")])
-def test_invalid_columns_are_refused_before_any_work(cluster, storage, option, value, expected_cause):
+    ("--columns", "a=99:2:text", "exceeds record_size=100"),
+    ("--columns", "a=30:3:int-be", "1, 2, 4"), ("--columns", "a=30:4:float", "is not text, bytes"),
+    ("--columns", "a=30:1,a=31:1", "two columns"), ("--columns", "id=30:20", "key field"),
+    ("--key", "0:20:text", "is not bytes")])
+def test_invalid_columns_are_refused(cluster, storage, option, value, expected_cause):
     options = {"--input": storage.get_url("input"), "--output": storage.get_url("output"),
                "--key": "id=0:20", option: value}
     assert expected_cause in cluster.run_command(

@@ -39,7 +39,8 @@ def test_bounds_in_reverse_order_are_refused(cluster):
 
 @pytest.mark.parametrize("direction", ["", ":desc"])
 def test_exact_key_matches_either_padding_and_no_longer_value(cluster, direction):
-    rows = sorted((parcel_id + depot for parcel_id in (b"P1\0\0", b"P1  ", b"P1 X", b"P10 ", b"P   ")
+    parcel_ids = (b"P1\0\0", b"P1  ", b"P1 X", b"P10 ", b"P   ")
+    rows = sorted((parcel_id + depot for parcel_id in parcel_ids
                    for depot in (b"A\0", b"A ", b"AB")), reverse=bool(direction))
     url = get_output_url(publish_records(cluster, make_rows(rows), range_count=2,
                                          key=f"id=0:4{direction},depot=4:2{direction}"))

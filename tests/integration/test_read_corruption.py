@@ -102,7 +102,7 @@ def corrupt_content(generator, content, unit_sizes):
 
 def corrupt_member(generator, content):
     """Changes one digit, which usually leaves the manifest valid JSON."""
-    offset = generator.choice([offset for offset, byte in enumerate(content) if chr(byte).isdigit()])
+    offset = generator.choice([index for index, byte in enumerate(content) if chr(byte).isdigit()])
     digit = generator.choice([digit for digit in b"0123456789" if digit != content[offset]])
     return content[:offset] + bytes([digit]) + content[offset + 1:]
 

@@ -1,0 +1,44 @@
+"""SortedOutput.read_batches."""
+
+from support.arrow_python import run_arrow_code
+from support.outputs import get_output_url, publish_records
+from support.records import make_records, sort_records
+from support.typed_records import COLUMNS, KEY, ROWS, make_typed_records
+
+
+def evaluate(cluster, job, expression):
+    return run_arrow_code(
+        cluster, f"import rangesort\noutput = rangesort.SortedOutput({get_output_url(job)!r})",
+        expression)
+
+
+def test_batches_have_typed_key_fields_and_columns(cluster):
+    job = publish_records(cluster, make_typed_records(), key=KEY, columns=COLUMNS, range_count=2)
+    types, rows, single_rows, empty_count, other_rows = evaluate(cluster, job, """[
+        [str(field.type) for field in output.read_batches().schema],
+        output.read_batches().read_all().to_pylist(),
+        [output.read_batches(key=f"P{index:02}").read_all().to_pylist()[0] for index in range(12)],
+        output.read_batches(prefix="Q").read_all().num_rows,
+        output.read_batches(to_key="P01", columns="id=0:4:text,31:1:uint-le").read_all().to_pylist()
+    ]""")
+    assert types == ["fixed_size_binary[4]", "int16", "string", "int32", "uint64",
+                     "fixed_size_binary[2]"]
+    assert rows == single_rows == [
+        {**row, "id": f"{row['id']}\0".encode().hex(), "flags": row["flags"][2:]} for row in ROWS]
+    assert empty_count == 0
+    assert other_rows == [{"id": "P00", "time": -5, "column_1": 1}]
+
+
+def test_shards_of_many_batches_are_in_order(cluster):
+    job = publish_records(cluster, make_records(200_000), range_count=1, columns="tail=92:8:int-be")
+    assert evaluate(cluster, job, """[
+        value for index in range(2) for batch in output.read_batches(shard=(index, 2))
+        for value in batch["tail"].to_pylist()]""") == sort_records(
+            job.records, job.key)[:, 92:].copy().view(">i8").ravel().tolist()
+
+
+def test_invalid_columns_are_refused(cluster):
+    job = publish_records(cluster, make_records(10))
+    for columns, expected_cause in [("a=99:2", "exceeds record_size"), ("a=30:4:float", "TYPE is"),
+                                    ("parcel_id=30:20", "two fields")]:
+        assert expected_cause in evaluate(cluster, job, f"output.read_batches(columns={columns!r})")
