@@ -8,6 +8,8 @@ On 2-core hosts that also run MinIO, the store alone used 75 to 98% of the CPU. 
 
 Debian has no AWS SDK for C++, and its libcurl does not link statically. The client is blocking sockets, OpenSSL, Beast's parser and pugixml. A body with a `Content-Length` bypasses the parser and is received into the sort buffer; a part is sent from the buffer that the merge filled.
 
+The blocking TLS loop was later replaced by the non-blocking streams that the cluster's own connections use. That cost nothing. Over loopback HTTPS to one MinIO on 32 cores (`generate`, `sort` and `read` of 3 GB; three alternating runs of the commits before and after), the sort took 2.14, 2.23 and 2.16 s before and 2.17, 2.14 and 2.19 s after, with 17.9 to 18.4 and 17.8 to 18.0 CPU seconds in the client.
+
 ## Integrity of uploads
 
 | Option | Cost per GB, on each side | Decision |

@@ -151,12 +151,10 @@ Result<ConnectedSocket> connect_to_any(std::span<const SocketAddress> candidates
   while (!stop_token.stop_requested()) {
     if (sockets.size() < candidates.size()) {
       Result<FileDescriptor> socket = open_connecting_socket(candidates[sockets.size()]);
-      sockets.push_back(socket.ok() ? *std::move(socket) : FileDescriptor());
+      if (!socket.ok()) error = socket.status();
+      sockets.push_back(std::move(socket).value_or(FileDescriptor()));
       entries.push_back({sockets.back().get(), POLLOUT, 0});
-      if (!sockets.back().is_open()) {
-        error = socket.status();
-        continue;
-      }
+      if (!sockets.back().is_open()) continue;
     }
     if (std::ranges::all_of(entries, [](const pollfd& entry) { return entry.fd < 0; }))
       return error;

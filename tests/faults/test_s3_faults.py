@@ -12,7 +12,7 @@ import rangesort
 from support.checker import check_no_output, check_output
 from support.process import wait_until
 from support.records import create_job, make_random_records, make_records
-from support.s3_proxy import Reply, Request, S3Proxy, make_error_action
+from support.s3_proxy import Reply, Request, insert_s3_proxy, make_error_action
 
 pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
@@ -27,9 +27,7 @@ PUT_SEGMENT = r"^PUT .*\.segment"
 
 @pytest.fixture
 def proxy(cluster, minio_server):
-    created = cluster.enter_context(S3Proxy(minio_server.address))
-    cluster.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{created.server_port}"
-    return created
+    return insert_s3_proxy(cluster, minio_server)
 
 
 @pytest.fixture

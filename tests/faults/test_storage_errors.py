@@ -85,7 +85,8 @@ def test_attributes_bypass_the_caches_of_a_shared_mount(cluster, job):
     cluster.prefix = ("strace", "--follow-forks", "-o", trace_path, "--trace=%%stat",
                       *(f"--trace-path={path}" for path in paths),
                       "--inject=%%stat:error=ENOENT:when=1..2")
-    result = cluster.run_command("read", output_path, environment={"ASAN_OPTIONS": "detect_leaks=0"})
+    result = cluster.run_command("read", output_path,
+                                 environment={"ASAN_OPTIONS": "detect_leaks=0"})
     assert len(result.stdout) == job.records.size
     calls = re.findall(r'statx\(AT_FDCWD, "(.*?)", AT_STATX_FORCE_SYNC', trace_path.read_text())
     assert calls[:5] == [str(path) for path in (*paths, *paths[1::-1])]

@@ -106,14 +106,14 @@ def test_python_reader_uses_role_credentials(cluster, service, use_source):
     use_source(cluster, service)
     cluster.start(1)
     run_job(cluster)
-    script = "import rangesort, sys; print(rangesort.SortedOutput(sys.argv[1]).manifest.record_count)"
+    script = "import rangesort as r, sys; print(r.SortedOutput(sys.argv[1]).manifest.record_count)"
     assert subprocess.check_output(
         [sys.executable, "-c", script, cluster.storage.get_url("output")],
         env={**cluster.environment, "no_proxy": "*", "PYTHONPATH": REPOSITORY / "python"}
     ) == b"1000\n"
 
 
-def test_credentials_are_renewed_before_any_refusal_despite_an_outage(cluster, minio_server, service):
+def test_credentials_are_renewed_before_expiry_despite_an_outage(cluster, minio_server, service):
     proxy = insert_s3_proxy(cluster, minio_server)
     use_container(cluster, service)
     service.lifetime_seconds = 4

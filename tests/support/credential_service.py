@@ -1,4 +1,4 @@
-"""A loopback mock of the services that issue temporary credentials, and a store that checks them."""
+"""A loopback mock of the services that issue temporary credentials, and their use with MinIO."""
 
 import datetime
 import http.server
