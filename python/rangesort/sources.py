@@ -39,7 +39,10 @@ class OutputSources:
     def _add_output(self, directory: Directory, manifest: Manifest, generation: int) -> None:
         try:
             with open_document(directory, manifest.input_list,
-                               INPUT_LIST_FORMAT_VERSION) as (document, _):
+                               INPUT_LIST_FORMAT_VERSION) as (document, has_valid_checksum):
+                if not has_valid_checksum and {"list_checksum", "inherited_sources"} & {*document}:
+                    raise ValueError("list_checksum does not match the content: the file was "
+                                     "damaged, edited or reformatted")
                 files = [_parse_file(entry) for entry in document["files"]]
                 _check_checksum_sum(files, manifest)
                 if "inherited_sources" in document:

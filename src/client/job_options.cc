@@ -11,17 +11,22 @@
 namespace rangesort::client {
 namespace {
 
+Status add_input_url(std::string_view option_name, std::string_view text,
+                     proto::JobRequest& request) {
+  RS_ASSIGN_OR_RETURN(const std::string url, resolve_url_option(option_name, text));
+  request.add_input_urls(url);
+  if (is_s3_url(url) && text.ends_with('/')) request.add_prefix_urls(url);
+  return absl::OkStatus();
+}
+
 Status add_listed_urls(const std::string& path, proto::JobRequest& request) {
   RS_ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
   const int given_count = request.input_urls_size();
   input::ListingBudget budget;
   RS_RETURN_IF_ERROR(visit_nonblank_lines(text, [&](std::string_view line) -> Status {
-    RS_ASSIGN_OR_RETURN(
-        std::string url,
-        resolve_url_option("--input-list", expand_home_directory(std::string(line))));
-    RS_RETURN_IF_ERROR(budget.add_bytes(path, output::get_list_entry_bytes(url)));
-    request.add_input_urls(std::move(url));
-    return absl::OkStatus();
+    RS_RETURN_IF_ERROR(
+        add_input_url("--input-list", expand_home_directory(std::string(line)), request));
+    return budget.add_bytes(path, output::get_list_entry_bytes(*request.input_urls().rbegin()));
   }));
   if (request.input_urls_size() > given_count) return absl::OkStatus();
   return make_error(StatusCode::kInvalidArgument, "--input-list {} holds no URL", path);
@@ -60,7 +65,7 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
 
   proto::JobRequest request;
   for (const std::string& url : options.input_urls) {
-    RS_ASSIGN_OR_RETURN(*request.add_input_urls(), resolve_url_option("--input", url));
+    RS_RETURN_IF_ERROR(add_input_url("--input", url, request));
   }
   if (!options.input_list_file.empty()) {
     RS_RETURN_IF_ERROR(add_listed_urls(options.input_list_file, request));

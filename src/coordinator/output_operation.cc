@@ -30,8 +30,10 @@ constexpr std::chrono::milliseconds kInputListingTimeoutPerFile{1};
 
 Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
   RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
-  RS_ASSIGN_OR_RETURN(input::InputChanges changes,
-      input::find_input_changes(job.request(), {job.inputs().begin(), job.inputs().end()}));
+  RS_ASSIGN_OR_RETURN(
+      input::InputChanges changes,
+      input::find_input_changes(job.request(), {job.inputs().begin(), job.inputs().end()},
+                                job.provenance()));
   InputChanges result{std::move(changes.late_urls)};
   for (const std::string& url : changes.modified_urls) {
     RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));

@@ -11,6 +11,7 @@
 #include "base/random_id.h"
 #include "base/sizes.h"
 #include "input/content_digests.h"
+#include "input/inherited_input.h"
 #include "input/input_listing.h"
 #include "input/input_selection.h"
 #include "output/output_reader.h"
@@ -119,6 +120,33 @@ Status inspect_output(scheduler::Submission& submission) {
   return {};
 }
 
+// A corrected output answers both its own command and that of the output which it corrects.
+Status inspect_corrected_output(scheduler::Submission& submission) {
+  if (!submission.published_job || !(submission.inputs.ok() || submission.refused_inputs))
+    return {};
+  std::vector<proto::InputFile>& files =
+      submission.refused_inputs ? *submission.refused_inputs : *submission.inputs;
+  const proto::JobRequest& request = submission.request;
+  proto::JobRecord& published = *submission.published_job;
+  if (std::ranges::equal(published.request().input_urls(), request.input_urls())) {
+    RS_ASSIGN_OR_RETURN(
+        std::vector<proto::InputFile> late_files,
+        input::find_inherited_late_files(submission.provenance, files, request.record_size()));
+    std::ranges::move(late_files, std::back_inserter(files));
+    return {};
+  }
+  RS_ASSIGN_OR_RETURN(const auto held_files,
+                      input::find_corrected_input(request.output_url(), files));
+  if (!held_files) return {};
+  published.mutable_inputs()->Assign(held_files->begin(), held_files->end());
+  *published.mutable_request()->mutable_input_urls() = request.input_urls();
+  *published.mutable_request()->mutable_input_options() = request.input_options();
+  submission.notices.emplace_back(
+      "the output holds this input through an earlier output, so equal keys keep the input order "
+      "of its own job");
+  return {};
+}
+
 }  // namespace
 
 Result<scheduler::Submission> inspect_submission(const proto::JobRequest& request) {
@@ -138,6 +166,7 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
     return make_error(status.code(), "the coordinator cannot use the output: {}",
                       get_message(status));
   }
+  RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission)));
   RS_RETURN_IF_ERROR(inject_fault("coordinator.after_inspection", request.output_url()));
   return submission;
 }

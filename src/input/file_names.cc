@@ -69,6 +69,14 @@ bool is_hidden_name(std::string_view name) {
   return name.starts_with('.') || name.starts_with('_') || name == "lost+found";
 }
 
+bool may_name_directory(std::string_view name) {
+  const size_t dot = name.rfind('.');
+  const bool has_extension =
+      dot != std::string_view::npos && std::ranges::any_of(name.substr(dot), absl::ascii_isalpha);
+  return !has_extension && !is_hidden_name(name) && !name.starts_with("part-") &&
+         !name.ends_with("_$folder$");
+}
+
 bool matches_pattern(const std::string& pattern, const std::string& name) {
   return pattern == name || fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
 }

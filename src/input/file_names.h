@@ -15,6 +15,10 @@ inline constexpr const char* kGlobCharacters = "*?[";
 // Returns whether `name` starts with '.' or '_', or is lost+found.
 bool is_hidden_name(std::string_view name);
 
+// Returns whether `name` is not hidden, has no extension, and is not one that Hadoop gives to
+// files.
+bool may_name_directory(std::string_view name);
+
 bool matches_pattern(const std::string& pattern, const std::string& name);
 
 // Returns whether `url`, or a directory that holds it, matches `glob`.

@@ -1,12 +1,14 @@
 #include "input/input_listing.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <string_view>
 
 #include "base/file_version.h"
 #include "input/file_checks.h"
+#include "input/inherited_input.h"
 #include "input/input_selection.h"
 #include "input/source_matching.h"
 
@@ -45,6 +47,7 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
         source->url() == files[index]->url() ? "" : " as " + source->url());
   }
   listing.notices = output::format_unknown_sources(all_sources);
+  absl::flat_hash_set<std::string> origin_urls;
   for (size_t index = 0; index < all_sources.size(); ++index) {
     output::OutputSources& sources = all_sources[index];
     if (!selection.outputs[index].is_whole) {
@@ -55,6 +58,11 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
     }
     for (proto::SourceFile& file : sources.files) {
       *listing.provenance.add_inherited_sources() = std::move(file);
+    }
+    for (proto::Origin& origin : sources.origins) {
+      if (origin_urls.insert(origin.url()).second) {
+        *listing.provenance.add_origins() = std::move(origin);
+      }
     }
     for (const std::string& url : sources.unknown_urls) {
       listing.provenance.add_unknown_source_urls(url);
@@ -68,6 +76,12 @@ void record_skipped_files(InputSelection& selection, InputListing& listing) {
     listing.notices.push_back(
         fmt::format("skipped file_count={} that the outputs in --exclude-sorted already hold",
                     selection.sorted_file_count));
+  }
+  if (const auto& urls = selection.possible_marker_urls; !urls.empty()) {
+    listing.notices.push_back(fmt::format(
+        "object_count={} are empty and have no extension, first {}; if one marks a prefix, MinIO "
+        "does not list the objects below it",
+        urls.size(), urls.front()));
   }
   std::array<size_t, kSkipReasons.size()> counts{};
   for (proto::SkippedFile& file : selection.skipped_files) {
@@ -161,7 +175,8 @@ Result<InputListing> list_inputs(const proto::JobRequest& request) {
 }
 
 Result<InputChanges> find_input_changes(const proto::JobRequest& request,
-                                        const std::vector<proto::InputFile>& pinned_files) {
+                                        const std::vector<proto::InputFile>& pinned_files,
+                                        const proto::Provenance& provenance) {
   RS_ASSIGN_OR_RETURN(const InputSelection selection, select_inputs(request));
   RS_RETURN_IF_ERROR(selection.omissions.get_status());
   absl::flat_hash_map<std::string_view, const proto::InputFile*> known_files;
@@ -175,6 +190,11 @@ Result<InputChanges> find_input_changes(const proto::JobRequest& request,
                !is_same_version(entry->second->version(), file.version())) {
       changes.modified_urls.push_back(file.url());
     }
+  }
+  RS_ASSIGN_OR_RETURN(const std::vector<proto::InputFile> late_files,
+                      find_inherited_late_files(provenance, pinned_files, request.record_size()));
+  for (const proto::InputFile& file : late_files) {
+    if (!known_files.contains(file.url())) changes.late_urls.push_back(file.url());
   }
   return changes;
 }

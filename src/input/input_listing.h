@@ -36,8 +36,10 @@ struct InputChanges {
 };
 
 // Compares the files that `request.input_urls` match now with `pinned_files`. Validates nothing: a
-// URL may match no file any more. Both lists are in input order.
+// URL may match no file any more. Both lists are in input order; see also
+// find_inherited_late_files.
 Result<InputChanges> find_input_changes(const proto::JobRequest& request,
-                                        const std::vector<proto::InputFile>& pinned_files);
+                                        const std::vector<proto::InputFile>& pinned_files,
+                                        const proto::Provenance& provenance);
 
 }  // namespace rangesort::input

@@ -118,7 +118,8 @@ TEST_F(InputListingTest, FindsLateFiles) {
   const proto::JobRequest request = make_request({"in"});
   const InputListing listing = list_inputs(request).value();
   write_files({"in/a", "in/_SUCCESS"});
-  EXPECT_THAT(find_input_changes(request, listing.files)->late_urls, ElementsAre(get_url("in/a")));
+  EXPECT_THAT(find_input_changes(request, listing.files, listing.provenance)->late_urls,
+              ElementsAre(get_url("in/a")));
 }
 
 }  // namespace

@@ -49,9 +49,16 @@ void check_not_empty(const proto::JobRequest& request, const std::string& url,
     return;
   }
   // Among several URLs, an empty directory is more likely a missing mount than an empty dataset.
+  // A prefix without any key may be misspelled.
   if (request.allow_empty() && request.input_urls_size() == 1 &&
+      (!is_s3_url(url) || !skipped.empty()) &&
       std::ranges::count(expansion.directory_urls, url) > 0) {
     return;
+  }
+  if (skipped.empty() && std::ranges::count(expansion.directory_urls, url) > 0 && is_s3_url(url)) {
+    return refusals.add_refusal(url,
+                                "matches no file: the store lists no key with this prefix. MinIO "
+                                "hides them while an object has the prefix's name");
   }
   if (skipped.empty()) return refusals.add_refusal(url, "matches no file");
   refusals.add_refusal(url,
@@ -71,11 +78,16 @@ Result<std::vector<UrlExpansion>> expand_urls(const proto::JobRequest& request,
       refusals.add_refusal(url, "is named twice");
     }
   }
+  const absl::flat_hash_set<std::string_view> prefix_urls(request.prefix_urls().begin(),
+                                                          request.prefix_urls().end());
   ListingBudget budget;
   std::vector<UrlExpansion> expansions(distinct_urls.size());
   RS_RETURN_IF_ERROR(run_in_parallel(
       expansions.size(), kExpansionConcurrency, [&](size_t index, size_t) -> Status {
-        RS_ASSIGN_OR_RETURN(expansions[index], expand_url(*distinct_urls[index], request, budget));
+        const std::string& url = *distinct_urls[index];
+        RS_ASSIGN_OR_RETURN(
+            expansions[index],
+            expand_url(prefix_urls.contains(url) ? url + '/' : url, request, budget));
         return absl::OkStatus();
       }));
   for (size_t index = 0; index < expansions.size(); ++index) {
@@ -151,6 +163,7 @@ Result<InputSelection> select_files(const proto::JobRequest& request) {
     append_elements(std::move(expansion.files), selection.files);
     append_elements(std::move(expansion.outputs), selection.outputs);
     append_elements(std::move(expansion.skipped_files), selection.skipped_files);
+    append_elements(std::move(expansion.possible_marker_urls), selection.possible_marker_urls);
     selection.omissions.add_list(expansion.omissions);
     read_directory_urls.insert(expansion.directory_urls.begin(), expansion.directory_urls.end());
   }

@@ -18,6 +18,7 @@ struct InputSelection {
   std::vector<ListedFile> files;      // In input order.
   std::vector<ListedOutput> outputs;  // Those whose range files are in `files`.
   std::vector<proto::SkippedFile> skipped_files;
+  std::vector<std::string> possible_marker_urls;
   uint64_t sorted_file_count = 0;  // Of the files that --exclude-sorted removed.
   RefusalList omissions;           // See UrlExpansion.
   RefusalList refusals;            // The other reasons why a job may not start.

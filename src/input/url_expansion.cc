@@ -45,10 +45,12 @@ class UrlExpander {
         own_output_url_(request.output_url()),
         budget_(budget) {}
 
-  Result<UrlExpansion> expand_url(const std::string& url) {
+  Result<UrlExpansion> expand_url(std::string url) {
+    const bool is_prefix = is_s3_url(url) && url.ends_with('/');
+    if (is_prefix) url.pop_back();
     const size_t glob_offset = url.find_first_of(kGlobCharacters);
     if (glob_offset == std::string::npos) {
-      RS_RETURN_IF_ERROR(add_named_url(url));
+      RS_RETURN_IF_ERROR(is_prefix ? add_directory(url) : add_named_url(url));
     } else {
       const size_t slash = url.rfind('/', glob_offset);
       const std::vector<std::string> patterns = absl::StrSplit(url.substr(slash + 1), '/');
@@ -68,8 +70,9 @@ class UrlExpander {
     RS_ASSIGN_OR_RETURN(Entries entries, reader_.find_entries(url));
     if (entries.size() > 1) {
       expansion_.omissions.add_refusal(
-          url, "names both an object and a prefix; use '{0}/*' for the objects below it", url);
+          url, "names both an object and a prefix; add a slash for the objects below it");
     }
+    check_prefix_markers(entries, /*expects_directories=*/true);
     for (Entry& entry : entries) {
       if (entry.type == Type::kDirectory || !skip_if_excluded(entry)) {
         RS_RETURN_IF_ERROR(add_entry(std::move(entry)));
@@ -86,6 +89,7 @@ class UrlExpander {
         is_last ||
         (patterns.size() == 2 && matches_pattern(patterns[1], output::format_range_name(0, 1)));
     RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, pattern, is_last));
+    check_prefix_markers(entries, /*expects_directories=*/!is_last);
     for (Entry& entry : entries) {
       if (!is_last && (entry.type == Type::kFile || entry.type == Type::kSpecial)) continue;
       if (const Selection selection = select_entry(entry, pattern);
@@ -172,6 +176,33 @@ class UrlExpander {
     return Selection::kInput;
   }
 
+  // Some tools mark a prefix by an empty object of its name. MinIO then lists no key below it, so
+  // such an object without keys is refused. Among data files it is more likely one of them.
+  void check_prefix_markers(const Entries& entries, bool expects_directories) {
+    if (entries.empty() || !is_s3_url(entries.front().file.url)) return;
+    absl::flat_hash_set<std::string_view> directory_urls;
+    bool has_data_file = false;
+    for (const Entry& entry : entries) {
+      if (entry.type == Type::kDirectory) directory_urls.insert(entry.file.url);
+      has_data_file = has_data_file || entry.file.size_bytes > 0;
+    }
+    for (const auto& [type, file, identity, error] : entries) {
+      if (type != Type::kFile || file.size_bytes > 0 || directory_urls.contains(file.url) ||
+          !may_name_directory(storage::get_base_name(file.url)) ||
+          is_excluded(options_, file.url)) {
+        continue;
+      }
+      if (has_data_file && !expects_directories) {
+        expansion_.possible_marker_urls.push_back(file.url);
+        continue;
+      }
+      expansion_.omissions.add_refusal(
+          file.url,
+          "this empty object may mark a prefix, whose objects MinIO then does not list; delete it, "
+          "or skip it with --exclude if nothing is below it");
+    }
+  }
+
   // A hidden directory in which a job stages its output stands for records.
   Status check_hidden_entry(const std::string& directory_url, const Entry& entry) {
     const std::string& url = entry.file.url;
@@ -241,6 +272,7 @@ class UrlExpander {
       expansion_.omissions.add_refusal(
           url, "is an output without its manifest, so it may be an incomplete copy");
     }
+    check_prefix_markers(entries, /*expects_directories=*/false);
     for (Entry& entry : entries) {
       const Selection selection = select_entry(entry, "*");
       if (selection == Selection::kHidden) RS_RETURN_IF_ERROR(check_hidden_entry(url, entry));

@@ -26,17 +26,19 @@ struct ListedOutput {
 };
 
 struct UrlExpansion {
-  std::vector<ListedFile> files;              // In input order.
-  std::vector<ListedOutput> outputs;          // The directories read through their manifests.
-  std::vector<std::string> directory_urls;    // Those whose entries are all input.
-  std::vector<std::string> empty_match_urls;  // Directories without input that a glob selects.
+  std::vector<ListedFile> files;                  // In input order.
+  std::vector<ListedOutput> outputs;              // The directories read through their manifests.
+  std::vector<std::string> directory_urls;        // Those whose entries are all input.
+  std::vector<std::string> empty_match_urls;      // Directories without input that a glob selects.
+  std::vector<std::string> possible_marker_urls;  // Empty objects that may hide a prefix.
   std::vector<proto::SkippedFile> skipped_files;
   // Names that may stand for records which `files` lacks, such as broken links.
   RefusalList omissions;
 };
 
 // One walk serves names, directories and globs, so all three skip and refuse the same entries. A
-// URL that matches nothing is no error. Errors mean that the listing could not be completed.
+// URL that matches nothing is no error. An S3 URL with a final slash names no object. Errors mean
+// that the listing could not be completed.
 Result<UrlExpansion> expand_url(const std::string& url, const proto::JobRequest& request,
                                 ListingBudget& budget);
 

@@ -13,6 +13,7 @@ namespace rangesort::output {
 namespace {
 
 constexpr uint32_t kInputListFormatVersion = 1;
+constexpr const char* kChecksumName = "list_checksum";
 constexpr uint64_t kMaxElementCount = kMaxInputListBytes / get_list_entry_bytes("");
 
 // By the values of proto::RecordTerminator and proto::SkippedFile::Reason.
@@ -96,6 +97,14 @@ void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer)
     const proto::SourceFile& source = provenance.inherited_sources(static_cast<int>(index));
     return encode_file(source, source.has_digest() ? &source.digest() : nullptr);
   });
+  writer.add_array("origins", provenance.origins_size(), [&](size_t index) -> OutputJson {
+    const proto::Origin& origin = provenance.origins(static_cast<int>(index));
+    OutputJson patterns = OutputJson::array();
+    for (const std::string& pattern : origin.exclude_patterns()) {
+      patterns.push_back(encode_bytes(pattern));
+    }
+    return {{"url", encode_bytes(origin.url())}, {"exclude", std::move(patterns)}};
+  });
   add_strings("unknown_sources", provenance.unknown_source_urls(), writer);
   writer.add_array(
       "skipped_files", provenance.skipped_files_size(), [&](size_t index) -> OutputJson {
@@ -164,7 +173,7 @@ std::string serialize_input_list(const InputList& list) {
     return element;
   });
   if (list.provenance) add_provenance(*list.provenance, writer);
-  return std::move(writer).finish();
+  return std::move(writer).finish_with_checksum(kChecksumName);
 }
 
 Result<InputList> parse_input_list(std::string_view content) {
@@ -184,9 +193,17 @@ Result<InputList> parse_input_list(std::string_view content) {
   const auto add_skipped_file = [&](const JsonField& element) {
     decode_skipped_file(element, *provenance.add_skipped_files());
   };
-  const std::array<StreamedArray, 6> arrays = {
+  const auto add_origin = [&](const JsonField& element) {
+    proto::Origin& origin = *provenance.add_origins();
+    origin.set_url(element["url"].get_bytes());
+    for (const JsonField& pattern : element["exclude"].get_elements()) {
+      origin.add_exclude_patterns(pattern.get_bytes());
+    }
+  };
+  const std::array<StreamedArray, 7> arrays = {
       {{"files", kMaxElementCount, add_file},
        {"inherited_sources", kMaxElementCount, add_source},
+       {"origins", kMaxElementCount, add_origin},
        {"skipped_files", kMaxElementCount, add_skipped_file},
        stream_strings("unknown_sources", *provenance.mutable_unknown_source_urls()),
        stream_strings("exclude", *list.options.mutable_exclude_patterns()),
@@ -195,6 +212,12 @@ Result<InputList> parse_input_list(std::string_view content) {
   RS_ASSIGN_OR_RETURN(const InputJson document, parse_document(content, arrays, error));
   RS_RETURN_IF_ERROR(check_format_version(document, kInputListFormatVersion));
   const JsonField root(document, "", error);
+  if ((root.has_member(kChecksumName) || root.has_member("inherited_sources")) &&
+      !has_valid_checksum(content)) {
+    return make_error(StatusCode::kDataLoss,
+                      "{} does not match the content: the file was damaged, edited or reformatted",
+                      kChecksumName);
+  }
   root["files"].require_array();
   if (root.has_member("inherited_sources")) {
     root["inherited_sources"].require_array();

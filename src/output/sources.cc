@@ -1,6 +1,7 @@
 #include "output/sources.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <map>
@@ -24,6 +25,9 @@ class SourceReader {
   Status add_output(const std::string& output_url, const Manifest& manifest, int generation) {
     RS_ASSIGN_OR_RETURN(InputList list, read_input_list(output_url, manifest));
     RS_RETURN_IF_ERROR(count_entry(output_url));
+    add_origins(manifest, list);
+    sources_.has_earlier_output |=
+        generation > 0 || (list.provenance && !list.provenance->inherited_sources().empty());
     if (!list.provenance) return add_unmarked_files(list.files, manifest, generation);
     for (size_t index = 0; index < list.files.size(); ++index) {
       if (!list.files[index].sorted_output_url().empty()) continue;
@@ -40,6 +44,26 @@ class SourceReader {
 
  private:
   using Files = std::vector<const proto::InputFile*>;
+
+  void add_origins(const Manifest& manifest, const InputList& list) {
+    if (list.provenance) {
+      std::ranges::copy(list.provenance->origins(), std::back_inserter(sources_.origins));
+    }
+    // An output of late files is not meant to hold all of its input.
+    if (!list.options.excluded_output_urls().empty()) return;
+    absl::flat_hash_set<std::string_view> urls(manifest.input_urls.begin(),
+                                               manifest.input_urls.end());
+    for (const proto::InputFile& file : list.files) {
+      urls.erase(file.url());
+      urls.erase(file.sorted_output_url());
+    }
+    for (const std::string& url : manifest.input_urls) {
+      if (!urls.contains(url)) continue;
+      proto::Origin& origin = sources_.origins.emplace_back();
+      origin.set_url(url);
+      *origin.mutable_exclude_patterns() = list.options.exclude_patterns();
+    }
+  }
 
   // Release 1.0 did not mark the input files that are ranges of earlier outputs.
   Status add_unmarked_files(const std::vector<proto::InputFile>& files, const Manifest& manifest,
@@ -183,6 +207,11 @@ void find_repeated_sources(std::span<const OutputSources> outputs, RefusalList& 
     for (const proto::SourceFile& file : output.files) {
       const std::optional<HeldSource> match = index.add_source({&file, &output});
       if (!match) continue;
+      if (match->output == &output) {
+        refusals.add_refusal(file.url(), "this source file is held twice by output={}",
+                             output.output_url);
+        continue;
+      }
       refusals.add_refusal(
           file.url(), "this source file would be held twice: by output={}, and{} by output={}",
           output.output_url, match->file->url() == file.url() ? "" : " as " + match->file->url(),
@@ -201,17 +230,6 @@ std::vector<std::string> format_unknown_sources(std::span<const OutputSources> o
         output.output_url, output.unknown_urls.front()));
   }
   return notices;
-}
-
-Result<std::vector<std::string>> check_disjoint_sources(std::span<const SourceHolder> holders) {
-  std::vector<OutputSources> outputs;
-  for (const SourceHolder& holder : holders) {
-    RS_ASSIGN_OR_RETURN(outputs.emplace_back(), read_sources(holder.url, *holder.manifest));
-  }
-  RefusalList refusals;
-  find_repeated_sources(outputs, refusals);
-  RS_RETURN_IF_ERROR(refusals.get_status());
-  return format_unknown_sources(outputs);
 }
 
 }  // namespace rangesort::output

@@ -20,6 +20,8 @@ struct OutputSources {
   std::vector<proto::SourceFile> files;  // None is empty.
   // Earlier outputs whose sources cannot be found. Their range files stand in for them in `files`.
   std::vector<std::string> unknown_urls;
+  std::vector<proto::Origin> origins;  // Of the output and of the earlier outputs in its input.
+  bool has_earlier_output = false;
 };
 
 // For an output of release 1.0, which records only its own input, also reads the earlier outputs.
@@ -33,14 +35,5 @@ void find_repeated_sources(std::span<const OutputSources> outputs, RefusalList& 
 
 // Returns a line for standard error for each of `outputs` that has unknown sources.
 std::vector<std::string> format_unknown_sources(std::span<const OutputSources> outputs);
-
-struct SourceHolder {
-  std::string url;
-  const Manifest* manifest = nullptr;
-};
-
-// Returns kInvalidArgument, naming the files, if the outputs together hold a source file twice.
-// Otherwise returns format_unknown_sources.
-Result<std::vector<std::string>> check_disjoint_sources(std::span<const SourceHolder> holders);
 
 }  // namespace rangesort::output

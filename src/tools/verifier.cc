@@ -14,6 +14,7 @@
 #include "output/input_list.h"
 #include "output/manifest.h"
 #include "output/manifest_warnings.h"
+#include "output/sources.h"
 #include "storage/extents.h"
 #include "storage/url.h"
 #include "tools/scan_task.h"
@@ -255,6 +256,20 @@ Status check_checksum_files(const std::string& output_url, const output::Manifes
   return absl::OkStatus();
 }
 
+// Release 1.0 sorted an output together with a file that it already held.
+Status check_sources(const std::string& output_url, const output::Manifest& manifest,
+                     VerifyReport& report) {
+  const Result<output::OutputSources> sources = output::read_sources(output_url, manifest);
+  if (absl::IsUnavailable(sources.status())) return sources.status();
+  RefusalList repeated;
+  if (sources.ok()) output::find_repeated_sources({&*sources, 1}, repeated);
+  const Status status = sources.ok() ? repeated.get_status() : sources.status();
+  if (!status.ok() && std::ranges::count(report.problems, get_message(status)) == 0) {
+    report.problems.push_back(get_message(status));
+  }
+  return absl::OkStatus();
+}
+
 // validate_manifest has checked the order of the ranges and continues_previous against the
 // manifest's keys, so they hold for the files if each file has those keys.
 void check_range(const output::ManifestRange& range, const std::string& url,
@@ -340,6 +355,7 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   };
   RS_ASSIGN_OR_RETURN(const auto range_files, pin_files(expected_files, pin_range, report));
   RS_ASSIGN_OR_RETURN(const auto input_files, pin_inputs(options, *manifest, report));
+  RS_RETURN_IF_ERROR(check_sources(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_unlisted_files(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_checksum_files(options.output_url, *manifest, report));
 

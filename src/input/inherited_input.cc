@@ -1,0 +1,85 @@
+#include "input/inherited_input.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "input/input_selection.h"
+#include "input/source_matching.h"
+#include "output/sources.h"
+
+namespace rangesort::input {
+namespace {
+
+bool is_identical(const SourceMatch& match) {
+  return match.relation == SourceMatch::Relation::kIdentical;
+}
+
+}  // namespace
+
+Result<std::vector<proto::InputFile>> find_inherited_late_files(
+    const proto::Provenance& provenance, const std::vector<proto::InputFile>& pinned_files,
+    uint32_t record_size) {
+  std::vector<proto::InputFile> late_files;
+  // Any file could be one of the unknown sources.
+  if (provenance.origins().empty() || !provenance.unknown_source_urls().empty()) return late_files;
+  absl::flat_hash_set<std::string> known_urls;
+  for (const proto::InputFile& file : pinned_files) known_urls.insert(file.url());
+  const output::OutputSources sources{
+      .files = {provenance.inherited_sources().begin(), provenance.inherited_sources().end()}};
+  std::vector<ListedFile> listed_files;
+  std::vector<size_t> origin_ends;
+  ListingBudget budget;
+  for (const proto::Origin& origin : provenance.origins()) {
+    proto::JobRequest request;
+    *request.mutable_input_options()->mutable_exclude_patterns() = origin.exclude_patterns();
+    Result<UrlExpansion> expansion = expand_url(origin.url(), request, budget);
+    if (absl::IsUnavailable(expansion.status())) return expansion.status();
+    // The job itself needs no access to that URL.
+    if (!expansion.ok()) continue;
+    for (ListedFile& listed : expansion->files) {
+      if (listed.file.sorted_output_url().empty() && listed.file.size_bytes() > 0 &&
+          known_urls.insert(listed.file.url()).second) {
+        listed_files.push_back(std::move(listed));
+      }
+    }
+    origin_ends.push_back(listed_files.size());
+  }
+  RS_ASSIGN_OR_RETURN(const std::vector<SourceMatch> matches,
+                      match_sources(find_source_files(listed_files), {&sources, 1}, record_size));
+  size_t begin_index = 0;
+  for (const size_t end_index : origin_ends) {
+    const bool has_source = std::ranges::any_of(
+        std::span(matches).subspan(begin_index, end_index - begin_index), is_identical);
+    for (size_t index = begin_index; has_source && index < end_index; ++index) {
+      if (!is_identical(matches[index])) late_files.push_back(listed_files[index].file);
+    }
+    begin_index = end_index;
+  }
+  return late_files;
+}
+
+Result<std::optional<std::vector<proto::InputFile>>> find_corrected_input(
+    const std::string& output_url, const std::vector<proto::InputFile>& files) {
+  RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_manifest(output_url));
+  RS_ASSIGN_OR_RETURN(const output::OutputSources sources,
+                      output::read_sources(output_url, manifest));
+  if (!sources.has_earlier_output) return std::nullopt;
+  std::vector<const proto::InputFile*> candidates;
+  candidates.reserve(files.size());
+  for (const proto::InputFile& file : files) candidates.push_back(&file);
+  RS_ASSIGN_OR_RETURN(const std::vector<SourceMatch> matches,
+                      match_sources(candidates, {&sources, 1}, manifest.record_size));
+  std::vector<proto::InputFile> held_files;
+  absl::flat_hash_set<const proto::SourceFile*> found_sources;
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (is_identical(matches[index])) found_sources.insert(matches[index].source);
+    if (is_identical(matches[index]) || files[index].size_bytes() == 0) {
+      held_files.push_back(files[index]);
+    }
+  }
+  if (found_sources.size() < sources.files.size()) return std::nullopt;
+  return held_files;
+}
+
+}  // namespace rangesort::input

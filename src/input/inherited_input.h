@@ -1,0 +1,25 @@
+// Late files of a corrected output: one that was sorted from an earlier output and more files.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::input {
+
+// Lists the directories and globs that the earlier outputs in `provenance` were sorted from.
+// Returns the files there that are neither inherited sources nor `pinned_files`. A URL without any
+// inherited source is ignored, since it now serves other data.
+Result<std::vector<proto::InputFile>> find_inherited_late_files(
+    const proto::Provenance& provenance, const std::vector<proto::InputFile>& pinned_files,
+    uint32_t record_size);
+
+// Returns those of `files` that the corrected output at `output_url` holds. Returns nullopt if it
+// has no earlier output in its input, or holds any other source.
+Result<std::optional<std::vector<proto::InputFile>>> find_corrected_input(
+    const std::string& output_url, const std::vector<proto::InputFile>& files);
+
+}  // namespace rangesort::input

@@ -1,0 +1,38 @@
+// Input: a record size, then the content of an input file, which also serves as a file name.
+#include "input/file_names.h"
+#include "input/file_signature.h"
+#include "input/text_lines.h"
+
+using namespace rangesort;
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  if (size == 0) return 0;
+  const uint32_t record_size = 1 + data[0];
+  const std::string_view content(reinterpret_cast<const char*>(data) + 1, size - 1);
+  if (input::identify_format({content, content, content.size()})) {
+    RS_CHECK(input::has_signature(content.substr(0, input::kSignatureBytes)));
+  }
+  if (input::is_text_with_lines(content, record_size)) {
+    RS_CHECK(!input::describe_line_format(content, record_size).empty());
+  }
+  const auto find_offset = [&](proto::RecordTerminator terminator) {
+    return input::find_misframed_record(content, record_size, terminator).value_or(content.size());
+  };
+  RS_CHECK(find_offset(proto::TERMINATOR_AUTO) <= find_offset(proto::TERMINATOR_LF));
+  RS_CHECK(find_offset(proto::TERMINATOR_CRLF) <= find_offset(proto::TERMINATOR_LF));
+
+  const std::string_view name = content.substr(0, record_size);
+  for (const auto& suffix : {input::find_upload_suffix(name), input::find_backup_suffix(name),
+                             input::find_compression_suffix(name)}) {
+    RS_CHECK(!suffix || name.ends_with(*suffix));
+  }
+  if (const auto output_name = input::parse_staging_name(name)) {
+    RS_CHECK(name.substr(1).starts_with(*output_name));
+  }
+  if (const auto pattern = input::normalize_exclude_pattern(std::string(name)); pattern.ok()) {
+    proto::InputOptions options;
+    options.add_exclude_patterns(*pattern);
+    RS_CHECK(input::is_excluded(options, "/input/" + *pattern));
+  }
+  return 0;
+}
