@@ -45,6 +45,9 @@ Status FailurePolicy::validate() const {
       // Moving a reducer is cheaper than recomputing a holder's runs, so it is tried first.
       {"isolation_timeout + blame_interval", isolation_timeout + blame_interval,
        "work_loss_timeout", work_loss_timeout},
+      {"connection_timeout - unreachable_timeout",
+       proto::kFetchTimeouts.connection_timeout - proto::kFetchTimeouts.unreachable_timeout,
+       "busy_holder_timeout", busy_holder_timeout},
       {"work_loss_timeout", work_loss_timeout, "verdict_lifetime", verdict_lifetime},
       {"2 * heartbeat_interval", 2 * heartbeat_interval, "serving_window", serving_window},
       {"2 * heartbeat_interval", 2 * heartbeat_interval, "progress_window", progress_window},

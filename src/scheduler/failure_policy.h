@@ -54,6 +54,9 @@ struct FailurePolicy {
   Duration max_suspicion_timeout = Seconds(6);
   int suspicion_gap_factor = 2;
   Duration gap_lifetime = Seconds(30);
+  // While most workers have had a gap of this many heartbeat intervals within the last
+  // `max_suspicion_timeout`, they are overloaded alike, and that timeout applies.
+  double late_heartbeat_factor = 1.5;
   // The work of a worker counts as lost once it is silent or unreachable for this long; for silence
   // it grows with the suspicion timeout. It outlasts the pauses of VM migration and of swapping.
   Duration work_loss_timeout = Seconds(6);
@@ -71,6 +74,9 @@ struct FailurePolicy {
   Duration report_lifetime{2500};
   // A reducer loses its ranges only after others had this long to report the same holders.
   Duration isolation_timeout = Seconds(2);
+  // While a holder delivers to most workers, a failed connection to it counts only once it has been
+  // reported for this long: under load, handshakes fail until the connection is replaced.
+  Duration busy_holder_timeout = Seconds(8);
   // Blame takes time linear in the number of reports, which can reach workers times holders.
   Duration blame_interval{250};
   // A worker that was found slow, isolated or unavailable gets another chance after this long.

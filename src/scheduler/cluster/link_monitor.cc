@@ -5,11 +5,12 @@
 
 namespace rangesort::scheduler {
 
-void LinkMonitor::add_report(WorkerIndex reducer, WorkerIndex holder) {
+void LinkMonitor::add_report(WorkerIndex reducer, WorkerIndex holder, bool is_holder_silent) {
   if (reducer == holder) return;
   Reports& reports = reports_[{reducer, holder}];
   if (!is_current(reports)) reports.first_time = context_.get_now();
   reports.last_time = context_.get_now();
+  reports.is_holder_silent = is_holder_silent;
 }
 
 void LinkMonitor::remove_worker(WorkerIndex index) {
@@ -17,6 +18,7 @@ void LinkMonitor::remove_worker(WorkerIndex index) {
     return entry.first.first == index || entry.first.second == index;
   });
   isolated_reducers_.erase(index);
+  cut_off_reducers_.erase(index);
   unreachable_since_.erase(index);
   unavailable_holders_.erase(index);
 }
@@ -25,7 +27,7 @@ bool LinkMonitor::is_current(const Reports& reports) const {
   return context_.get_now() - reports.last_time <= context_.get_policy().report_lifetime;
 }
 
-void LinkMonitor::update_verdicts(size_t worker_count) {
+void LinkMonitor::update_verdicts(size_t worker_count, size_t holder_count) {
   const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   if (now - last_update_time_ < policy.blame_interval) return;
@@ -35,7 +37,7 @@ void LinkMonitor::update_verdicts(size_t worker_count) {
                                     : !is_current(entry.second);
   });
   if (const std::optional<Blame> blame = find_blame(worker_count)) {
-    apply_blame(*blame);
+    apply_blame(*blame, worker_count, holder_count);
   } else {
     unreachable_since_.clear();
   }
@@ -67,26 +69,43 @@ std::optional<Blame> LinkMonitor::find_blame(size_t worker_count) {
   return blame;
 }
 
-void LinkMonitor::apply_blame(const Blame& blame) {
+void LinkMonitor::apply_blame(const Blame& blame, size_t worker_count, size_t holder_count) {
   const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   std::map<WorkerIndex, Instant> unreachable_since;
+  std::map<WorkerIndex, size_t> failed_holder_counts;
   const auto is_unblamed_in = [](const std::set<WorkerIndex>& blamed) {
     return [&blamed](WorkerIndex index) { return !blamed.contains(index); };
   };
   std::erase_if(isolated_reducers_, is_unblamed_in(blame.reducers));
+  std::erase_if(cut_off_reducers_, is_unblamed_in(blame.reducers));
   std::erase_if(unavailable_holders_, is_unblamed_in(blame.holders));
+  std::map<WorkerIndex, size_t> reporter_counts;
+  std::set<WorkerIndex> persistently_failing_holders;
+  for (const auto& [ends, reports] : reports_) {
+    ++reporter_counts[ends.second];
+    if (reports.last_time - reports.first_time >= policy.busy_holder_timeout) {
+      persistently_failing_holders.insert(ends.second);
+    }
+  }
   for (const auto& [ends, reports] : reports_) {
     const auto [reducer, holder] = ends;
     if (!is_current(reports)) continue;
+    const Duration duration = reports.last_time - reports.first_time;
+    const bool may_be_load = !persistently_failing_holders.contains(holder) &&
+                             2 * reporter_counts[holder] < worker_count &&
+                             serving_.is_delivering(holder);
     if (blame.holders.contains(holder)) {
+      if (may_be_load) continue;
       const Instant start_time = unreachable_since_.try_emplace(holder, now).first->second;
       unreachable_since[holder] = start_time;
-      if (reports.last_time - start_time >= policy.work_loss_timeout) {
+      // Brief failures of changing reducers do not add up.
+      if (std::min(duration, reports.last_time - start_time) >= policy.work_loss_timeout) {
         unavailable_holders_.insert(holder);
       }
-    } else if (reports.last_time - reports.first_time >= policy.isolation_timeout) {
-      isolated_reducers_.insert(reducer);
+    } else if (!reports.is_holder_silent && duration >= policy.isolation_timeout) {
+      if (2 * ++failed_holder_counts[reducer] >= holder_count) cut_off_reducers_.insert(reducer);
+      if (!may_be_load || is_cut_off(reducer)) isolated_reducers_.insert(reducer);
     }
   }
   unreachable_since_ = std::move(unreachable_since);

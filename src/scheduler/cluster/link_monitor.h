@@ -5,6 +5,7 @@
 #include <set>
 
 #include "scheduler/cluster/blame.h"
+#include "scheduler/cluster/serving_monitor.h"
 #include "scheduler/cluster/worker_table.h"
 
 namespace rangesort::scheduler {
@@ -12,15 +13,19 @@ namespace rangesort::scheduler {
 // The part of WorkerHealth that turns reducers' reports of failed connections into verdicts.
 class LinkMonitor {
  public:
-  explicit LinkMonitor(const Context& context) : context_(context) {}
+  LinkMonitor(const Context& context, const ServingMonitor& serving)
+      : context_(context), serving_(serving) {}
 
-  void add_report(WorkerIndex reducer, WorkerIndex holder);
+  // `is_holder_silent`: the coordinator does not hear from the holder either.
+  void add_report(WorkerIndex reducer, WorkerIndex holder, bool is_holder_silent);
   // Drops the reports by and about a worker whose silence or departure explains them.
   void remove_worker(WorkerIndex index);
-  void update_verdicts(size_t worker_count);
+  void update_verdicts(size_t worker_count, size_t holder_count);
 
   // The worker is to blame for connections that it opens.
   bool is_isolated(WorkerIndex index) const { return isolated_reducers_.contains(index); }
+  // It is isolated from at least half of the holders.
+  bool is_cut_off(WorkerIndex index) const { return cut_off_reducers_.contains(index); }
   // The worker is to blame for connections to it, which fail now.
   bool is_unreachable(WorkerIndex index) const { return unreachable_since_.contains(index); }
   // It has been so for work_loss_timeout.
@@ -32,6 +37,7 @@ class LinkMonitor {
   struct Reports {
     Instant first_time;
     Instant last_time;
+    bool is_holder_silent = false;  // Then the reducer is not at fault.
     // A verdict has moved work away from this connection, so no further report will come.
     bool is_retained = false;
   };
@@ -39,11 +45,13 @@ class LinkMonitor {
   bool is_current(const Reports& reports) const;
   // Returns nothing while the failure is widespread and recent.
   std::optional<Blame> find_blame(size_t worker_count);
-  void apply_blame(const Blame& blame);
+  void apply_blame(const Blame& blame, size_t worker_count, size_t holder_count);
 
   const Context& context_;
+  const ServingMonitor& serving_;
   std::map<std::pair<WorkerIndex, WorkerIndex>, Reports> reports_;  // By (reducer, holder).
   std::set<WorkerIndex> isolated_reducers_;
+  std::set<WorkerIndex> cut_off_reducers_;
   std::map<WorkerIndex, Instant> unreachable_since_;
   std::set<WorkerIndex> unavailable_holders_;
   std::optional<Instant> widespread_since_;

@@ -10,13 +10,14 @@ void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& he
                     Duration(heartbeat.serving_busy_ms())};
   Holder& holder = holders_[index];
   std::deque<Sample>& samples = holder.samples;
-  // A gap means that the whole worker or the coordinator was paused.
+  // After a gap, the whole worker or the coordinator may have been paused, so its timeouts restart.
+  // Its samples stay: if late heartbeats hid saturated holders, the others would look slow.
   if (samples.empty() || last.time - samples.back().time > policy.serving_window) {
-    samples.clear();
     holder.last_delivery_time = holder.last_adequate_time = last.time;
   } else if (last.served_bytes > samples.back().served_bytes) {
     holder.last_delivery_time = last.time;
     holder.stalled_until = {};
+    record_delivery();
   }
   samples.push_back(last);
   while (samples.size() > 1 && last.time - samples[1].time >= policy.serving_window) {
@@ -67,7 +68,7 @@ void ServingMonitor::update_verdicts(const std::vector<WorkerIndex>& holder_inde
     if (now - std::max(holder.last_delivery_time, last_widespread_stall_time_) >
             policy.stall_timeout ||
         now - holder.last_delivery_time > policy.widespread_fault_timeout) {
-      mark_stalled(index);
+      report_stall(index, holder.last_delivery_time);
     }
     is_delaying_reducers_ |= !is_stalled(index);
   }
@@ -78,8 +79,17 @@ void ServingMonitor::mark_slow(WorkerIndex index) {
   holders_[index].slow_until = context_.get_now() + context_.get_policy().verdict_lifetime;
 }
 
-void ServingMonitor::mark_stalled(WorkerIndex index) {
-  holders_[index].stalled_until = context_.get_now() + context_.get_policy().verdict_lifetime;
+// Idle disks show no symptom, so a stall of all of them can look like one of a few. If the holders
+// that took over their runs deliver nothing either, moving those runs again would not help.
+void ServingMonitor::report_stall(WorkerIndex index, Instant start_time) {
+  const FailurePolicy& policy = context_.get_policy();
+  const Instant now = context_.get_now();
+  if (unconfirmed_stall_time_ && start_time >= *unconfirmed_stall_time_ &&
+      now - start_time <= policy.widespread_fault_timeout) {
+    return;
+  }
+  if (!unconfirmed_stall_time_) unconfirmed_stall_time_ = now;
+  holders_[index].stalled_until = now + policy.verdict_lifetime;
 }
 
 std::optional<double> ServingMonitor::get_slow_rate(WorkerIndex index) const {
@@ -91,6 +101,14 @@ std::optional<double> ServingMonitor::get_slow_rate(WorkerIndex index) const {
 bool ServingMonitor::is_stalled(WorkerIndex index) const {
   const auto holder = holders_.find(index);
   return holder != holders_.end() && context_.get_now() < holder->second.stalled_until;
+}
+
+bool ServingMonitor::is_delivering(WorkerIndex index) const {
+  const auto holder = holders_.find(index);
+  if (holder == holders_.end() || holder->second.samples.empty()) return false;
+  const std::deque<Sample>& samples = holder->second.samples;
+  return samples.back().served_bytes > samples.front().served_bytes &&
+         context_.get_now() - samples.back().time < context_.get_policy().serving_window;
 }
 
 }  // namespace rangesort::scheduler

@@ -20,11 +20,16 @@ class ServingMonitor {
   void update_verdicts(const std::vector<WorkerIndex>& holder_indexes);
   // Verdicts from other evidence: a query that lags behind those of the other holders.
   void mark_slow(WorkerIndex index);
-  void mark_stalled(WorkerIndex index);
+  // The holder has delivered nothing since `start_time`.
+  void report_stall(WorkerIndex index, Instant start_time);
+  // Some holder has read its disk.
+  void record_delivery() { unconfirmed_stall_time_.reset(); }
 
   // Returns the bytes per second that the holder served when it was found slow, if it is.
   std::optional<double> get_slow_rate(WorkerIndex index) const;
   bool is_stalled(WorkerIndex index) const;
+  // Whether its served bytes have grown within serving_window.
+  bool is_delivering(WorkerIndex index) const;
   // Whether reducers now wait for a holder that has not been replaced.
   bool is_delaying_reducers() const { return is_delaying_reducers_; }
 
@@ -48,6 +53,8 @@ class ServingMonitor {
   const Context& context_;
   std::map<WorkerIndex, Holder> holders_;
   Instant last_widespread_stall_time_;
+  // Of the first stall verdict since any holder last delivered.
+  std::optional<Instant> unconfirmed_stall_time_;
   bool is_delaying_reducers_ = false;
 };
 

@@ -10,8 +10,14 @@ Duration WorkerHealth::get_silence(WorkerIndex index) const {
 
 Duration WorkerHealth::get_suspicion_timeout() const {
   const FailurePolicy& policy = context_.get_policy();
+  if (is_lateness_widespread_) return policy.max_suspicion_timeout;
   return std::clamp(longest_gap_ * policy.suspicion_gap_factor, policy.min_suspicion_timeout,
                     policy.max_suspicion_timeout);
+}
+
+bool WorkerHealth::is_late(Duration gap) const {
+  const FailurePolicy& policy = context_.get_policy();
+  return gap > policy.heartbeat_interval * policy.late_heartbeat_factor;
 }
 
 void WorkerHealth::handle_connected(const Worker& worker) {
@@ -40,6 +46,7 @@ std::optional<WorkerHealth::Change> WorkerHealth::handle_message(
   const Instant now = context_.get_now();
   Record& record = records_[worker.index];
   const Duration gap = now - std::exchange(record.last_message_time, now);
+  if (is_late(gap)) record.last_late_time = now;
   if (gap >= longest_gap_ || now - longest_gap_time_ > policy.gap_lifetime) {
     longest_gap_ = gap;
     longest_gap_time_ = now;
@@ -58,7 +65,8 @@ std::optional<WorkerHealth::Change> WorkerHealth::handle_message(
     const Worker* holder = workers_.find_by_id(worker_id);
     if (holder != nullptr && has_been_responsive(holder->index) &&
         has_been_responsive(worker.index)) {
-      links_.add_report(worker.index, holder->index);
+      links_.add_report(worker.index, holder->index,
+                        get_silence(holder->index) > policy.min_suspicion_timeout);
     }
   }
   return std::nullopt;
@@ -69,6 +77,17 @@ void WorkerHealth::restart_timeouts() {
     if (!record.health.is_responsive()) continue;
     record.last_message_time = record.responsive_since = context_.get_now();
   }
+}
+
+void WorkerHealth::update_widespread_lateness() {
+  const Instant oldest_time = context_.get_now() - context_.get_policy().max_suspicion_timeout;
+  const size_t late_count =
+      std::ranges::count_if(workers_.get_workers(), [&](const Worker& worker) {
+        return worker.is_connected() && (records_[worker.index].last_late_time > oldest_time ||
+                                         is_late(get_silence(worker.index)));
+      });
+  // One late worker is no evidence of load, even if it is the only one.
+  is_lateness_widespread_ = late_count > 1 && 2 * late_count > workers_.get_connected_count();
 }
 
 void WorkerHealth::update_availability_by_silence() {
@@ -104,7 +123,8 @@ Health WorkerHealth::compute_health(WorkerIndex index) const {
   const Instant now = context_.get_now();
   const Record& record = records_[index];
   Health health{HealthState::kHealthy, record.availability_by_silence,
-                record.availability_by_silence, links_.is_isolated(index)};
+                record.availability_by_silence, links_.is_isolated(index),
+                links_.is_cut_off(index)};
   const auto apply_state = [&](bool applies, HealthState state, Availability runs) {
     if (!applies) return;
     health.state = std::max(health.state, state);
@@ -138,6 +158,7 @@ std::optional<WorkerHealth::Change> WorkerHealth::update_state(WorkerIndex index
 
 std::vector<WorkerHealth::Change> WorkerHealth::update_states(
     const std::function<bool(WorkerIndex)>& holds_runs) {
+  update_widespread_lateness();
   update_availability_by_silence();
   size_t responsive_count = 0;
   std::vector<WorkerIndex> holder_indexes;
@@ -146,7 +167,7 @@ std::vector<WorkerHealth::Change> WorkerHealth::update_states(
     ++responsive_count;
     if (holds_runs(index)) holder_indexes.push_back(index);
   }
-  links_.update_verdicts(responsive_count);
+  links_.update_verdicts(responsive_count, holder_indexes.size());
   serving_.update_verdicts(holder_indexes);
   std::vector<Change> changes;
   for (WorkerIndex index = 0; index < records_.size(); ++index) {

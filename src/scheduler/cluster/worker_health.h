@@ -31,7 +31,9 @@ struct Health {
   HealthState state = HealthState::kDisconnected;
   Availability runs = Availability::kLost;
   Availability attempts = Availability::kLost;
-  bool is_isolated = false;  // Also set when `state` is more severe.
+  // These are also set when `state` is more severe.
+  bool is_isolated = false;
+  bool is_cut_off = false;  // Isolated from most holders, so none of its reduces can finish.
 
   bool operator==(const Health&) const = default;
   bool is_responsive() const { return state < HealthState::kSuspect; }
@@ -56,7 +58,7 @@ class WorkerHealth {
   };
 
   WorkerHealth(const Context& context, WorkerTable& workers)
-      : context_(context), workers_(workers), links_(context), serving_(context) {}
+      : context_(context), workers_(workers), serving_(context), links_(context, serving_) {}
 
   const Health& get_health(WorkerIndex index) const { return records_[index].health; }
   Duration get_silence(WorkerIndex index) const;
@@ -88,6 +90,7 @@ class WorkerHealth {
   struct Record {
     Health health;
     Instant last_message_time;
+    Instant last_late_time;  // The end of its last gap above late_heartbeat_factor intervals.
     Instant responsive_since;
     Availability availability_by_silence = Availability::kAvailable;
     Instant slow_until;
@@ -98,18 +101,21 @@ class WorkerHealth {
   };
 
   Duration get_suspicion_timeout() const;
+  bool is_late(Duration gap) const;
+  void update_widespread_lateness();
   void update_availability_by_silence();
   Health compute_health(WorkerIndex index) const;
   std::optional<Change> update_state(WorkerIndex index);
 
   const Context& context_;
   WorkerTable& workers_;
-  LinkMonitor links_;
   ServingMonitor serving_;
+  LinkMonitor links_;
   std::vector<Record> records_;
   Duration longest_gap_{};  // Between two messages of one worker.
   Instant longest_gap_time_;
   Instant last_widespread_silence_time_;
+  bool is_lateness_widespread_ = false;
 };
 
 }  // namespace rangesort::scheduler

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <span>
+
 #include "scheduler/test_scenario.h"
 
 namespace rangesort::scheduler {
@@ -82,6 +84,20 @@ TEST(SilenceTest, LateHeartbeatsOfOthersRaiseTheSuspicionTimeout) {
   EXPECT_EQ(scenario.get_worker_status(0).state(), "suspect");
 }
 
+TEST(SilenceTest, SlightlyLateHeartbeatsOfMostWorkersGiveTheLongestSuspicionTimeout) {
+  Scenario scenario(20);
+  for (ScenarioWorker& worker : scenario.workers) {
+    worker.heartbeat_interval = 800ms;
+    worker.reduce_duration = Scenario::kNever;
+  }
+  scenario.workers[0].is_silent = true;
+  scenario.run_for(5s);
+  EXPECT_EQ(scenario.get_worker_status(0).state(), "alive");
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  scenario.run_for(2s);
+  EXPECT_EQ(scenario.get_worker_status(0).state(), "suspect");
+}
+
 TEST(SilenceTest, PauseOfCoordinatorCountsAgainstNobody) {
   Scenario scenario(20);
   scenario.pause_coordinator(10min);
@@ -113,6 +129,34 @@ TEST(LinkTest, OneReducersReportsMoveItsRangesAndRerunNoMap) {
   }
 }
 
+TEST(LinkTest, OnlyReducerThatIsCutOffLosesRangesBeyondTheBudget) {
+  for (const auto& [holder_count, expected_task_count] : {std::pair(1, 2), std::pair(10, 0)}) {
+    Scenario scenario(20);
+    scenario.workers[19].is_silent = true;  // The reruns of its two runs take the budget.
+    scenario.run_for(3s);
+    scenario.workers[19].is_silent = false;
+    ASSERT_EQ(scenario.count_map_reruns(), 2);
+    for (int holder = 1; holder <= holder_count; ++holder) {
+      scenario.workers[0].unreachable_holders.insert(holder);
+    }
+    scenario.run_for(10s);
+    EXPECT_EQ(scenario.count_events("worker_isolated"), 1);
+    EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), expected_task_count);
+  }
+}
+
+TEST(LinkTest, ReducerIsNotBlamedForSilentHolder) {
+  Scenario scenario(20);
+  scenario.workers[2].heartbeat_interval = 3s;  // Raises the suspicion timeout to 6 s.
+  scenario.workers[2].reduce_duration = Scenario::kNever;
+  scenario.run_for(8s);
+  scenario.workers[1].is_silent = true;
+  scenario.run_for(2s);
+  scenario.workers[0].unreachable_holders = {1};
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.count_events("worker_isolated"), 0);
+}
+
 TEST(LinkTest, IsolatedReducerIsTriedAgainLater) {
   Scenario scenario(20);
   scenario.workers[0].unreachable_holders = {1, 2, 3};
@@ -141,6 +185,39 @@ TEST(LinkTest, BriefCutCostsOnlyOptionalReruns) {
   scenario.run_for(30s);
   EXPECT_EQ(scenario.count_map_reruns(), 2);
   EXPECT_EQ(scenario.get_worker_status(0).problem(), "");
+}
+
+// Makes `reporter_count` reducers at a time fail to reach worker 0, each for 5 s.
+void rotate_failed_connections(Scenario& scenario, size_t reporter_count) {
+  for (size_t first = 1; first + reporter_count <= scenario.workers.size();
+       first += reporter_count) {
+    const auto reporters = std::span(scenario.workers).subspan(first, reporter_count);
+    for (ScenarioWorker& worker : reporters) worker.unreachable_holders = {0};
+    scenario.run_for(5s);
+    for (ScenarioWorker& worker : reporters) worker.unreachable_holders = {};
+  }
+}
+
+TEST(LinkTest, BriefFailuresToReachAHolderThatDeliversCountAgainstNobody) {
+  for (const size_t reporter_count : {1, 3}) {
+    Scenario scenario(20);
+    rotate_failed_connections(scenario, reporter_count);
+    EXPECT_EQ(scenario.count_events("holder_degraded"), 0);
+    EXPECT_EQ(scenario.count_events("worker_isolated"), 0);
+    EXPECT_EQ(scenario.count_map_reruns(), 0);
+  }
+}
+
+TEST(LinkTest, BriefFailuresOfChangingReducersLoseNoRuns) {
+  Scenario scenario(20, 10);  // The budget is 10 of 200 runs.
+  scenario.workers[0].busy_fraction = 0;
+  scenario.workers[19].is_silent = true;  // The reruns of its runs take the budget.
+  scenario.run_for(3s);
+  scenario.workers[19].is_silent = false;
+  ASSERT_EQ(scenario.count_map_reruns(), 10);
+  rotate_failed_connections(scenario, 3);
+  EXPECT_GT(scenario.count_events("holder_degraded"), 0);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
 }
 
 TEST(LinkTest, SecondReporterMovesBlameFromFirstToHolder) {
@@ -242,6 +319,36 @@ TEST(ServingTest, OneStalledHolderLosesItsRunsAfterTheStallTimeout) {
   scenario.run_for(10s);
   EXPECT_EQ(scenario.count_map_reruns(), 10);
   EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("stalled"));
+}
+
+TEST(ServingTest, LateHeartbeatsDoNotHideThatMostHoldersAreStalled) {
+  Scenario scenario(20);
+  for (ScenarioWorker& worker : scenario.workers) {
+    stall_disk(worker);
+    worker.reduce_duration = Scenario::kNever;
+  }
+  scenario.run_for(3s);
+  for (size_t index = 5; index < 20; ++index) scenario.workers[index].heartbeat_interval = 2500ms;
+  scenario.run_for(60s);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+}
+
+TEST(ServingTest, RunsMoveOnlyOnceWhileNoHolderDelivers) {
+  Scenario scenario(20, 10);
+  for (ScenarioWorker& worker : scenario.workers) {
+    worker.busy_fraction = 0;  // No reducer asks it, so its stall has no symptom.
+    worker.reduce_duration = Scenario::kNever;
+  }
+  stall_disk(scenario.workers[0]);
+  scenario.run_for(40s);
+  ASSERT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("stalled"));
+  ASSERT_EQ(scenario.count_map_reruns(), 10);
+  stall_disk(scenario.workers[1]);
+  scenario.run_for(2min);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+  scenario.workers[2].busy_fraction = 0.1;
+  scenario.run_for(5s);
+  EXPECT_THAT(scenario.get_worker_status(1).problem(), HasSubstr("stalled"));
 }
 
 TEST(ServingTest, StalledMajorityIsReplacedByTheRestOnlyAfterMinutes) {

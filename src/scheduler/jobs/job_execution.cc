@@ -150,9 +150,7 @@ void JobExecution::handle_worker_joined(Worker& worker) {
 void JobExecution::handle_worker_changed(const Worker& worker) {
   for (TaskSet* tasks : list_task_sets()) tasks->handle_health_changed(worker.index);
   if (maps_) maps_->get_runs().handle_holder_changed(worker.index);
-  if (reduces_ && job_.cluster.health.get_health(worker.index).is_isolated) {
-    reduces_->get_tasks().abort_attempts_on(worker.index);
-  }
+  if (reduces_) reduces_->handle_worker_changed(worker.index);
 }
 
 void JobExecution::handle_worker_disconnected(const Worker& worker) {

@@ -126,7 +126,8 @@ void MapStage::handle_worker_lost(const Worker& worker) {
 bool MapStage::is_awaiting_runs() const {
   return job_.cluster.workers.is_awaiting_workers() ||
          std::ranges::any_of(inventory_deadlines_, [&](const auto& entry) {
-           return job_.context.get_now() < entry.second && job_.cluster.is_responsive(entry.first);
+           return job_.context.get_now() < entry.second &&
+                  job_.cluster.health.get_health(entry.first).runs != Availability::kLost;
          });
 }
 

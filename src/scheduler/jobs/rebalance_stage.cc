@@ -112,7 +112,7 @@ void RebalanceStage::report_lagging_query(const Attempt& attempt) {
   ServingMonitor& serving = job_.cluster.health.get_serving();
   if (age > policy.widespread_fault_timeout ||
       (queries_.size() <= answer_count_ && excess_time > policy.stall_timeout)) {
-    serving.mark_stalled(attempt.worker_index);
+    serving.report_stall(attempt.worker_index, job_.context.get_now() - age);
   } else if (answer_count_ > 0 && excess_time > policy.min_query_timeout &&
              queries_.size() <= 1 + answer_count_ / policy.workers_per_lagging_query) {
     serving.mark_slow(attempt.worker_index);
@@ -153,6 +153,7 @@ void RebalanceStage::handle_attempt_end(const Attempt& attempt, const proto::Tas
     return;
   }
   ++answer_count_;
+  job_.cluster.health.get_serving().record_delivery();
   slowest_answer_ = std::max(slowest_answer_, job_.context.get_now() - attempt.start_time);
   if (queries_.empty() && unqueried_run_ids_.empty()) {
     rebalancer_.finish_round();

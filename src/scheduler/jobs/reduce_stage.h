@@ -16,6 +16,8 @@ class ReduceStage {
   TaskSet& get_tasks() { return tasks_; }
   // Call when the range's accepted file has been revoked.
   void rerun_range(uint32_t range_index);
+  // Takes its ranges from a worker that has become isolated.
+  void handle_worker_changed(WorkerIndex index);
 
  private:
   TaskSet::Policy create_policy();
@@ -25,6 +27,8 @@ class ReduceStage {
   TaskSet tasks_;
   std::set<uint32_t> started_ranges_;
   std::set<uint32_t> revoked_ranges_;
+  std::set<WorkerIndex> isolated_workers_;
+  std::set<WorkerIndex> cut_off_workers_;
 };
 
 }  // namespace rangesort::scheduler

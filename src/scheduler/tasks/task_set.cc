@@ -219,9 +219,10 @@ void TaskSet::adopt_attempt(Attempt& attempt) {
   update_queues(attempt.identity.index());
 }
 
-void TaskSet::abort_attempts_on(WorkerIndex worker_index) {
+void TaskSet::abort_attempts_on(WorkerIndex worker_index, bool is_optional) {
   for (Attempt* attempt : cluster_.attempts.get_attempts_on(worker_index)) {
     if (!owns_attempt(*attempt)) continue;
+    if (is_optional && !policy_.try_charge_budget(attempt->identity.index())) continue;
     cluster_.attempts.abort_attempt(*attempt);
     update_queues(attempt->identity.index());
   }

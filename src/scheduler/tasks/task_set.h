@@ -69,7 +69,8 @@ class TaskSet {
 
   // Takes over an attempt from an earlier session. Requires: its task is needed.
   void adopt_attempt(Attempt& attempt);
-  void abort_attempts_on(WorkerIndex worker_index);
+  // If repeating them `is_optional`, aborts only those that the budget covers.
+  void abort_attempts_on(WorkerIndex worker_index, bool is_optional);
   void handle_health_changed(WorkerIndex worker_index);
 
   // Whether `attempt` belongs to this set and has not been aborted.
