@@ -128,8 +128,10 @@ void ModelCoordinator::observe_log_progress(const state_log::LogProgress& progre
   if (epoch_ != 0) world_.checker.check_durable_sequence(epoch_id_, progress.durable_sequence);
 }
 
-void ModelCoordinator::observe_effects(const scheduler::Scheduler& /*scheduler*/,
+void ModelCoordinator::observe_effects(const scheduler::Scheduler& scheduler,
                                        const std::vector<scheduler::Effect>& effects) {
+  // The check takes time linear in the tasks, so it does not follow every heartbeat.
+  if (world_.loop.draw_percent(effects.empty() ? 2 : 25)) scheduler.check_invariants();
   for (const scheduler::Effect& effect : effects) {
     if (const auto* append = std::get_if<scheduler::AppendRecord>(&effect)) {
       observe_record(append->record);
@@ -143,7 +145,9 @@ void ModelCoordinator::observe_effects(const scheduler::Scheduler& /*scheduler*/
       world_.checker.check_assignment(task, state_);
       const auto session = sessions_.find(send->session_id);
       if (session == sessions_.end()) continue;
-      world_.waste.handle_assignment(session->second->to_coordinator->source, task, state_);
+      const Process& receiver = *session->second->to_peer->receiver;
+      world_.waste.handle_assignment(receiver.node, task, state_,
+                                     receiver.is_alive && session->second->is_open);
     }
   }
 }

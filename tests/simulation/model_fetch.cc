@@ -18,6 +18,16 @@ int64_t get_remaining_ms(std::span<const Reservation> work) {
 
 }  // namespace
 
+bool is_reachable(World& world, ModelWorker& reducer, ModelWorker& holder) {
+  if (&holder == &reducer) return true;
+  const int64_t now_ms = world.loop.get_time();
+  const Process& process = *holder.get_process();
+  return holder.get_hardware().has_power && !(process.is_alive && process.is_paused) &&
+         now_ms >= holder.get_hardware().inbound_blocked_until_ms &&
+         now_ms >= reducer.get_hardware().outbound_blocked_until_ms &&
+         world.network.is_connected(reducer.get_node(), holder.get_node());
+}
+
 ModelFetch::ModelFetch(World& world, ModelWorker& reducer, const ActiveJob& job,
                        const proto::Interval& interval)
     : world_(world),
@@ -34,6 +44,13 @@ ModelFetch::ModelFetch(World& world, ModelWorker& reducer, const ActiveJob& job,
 
 double ModelFetch::get_progress() const {
   return static_cast<double>(fetched_run_count_) / job_.locations.get_run_count();
+}
+
+void ModelFetch::find_unreachable_holders(std::set<Node>& nodes) const {
+  for (const Transfer& transfer : transfers_) {
+    if (!is_reachable(world_, reducer_, *transfer.holder))
+      nodes.insert(transfer.holder->get_node());
+  }
 }
 
 int64_t ModelFetch::advance_transfers() {
@@ -88,18 +105,8 @@ void ModelFetch::start_transfers() {
     transfer.request = *std::move(request);
     transfer.holder = world_.workers[entry.address.port - 1].get();
     transfer.signal_ms = world_.loop.get_time() + transfer.holder->draw_scheduling_delay_ms();
-    if (is_reachable(*transfer.holder)) accept_request(transfer);
+    if (is_reachable(world_, reducer_, *transfer.holder)) accept_request(transfer);
   }
-}
-
-bool ModelFetch::is_reachable(ModelWorker& holder) const {
-  if (&holder == &reducer_) return true;
-  const int64_t now_ms = world_.loop.get_time();
-  const Process& process = *holder.get_process();
-  return holder.get_hardware().has_power && !(process.is_alive && process.is_paused) &&
-         now_ms >= holder.get_hardware().inbound_blocked_until_ms &&
-         now_ms >= reducer_.get_hardware().outbound_blocked_until_ms &&
-         world_.network.is_connected(reducer_.get_node(), holder.get_node());
 }
 
 // Leaves holder_process dead if the holder refuses the connection.
@@ -133,7 +140,7 @@ std::optional<ModelFetch::Outcome> ModelFetch::advance_transfer(Transfer& transf
   const uint32_t holder_index = transfer.request.holder_index;
   const int64_t now_ms = world_.loop.get_time();
   transfer.is_new = false;
-  if (is_reachable(*transfer.holder) && now_ms >= transfer.signal_ms) {
+  if (is_reachable(world_, reducer_, *transfer.holder) && now_ms >= transfer.signal_ms) {
     if (!transfer.holder_process) accept_request(transfer);
     if (!transfer.holder_process->is_alive) return Outcome::kBroken;
     if (get_remaining_ms(transfer.work) == 0) return deliver_slices(transfer);

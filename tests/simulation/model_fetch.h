@@ -9,6 +9,9 @@
 
 namespace rangesort::simulation {
 
+// Returns whether a connection from `reducer` would be answered, if only by a refusal.
+bool is_reachable(World& world, ModelWorker& reducer, ModelWorker& holder);
+
 // Fetches one window: the real FetchSchedule directs transfers that queue at the holder's disk and
 // at the links of both hosts. Takes the place of the sockets in fetch/fetch_client.cc.
 class ModelFetch {
@@ -20,6 +23,8 @@ class ModelFetch {
   int64_t advance_transfers();
   double get_progress() const;
   bool is_blocked() const { return schedule_.is_blocked(); }
+  // Adds the holders that it has asked and cannot reach.
+  void find_unreachable_holders(std::set<Node>& nodes) const;
   std::vector<Record> take_records() { return std::move(records_); }
 
  private:
@@ -40,7 +45,6 @@ class ModelFetch {
   void cancel_outdated_transfers();
   void start_transfers();
   void report_problem();
-  bool is_reachable(ModelWorker& holder) const;
   void accept_request(Transfer& transfer);
   // Returns nothing while the transfer continues.
   std::optional<Outcome> advance_transfer(Transfer& transfer);

@@ -114,4 +114,10 @@ std::vector<Record> ModelInput::compute_expected_output() const {
   return records;
 }
 
+uint64_t sum_bytes(const ModelInput::Extents& extents) {
+  uint64_t size_bytes = 0;
+  for (const proto::Extent& extent : extents) size_bytes += extent.size_bytes();
+  return size_bytes;
+}
+
 }  // namespace rangesort::simulation

@@ -75,4 +75,6 @@ class ModelInput {
   std::map<std::string, size_t> first_record_indexes_;  // By file URL.
 };
 
+uint64_t sum_bytes(const ModelInput::Extents& extents);
+
 }  // namespace rangesort::simulation

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/s3_url.h"
-#include "model_fetch.h"
 
 namespace rangesort::simulation {
 namespace {
@@ -17,12 +16,6 @@ constexpr int kPieceCount = 3;
 constexpr int64_t kStorageRetryMs = 30'000;
 // A store may apply a PUT this long after its client has gone.
 constexpr int64_t kMaxLateUploadMs = 3000;
-
-uint64_t sum_bytes(const ModelInput::Extents& extents) {
-  uint64_t size_bytes = 0;
-  for (const proto::Extent& extent : extents) size_bytes += extent.size_bytes();
-  return size_bytes;
-}
 
 }  // namespace
 
@@ -101,7 +94,7 @@ Status ModelTask::run_query() {
   const auto& run_ids =
       task_.has_count_query() ? task_.count_query().run_ids() : task_.sample_query().run_ids();
   RS_RETURN_IF_ERROR(wait_for_work(
-      {worker_.get_hardware().disk.reserve_work(0, 10 * kDiskSeekMs * run_ids.size())}, 1));
+      {worker_.get_hardware().disk.reserve_work(0, 10 * kDiskSeekMs * run_ids.size())}, 0));
   RS_RETURN_IF_ERROR(sleep_for(world_.loop.draw_integer(0, 50)));
   std::vector<const ModelRun*> runs;
   for (const uint32_t run_id : run_ids) {
@@ -160,18 +153,20 @@ Result<bool> ModelTask::try_write_window(const proto::Window& window, std::vecto
   const double half_share = 0.5 / task_.reduce().range().windows_size();
   const double initial_progress = progress_;
   const ModelWorker::Arena& arena = worker_.get_arena();
-  ModelFetch fetch(world_, worker_, *job_, window.interval());
+  ModelFetch& fetch = fetch_.emplace(world_, worker_, *job_, window.interval());
   for (int64_t delay_ms = 0; (delay_ms = fetch.advance_transfers()) > 0;) {
     progress_ = initial_progress + half_share * fetch.get_progress();
     if (arena.awaited_map_bytes > arena.free_bytes && fetch.is_blocked()) {
       world_.record_event("memory_yielded");
       progress_ = initial_progress;
+      fetch_.reset();
       return false;
     }
     RS_RETURN_IF_ERROR(sleep_for(delay_ms));
   }
   progress_ = initial_progress + half_share;
   std::vector<Record> records = fetch.take_records();
+  fetch_.reset();
   const uint64_t size_bytes = records.size() * kRecordSize;
   world_.checker.check_condition(
       records.size() == window.record_count() && size_bytes < task_.memory_bytes(),

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "model_worker.h"
+#include "model_fetch.h"
 
 namespace rangesort::simulation {
 
@@ -19,6 +19,9 @@ class ModelTask {
 
   const proto::Task& get_task() const { return task_; }
   double get_progress() const;
+  // Returns null unless it is fetching a window.
+  const ModelFetch* get_fetch() const { return fetch_ ? &*fetch_ : nullptr; }
+  bool is_aborted() const { return is_aborted_; }
   bool is_retrying_storage() const { return is_retrying_storage_; }
 
   // Blocks the calling fiber.
@@ -62,6 +65,7 @@ class ModelTask {
   double progress_ = 0;    // Before the current step.
   double step_share_ = 0;  // Of the current step in the whole task.
   Reservations step_work_;
+  std::optional<ModelFetch> fetch_;
 };
 
 }  // namespace rangesort::simulation

@@ -58,6 +58,14 @@ int64_t ModelWorker::draw_scheduling_delay_ms() {
   return world_.loop.draw_integer(0, world_.loop.draw_integer(0, max_delay_ms));
 }
 
+bool ModelWorker::has_pending_read() const {
+  const std::deque<ServedRequest>& requests = memory_.served_requests;
+  return (!requests.empty() && requests.back().reads.get_remaining_ms() > 0) ||
+         std::ranges::any_of(memory_.tasks, [](const ModelTask& task) {
+           return task.get_task().attempt().kind() == proto::QUERY_TASK;
+         });
+}
+
 std::vector<proto::Attempt> ModelWorker::get_attempts() const {
   std::vector<proto::Attempt> attempts;
   for (const ModelTask& task : memory_.tasks) attempts.push_back(task.get_task().attempt());
@@ -151,6 +159,7 @@ void ModelWorker::update_serving_totals() {
 
 void ModelWorker::open_session() {
   memory_.welcome.Clear();
+  memory_.session_attempt_ids.clear();
   const size_t first_index = world_.loop.draw_integer(0, 9);
   for (size_t index = 0; index < world_.coordinators.size() && !has_session(); ++index) {
     ModelCoordinator& coordinator =
@@ -289,6 +298,7 @@ void ModelWorker::start_task(proto::Task task) {
     check_task_fits(task);
   }
   if (task.has_map() && world_.has_only_crashes) check_map_is_needed(attempt.index());
+  memory_.session_attempt_ids.insert(attempt.attempt_id());
   world_.waste.handle_task_received(node_, attempt);
   const auto running =
       memory_.tasks.emplace(memory_.tasks.end(), world_, *this, std::move(task), memory_.job);
@@ -309,12 +319,13 @@ void ModelWorker::check_task_fits(const proto::Task& task) const {
   uint64_t used_bytes = task.memory_bytes() + task.output_buffer_bytes();
   for (const ModelTask& running : memory_.tasks) {
     const proto::Task& other = running.get_task();
-    used_bytes += other.output_buffer_bytes();
-    if (other.attempt().kind() == proto::QUERY_TASK || (task.has_map() && other.has_reduce())) {
+    const bool is_ignored =
+        other.attempt().kind() == proto::QUERY_TASK || (task.has_map() && other.has_reduce());
+    task_count += is_ignored ? 0 : 1;
+    // A coordinator does not know the memory of an aborted attempt of an earlier session.
+    if (running.is_aborted() && !memory_.session_attempt_ids.contains(other.attempt().attempt_id()))
       continue;
-    }
-    ++task_count;
-    used_bytes += other.memory_bytes();
+    used_bytes += other.output_buffer_bytes() + (is_ignored ? 0 : other.memory_bytes());
   }
   world_.checker.check_condition(
       task_count <= layout_.slot_count && used_bytes <= get_arena_bytes(),
@@ -324,6 +335,11 @@ void ModelWorker::check_task_fits(const proto::Task& task) const {
 void ModelWorker::check_map_is_needed(uint32_t run_id) const {
   constexpr int64_t kMaxRoundTripMs = 500;
   for (const auto& worker : world_.workers) {
+    // It waits for the Welcome of a coordinator that has lost power.
+    if (worker->has_session() && worker->memory_.welcome.epoch() == 0 &&
+        !worker->memory_.session->to_coordinator->receiver->is_alive) {
+      continue;
+    }
     const auto& times_ms = worker->memory_.run_report_times_ms;
     const auto report = times_ms.find({get_plan_hash(), run_id});
     world_.checker.check_condition(

@@ -62,11 +62,15 @@ class ModelWorker {
 
   Node get_node() const { return node_; }
   const ProcessPointer& get_process() const { return process_; }
+  const std::string& get_incarnation() const { return memory_.incarnation; }
   Disk& get_disk() { return disk_; }
   Hardware& get_hardware() { return hardware_; }
   Arena& get_arena() { return memory_.arena; }
   uint64_t get_scratch_free_bytes() const;
   int64_t draw_scheduling_delay_ms();
+  const std::list<ModelTask>& get_tasks() const { return memory_.tasks; }
+  // Whether a query or a fetch request waits for its disk.
+  bool has_pending_read() const;
   // Returns the attempts that are running, or whose results await acknowledgement.
   std::vector<proto::Attempt> get_attempts() const;
 
@@ -96,6 +100,7 @@ class ModelWorker {
     std::string incarnation;
     std::shared_ptr<Session> session;
     proto::Welcome welcome;
+    std::set<std::string> session_attempt_ids;
     int64_t last_message_ms = 0;
     std::shared_ptr<ActiveJob> job;
     Arena arena;

@@ -11,6 +11,8 @@ constexpr int64_t kTimeoutMs = 900'000;
 constexpr int64_t kForeverMs = 2 * kTimeoutMs;
 // Nearly fills the memory of a task.
 constexpr int64_t kRecordsPerMap = 80;
+// Above FailurePolicy::max_losses_per_run.
+constexpr uint64_t kRunLossCount = 20;
 
 WorldShape make_shape(int64_t worker_count, int64_t map_count, int64_t workers_per_host = 1) {
   return {.worker_count = worker_count,
@@ -24,8 +26,16 @@ WorldShape make_small_file_shape() {
   return shape;
 }
 
-void wait_for_event(World& world, std::string_view name) {
-  while (!world.event_counts.contains(name)) world.loop.sleep_for(1);
+WorldShape make_two_coordinator_shape() {
+  WorldShape shape = make_shape(4, 40);
+  shape.coordinator_count = 2;
+  return shape;
+}
+
+// Waits until the event has occurred `count` more times.
+void wait_for_event(World& world, const std::string& name, uint64_t count = 1) {
+  const uint64_t expected_count = world.event_counts[name] + count;
+  while (world.event_counts[name] < expected_count) world.loop.sleep_for(1);
 }
 
 void stall_disks_in_reduce(World& world, int64_t duration_ms) {
@@ -36,6 +46,17 @@ void stall_disks_in_reduce(World& world, int64_t duration_ms) {
 void slow_disks_in_reduce(World& world) {
   wait_for_event(world, "REDUCE_TASK");
   slow_all_disks(world, 20);
+}
+
+void slow_most_disks_in_reduce(World& world) {
+  slow_disks_in_reduce(world);
+  for (const Node node : {0, 1}) world.workers[node]->get_hardware().disk.set_slowdown(1);
+}
+
+void slow_store_in_map(World& world) {
+  wait_for_event(world, "MAP_TASK");
+  world.loop.sleep_for(2000);
+  world.store.set_slowdown(30);
 }
 
 void block_one_reducer(World& world) {
@@ -66,43 +87,155 @@ void destroy_host_in_reduce(World& world) {
   for (ModelWorker* worker : world.hosts[1].workers) worker->kill_process(/*is_silent=*/true);
 }
 
+void delete_run_repeatedly(World& world) {
+  for (uint64_t count = 0; count < kRunLossCount; ++count) {
+    // More than there are slots, so some range was completed with the current copy.
+    wait_for_event(world, "REDUCE_TASK", 6);
+    for (const auto& worker : world.workers) {
+      for (auto& [plan_hash, runs] : worker->get_disk().runs) {
+        if (runs.erase(0) > 0) world.waste.handle_run_lost(plan_hash, 0);
+      }
+    }
+    wait_for_event(world, "run_lost");
+  }
+}
+
+// The first leader misses the holders, which have joined the second, and has an idle worker.
+void replace_leader_unnoticed(World& world) {
+  constexpr int64_t kCutMs = 8000;
+  ModelWorker& idle_worker = *world.workers[0];
+  ModelCoordinator& first = *world.coordinators[0];
+  ModelCoordinator& second = *world.coordinators[1];
+  idle_worker.kill_process(/*is_silent=*/false);
+  wait_for_event(world, "REDUCE_TASK");
+  for (const auto& coordinator : world.coordinators) coordinator->kill_process(/*is_silent=*/false);
+  for (const auto& worker : world.workers) {
+    const ModelCoordinator& other = worker.get() == &idle_worker ? second : first;
+    cut_link(world, worker->get_node(), other.get_node(), kCutMs);
+  }
+  idle_worker.start_process();
+  first.start_process(/*standby=*/false);
+  wait_for_event(world, "worker_joined");
+  world.loop.sleep_for(200);
+  cut_link(world, first.get_node(), kStorageNode, kCutMs);
+  second.start_process(/*standby=*/false);
+  wait_for_event(world, "worker_lost");
+}
+
+void pause_holder_at_takeover(World& world) {
+  wait_for_event(world, "REDUCE_TASK");
+  ModelCoordinator& coordinator = *world.coordinators[0];
+  coordinator.kill_process(/*is_silent=*/false);
+  coordinator.start_process(/*standby=*/false);
+  wait_for_event(world, "became leader");
+  while (!coordinator.get_silence_ms(0)) world.loop.sleep_for(1);
+  world.loop.pause_process(world.workers[0]->get_process(), 4000);
+}
+
 }  // namespace
 
 std::span<const Scenario> get_scenarios() {
   static const std::vector<Scenario> scenarios = {
-      {"no-fault", "A reference for the others", make_shape(100, 200, 2), [](World&) {}, 900},
-      {"stalled-disks", "All 16 scratch disks stall for 8 s in the reduce phase",
-       make_shape(16, 32), [](World& world) { stall_disks_in_reduce(world, 8000); }, 900},
-      {"stalled-disks-large", "All 100 scratch disks stall for 40 s in the reduce phase",
-       make_shape(100, 200), [](World& world) { stall_disks_in_reduce(world, 40'000); }, 900},
-      {"slow-disks", "All 16 scratch disks are 20 times slower in the reduce phase",
-       make_shape(16, 224), slow_disks_in_reduce, 900},
-      {"slow-disks-large", "All 128 scratch disks are 20 times slower in the reduce phase",
-       make_shape(128, 640), slow_disks_in_reduce, 900},
-      {"slow-links", "The links of all 16 hosts are 20 times slower", make_shape(64, 256, 4),
-       [](World& world) { slow_all_links(world, 20); }, 900},
-      {"slow-store", "The store becomes 30 times slower in the map phase", make_shape(32, 256, 2),
-       [](World& world) {
-         wait_for_event(world, "MAP_TASK");
-         world.loop.sleep_for(2000);
-         world.store.set_slowdown(30);
-       },
-       900},
-      {"saturated-cpus", "All processors are 20 times slower, and heartbeats up to 3 s late",
-       make_shape(32, 256, 2), [](World& world) { saturate_all_processors(world, 20); }, 900},
-      {"isolated-reducer", "One of 40 workers cannot connect to its peers", make_shape(40, 400),
-       block_one_reducer, 900, 0},
-      {"isolated-reducer-large", "One of 150 workers cannot connect to its peers",
-       make_shape(150, 900), block_one_reducer, 900, 0},
-      {"pause-with-full-scratch",
-       "Scratch is 1.2 times the input, and one of 4 workers pauses for 4 s", make_shape(4, 16),
-       pause_worker_with_tight_scratch, 900, 16},
-      {"restart-with-full-scratch", "One of 4 workers is full while the others restart",
-       make_shape(4, 16), restart_all_but_full_worker, 900, 16},
-      {"slow-map", "One map reads 80 small files, and each request takes 600 ms",
-       make_small_file_shape(), [](World& world) { world.store_latency_ms = 600; }, 900},
-      {"lost-host", "One of 32 hosts with 4 workers loses power in the reduce phase",
-       make_shape(128, 512, 4), destroy_host_in_reduce, 900, 16},
+      {.name = "no-fault",
+       .description = "A reference for the others",
+       .shape = make_shape(100, 200, 2),
+       .inject_faults = [](World&) {},
+       .max_seconds = 7},
+      {.name = "stalled-disks",
+       .description = "All 16 scratch disks stall for 8 s in the reduce phase",
+       .shape = make_shape(16, 32),
+       .inject_faults = [](World& world) { stall_disks_in_reduce(world, 8000); },
+       .max_seconds = 16},
+      {.name = "stalled-disks-large",
+       .description = "All 100 scratch disks stall for 40 s in the reduce phase",
+       .shape = make_shape(100, 200),
+       .inject_faults = [](World& world) { stall_disks_in_reduce(world, 40'000); },
+       .max_seconds = 58},
+      {.name = "slow-disks",
+       .description = "All 16 scratch disks are 20 times slower in the reduce phase",
+       .shape = make_shape(16, 224),
+       .inject_faults = slow_disks_in_reduce,
+       .max_seconds = 100},
+      {.name = "slow-disks-large",
+       .description = "All 128 scratch disks are 20 times slower in the reduce phase",
+       .shape = make_shape(128, 640),
+       .inject_faults = slow_disks_in_reduce,
+       .max_seconds = 62},
+      {.name = "slow-links",
+       .description = "The links of all 16 hosts are 20 times slower",
+       .shape = make_shape(64, 256, 4),
+       .inject_faults = [](World& world) { slow_all_links(world, 20); },
+       .max_seconds = 62},
+      {.name = "slow-store",
+       .description = "The store becomes 30 times slower in the map phase",
+       .shape = make_shape(32, 256, 2),
+       .inject_faults = slow_store_in_map,
+       .max_seconds = 120},
+      {.name = "saturated-cpus",
+       .description = "All processors are 20 times slower, and heartbeats up to 3 s late",
+       .shape = make_shape(32, 256, 2),
+       .inject_faults = [](World& world) { saturate_all_processors(world, 20); },
+       .max_seconds = 140},
+      {.name = "isolated-reducer",
+       .description = "One of 40 workers cannot connect to its peers",
+       .shape = make_shape(40, 400),
+       .inject_faults = block_one_reducer,
+       .max_seconds = 20,
+       .max_map_rerun_count = 0},
+      {.name = "isolated-reducer-large",
+       .description = "One of 150 workers cannot connect to its peers",
+       .shape = make_shape(150, 900),
+       .inject_faults = block_one_reducer,
+       .max_seconds = 16,
+       .max_map_rerun_count = 0},
+      {.name = "pause-with-full-scratch",
+       .description = "Scratch is 1.2 times the input, and one of 4 workers pauses for 4 s",
+       .shape = make_shape(4, 16),
+       .inject_faults = pause_worker_with_tight_scratch,
+       .max_seconds = 13,
+       .max_map_rerun_count = 4},
+      {.name = "restart-with-full-scratch",
+       .description = "One of 4 workers is full while the others restart",
+       .shape = make_shape(4, 16),
+       .inject_faults = restart_all_but_full_worker,
+       .max_seconds = 18,
+       .max_map_rerun_count = 16},
+      {.name = "slow-map",
+       .description = "One map reads 80 small files, and each request takes 600 ms",
+       .shape = make_small_file_shape(),
+       .inject_faults = [](World& world) { world.store_latency_ms = 600; },
+       .max_seconds = 68},
+      {.name = "lost-host",
+       .description = "One of 32 hosts with 4 workers loses power in the reduce phase",
+       .shape = make_shape(128, 512, 4),
+       .inject_faults = destroy_host_in_reduce,
+       .max_seconds = 17,
+       .max_map_rerun_count = 16},
+      {.name = "repeated-run-loss",
+       .description = "One run is deleted 20 times while the job advances",
+       .shape = make_shape(2, 20),
+       .inject_faults = delete_run_repeatedly,
+       .max_seconds = 29,
+       .max_map_rerun_count = kRunLossCount,
+       .range_count = 200},
+      {.name = "slow-majority",
+       .description = "5 of 7 scratch disks are 20 times slower in the reduce phase",
+       .shape = make_shape(7, 42),
+       .inject_faults = slow_most_disks_in_reduce,
+       .max_seconds = 35,
+       .max_map_rerun_count = 8},
+      {.name = "replaced-leader",
+       .description = "A leader that cannot learn of its successor has one of 4 workers",
+       .shape = make_two_coordinator_shape(),
+       .inject_faults = replace_leader_unnoticed,
+       .max_seconds = 19,
+       .max_map_rerun_count = 0},
+      {.name = "paused-inventory",
+       .description = "One of 4 holders pauses for 4 s before it lists its runs to a new leader",
+       .shape = make_shape(4, 40),
+       .inject_faults = pause_holder_at_takeover,
+       .max_seconds = 18,
+       .max_map_rerun_count = 0},
   };
   return scenarios;
 }
@@ -110,8 +243,8 @@ std::span<const Scenario> get_scenarios() {
 void run_scenario(World& world, const Scenario& scenario) {
   EventLoop& loop = world.loop;
   InvariantChecker& checker = world.checker;
-  const ModelClient& client =
-      *world.clients.emplace_back(std::make_unique<ModelClient>(world, "/simulated/output", 0));
+  const ModelClient& client = *world.clients.emplace_back(
+      std::make_unique<ModelClient>(world, "/simulated/output", scenario.range_count));
   bool has_injected_faults = false;
   loop.start_fiber(std::make_shared<Process>(), [&] {
     scenario.inject_faults(world);
@@ -130,7 +263,6 @@ void run_scenario(World& world, const Scenario& scenario) {
       static_cast<double>(elapsed_ms) / 1000, totals.map_count, totals.map_attempt_count,
       totals.map_rerun_count, totals.reduce_count, totals.reduce_attempt_count,
       totals.reexecuted_bytes, totals.optional_bytes);
-  if (!world.waste.is_enforced()) return;
 
   checker.check_condition(client.has_succeeded(), "the job did not succeed");
   checker.check_condition(has_injected_faults, "the job ended before its faults");
@@ -142,7 +274,7 @@ void run_scenario(World& world, const Scenario& scenario) {
         totals.map_rerun_count <= *scenario.max_map_rerun_count,
         "more maps reran than max_map_rerun_count:", std::to_string(*scenario.max_map_rerun_count));
   } else {
-    check_few_reruns(world);
+    check_few_reruns(world, totals.map_rerun_count);
   }
   check_cleanup(world);
 }

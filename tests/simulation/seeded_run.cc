@@ -106,7 +106,14 @@ void run_with_random_faults(World& world) {
   injector.stop_faults();
   checker.check_condition(loop.run_until(loop.get_time() + kCompletionTimeoutMs, is_finished),
                           "I8: a job did not finish after the faults stopped");
-  if (injector.has_only_overloads()) check_few_reruns(world);
+  if (injector.has_only_overloads()) {
+    const WasteChecker::Totals totals = world.waste.compute_totals();
+    world.event_counts["overloaded_maps"] = totals.map_count;
+    world.event_counts["overloaded_map_reruns"] = totals.map_rerun_count;
+    checker.check_condition(world.event_counts["became leader"] == 1,
+                            "a standby replaced a leader that kept renewing its lease");
+    check_few_reruns(world, totals.map_rerun_count - totals.excused_rerun_count);
+  }
   check_cleanup(world);
 }
 
@@ -131,12 +138,12 @@ void check_cleanup(World& world) {
   checker.check_condition(leaked_data.empty(), "cleanup left", leaked_data);
 }
 
-void check_few_reruns(World& world) {
+void check_few_reruns(World& world, uint64_t rerun_count) {
   const WasteChecker::Totals totals = world.waste.compute_totals();
   world.checker.check_condition(
-      !world.waste.is_enforced() || 100 * totals.map_rerun_count <= totals.map_count,
-      "I9: more than 1% of the maps reran although no worker was lost:",
-      fmt::format("map_rerun_count={} map_count={}", totals.map_rerun_count, totals.map_count));
+      100 * rerun_count <= totals.map_count,
+      "I6: more than 1% of the maps reran although no worker was lost:",
+      fmt::format("map_rerun_count={} map_count={}", rerun_count, totals.map_count));
 }
 
 }  // namespace rangesort::simulation

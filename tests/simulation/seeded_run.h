@@ -15,7 +15,7 @@ void run_with_random_faults(World& world);
 // Waits for paused processes, late writes and cleanup, and checks that nothing is left over.
 void check_cleanup(World& world);
 
-// Checks that at most 1% of the maps were rerun.
-void check_few_reruns(World& world);
+// Checks that `rerun_count` is at most 1% of the maps.
+void check_few_reruns(World& world, uint64_t rerun_count);
 
 }  // namespace rangesort::simulation

@@ -17,7 +17,6 @@ struct Options {
   uint64_t seed_count = 1;
   std::string scenario_name;
   bool is_traced = false;
-  bool checks_waste = false;
 };
 
 std::string crash_message;
@@ -37,7 +36,6 @@ uint64_t run_seeds(const Options& options, const Scenario* scenario) {
     World world(seed, options.is_traced, [&](EventLoop& loop) {
       return scenario != nullptr ? scenario->shape : draw_shape(seed, loop);
     });
-    world.waste.set_enforced(options.checks_waste);
     if (scenario != nullptr) {
       run_scenario(world, *scenario);
     } else {
@@ -50,8 +48,11 @@ uint64_t run_seeds(const Options& options, const Scenario* scenario) {
   }
   if (scenario != nullptr) return failure_count;
   for (const auto& [name, count] : event_counts) fmt::print("{}={}, ", name, count);
-  fmt::print("\nseed_count={} large_seed_count={} failure_count={}\n", options.seed_count,
-             event_counts["large_cluster"], failure_count);
+  fmt::print(
+      "\nseed_count={} large_seed_count={} overloaded_map_count={} overloaded_rerun_count={} "
+      "failure_count={}\n",
+      options.seed_count, event_counts["large_cluster"], event_counts["overloaded_maps"],
+      event_counts["overloaded_map_reruns"], failure_count);
   return failure_count;
 }
 
@@ -79,7 +80,6 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--scenario", options.scenario_name, "One of the scenarios below, or all")
       ->check(CLI::IsMember(names).description(""));
   app.add_flag("--trace", options.is_traced, "Print every fault, task and event");
-  app.add_flag("--check-waste", options.checks_waste, "Also check the limits on repeated work");
 }
 
 }  // namespace

@@ -22,6 +22,8 @@ class WasteChecker {
     uint64_t map_count = 0;
     uint64_t map_attempt_count = 0;
     uint64_t map_rerun_count = 0;  // Attempts that started after another had stored the run.
+    // Of these, those of holders whose reads had waited while most disks were idle.
+    uint64_t excused_rerun_count = 0;
     uint64_t reduce_count = 0;
     uint64_t reduce_attempt_count = 0;
     uint64_t reexecuted_bytes = 0;
@@ -32,11 +34,10 @@ class WasteChecker {
 
   // Over all jobs.
   Totals compute_totals() const;
-  bool is_enforced() const { return is_enforced_; }
-  void set_enforced(bool is_enforced) { is_enforced_ = is_enforced; }
 
   // What coordinators decide. `state` is that of the deciding one.
-  void handle_assignment(Node node, const proto::Task& task, const proto::PersistentState& state);
+  void handle_assignment(Node node, const proto::Task& task, const proto::PersistentState& state,
+                         bool is_session_open);
   void handle_record(const proto::LogRecord& record);
   void handle_election();
 
@@ -56,7 +57,6 @@ class WasteChecker {
     uint64_t attempt_count = 0;
     uint64_t rerun_count = 0;
     uint64_t loss_count = 0;  // Of attempts, stored runs and accepted files.
-    bool has_succeeded = false;
 
     uint64_t get_optional_bytes() const;
   };
@@ -72,28 +72,45 @@ class WasteChecker {
     int64_t start_ms = 0;
     int64_t end_ms = 0;
   };
+  struct Progress {
+    double fraction = 0;  // The highest so far.
+    int64_t time_ms = 0;
+    bool is_lost = false;
+  };
   struct WorkerHistory {
     std::map<std::string, proto::Attempt> undelivered_attempts;
     Outage inbound_outage;
     Outage outbound_outage;
     Outage stall;
+    Outage lone_wait;                  // Its reads wait, and most other disks have none.
+    int64_t lone_wait_end_ms = 0;      // Of the last long one.
+    std::set<uint64_t> absent_epochs;  // Of the leaders that do not hear from it.
+    std::map<std::string, Progress> attempt_progress;  // By attempt id.
     bool has_lost_attempts = false;
     bool has_lost_runs = false;
   };
 
   void handle_timer();
   void update_worker(Node node);
-  bool is_absent(Node node) const;
+  void find_lone_waiting_holders();
+  bool has_lone_waiting_holder(const proto::Attempt& attempt) const;
+  void find_unreachable_holders();
+  void update_absence(Node node);
+  void find_isolated_reducers();
+  void find_stalled_attempts();
   void record_loss(const proto::Attempt& attempt);
   void record_attempt_losses(Node node);
   void record_run_losses(Node node);
+  void check_failure(const proto::JobError& error);
   void check_budget(const JobHistory& job, const proto::Attempt& attempt);
 
   World& world_;
-  bool is_enforced_ = false;
+  uint64_t excused_rerun_count_ = 0;
   std::map<std::string, JobHistory> jobs_;          // By job id.
   std::map<uint64_t, std::string> plan_job_ids_;    // By plan hash.
   std::map<std::string, proto::Attempt> attempts_;  // By attempt id.
+  std::set<std::string> optional_attempt_ids_;
+  std::set<std::string> drained_incarnations_;
   std::vector<WorkerHistory> workers_;
 };
 
