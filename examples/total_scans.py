@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Counts the scans of each parcel in a sorted output, in parallel, and writes one CSV file.
+"""Counts the scans of each parcel in sorted outputs, in parallel, and writes one CSV file.
 
 The first key field must be the parcel id. Needs the package in python/: see docs/billing.md.
 """
@@ -48,20 +48,20 @@ def format_parcel_id(parcel_id: bytes | int) -> str:
     return parcel_id.decode() if PLAIN_TEXT.fullmatch(parcel_id) else f"0x{parcel_id.hex()}"
 
 
-def write_shard(output_url: str, shard: tuple[int, int], directory: str) -> Path:
+def write_shard(output_urls: list[str], shard: tuple[int, int], directory: str) -> Path:
     """Writes the CSV rows of `shard` to a file in `directory`, and returns its path."""
     path = Path(directory, f"shard-{shard[0]}.csv")
     with open(path, "w") as file:
-        for parcel_id, scan_count in count_scans(rangesort.SortedOutput(output_url), shard):
+        for parcel_id, scan_count in count_scans(rangesort.SortedOutput(*output_urls), shard):
             file.write(f"{format_parcel_id(parcel_id)},{scan_count}\n")
     return path
 
 
-def write_totals(output_url: str, csv_path: Path, shard_count: int) -> None:
+def write_totals(output_urls: list[str], csv_path: Path, shard_count: int) -> None:
     """Creates `csv_path` only after every shard has succeeded."""
     with (tempfile.TemporaryDirectory(prefix=".totals-", dir=csv_path.parent) as directory,
           concurrent.futures.ProcessPoolExecutor(min(shard_count, os.cpu_count() or 1)) as pool):
-        futures = [pool.submit(write_shard, output_url, (index, shard_count), directory)
+        futures = [pool.submit(write_shard, output_urls, (index, shard_count), directory)
                    for index in range(shard_count)]
         with open(Path(directory, "totals.csv"), "wb") as totals:
             totals.write(b"parcel_id,scan_count\n")
@@ -75,7 +75,8 @@ def write_totals(output_url: str, csv_path: Path, shard_count: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("output_url", help="output of a job: a path or s3://bucket/prefix")
+    parser.add_argument("output_urls", nargs="+", metavar="output_url",
+                        help="output of a job: a path or s3://bucket/prefix; several are merged")
     parser.add_argument("csv_path", type=Path, help="file to create")
     parser.add_argument("--shards", type=int, default=os.cpu_count(), help="default: CPU count")
     arguments = parser.parse_args()
@@ -84,8 +85,8 @@ def main() -> None:
     if arguments.csv_path.exists():
         parser.error(f"csv_path={arguments.csv_path} already exists")
     try:
-        write_totals(arguments.output_url, arguments.csv_path, arguments.shards)
-    except (OSError, rangesort.DataLossError) as error:
+        write_totals(arguments.output_urls, arguments.csv_path, arguments.shards)
+    except (OSError, ValueError, rangesort.DataLossError) as error:
         sys.exit(f"error: {error}")
 
 

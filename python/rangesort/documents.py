@@ -36,6 +36,8 @@ def open_document(directory: Directory, path: str,
     content = directory.read_range(path, 0, size_bytes)
     try:
         document = json.loads(content)
+        if document["format_version"] < 1:
+            raise ValueError("format_version must be at least 1")
         if document["format_version"] > max_format_version:
             raise NotImplementedError(
                 f"file={url}: format_version={document['format_version']} is newer than the "

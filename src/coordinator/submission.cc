@@ -14,6 +14,7 @@
 #include "input/inherited_input.h"
 #include "input/input_listing.h"
 #include "input/input_selection.h"
+#include "output/columns.h"
 #include "output/output_reader.h"
 #include "output/publication.h"
 #include "sort/record_layout.h"
@@ -157,6 +158,8 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
 
   scheduler::Submission submission{.request = request, .job_id = generate_random_id()};
   submission.request.set_key(layout.format_specification());
+  RS_ASSIGN_OR_RETURN(*submission.request.mutable_columns(),
+                      output::normalize_columns(request.columns(), layout));
   // A client without the mount cannot resolve symbolic links, and an output must have one name.
   RS_ASSIGN_OR_RETURN(*submission.request.mutable_output_url(),
                       storage::normalize_url(request.output_url()));

@@ -13,7 +13,7 @@ namespace rangesort::tools {
 struct VerifyOptions {
   std::string output_url;               // Absolute.
   std::vector<std::string> input_urls;  // Absolute. Empty: the manifest's input list.
-  bool is_output_only = false;          // Neither the input nor the input list is read.
+  bool is_output_only = false;          // No input file is read.
 };
 
 struct VerifyReport {

@@ -7,7 +7,8 @@ MANIFEST_NAME = "_manifest.json"
 
 
 def list_manifest_paths(manifest):
-    return {MANIFEST_NAME, manifest["input_list"], *(entry["path"] for entry in manifest["ranges"])}
+    entries = manifest["ranges"] + manifest.get("checksum_files", [])
+    return {MANIFEST_NAME, manifest["input_list"], *(entry["path"] for entry in entries)}
 
 
 def observe_output(storage, output):

@@ -1,12 +1,15 @@
 """Reads of several outputs, in the `read` command and the Python reader."""
 
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import rangesort
+from support.cluster import REPOSITORY
 from support.gated_job import GatedJob
 from support.outputs import (HOT_PARCEL_ID, damage_range, get_output_url, make_skewed_records,
                              publish_records)
@@ -141,3 +144,30 @@ def test_late_file_is_no_longer_reported_once_a_merged_output_holds_it(cluster, 
     assert "late.dat" in cluster.run_command("read", url, other_url).stderr
     with pytest.warns(rangesort.OutputWarning, match="late.dat"):
         rangesort.SortedOutput(url, other_url)
+
+
+def test_example_totals_several_outputs_as_one(cluster, tmp_path):
+    records = make_records(2000)
+    urls = publish_parts(cluster, np.split(records, 2))
+    whole_url = get_output_url(publish_records(cluster, records))
+    for name, arguments in [("merged.csv", urls), ("whole.csv", [whole_url])]:
+        subprocess.run([sys.executable, REPOSITORY / "examples/total_scans.py", *arguments,
+                        tmp_path / name, "--shards=3"], check=True,
+                       env={**cluster.environment, "PYTHONPATH": str(REPOSITORY / "python")})
+    assert (tmp_path / "merged.csv").read_text() == (tmp_path / "whole.csv").read_text()
+
+
+@pytest.mark.all_storages
+def test_merged_output_stays_usable_after_its_inputs_are_deleted(cluster, storage):
+    urls = publish_parts(cluster, np.split(make_records(2000), 2))
+    weekly_url = sort_inputs(cluster, urls, "weekly")
+    repeated_url = sort_inputs(cluster, [storage.get_url("input-0")], "repeated")
+    started_records = rangesort.SortedOutput(urls[0]).read_records()
+    storage.delete_file("output-0/_manifest.json")
+    assert "no rangesort manifest" in cluster.run_command("read", urls[0], expected_status=2).stderr
+    for directory in ("input-0", "input-1", "output-0", "output-1"):
+        storage.delete_directory(directory)
+    with pytest.raises(rangesort.DataLossError, match="deleted during the read"):
+        list(started_records)
+    cluster.run_command("verify", weekly_url, "--output-only")
+    check_refusal(cluster, [weekly_url, repeated_url], "input-0/scans-000000.dat")
