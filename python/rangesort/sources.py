@@ -126,8 +126,8 @@ def _list_identities(file: SourceFile) -> list[tuple[Any, ...]]:
 def _parse_file(entry: dict[str, Any]) -> SourceFile:
     checksum, first_record_checksum = (int(entry[name], 16) if "checksum" in entry else None
                                        for name in ("checksum", "first_record_checksum"))
-    return SourceFile(decode_url(entry["url"]), entry["size_bytes"], decode_url(entry["version"]),
-                      checksum, first_record_checksum)
+    return SourceFile(decode_url(entry["url"]), entry["size_bytes"] - entry.get("header_bytes", 0),
+                      decode_url(entry["version"]), checksum, first_record_checksum)
 
 
 def _check_checksum_sum(files: list[SourceFile], manifest: Manifest) -> None:

@@ -85,6 +85,8 @@ void declare_job(OptionSet& set, CommandOptions& options) {
                   job.exclude_patterns);
   set.add_strings({"--exclude-sorted", "OUTPUT", "Skip the input files that these outputs hold"},
                   job.excluded_output_urls);
+  set.add_integer({"--header-bytes", "N", "Bytes to skip at the start of each input file"},
+                  job.header_bytes, 0, INT64_MAX);
   set.add_value({"--record-terminator", "auto|lf|crlf|none",
                  "Bytes that must end each record (default auto: LF in lines of text)"},
                 job.record_terminator, output::parse_terminator_name);

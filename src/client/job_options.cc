@@ -42,6 +42,7 @@ Result<proto::InputOptions> make_input_options(const JobOptions& options) {
     RS_ASSIGN_OR_RETURN(*input_options.add_excluded_output_urls(),
                         resolve_url_option("--exclude-sorted", url));
   }
+  input_options.set_header_bytes(options.header_bytes);
   input_options.set_record_terminator(options.record_terminator);
   return input_options;
 }

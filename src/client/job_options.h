@@ -17,6 +17,7 @@ struct JobOptions {
   std::string input_list_file;
   std::vector<std::string> exclude_patterns;
   std::vector<std::string> excluded_output_urls;
+  uint64_t header_bytes = 0;
   proto::RecordTerminator record_terminator = proto::TERMINATOR_AUTO;
   std::string output_url;
   std::string key;

@@ -58,13 +58,16 @@ void refuse_sizes(std::span<const proto::InputFile* const> files, const RecordFo
   for (size_t index = 0; index < files.size(); ++index) {
     const proto::InputFile& file = *files[index];
     std::string cause =
-        "it may be truncated or have a header; if it holds no records, skip it with --exclude";
+        "it may be truncated, or need another --header-bytes; if it holds no records, skip it with "
+        "--exclude";
     if (index < causes.size() && !causes[index].ok()) {
       cause = get_message(causes[index]).substr(fmt::formatted_size("input={}: ", file.url()));
     }
     refusals.add_refusal(
-        file.url(), "size_bytes={} is not a multiple of record_size={} (remainder {}): {}",
-        file.size_bytes(), format.record_size, file.size_bytes() % format.record_size, cause);
+        file.url(), "size_bytes={}{} is not a multiple of record_size={} (remainder {}): {}",
+        file.size_bytes(),
+        file.header_bytes() == 0 ? "" : fmt::format(" after header_bytes={}", file.header_bytes()),
+        format.record_size, file.size_bytes() % format.record_size, cause);
   }
 }
 

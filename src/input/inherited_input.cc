@@ -7,6 +7,7 @@
 #include "input/input_selection.h"
 #include "input/source_matching.h"
 #include "output/sources.h"
+#include "storage/extents.h"
 
 namespace rangesort::input {
 namespace {
@@ -38,6 +39,7 @@ Result<std::vector<proto::InputFile>> find_inherited_late_files(
     // The job itself needs no access to that URL.
     if (!expansion.ok()) continue;
     for (ListedFile& listed : expansion->files) {
+      storage::try_skip_header(listed.file, origin.header_bytes());
       if (listed.file.sorted_output_url().empty() && listed.file.size_bytes() > 0 &&
           known_urls.insert(listed.file.url()).second) {
         listed_files.push_back(std::move(listed));

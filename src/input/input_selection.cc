@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "input/file_names.h"
 #include "input/sorted_exclusion.h"
+#include "storage/extents.h"
 #include "storage/url.h"
 
 namespace rangesort::input {
@@ -148,6 +149,22 @@ Status identify_outputs(const absl::flat_hash_set<std::string>& read_directory_u
   return absl::OkStatus();
 }
 
+// The range files of an output have no header, and an empty file needs none.
+void skip_headers(uint64_t header_bytes, InputSelection& selection) {
+  if (header_bytes == 0) return;
+  absl::flat_hash_set<std::string_view> output_urls;
+  for (const ListedOutput& output : selection.outputs) output_urls.insert(output.url);
+  for (auto& [file, identity] : selection.files) {
+    if (file.size_bytes() == 0 || !file.sorted_output_url().empty() ||
+        output_urls.contains(output::get_range_output_url(file.url()).value_or("")) ||
+        storage::try_skip_header(file, header_bytes)) {
+      continue;
+    }
+    selection.refusals.add_refusal(file.url(), "size_bytes={} is less than --header-bytes={}",
+                                   file.size_bytes(), header_bytes);
+  }
+}
+
 template <typename Element>
 void append_elements(std::vector<Element> source, std::vector<Element>& target) {
   if (target.empty()) return target.swap(source);
@@ -168,6 +185,7 @@ Result<InputSelection> select_files(const proto::JobRequest& request) {
     read_directory_urls.insert(expansion.directory_urls.begin(), expansion.directory_urls.end());
   }
   RS_RETURN_IF_ERROR(identify_outputs(read_directory_urls, selection));
+  skip_headers(request.input_options().header_bytes(), selection);
   RS_RETURN_IF_ERROR(exclude_sorted_files(request, selection));
   return selection;
 }

@@ -23,7 +23,7 @@ constexpr uint64_t kMinBlockRecordCount = 4;
 Status make_malformed_error(const proto::InputFile& file, uint64_t offset_bytes,
                             std::string_view message) {
   Status status = make_error(StatusCode::kInvalidArgument, "input={}: offset_bytes={}: {}",
-                             file.url(), offset_bytes, message);
+                             file.url(), file.header_bytes() + offset_bytes, message);
   status.SetPayload(kMalformedPayload, absl::Cord());
   return attach_path(std::move(status), file.url());
 }
@@ -37,6 +37,7 @@ Result<std::string> read_bytes(const proto::InputFile& file, uint64_t offset_byt
   return bytes;
 }
 
+// Requires: `file` has no header.
 Status check_signature(const proto::InputFile& file, std::string_view head) {
   if (!has_signature(head)) return absl::OkStatus();
   RS_ASSIGN_OR_RETURN(const std::string long_head, read_bytes(file, 0, kFormatSampleBytes));
@@ -105,7 +106,8 @@ Status FramingChecker::inspect_first_block(std::string_view records) {
     RS_ASSIGN_OR_RETURN(read_head, read_bytes(file_, 0, head_bytes));
     head = read_head;
   }
-  if (offset_bytes_ == 0) RS_RETURN_IF_ERROR(check_signature(file_, head));
+  if (offset_bytes_ == 0 && file_.header_bytes() == 0)
+    RS_RETURN_IF_ERROR(check_signature(file_, head));
   if (!is_automatic) return absl::OkStatus();
   // A small file that is framed correctly needs no classification.
   const bool needs_check = has_head && head.find('\n') != std::string_view::npos &&
@@ -155,16 +157,24 @@ Status FramingChecker::report_misframed_record(uint64_t offset_bytes,
   const size_t line_feed_offset = following_bytes.find('\n');
   return make_malformed_error(
       file_, offset_bytes,
-      fmt::format("line {} has {} bytes with its terminator, not record_size={}: {}. If the "
+      fmt::format("line {}{} has {} bytes with its terminator, not record_size={}: {}. If the "
                   "records are not lines, pass --record-terminator none",
-                  end_index + 1,
+                  end_index + 1, file_.header_bytes() == 0 ? "" : " after the header",
                   line_feed_offset == std::string_view::npos
                       ? fmt::format("more than {}", following_bytes.size())
                       : std::to_string(line_feed_offset + 1),
                   record_size, cause));
 }
 
+Status check_header_signature(const proto::InputFile& file) {
+  if (file.header_bytes() == 0) return absl::OkStatus();
+  const proto::InputFile whole_file = storage::make_input_file(storage::make_file_info(file));
+  RS_ASSIGN_OR_RETURN(const std::string head, read_bytes(whole_file, 0, kSignatureBytes));
+  return check_signature(whole_file, head);
+}
+
 Status check_file_head(const proto::InputFile& file, const RecordFormat& format) {
+  RS_RETURN_IF_ERROR(check_header_signature(file));
   if (file.size_bytes() == 0) return absl::OkStatus();
   RS_ASSIGN_OR_RETURN(const std::string head,
                       read_bytes(file, 0, FramingChecker::get_block_bytes(format.record_size)));

@@ -42,6 +42,9 @@ class FramingChecker {
   RecordFormat format_;
 };
 
+// Reads the header of `file`, if it has one: FramingChecker does not see a signature there.
+Status check_header_signature(const proto::InputFile& file);
+
 // Reads the start of `file` and checks it as a map would. Its size may be any.
 Status check_file_head(const proto::InputFile& file, const RecordFormat& format);
 

@@ -1,10 +1,26 @@
 #include "input/record_scanner.h"
 
 #include <algorithm>
+#include <vector>
+
+#include "base/parallel.h"
 
 namespace rangesort::input {
 
+Status RecordScanner::check_headers() const {
+  std::vector<const proto::InputFile*> files;
+  for (const proto::Extent& extent : extents_) {
+    if (extent.offset_bytes() == 0 && extent.file().header_bytes() > 0) {
+      files.push_back(&extent.file());
+    }
+  }
+  return run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
+    return check_header_signature(*files[index]);
+  });
+}
+
 Result<uint64_t> RecordScanner::scan_records(std::span<const std::byte> records) {
+  if (offset_bytes_ == 0) RS_RETURN_IF_ERROR(check_headers());
   const uint64_t block_bytes = FramingChecker::get_block_bytes(format_.record_size);
   uint64_t checksum = 0;
   while (!records.empty()) {

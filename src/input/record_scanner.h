@@ -27,6 +27,8 @@ class RecordScanner {
   const sort::ContentDigests& get_digests() const { return digester_.get_digests(); }
 
  private:
+  Status check_headers() const;
+
   const sort::Extents& extents_;
   const RecordFormat format_;
   sort::ExtentDigester digester_;

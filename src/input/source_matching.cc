@@ -44,7 +44,8 @@ class SourceMatcher {
   Result<SourceMatch> match_file(const proto::InputFile& file) {
     const Sources named = find_sources(by_url_, file.url());
     for (const SourceMatch& match : named) {
-      if (match.source->size_bytes() == file.size_bytes() &&
+      if (match.source->header_bytes() + match.source->size_bytes() ==
+              file.header_bytes() + file.size_bytes() &&
           is_same_version(match.source->version(), file.version())) {
         return relate(match, Relation::kIdentical);
       }
@@ -59,7 +60,7 @@ class SourceMatcher {
     RS_ASSIGN_OR_RETURN(SourceMatch match, match_content(file, first_checksum));
     if (match.relation != Relation::kUnrelated) return match;
     for (const SourceMatch& source : named) {
-      if (!source.source->has_digest() ||
+      if (!source.source->has_digest() || source.source->header_bytes() != file.header_bytes() ||
           source.source->digest().first_record_checksum() == first_checksum) {
         return relate(source, Relation::kOverlapping);
       }

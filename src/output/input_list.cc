@@ -59,8 +59,9 @@ std::vector<OptionalDigest> sum_extent_digests(const proto::JobRecord& job) {
 template <typename File>
 OutputJson encode_file(const File& file, const proto::ContentDigest* digest) {
   OutputJson element = {{"url", encode_bytes(file.url())},
-                        {"size_bytes", file.size_bytes()},
+                        {"size_bytes", file.header_bytes() + file.size_bytes()},
                         {"version", encode_bytes(file.version())}};
+  if (file.header_bytes() > 0) element["header_bytes"] = file.header_bytes();
   if (digest != nullptr) {
     element["checksum"] = format_checksum(digest->checksum());
     element["ordered_checksum"] = format_checksum(digest->ordered_checksum());
@@ -69,10 +70,16 @@ OutputJson encode_file(const File& file, const proto::ContentDigest* digest) {
   return element;
 }
 
+uint64_t decode_header_bytes(const JsonField& object, uint64_t max_bytes = INT64_MAX) {
+  return object.has_member("header_bytes") ? object["header_bytes"].get_unsigned(max_bytes) : 0;
+}
+
 template <typename File>
 OptionalDigest decode_file(const JsonField& element, File& file) {
   file.set_url(element["url"].get_bytes());
-  file.set_size_bytes(element["size_bytes"].get_unsigned());
+  const uint64_t size_bytes = element["size_bytes"].get_unsigned();
+  file.set_header_bytes(decode_header_bytes(element, size_bytes));
+  file.set_size_bytes(size_bytes - file.header_bytes());
   file.set_version(element["version"].get_bytes());
   if (!element.has_member("checksum")) return std::nullopt;
   proto::ContentDigest digest;
@@ -103,7 +110,9 @@ void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer)
     for (const std::string& pattern : origin.exclude_patterns()) {
       patterns.push_back(encode_bytes(pattern));
     }
-    return {{"url", encode_bytes(origin.url())}, {"exclude", std::move(patterns)}};
+    return {{"url", encode_bytes(origin.url())},
+            {"exclude", std::move(patterns)},
+            {"header_bytes", origin.header_bytes()}};
   });
   add_strings("unknown_sources", provenance.unknown_source_urls(), writer);
   writer.add_array(
@@ -161,6 +170,7 @@ std::string serialize_input_list(const InputList& list) {
   DocumentWriter writer;
   writer.add_member("format_version", kInputListFormatVersion);
   writer.add_member("record_terminator", get_terminator_name(list.options.record_terminator()));
+  writer.add_member("header_bytes", list.options.header_bytes());
   add_strings("exclude", list.options.exclude_patterns(), writer);
   add_strings("exclude_sorted", list.options.excluded_output_urls(), writer);
   writer.add_array("files", list.files.size(), [&](size_t index) {
@@ -196,6 +206,7 @@ Result<InputList> parse_input_list(std::string_view content) {
   const auto add_origin = [&](const JsonField& element) {
     proto::Origin& origin = *provenance.add_origins();
     origin.set_url(element["url"].get_bytes());
+    origin.set_header_bytes(decode_header_bytes(element));
     for (const JsonField& pattern : element["exclude"].get_elements()) {
       origin.add_exclude_patterns(pattern.get_bytes());
     }
@@ -224,6 +235,7 @@ Result<InputList> parse_input_list(std::string_view content) {
     root["unknown_sources"].require_array();
     list.provenance = std::move(provenance);
   }
+  list.options.set_header_bytes(decode_header_bytes(root));
   if (root.has_member("record_terminator")) {
     const auto terminator = parse_terminator_name(root["record_terminator"].get_string());
     if (!terminator.ok()) return absl::DataLossError(terminator.status().message());

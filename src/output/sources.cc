@@ -61,6 +61,7 @@ class SourceReader {
       if (!urls.contains(url)) continue;
       proto::Origin& origin = sources_.origins.emplace_back();
       origin.set_url(url);
+      origin.set_header_bytes(list.options.header_bytes());
       *origin.mutable_exclude_patterns() = list.options.exclude_patterns();
     }
   }
@@ -115,6 +116,7 @@ class SourceReader {
     proto::SourceFile source;
     source.set_url(file.url());
     source.set_size_bytes(file.size_bytes());
+    source.set_header_bytes(file.header_bytes());
     source.set_version(file.version());
     if (digest) *source.mutable_digest() = *digest;
     return add_source(std::move(source));

@@ -13,7 +13,7 @@
 namespace rangesort::storage {
 
 FileInfo make_file_info(const proto::InputFile& file) {
-  return {file.url(), file.size_bytes(), file.version()};
+  return {file.url(), file.header_bytes() + file.size_bytes(), file.version()};
 }
 
 proto::InputFile make_input_file(const FileInfo& file) {
@@ -22,6 +22,13 @@ proto::InputFile make_input_file(const FileInfo& file) {
   input_file.set_size_bytes(file.size_bytes);
   input_file.set_version(file.version);
   return input_file;
+}
+
+bool try_skip_header(proto::InputFile& file, uint64_t header_bytes) {
+  if (file.size_bytes() < header_bytes) return false;
+  file.set_size_bytes(file.size_bytes() - header_bytes);
+  file.set_header_bytes(header_bytes);
+  return true;
 }
 
 proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes,
@@ -60,7 +67,7 @@ std::vector<proto::InputFile> find_modified_files(const ExtentList& extents) {
 Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
                        std::span<std::byte> buffer) {
   RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(file.url()));
-  return storage->read_range(make_file_info(file), offset_bytes, buffer);
+  return storage->read_range(make_file_info(file), file.header_bytes() + offset_bytes, buffer);
 }
 
 uint64_t get_read_size(uint64_t max_bytes, uint32_t record_size) {

@@ -19,6 +19,10 @@ using ExtentList = google::protobuf::RepeatedPtrField<proto::Extent>;
 FileInfo make_file_info(const proto::InputFile& file);
 proto::InputFile make_input_file(const FileInfo& file);
 
+// Makes the sizes and offsets of `file`, which has no header yet, start after `header_bytes`.
+// Returns false if it is shorter.
+bool try_skip_header(proto::InputFile& file, uint64_t header_bytes);
+
 proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes, uint64_t size_bytes);
 
 // Storage::get_file_info on the back end of `url`, for a reader that verifies the content: the

@@ -140,6 +140,7 @@ Result<std::vector<OptionalFile>> pin_files(
   RS_RETURN_IF_ERROR(run_in_parallel(file_count, kStorageConcurrency, [&](size_t index, size_t) {
     const auto listed = listed_files.find(expected_files[index].url());
     const bool is_listed = listed != listed_files.end() &&
+                           expected_files[index].header_bytes() == 0 &&
                            listed->second.size_bytes == expected_files[index].size_bytes();
     results[index] = is_listed ? storage::make_input_file(listed->second) : pin_one_file(index);
     const Status& status = results[index].status();
@@ -166,7 +167,8 @@ Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
                       listed_file.url());
   }
   if (file.ok() &&
-      (file->size_bytes() != listed_file.size_bytes() || file->size_bytes() % record_size != 0)) {
+      (!storage::try_skip_header(*file, listed_file.header_bytes()) ||
+       file->size_bytes() != listed_file.size_bytes() || file->size_bytes() % record_size != 0)) {
     return make_error(StatusCode::kDataLoss, "input file={} changed: size_bytes={}, was {}",
                       file->url(), file->size_bytes(), listed_file.size_bytes());
   }

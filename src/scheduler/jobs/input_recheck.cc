@@ -66,7 +66,8 @@ bool InputRecheck::try_add_file(const proto::InputFile& current) {
       has_version(queued_versions_, *index, current.version())) {
     return true;
   }
-  if (current.size_bytes() != pinned.size_bytes()) return false;
+  if (current.header_bytes() + current.size_bytes() != pinned.header_bytes() + pinned.size_bytes())
+    return false;
   if (is_same_version(pinned.version(), current.version())) return true;
   if (++version_counts_[*index] > job_.context.get_policy().max_versions_per_file) return false;
   queued_versions_[*index] = current.version();
