@@ -96,7 +96,8 @@ Result<std::vector<uint32_t>> find_damaged_ranges(storage::Storage& storage,
     if (!file.ok() || !is_intact(job, accepted, *file)) damaged_indexes.push_back(range_index);
   }
   std::ranges::sort(damaged_indexes);
-  damaged_indexes.erase(std::ranges::unique(damaged_indexes).begin(), damaged_indexes.end());
+  damaged_indexes.erase(std::unique(damaged_indexes.begin(), damaged_indexes.end()),
+                        damaged_indexes.end());
   return damaged_indexes;
 }
 

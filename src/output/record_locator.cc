@@ -1,7 +1,7 @@
 #include "output/record_locator.h"
 
 #include <algorithm>
-#include <ranges>
+#include <boost/iterator/counting_iterator.hpp>
 #include <utility>
 
 #include "base/parallel.h"
@@ -65,13 +65,12 @@ RecordInterval RecordLocator::search_cached_blocks(RecordInterval candidates,
     const uint64_t begin = std::max(candidates.begin, block.first);
     const uint64_t end = std::min(candidates.end, block.first + block.second.size() / record_size);
     if (begin >= end) continue;
-    const auto positions = std::views::iota(begin, end);
     const auto is_left_position = [&](uint64_t position) {
       return is_left(
           layout_.get_normalized_key(&block.second[(position - block.first) * record_size]));
     };
-    const uint64_t point =
-        begin + (std::ranges::partition_point(positions, is_left_position) - positions.begin());
+    const uint64_t point = *std::partition_point(
+        boost::make_counting_iterator(begin), boost::make_counting_iterator(end), is_left_position);
     if (point > begin) candidates.begin = point;
     if (point < end) candidates.end = point;
   }
