@@ -15,7 +15,8 @@ from support.records import Job, make_records
 pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
 DAYS = [f"2027-03-{day:02}" for day in range(1, 8)]
-INPUT_OPTIONS = ("--exclude", "*.md5")
+HEADER = b"SCANS v2" + bytes(8)
+INPUT_OPTIONS = ("--header-bytes", len(HEADER), "--exclude", "*.md5")
 PARCEL_COUNT = 500
 SHARD_COUNT = 3
 
@@ -30,12 +31,12 @@ class Week:
         self.outputs_by_day = collections.defaultdict(list)
 
     def deliver_file(self, day, name):
-        """Uploads new scans with a sidecar file, and returns their URL."""
+        """Uploads new scans with a header and a sidecar file, and returns their URL."""
         records = make_records(2000 + len(self.deliveries), PARCEL_COUNT, time_count=10_000,
                                seed=2 * len(self.deliveries))
         self.deliveries.append(records)
         path = f"scans/{day}/{name}"
-        self.storage.write_file(path, records.tobytes())
+        self.storage.write_file(path, HEADER + records.tobytes())
         self.storage.write_file(f"{path}.md5", b"d41d8cd98f00b204e9800998ecf8427e\n")
         return self.storage.get_url(path)
 
