@@ -15,16 +15,17 @@ COPY_BYTES = 2**19
 
 
 def make_batch_reader(fields: list[KeyField],
-                      chunks: Iterable[Records]) -> pyarrow.RecordBatchReader:
+                      groups: Iterable[list[Records]]) -> pyarrow.RecordBatchReader:
+    """Each of `groups` becomes one batch."""
     schema = pyarrow.schema(pyarrow.field(field.name, _get_type(field), nullable=False)
                             for field in fields)
 
-    def convert_chunks() -> Iterator[pyarrow.RecordBatch]:
-        for records in chunks:
+    def convert_groups() -> Iterator[pyarrow.RecordBatch]:
+        for group in groups:
             yield pyarrow.RecordBatch.from_arrays(
-                list(map(_make_array, fields, _copy_fields(fields, records))), schema=schema)
+                list(map(_make_array, fields, _copy_fields(fields, group))), schema=schema)
 
-    return pyarrow.RecordBatchReader.from_batches(schema, convert_chunks())
+    return pyarrow.RecordBatchReader.from_batches(schema, convert_groups())
 
 
 def _get_type(field: KeyField) -> pyarrow.DataType:
@@ -39,16 +40,24 @@ def _get_dtype(field: KeyField) -> np.dtype:
     return np.dtype(field.numpy_format if field.is_integer else f"V{field.length}")
 
 
-def _copy_fields(fields: list[KeyField], records: Records) -> list[np.ndarray]:
+def _copy_fields(fields: list[KeyField], group: list[Records]) -> list[np.ndarray]:
     """Returns one contiguous array for each field, with integers in native byte order."""
-    sources = [records[:, field.offset:field.offset + field.length].view(_get_dtype(field))[:, 0]
-               for field in fields]
-    targets = [np.empty(len(records), source.dtype.newbyteorder("=")) for source in sources]
-    step = COPY_BYTES // records.shape[1]
-    for begin in range(0, len(records), step):
-        for source, target in zip(sources, targets):
-            target[begin:begin + step] = source[begin:begin + step]
-    return targets
+    record_size = group[0].shape[1]
+    record_dtype = np.dtype({"names": [field.name for field in fields],
+                             "formats": list(map(_get_dtype, fields)),
+                             "offsets": [field.offset for field in fields],
+                             "itemsize": record_size})
+    targets = {field.name: np.empty(sum(map(len, group)), _get_dtype(field).newbyteorder("="))
+               for field in fields}
+    step = COPY_BYTES // record_size
+    end = 0
+    for records in group:
+        for offset in range(0, len(records), step):
+            source = np.frombuffer(records[offset:offset + step].data, record_dtype)
+            begin, end = end, end + len(source)
+            for name, target in targets.items():
+                target[begin:end] = source[name]
+    return list(targets.values())
 
 
 def _make_array(field: KeyField, values: np.ndarray) -> pyarrow.Array:

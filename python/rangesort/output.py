@@ -12,7 +12,7 @@ import numpy.typing
 
 from rangesort.layout import Key
 from rangesort.manifest import Manifest, OutputWarning, get_manifest_warnings
-from rangesort.merge import merge_streams
+from rangesort.merge import group_records, merge_streams
 from rangesort.output_files import OutputFiles
 from rangesort.range_reader import Records, split_records
 from rangesort.selection import Selection, count_records, locate_selection
@@ -70,8 +70,9 @@ class SortedOutput:
         key field. Raises DataLossError at once if a needed file is missing or has the wrong size,
         and instead of yielding a record of a corrupt block.
         """
-        chunks = self._read_selection(Selection(from_key, to_key, prefix, key, shard))
-        return itertools.chain.from_iterable(map(split_records, chunks))
+        groups = self._read_selection(Selection(from_key, to_key, prefix, key, shard))
+        return itertools.chain.from_iterable(
+            split_records(records) for group in groups for records in group)
 
     def read_arrays(self, *, from_key: Key | None = None, to_key: Key | None = None,
                     prefix: Key | None = None, key: Key | None = None,
@@ -86,7 +87,8 @@ class SortedOutput:
         if record_dtype.itemsize != self._layout.record_size:
             raise ValueError(f"dtype has itemsize={record_dtype.itemsize}, not "
                              f"record_size={self._layout.record_size}")
-        chunks = self._read_selection(Selection(from_key, to_key, prefix, key, shard))
+        groups = self._read_selection(Selection(from_key, to_key, prefix, key, shard))
+        chunks = (group[0] if len(group) == 1 else np.concatenate(group) for group in groups)
         return (np.frombuffer(chunk.data.toreadonly(), record_dtype) for chunk in chunks)
 
     def read_batches(self, *, from_key: Key | None = None, to_key: Key | None = None,
@@ -109,16 +111,15 @@ class SortedOutput:
         return make_batch_reader(
             fields, self._read_selection(Selection(from_key, to_key, prefix, key, shard)))
 
-    def _read_selection(self, selection: Selection) -> Iterator[Records]:
+    def _read_selection(self, selection: Selection) -> Iterator[list[Records]]:
         intervals = locate_selection(selection, self._outputs)
         record_count = count_records(intervals)
         streams = [interval.output.read_chunks(
             interval.positions,
             max(MAX_ARRAY_BYTES * len(interval.positions) // record_count, MIN_CHUNK_BYTES),
             checks_last_file=not selection.has_key) for interval in intervals]
-        max_count = MAX_ARRAY_BYTES // self._layout.record_size
-        return (chunk[begin:begin + max_count] for chunk in merge_streams(self._layout, streams)
-                for begin in range(0, len(chunk), max_count))
+        return group_records(merge_streams(self._layout, streams),
+                             MAX_ARRAY_BYTES // self._layout.record_size)
 
 
 def _check_merged_outputs(outputs: list[OutputFiles]) -> list[str]:
