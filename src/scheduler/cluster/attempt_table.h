@@ -31,6 +31,7 @@ struct Attempt {
   ProgressSample newer_progress;
   bool is_optional = false;
   bool is_stalled = false;  // Its task no longer counts on it, although it may still finish first.
+  bool awaits_budget_for_abort = false;  // Its worker is isolated.
   int timeline_index = -1;
   uint64_t repeated_bytes = 0;    // The task's size, if it has run before.
   std::vector<uint32_t> run_ids;  // Of a query.

@@ -7,33 +7,50 @@
 
 namespace rangesort::scheduler {
 
-// Bounds the bytes that a job processes again although it has not lost them. The amount spent is
-// in the job's record, so that a takeover does not renew it.
+// Bounds the bytes that a job processes again although it has not lost them. Only bytes that the
+// log has reserved are spent, so that a takeover does not renew the budget.
 class OptionalWorkBudget {
  public:
   OptionalWorkBudget(Context& context, const proto::JobRecord& job)
-      : context_(context), job_(job) {}
+      : context_(context),
+        job_(job),
+        spent_bytes_(job.optional_bytes()),
+        reserved_bytes_(spent_bytes_) {}
 
   // Call with the size of each task, before any is charged.
   void add_task(uint64_t size_bytes) { max_task_bytes_ = std::max(max_task_bytes_, size_bytes); }
 
-  // Returns false, and charges nothing, if `size_bytes` exceeds what is left.
+  // Returns false, and charges nothing, if `size_bytes` exceeds what is left, or if the log has
+  // yet to reserve it. The caller tries again at the next tick.
   bool try_charge(uint64_t size_bytes) {
     const FailurePolicy& policy = context_.get_policy();
     const uint64_t limit_bytes =
         std::max(static_cast<uint64_t>(job_.input_bytes() * policy.optional_work_fraction),
                  policy.min_optional_task_count * max_task_bytes_);
-    if (job_.optional_bytes() + size_bytes > limit_bytes) return false;
-    proto::JobRecord update;
-    update.set_optional_bytes(job_.optional_bytes() + size_bytes);
-    context_.update_job(job_, std::move(update));
+    const uint64_t required_bytes = spent_bytes_ + size_bytes;
+    if (required_bytes > limit_bytes) return false;
+    if (context_.is_durable(reservation_sequence_)) reserved_bytes_ = job_.optional_bytes();
+    if (required_bytes > job_.optional_bytes()) {
+      proto::JobRecord update;
+      update.set_optional_bytes(
+          std::clamp(spent_bytes_ + limit_bytes / kReservationCount, required_bytes, limit_bytes));
+      reservation_sequence_ = context_.update_job(job_, std::move(update));
+    }
+    if (required_bytes > reserved_bytes_) return false;
+    spent_bytes_ = required_bytes;
     return true;
   }
 
  private:
+  // Each reservation delays optional work by a log write, and a takeover forfeits its unspent rest.
+  static constexpr uint64_t kReservationCount = 2;
+
   Context& context_;
   const proto::JobRecord& job_;
   uint64_t max_task_bytes_ = 0;
+  uint64_t spent_bytes_;
+  uint64_t reserved_bytes_;  // Durably.
+  uint64_t reservation_sequence_ = 0;
 };
 
 }  // namespace rangesort::scheduler

@@ -185,7 +185,26 @@ void TaskSet::start_attempt(const Worker& worker, uint32_t task_index, bool is_o
   policy_.handle_start(attempt, is_backup);
 }
 
+void TaskSet::abort_isolated_attempts() {
+  std::vector<Attempt*> charged_attempts;
+  for (const auto& [task_index, attempts] : attempts_) {
+    for (Attempt* attempt : attempts) {
+      if (!attempt->awaits_budget_for_abort) continue;
+      attempt->awaits_budget_for_abort =
+          cluster_.health.get_health(attempt->worker_index).is_isolated;
+      if (attempt->awaits_budget_for_abort && policy_.try_charge_budget(task_index)) {
+        charged_attempts.push_back(attempt);
+      }
+    }
+  }
+  for (Attempt* attempt : charged_attempts) {
+    cluster_.attempts.abort_attempt(*attempt);
+    update_queues(attempt->identity.index());
+  }
+}
+
 void TaskSet::handle_tick() {
+  abort_isolated_attempts();
   const StragglerDetector::Verdicts verdicts = stragglers_.inspect_attempts(attempts_);
   for (Attempt* attempt : verdicts.stalled) {
     attempt->is_stalled = true;
@@ -222,7 +241,8 @@ void TaskSet::adopt_attempt(Attempt& attempt) {
 void TaskSet::abort_attempts_on(WorkerIndex worker_index, bool is_optional) {
   for (Attempt* attempt : cluster_.attempts.get_attempts_on(worker_index)) {
     if (!owns_attempt(*attempt)) continue;
-    if (is_optional && !policy_.try_charge_budget(attempt->identity.index())) continue;
+    attempt->awaits_budget_for_abort = is_optional;
+    if (is_optional) continue;
     cluster_.attempts.abort_attempt(*attempt);
     update_queues(attempt->identity.index());
   }

@@ -69,7 +69,8 @@ class TaskSet {
 
   // Takes over an attempt from an earlier session. Requires: its task is needed.
   void adopt_attempt(Attempt& attempt);
-  // If repeating them `is_optional`, aborts only those that the budget covers.
+  // If repeating them `is_optional`, aborts each once the budget covers it, if the worker is still
+  // isolated then.
   void abort_attempts_on(WorkerIndex worker_index, bool is_optional);
   void handle_health_changed(WorkerIndex worker_index);
 
@@ -102,6 +103,7 @@ class TaskSet {
   Rating rate_worker(const Worker& worker, uint32_t task_index) const;
   bool try_assign_required_task(const Worker& worker, std::map<uint32_t, Rating>& best_ratings);
   bool try_assign_optional_task(const Worker& worker);
+  void abort_isolated_attempts();
   void abort_least_advanced_attempt(uint32_t task_index);
   bool has_failed_on_all_workers(uint32_t task_index) const;
 
