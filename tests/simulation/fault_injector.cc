@@ -286,7 +286,7 @@ void FaultInjector::delete_run() {
   for (auto& [plan_hash, runs] : draw_worker().get_disk().runs) {
     if (runs.empty()) continue;
     const auto run = std::next(runs.begin(), loop_.draw_integer(0, std::ssize(runs) - 1));
-    world_.waste.handle_run_lost(plan_hash, run->first);
+    world_.waste.record_run_loss(plan_hash, run->first);
     runs.erase(run);
   }
 }

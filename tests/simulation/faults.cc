@@ -7,8 +7,8 @@ namespace {
 constexpr double kSchedulingDelayMsPerSlowdown = 150;
 
 void report_lost_connectivity(World& world, Node node, int64_t duration_ms) {
-  world.waste.handle_unreachable_holder(node, duration_ms);
-  world.waste.handle_isolated_reducer(node, duration_ms);
+  world.losses.handle_unreachable_holder(node, duration_ms);
+  world.losses.handle_isolated_reducer(node, duration_ms);
 }
 
 }  // namespace
@@ -48,13 +48,13 @@ void cut_link(World& world, Node source, Node destination, int64_t duration_ms) 
 void block_outbound_fetches(World& world, ModelWorker& worker, int64_t duration_ms) {
   int64_t& end_ms = worker.get_hardware().outbound_blocked_until_ms;
   end_ms = std::max(end_ms, world.loop.get_time() + duration_ms);
-  world.waste.handle_isolated_reducer(worker.get_node(), duration_ms);
+  world.losses.handle_isolated_reducer(worker.get_node(), duration_ms);
 }
 
 void block_inbound_fetches(World& world, ModelWorker& worker, int64_t duration_ms) {
   int64_t& end_ms = worker.get_hardware().inbound_blocked_until_ms;
   end_ms = std::max(end_ms, world.loop.get_time() + duration_ms);
-  world.waste.handle_unreachable_holder(worker.get_node(), duration_ms);
+  world.losses.handle_unreachable_holder(worker.get_node(), duration_ms);
 }
 
 void stall_all_disks(World& world, int64_t duration_ms) {

@@ -71,7 +71,7 @@ void ModelCoordinator::receive_frame(SessionId session_id, const std::string& pa
   if (session->second->role == net::PeerRole::kWorker) {
     const Node node = session->second->to_coordinator->source;
     WorkerSession& current = worker_sessions_[node];
-    if (current.id != 0 && current.id != session_id) world_.waste.handle_worker_lost(node);
+    if (current.id != 0 && current.id != session_id) world_.losses.handle_worker_lost(node);
     current = {session_id, world_.loop.get_time()};
   }
   callbacks_.on_frame(session_id, payload);
@@ -82,7 +82,7 @@ void ModelCoordinator::remove_session(SessionId session_id) {
   if (!session) return;
   const auto worker = worker_sessions_.find(session.mapped()->to_coordinator->source);
   if (worker != worker_sessions_.end() && worker->second.id == session_id) {
-    if (epoch_ != 0) world_.waste.handle_worker_lost(worker->first);
+    if (epoch_ != 0) world_.losses.handle_worker_lost(worker->first);
     worker_sessions_.erase(worker);
   }
   world_.loop.schedule_action(process_, 0,
@@ -123,7 +123,7 @@ void ModelCoordinator::observe_log_progress(const state_log::LogProgress& progre
     epoch_id_ = progress.election->epoch_id;
     election_ms_ = world_.loop.get_time();
     state_ = progress.election->state;
-    world_.waste.handle_election();
+    world_.losses.handle_election();
   }
   if (epoch_ != 0) world_.checker.check_durable_sequence(epoch_id_, progress.durable_sequence);
 }
@@ -146,8 +146,9 @@ void ModelCoordinator::observe_effects(const scheduler::Scheduler& scheduler,
       const auto session = sessions_.find(send->session_id);
       if (session == sessions_.end()) continue;
       const Process& receiver = *session->second->to_peer->receiver;
-      world_.waste.handle_assignment(receiver.node, task, state_,
-                                     receiver.is_alive && session->second->is_open);
+      world_.waste.handle_assignment(receiver.node, task, state_);
+      world_.losses.handle_assignment(receiver.node, task.attempt(),
+                                      receiver.is_alive && session->second->is_open);
     }
   }
 }
@@ -155,6 +156,7 @@ void ModelCoordinator::observe_effects(const scheduler::Scheduler& scheduler,
 void ModelCoordinator::observe_record(const proto::LogRecord& record) {
   world_.checker.check_record(record, state_);
   world_.waste.handle_record(record);
+  world_.losses.handle_record(record);
   if (record.job().state() == proto::FAILED) world_.has_job_failed = true;
   proto::apply_log_record(record, state_);
 }

@@ -30,6 +30,11 @@ uint64_t Disk::get_used_bytes() const {
   return used_bytes;
 }
 
+bool Disk::has_run(const proto::Attempt& attempt) const {
+  const auto plan = runs.find(attempt.task_hash());
+  return plan != runs.end() && plan->second.contains(attempt.index());
+}
+
 ModelWorker::ModelWorker(World& world, Node node, size_t host_index, uint64_t memory_bytes)
     : world_(world),
       node_(node),
@@ -87,7 +92,7 @@ void ModelWorker::start_process() {
 
 void ModelWorker::kill_process(bool is_silent) {
   if (!process_->is_alive) return;
-  world_.waste.handle_worker_lost(node_);
+  world_.losses.handle_worker_lost(node_);
   if (!is_silent) close_session();
   hardware_.has_power = !is_silent;
   for (const auto& [attempt_id, result] : memory_.unacknowledged_results) {
@@ -299,7 +304,7 @@ void ModelWorker::start_task(proto::Task task) {
   }
   if (task.has_map() && world_.has_only_crashes) check_map_is_needed(attempt.index());
   memory_.session_attempt_ids.insert(attempt.attempt_id());
-  world_.waste.handle_task_received(node_, attempt);
+  world_.losses.handle_task_received(node_, attempt);
   const auto running =
       memory_.tasks.emplace(memory_.tasks.end(), world_, *this, std::move(task), memory_.job);
   world_.loop.start_fiber(process_, [this, running] {

@@ -27,6 +27,8 @@ struct ActiveJob {
 // Scratch space, which outlives the process.
 struct Disk {
   uint64_t get_used_bytes() const;
+  // Whether it holds the run that `attempt` computes.
+  bool has_run(const proto::Attempt& attempt) const;
 
   std::string worker_id;
   uint64_t highest_epoch = 0;

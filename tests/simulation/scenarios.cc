@@ -93,7 +93,7 @@ void delete_run_repeatedly(World& world) {
     wait_for_event(world, "REDUCE_TASK", 6);
     for (const auto& worker : world.workers) {
       for (auto& [plan_hash, runs] : worker->get_disk().runs) {
-        if (runs.erase(0) > 0) world.waste.handle_run_lost(plan_hash, 0);
+        if (runs.erase(0) > 0) world.waste.record_run_loss(plan_hash, 0);
       }
     }
     wait_for_event(world, "run_lost");
@@ -130,6 +130,21 @@ void pause_holder_at_takeover(World& world) {
   wait_for_event(world, "became leader");
   while (!coordinator.get_silence_ms(0)) world.loop.sleep_for(1);
   world.loop.pause_process(world.workers[0]->get_process(), 4000);
+}
+
+// Each pause makes the leader spend the budget, but the first leader cannot log that.
+void pause_workers_across_takeover(World& world) {
+  constexpr int64_t kPauseMs = 3000;
+  ModelCoordinator& coordinator = *world.coordinators[0];
+  wait_for_event(world, "REDUCE_TASK");
+  world.coordinator_storage.fill_state_volume(kPauseMs + 100);
+  world.loop.pause_process(world.workers[0]->get_process(), kPauseMs);
+  world.loop.sleep_for(kPauseMs);
+  coordinator.kill_process(/*is_silent=*/false);
+  coordinator.start_process(/*standby=*/false);
+  world.loop.sleep_for(1000);
+  world.loop.pause_process(world.workers[1]->get_process(), kPauseMs);
+  wait_for_event(world, "repeated_without_loss");
 }
 
 }  // namespace
@@ -236,6 +251,13 @@ std::span<const Scenario> get_scenarios() {
        .inject_faults = pause_holder_at_takeover,
        .max_seconds = 18,
        .max_map_rerun_count = 0},
+      {.name = "budget-across-takeover",
+       .description = "Workers pause before and after the crash of a leader that cannot log",
+       .shape = make_shape(4, 40),
+       .inject_faults = pause_workers_across_takeover,
+       .max_seconds = 26,
+       .max_map_rerun_count = 10,
+       .range_count = 40},
   };
   return scenarios;
 }
@@ -274,7 +296,7 @@ void run_scenario(World& world, const Scenario& scenario) {
         totals.map_rerun_count <= *scenario.max_map_rerun_count,
         "more maps reran than max_map_rerun_count:", std::to_string(*scenario.max_map_rerun_count));
   } else {
-    check_few_reruns(world, totals.map_rerun_count);
+    check_rerun_limit(world, totals.map_rerun_count);
   }
   check_cleanup(world);
 }

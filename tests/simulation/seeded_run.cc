@@ -112,7 +112,7 @@ void run_with_random_faults(World& world) {
     world.event_counts["overloaded_map_reruns"] = totals.map_rerun_count;
     checker.check_condition(world.event_counts["became leader"] == 1,
                             "a standby replaced a leader that kept renewing its lease");
-    check_few_reruns(world, totals.map_rerun_count - totals.excused_rerun_count);
+    check_rerun_limit(world, totals.map_rerun_count - totals.exempt_rerun_count);
   }
   check_cleanup(world);
 }
@@ -138,7 +138,7 @@ void check_cleanup(World& world) {
   checker.check_condition(leaked_data.empty(), "cleanup left", leaked_data);
 }
 
-void check_few_reruns(World& world, uint64_t rerun_count) {
+void check_rerun_limit(World& world, uint64_t rerun_count) {
   const WasteChecker::Totals totals = world.waste.compute_totals();
   world.checker.check_condition(
       100 * rerun_count <= totals.map_count,

@@ -16,6 +16,6 @@ void run_with_random_faults(World& world);
 void check_cleanup(World& world);
 
 // Checks that `rerun_count` is at most 1% of the maps.
-void check_few_reruns(World& world, uint64_t rerun_count);
+void check_rerun_limit(World& world, uint64_t rerun_count);
 
 }  // namespace rangesort::simulation

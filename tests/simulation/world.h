@@ -7,6 +7,7 @@
 
 #include "event_loop.h"
 #include "invariant_checker.h"
+#include "loss_monitor.h"
 #include "model_input.h"
 #include "model_network.h"
 #include "model_resource.h"
@@ -66,6 +67,7 @@ struct World {
   ModelInput input{loop, storage, shape.file_record_counts, shape.is_skewed};
   InvariantChecker checker{storage, input};
   WasteChecker waste{*this};
+  LossMonitor losses{*this};
   std::deque<Host> hosts;
   std::vector<std::unique_ptr<ModelCoordinator>> coordinators;
   std::vector<std::unique_ptr<ModelWorker>> workers;  // A worker's node is its index.

@@ -1,0 +1,243 @@
+#include "loss_monitor.h"
+
+#include "model_task.h"
+
+namespace rangesort::simulation {
+namespace {
+
+// The documented timeouts. They are not taken from the scheduler, so that a change there is
+// noticed.
+constexpr int64_t kWorkLossTimeoutMs = 6000;
+constexpr int64_t kIsolationTimeoutMs = 5000;
+// A holder whose reads wait this long may be found slow, for the lifetime of a verdict.
+constexpr int64_t kMinReadWaitMs = 3000;
+constexpr int64_t kVerdictLifetimeMs = 60'000;
+constexpr int64_t kStallTimeoutMs = 30'000;
+constexpr int64_t kWidespreadFaultTimeoutMs = 300'000;
+// The coordinator learns of progress up to this much later.
+constexpr int64_t kHeartbeatDelayMs = 1000;
+// A worker that has not joined a new leader after this long is absent.
+constexpr int64_t kArrivalTimeoutMs = 400;
+// Outages are sampled at this interval, so they count as this much longer.
+constexpr int64_t kSampleIntervalMs = 200;
+
+}  // namespace
+
+void LossMonitor::Outage::extend_outage(int64_t now_ms, int64_t duration_ms) {
+  if (now_ms > end_ms) start_ms = now_ms;
+  end_ms = std::max(end_ms, now_ms + duration_ms);
+}
+
+bool LossMonitor::Outage::has_lasted(int64_t now_ms, int64_t duration_ms) const {
+  return now_ms <= end_ms && now_ms - start_ms + kSampleIntervalMs >= duration_ms;
+}
+
+LossMonitor::LossMonitor(World& world) : world_(world), workers_(world.shape.worker_count) {
+  world.loop.schedule_action(kSampleIntervalMs, [this] { handle_timer(); });
+}
+
+void LossMonitor::handle_assignment(Node node, const proto::Attempt& attempt,
+                                    bool is_session_open) {
+  WorkerHistory& worker = workers_[node];
+  worker.undelivered_attempts[attempt.attempt_id()] = attempt;
+  if (worker.has_lost_attempts || !worker.absent_epochs.empty() || !is_session_open)
+    world_.waste.record_loss(attempt);
+}
+
+void LossMonitor::handle_record(const proto::LogRecord& record) {
+  // An operator has asked for the worker's runs to be given up.
+  for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
+    drained_incarnations_.insert(incarnation);
+    for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
+  }
+  if (record.job().state() != proto::FAILED && record.job().state() != proto::CANCELLED) return;
+  // Its attempts are aborted, but it may be resumed, or this record may never become durable.
+  for (Node node = 0; node < workers_.size(); ++node) record_attempt_losses(node);
+}
+
+// The previous leader's assignments may never arrive.
+void LossMonitor::handle_election() {
+  for (WorkerHistory& worker : workers_) {
+    for (const auto& [attempt_id, attempt] : std::exchange(worker.undelivered_attempts, {})) {
+      world_.waste.record_loss(attempt);
+    }
+  }
+}
+
+void LossMonitor::handle_task_received(Node node, const proto::Attempt& attempt) {
+  workers_[node].undelivered_attempts.erase(attempt.attempt_id());
+}
+
+void LossMonitor::handle_worker_lost(Node node) {
+  record_attempt_losses(node);
+  record_run_losses(node);
+  workers_[node].undelivered_attempts.clear();
+}
+
+void LossMonitor::handle_unreachable_holder(Node node, int64_t duration_ms) {
+  workers_[node].inbound_outage.extend_outage(world_.loop.get_time(), duration_ms);
+}
+
+void LossMonitor::handle_isolated_reducer(Node node, int64_t duration_ms) {
+  workers_[node].outbound_outage.extend_outage(world_.loop.get_time(), duration_ms);
+}
+
+bool LossMonitor::has_minority_read_wait(const proto::Attempt& attempt) const {
+  return std::ranges::any_of(world_.workers, [&](const auto& worker) {
+    return worker->get_disk().has_run(attempt) &&
+           world_.loop.get_time() - workers_[worker->get_node()].minority_wait_end_ms <
+               kVerdictLifetimeMs;
+  });
+}
+
+void LossMonitor::handle_timer() {
+  world_.loop.schedule_action(kSampleIntervalMs, [this] { handle_timer(); });
+  find_isolated_reducers();
+  find_unreachable_holders();
+  find_stalled_attempts();
+  find_minority_read_waits();
+  for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
+}
+
+// A reducer that cannot reach half of the holders is isolated, even if the fault is theirs.
+void LossMonitor::find_isolated_reducers() {
+  const int64_t now_ms = world_.loop.get_time();
+  size_t holder_count = 0;
+  std::vector<ModelWorker*> impaired_holders;
+  for (const auto& worker : world_.workers) {
+    const bool has_runs = std::ranges::any_of(
+        worker->get_disk().runs, [](const auto& plan) { return !plan.second.empty(); });
+    if (!has_runs || !worker->get_process()->is_alive || worker->get_process()->is_paused) continue;
+    const WorkerHistory& history = workers_[worker->get_node()];
+    holder_count += history.absent_epochs.empty() ? 1 : 0;
+    if (history.inbound_outage.end_ms >= now_ms) impaired_holders.push_back(worker.get());
+  }
+  if (impaired_holders.empty() || 2 * impaired_holders.size() < holder_count) return;
+  for (const auto& reducer : world_.workers) {
+    const size_t unreachable_count = std::ranges::count_if(
+        impaired_holders,
+        [&](ModelWorker* holder) { return !is_reachable(world_, *reducer, *holder); });
+    if (unreachable_count > 0 && 2 * unreachable_count >= holder_count) {
+      handle_isolated_reducer(reducer->get_node(), kSampleIntervalMs);
+    }
+  }
+}
+
+// A holder is unreachable if several reducers fail to reach it, and one of them fails on no more
+// holders than that, even if the fault is theirs.
+void LossMonitor::find_unreachable_holders() {
+  std::map<Node, std::vector<size_t>> failure_counts;  // By holder, those of its reducers.
+  for (const auto& reducer : world_.workers) {
+    std::set<Node> holders;
+    for (const ModelTask& task : reducer->get_tasks()) {
+      if (task.get_fetch() != nullptr) task.get_fetch()->find_unreachable_holders(holders);
+    }
+    for (const Node holder : holders) failure_counts[holder].push_back(holders.size());
+  }
+  for (const auto& [holder, counts] : failure_counts) {
+    if (counts.size() > 1 && counts.size() >= std::ranges::min(counts)) {
+      handle_unreachable_holder(holder, kSampleIntervalMs);
+    }
+  }
+}
+
+// An attempt is lost if it makes no progress while those of most workers do, or have finished.
+void LossMonitor::find_stalled_attempts() {
+  const int64_t now_ms = world_.loop.get_time();
+  std::vector<std::tuple<Node, const ModelTask*, Progress*>> stalled_attempts;
+  size_t live_count = 0;
+  size_t stalled_count = 0;
+  for (const auto& worker : world_.workers) {
+    auto& attempt_progress = workers_[worker->get_node()].attempt_progress;
+    if (worker->get_tasks().empty()) attempt_progress.clear();
+    const size_t previous_count = stalled_attempts.size();
+    for (const ModelTask& task : worker->get_tasks()) {
+      Progress& progress = attempt_progress[task.get_task().attempt().attempt_id()];
+      if (progress.time_ms == 0 || task.get_progress() > progress.fraction) {
+        progress = {task.get_progress(), now_ms};
+      } else if (now_ms - progress.time_ms + kHeartbeatDelayMs >= kStallTimeoutMs) {
+        stalled_attempts.emplace_back(worker->get_node(), &task, &progress);
+      }
+    }
+    live_count += worker->get_process()->is_alive ? 1 : 0;
+    stalled_count += stalled_attempts.size() > previous_count ? 1 : 0;
+  }
+  for (const auto& [node, task, progress] : stalled_attempts) {
+    const bool is_shared =
+        2 * stalled_count > live_count &&
+        now_ms - progress->time_ms + kHeartbeatDelayMs < kWidespreadFaultTimeoutMs;
+    if (is_shared || std::exchange(progress->is_lost, true)) continue;
+    world_.waste.record_loss(task->get_task().attempt());
+    if (task->get_task().attempt().kind() == proto::QUERY_TASK) record_run_losses(node);
+  }
+}
+
+// An idle disk shows no symptom. If all disks stall while most are idle, any observer sees the same
+// as if only the busy ones had, and their runs should then be recomputed.
+void LossMonitor::find_minority_read_waits() {
+  std::vector<Node> nodes;
+  for (const auto& worker : world_.workers) {
+    if (worker->has_pending_read()) nodes.push_back(worker->get_node());
+  }
+  if (2 * nodes.size() > workers_.size()) return;
+  const int64_t now_ms = world_.loop.get_time();
+  for (const Node node : nodes) {
+    WorkerHistory& worker = workers_[node];
+    worker.minority_wait.extend_outage(now_ms, kSampleIntervalMs);
+    if (worker.minority_wait.has_lasted(now_ms, kMinReadWaitMs))
+      worker.minority_wait_end_ms = now_ms;
+  }
+}
+
+void LossMonitor::update_worker(Node node) {
+  const int64_t now_ms = world_.loop.get_time();
+  WorkerHistory& worker = workers_[node];
+  update_absence(node);
+  if (world_.workers[node]->get_hardware().disk.is_stalled()) {
+    worker.stall.extend_outage(now_ms, kSampleIntervalMs);
+  }
+  const bool has_lost_runs =
+      drained_incarnations_.contains(world_.workers[node]->get_incarnation()) ||
+      worker.inbound_outage.has_lasted(now_ms, kWorkLossTimeoutMs) ||
+      worker.stall.has_lasted(now_ms, kStallTimeoutMs);
+  const bool has_lost_attempts =
+      has_lost_runs || worker.outbound_outage.has_lasted(now_ms, kIsolationTimeoutMs);
+  if (!std::exchange(worker.has_lost_runs, has_lost_runs) && has_lost_runs) record_run_losses(node);
+  if (!std::exchange(worker.has_lost_attempts, has_lost_attempts) && has_lost_attempts) {
+    record_attempt_losses(node);
+  }
+}
+
+// Each leader that has no session with the worker, or a long silent one, has lost its work.
+void LossMonitor::update_absence(Node node) {
+  WorkerHistory& worker = workers_[node];
+  const std::set<uint64_t> previous_epochs = std::exchange(worker.absent_epochs, {});
+  for (const auto& coordinator : world_.coordinators) {
+    const uint64_t epoch = coordinator->get_epoch();
+    if (epoch == 0 || coordinator->get_process()->is_paused) continue;
+    const std::optional<int64_t> silence_ms = coordinator->get_silence_ms(node);
+    if (kSampleIntervalMs + silence_ms.value_or(coordinator->get_epoch_age_ms()) <
+        (silence_ms ? kWorkLossTimeoutMs : kArrivalTimeoutMs)) {
+      continue;
+    }
+    worker.absent_epochs.insert(epoch);
+    if (previous_epochs.contains(epoch)) continue;
+    record_attempt_losses(node);
+    record_run_losses(node);
+  }
+}
+
+void LossMonitor::record_attempt_losses(Node node) {
+  for (const proto::Attempt& attempt : world_.workers[node]->get_attempts())
+    world_.waste.record_loss(attempt);
+  for (const auto& [attempt_id, attempt] : workers_[node].undelivered_attempts)
+    world_.waste.record_loss(attempt);
+}
+
+void LossMonitor::record_run_losses(Node node) {
+  for (const auto& [plan_hash, runs] : world_.workers[node]->get_disk().runs) {
+    for (const auto& [run_id, run] : runs) world_.waste.record_run_loss(plan_hash, run_id);
+  }
+}
+
+}  // namespace rangesort::simulation

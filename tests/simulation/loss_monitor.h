@@ -1,0 +1,79 @@
+// Tells WasteChecker what work is lost. It observes the models, never the scheduler's opinion.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "event_loop.h"
+#include "proto/state.pb.h"
+#include "proto/worker.pb.h"
+
+namespace rangesort::simulation {
+
+struct World;
+
+class LossMonitor {
+ public:
+  explicit LossMonitor(World& world);
+
+  // What coordinators do.
+  void handle_assignment(Node node, const proto::Attempt& attempt, bool is_session_open);
+  void handle_record(const proto::LogRecord& record);
+  void handle_election();
+
+  // What happens to workers.
+  void handle_task_received(Node node, const proto::Attempt& attempt);
+  // Its process or its session has ended.
+  void handle_worker_lost(Node node);
+  // For `duration_ms`, some peer cannot fetch from it, or it cannot fetch from some peer.
+  void handle_unreachable_holder(Node node, int64_t duration_ms);
+  void handle_isolated_reducer(Node node, int64_t duration_ms);
+
+  // Whether the reads of a holder of the map's run have lately waited while most disks were idle.
+  bool has_minority_read_wait(const proto::Attempt& attempt) const;
+
+ private:
+  struct Outage {
+    void extend_outage(int64_t now_ms, int64_t duration_ms);
+    bool has_lasted(int64_t now_ms, int64_t duration_ms) const;
+
+    int64_t start_ms = 0;
+    int64_t end_ms = 0;
+  };
+  struct Progress {
+    double fraction = 0;  // The highest so far.
+    int64_t time_ms = 0;
+    bool is_lost = false;
+  };
+  struct WorkerHistory {
+    std::map<std::string, proto::Attempt> undelivered_attempts;
+    Outage inbound_outage;
+    Outage outbound_outage;
+    Outage stall;
+    Outage minority_wait;              // Its reads wait, and most other disks have none.
+    int64_t minority_wait_end_ms = 0;  // Of the last long one.
+    std::set<uint64_t> absent_epochs;  // Of the leaders that do not hear from it.
+    std::map<std::string, Progress> attempt_progress;  // By attempt id.
+    bool has_lost_attempts = false;
+    bool has_lost_runs = false;
+  };
+
+  void handle_timer();
+  void update_worker(Node node);
+  void find_minority_read_waits();
+  void find_unreachable_holders();
+  void update_absence(Node node);
+  void find_isolated_reducers();
+  void find_stalled_attempts();
+  void record_attempt_losses(Node node);
+  void record_run_losses(Node node);
+
+  World& world_;
+  std::set<std::string> drained_incarnations_;
+  std::vector<WorkerHistory> workers_;
+};
+
+}  // namespace rangesort::simulation
