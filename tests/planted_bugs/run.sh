@@ -36,13 +36,17 @@ check_planted_bug() {
   git apply --reverse "tests/planted_bugs/$name.patch"
 }
 
-simulator=(build/tests/simulation/simulator --count 1000)
+simulator=(tests/simulation/run_seeds.sh 2000)
 pytest=(/usr/bin/python3 -m pytest -c tests/pytest.ini)
 git init --quiet
 cmake -B build -G Ninja -DRANGESORT_BUILD_TESTS=ON >output.log 2>&1 || exit_with_error "configure"
 
 check_planted_bug accept_stale_attempt 'FAILED seed=[0-9]+: I3' "${simulator[@]}"
 check_planted_bug skip_fencing 'FAILED seed=[0-9]+: I[1-4]' "${simulator[@]}"
+check_planted_bug ignore_lease 'FAILED seed=[0-9]+: a standby replaced' "${simulator[@]}"
+check_planted_bug keep_fenced_records 'FAILED seed=[0-9]+: (I[1-4]|.* durable)' "${simulator[@]}"
+check_planted_bug never_spend_budget 'FAILED seed=[0-9]+: I6: re-executed' "${simulator[@]}"
+check_planted_bug fail_job_on_optional_work 'FAILED seed=[0-9]+: I8: optional' "${simulator[@]}"
 # The reducer rejects the incomplete window, so the bug shows as a repeated reduce.
 check_planted_bug treat_missing_run_as_empty '^> .*count_starts..reduce' "${pytest[@]}" \
   'tests/faults/test_shuffle_data.py::test_only_the_damaged_run_is_regenerated[posix-unlink]'
