@@ -1,11 +1,15 @@
 #include "base/runtime.h"
 
+#include <malloc.h>
+
 #include <thread>
 #include <utility>
 
 namespace rangesort {
 
 SteadyTime get_steady_time() { return std::chrono::steady_clock::now(); }
+
+void release_free_memory() { ::malloc_trim(0); }
 
 void start_detached_thread(std::function<void()> function) {
   std::thread(std::move(function)).detach();

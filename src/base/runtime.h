@@ -1,5 +1,5 @@
-// The clock and the threads of the process. The coordinator uses no others, so that the simulator
-// can run it: tests/simulation/simulated_runtime.cc replaces runtime.cc at link time.
+// The clock, the threads and the heap of the process. The coordinator uses no others, so that the
+// simulator can run it: tests/simulation/simulated_runtime.cc replaces runtime.cc at link time.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -15,6 +15,9 @@ namespace rangesort {
 using SteadyTime = std::chrono::steady_clock::time_point;
 
 SteadyTime get_steady_time();
+
+// Returns freed memory to the system. The allocator would keep it for the thread that allocated it.
+void release_free_memory();
 
 void start_detached_thread(std::function<void()> function);
 

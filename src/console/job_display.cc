@@ -60,7 +60,8 @@ ExitStatus report_job(const Status& status, const proto::JobStatus& job, bool js
   }
   for (const std::string& line : format_summary(job, get_unix_ms())) print_diagnostic_line(line);
   if (json) print_json(monitoring::convert_to_json(job));
-  if (job.state() == proto::FAILED && job.error().code() == proto::kCommitUnknownErrorCode) {
+  if (job.state() == proto::FAILED &&
+      proto::has_code(job.error(), proto::ErrorCode::kCommitUnknown)) {
     return ExitStatus::kUnknown;
   }
   return job.state() == proto::SUCCEEDED ? ExitStatus::kSuccess : ExitStatus::kFailure;

@@ -134,6 +134,7 @@ void Leader::apply_effects(std::vector<scheduler::Effect> effects) {
 void Leader::run_in_background(std::function<Continuation()> work) {
   services_.threads.start_thread(
       [&events = services_.events, weak_leader = weak_from_this(), work = std::move(work)] {
+        release_free_memory();  // An earlier listing may have taken hundreds of megabytes.
         events.post_event([weak_leader, continuation = work()] {
           if (const std::shared_ptr<Leader> leader = weak_leader.lock()) continuation(*leader);
         });

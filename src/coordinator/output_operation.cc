@@ -14,7 +14,7 @@
 #include "output/manifest.h"
 #include "output/publication.h"
 #include "proto/persistent_state.h"
-#include "storage/extents.h"
+#include "proto/pinned_inputs.h"
 #include "storage/url.h"
 
 namespace rangesort::coordinator {
@@ -30,17 +30,8 @@ constexpr std::chrono::milliseconds kInputListingTimeoutPerFile{1};
 
 Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
   RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
-  RS_ASSIGN_OR_RETURN(
-      input::InputChanges changes,
-      input::find_input_changes(job.request(), {job.inputs().begin(), job.inputs().end()},
-                                job.provenance()));
-  InputChanges result{std::move(changes.late_urls)};
-  for (const std::string& url : changes.modified_urls) {
-    RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
-    RS_ASSIGN_OR_RETURN(const storage::FileInfo file, storage->get_file_info(url));
-    result.modified_files.push_back(storage::make_input_file(file));
-  }
-  return result;
+  RS_ASSIGN_OR_RETURN(input::InputChanges changes, input::find_input_changes(job));
+  return InputChanges{std::move(changes.late_urls), std::move(changes.modified_files)};
 }
 
 Result<std::optional<output::Manifest>> find_manifest(storage::Storage& storage,
@@ -211,7 +202,8 @@ scheduler::OutputResult run_output_operation(
   const SteadyTime end_time = get_steady_time();
   result.listing_expiry_time = end_time + (end_time - start_time);
   const std::chrono::milliseconds timeout =
-      kMinInputListingTimeout + kInputListingTimeoutPerFile * operation->job.inputs_size();
+      kMinInputListingTimeout +
+      kInputListingTimeoutPerFile * proto::PinnedInputs(operation->job).get_count();
   result.input_changes = input_changes.take_value(timeout).value_or(make_error(
       StatusCode::kDeadlineExceeded, "the listing exceeded timeout_ms={}", timeout.count()));
   return result;

@@ -27,8 +27,8 @@ class OutputOperationTest : public testing::Test {
     job.mutable_request()->set_key("0:4");
     job.mutable_request()->set_record_size(4);
     job.set_staging_url(storage_.get_staging_url(job.request().output_url(), job_id));
-    job.add_inputs()->set_url("s3://bucket/input");
-    job.mutable_inputs(0)->set_size_bytes(8);
+    job.add_unpacked_inputs()->set_url("s3://bucket/input");
+    job.mutable_unpacked_inputs(0)->set_size_bytes(8);
     for (const uint32_t index : {0, 1}) {
       const std::string record = fmt::format("key{}", index);
       proto::RangeFile& file = (*job.mutable_accepted_files())[index];

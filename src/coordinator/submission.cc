@@ -9,6 +9,7 @@
 #include "base/file_version.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "base/runtime.h"
 #include "base/sizes.h"
 #include "input/content_digests.h"
 #include "input/inherited_input.h"
@@ -17,6 +18,7 @@
 #include "output/columns.h"
 #include "output/output_reader.h"
 #include "output/publication.h"
+#include "proto/pinned_inputs.h"
 #include "sort/record_layout.h"
 #include "storage/extents.h"
 #include "storage/url.h"
@@ -25,6 +27,7 @@ namespace rangesort::coordinator {
 namespace {
 
 using input::convert_to_refusal;
+using Digests = std::vector<std::optional<proto::ContentDigest>>;
 
 constexpr uint64_t kSampleKeyCount = 5;
 // The coordinator reads this much in well under a minute, while the client waits.
@@ -53,48 +56,60 @@ void inspect_input(scheduler::Submission& submission) {
   }
 }
 
-// Gives each input file of `published` its current version, if that has the recorded content.
-Status repin_equal_files(output::PublishedJob& published, scheduler::Submission& submission) {
-  if (!submission.inputs.ok() && !submission.refused_inputs) return {};
+// Gives each input file of the published job its current version, if that has the recorded content.
+Status repin_equal_files(const Digests& digests, scheduler::Submission& submission) {
+  if (!submission.published_job || !(submission.inputs.ok() || submission.refused_inputs))
+    return {};
   absl::flat_hash_map<std::string_view, const proto::InputFile*> current_files;
   for (const proto::InputFile& file :
        submission.refused_inputs ? *submission.refused_inputs : *submission.inputs) {
     current_files[file.url()] = &file;
   }
-  std::vector<int> compared_indexes;
+  proto::JobRecord& job = *submission.published_job;
+  auto& versions = *job.mutable_repinned_versions();
+  const proto::PinnedInputs inputs(job);
+  struct Comparison {
+    uint32_t file_index;
+    const proto::InputFile* current;
+    proto::ContentDigest digest;
+    bool is_equal = false;
+  };
+  std::vector<Comparison> comparisons;
   uint64_t compared_bytes = 0;
-  size_t omitted_count = 0;
-  for (int index = 0; index < published.job.inputs_size(); ++index) {
-    proto::InputFile& pinned = *published.job.mutable_inputs(index);
+  for (uint32_t index = 0; index < inputs.get_count(); ++index) {
+    const proto::InputFile& pinned = inputs.get_file(index);
     const auto entry = current_files.find(pinned.url());
     if (entry == current_files.end() || entry->second->size_bytes() != pinned.size_bytes() ||
         is_same_version(pinned.version(), entry->second->version())) {
       continue;
     }
-    if (compared_bytes + pinned.size_bytes() <= kMaxComparedBytes) {
+    const std::optional<proto::ContentDigest>& digest = digests[index];
+    if (digest && compared_bytes + pinned.size_bytes() <= kMaxComparedBytes) {
       compared_bytes += pinned.size_bytes();
-      compared_indexes.push_back(index);
+      comparisons.push_back({index, entry->second, *digest});
     } else if (is_same_version(remove_change_time(pinned.version()), entry->second->version())) {
-      pinned.set_version(entry->second->version());
+      versions[index] = entry->second->version();
       submission.input_warning = fmt::format(
           "file_count={} have another change time, last path={}; `rangesort verify` compares them",
-          ++omitted_count, pinned.url());
+          versions.size(), pinned.url());
     }
   }
-  return run_in_parallel(compared_indexes.size(), kStorageConcurrency, [&](size_t item, size_t) {
-    proto::InputFile& pinned = *published.job.mutable_inputs(compared_indexes[item]);
-    const proto::InputFile& current = *current_files.at(pinned.url());
-    const std::optional<proto::ContentDigest>& digest =
-        published.input_digests[compared_indexes[item]];
-    if (!digest) return Status();
-    const Result<bool> is_equal =
-        input::has_same_content(current, *digest, published.job.request().record_size());
-    if (is_equal.value_or(false)) pinned.set_version(current.version());
-    return absl::IsUnavailable(is_equal.status()) ? is_equal.status() : Status();
-  });
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(comparisons.size(), kStorageConcurrency, [&](size_t index, size_t) {
+        Comparison& comparison = comparisons[index];
+        const Result<bool> is_equal = input::has_same_content(
+            *comparison.current, comparison.digest, job.request().record_size());
+        comparison.is_equal = is_equal.value_or(false);
+        return absl::IsUnavailable(is_equal.status()) ? is_equal.status() : Status();
+      }));
+  for (const Comparison& comparison : comparisons) {
+    if (comparison.is_equal) versions[comparison.file_index] = comparison.current->version();
+  }
+  return {};
 }
 
-Status inspect_output(scheduler::Submission& submission) {
+// Sets `digests` to those of the published job's input files, if there is such a job.
+Status inspect_output(scheduler::Submission& submission, Digests& digests) {
   const std::string& output_url = submission.request.output_url();
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
   submission.staging_url = storage->get_staging_url(output_url, submission.job_id);
@@ -104,7 +119,7 @@ Status inspect_output(scheduler::Submission& submission) {
   RS_ASSIGN_OR_RETURN(std::optional<output::PublishedJob> published,
                       output::read_published_job(*storage, output_url));
   if (published) {
-    RS_RETURN_IF_ERROR(repin_equal_files(*published, submission));
+    digests = std::move(published->input_digests);
     submission.published_job = std::move(published->job);
     const std::string& job_id = submission.published_job->job_id();
     // The id becomes part of a path that cleanup deletes.
@@ -139,7 +154,7 @@ Status inspect_corrected_output(scheduler::Submission& submission) {
   RS_ASSIGN_OR_RETURN(const auto held_files,
                       input::find_corrected_input(request.output_url(), files));
   if (!held_files) return {};
-  published.mutable_inputs()->Assign(held_files->begin(), held_files->end());
+  proto::set_pinned_inputs(published, *held_files);
   *published.mutable_request()->mutable_input_urls() = request.input_urls();
   *published.mutable_request()->mutable_input_options() = request.input_options();
   submission.notices.emplace_back(
@@ -163,12 +178,16 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
   // A client without the mount cannot resolve symbolic links, and an output must have one name.
   RS_ASSIGN_OR_RETURN(*submission.request.mutable_output_url(),
                       storage::normalize_url(request.output_url()));
-  inspect_input(submission);
-  if (const Status status = convert_to_refusal(inspect_output(submission)); !status.ok()) {
+  // The output comes first, so that its input list is packed before the listing takes memory.
+  Digests digests;
+  if (const Status status = convert_to_refusal(inspect_output(submission, digests)); !status.ok()) {
     // Its mounts and credentials may differ from the client's.
     return make_error(status.code(), "the coordinator cannot use the output: {}",
                       get_message(status));
   }
+  release_free_memory();
+  inspect_input(submission);
+  RS_RETURN_IF_ERROR(repin_equal_files(digests, submission));
   RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission)));
   RS_RETURN_IF_ERROR(inject_fault("coordinator.after_inspection", request.output_url()));
   return submission;

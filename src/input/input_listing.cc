@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <array>
+#include <iterator>
 #include <string_view>
 
 #include "base/file_version.h"
@@ -11,6 +13,7 @@
 #include "input/inherited_input.h"
 #include "input/input_selection.h"
 #include "input/source_matching.h"
+#include "proto/pinned_inputs.h"
 
 namespace rangesort::input {
 namespace {
@@ -174,28 +177,33 @@ Result<InputListing> list_inputs(const proto::JobRequest& request) {
   return listing;
 }
 
-Result<InputChanges> find_input_changes(const proto::JobRequest& request,
-                                        const std::vector<proto::InputFile>& pinned_files,
-                                        const proto::Provenance& provenance) {
-  RS_ASSIGN_OR_RETURN(const InputSelection selection, select_inputs(request));
+Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
+  RS_ASSIGN_OR_RETURN(const InputSelection selection, select_inputs(job.request()));
   RS_RETURN_IF_ERROR(selection.omissions.get_status());
-  absl::flat_hash_map<std::string_view, const proto::InputFile*> known_files;
-  for (const proto::InputFile& file : pinned_files) known_files[file.url()] = &file;
+  absl::flat_hash_map<std::string_view, const proto::InputFile*> unpinned_files(
+      selection.files.size());
+  for (const ListedFile& listed : selection.files) unpinned_files[listed.file.url()] = &listed.file;
   InputChanges changes;
-  for (const auto& [file, identity] : selection.files) {
-    const auto [entry, is_late] = known_files.try_emplace(file.url(), &file);
-    if (is_late) {
-      changes.late_urls.push_back(file.url());
-    } else if (entry->second->size_bytes() != file.size_bytes() ||
-               !is_same_version(entry->second->version(), file.version())) {
-      changes.modified_urls.push_back(file.url());
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& pinned : inputs.get_files()) {
+    const auto current = unpinned_files.extract(pinned.url());
+    if (current && (current.mapped()->size_bytes() != pinned.size_bytes() ||
+                    !is_same_version(pinned.version(), current.mapped()->version()))) {
+      changes.modified_files.push_back(*current.mapped());
     }
   }
-  RS_ASSIGN_OR_RETURN(const std::vector<proto::InputFile> late_files,
-                      find_inherited_late_files(provenance, pinned_files, request.record_size()));
-  for (const proto::InputFile& file : late_files) {
-    if (!known_files.contains(file.url())) changes.late_urls.push_back(file.url());
+  for (const ListedFile& listed : selection.files) {
+    if (unpinned_files.erase(listed.file.url()) > 0) changes.late_urls.push_back(listed.file.url());
   }
+  if (job.provenance().origins().empty()) return changes;
+
+  std::vector<proto::InputFile> known_files;
+  std::ranges::copy(inputs.get_files(), std::back_inserter(known_files));
+  for (const std::string& url : changes.late_urls) known_files.emplace_back().set_url(url);
+  RS_ASSIGN_OR_RETURN(
+      const std::vector<proto::InputFile> late_files,
+      find_inherited_late_files(job.provenance(), known_files, job.request().record_size()));
+  for (const proto::InputFile& file : late_files) changes.late_urls.push_back(file.url());
   return changes;
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "proto/job.pb.h"
+#include "proto/state.pb.h"
 
 namespace rangesort::input {
 
@@ -31,15 +31,13 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request);
 Result<InputListing> list_inputs(const proto::JobRequest& request);
 
 struct InputChanges {
-  std::vector<std::string> late_urls;      // Of files that are not pinned.
-  std::vector<std::string> modified_urls;  // Of pinned files with another size or version.
+  std::vector<std::string> late_urls;            // Of files that are not pinned.
+  std::vector<proto::InputFile> modified_files;  // With their other size or version.
 };
 
-// Compares the files that `request.input_urls` match now with `pinned_files`. Validates nothing: a
-// URL may match no file any more. Both lists are in input order; see also
+// Compares the files that the job's input URLs match now with its pinned files. Validates nothing:
+// a URL may match no file any more. Both lists are in input order; see also
 // find_inherited_late_files.
-Result<InputChanges> find_input_changes(const proto::JobRequest& request,
-                                        const std::vector<proto::InputFile>& pinned_files,
-                                        const proto::Provenance& provenance);
+Result<InputChanges> find_input_changes(const proto::JobRecord& job);
 
 }  // namespace rangesort::input

@@ -1,6 +1,7 @@
 #include "input/input_listing.h"
 
 #include "output/test_output.h"
+#include "proto/pinned_inputs.h"
 
 namespace rangesort::input {
 namespace {
@@ -115,11 +116,11 @@ TEST_F(InputListingTest, ReadsOutputThroughItsManifest) {
 
 TEST_F(InputListingTest, FindsLateFiles) {
   write_files({"in/b"});
-  const proto::JobRequest request = make_request({"in"});
-  const InputListing listing = list_inputs(request).value();
+  proto::JobRecord job;
+  *job.mutable_request() = make_request({"in"});
+  proto::set_pinned_inputs(job, list_inputs(job.request()).value().files);
   write_files({"in/a", "in/_SUCCESS"});
-  EXPECT_THAT(find_input_changes(request, listing.files, listing.provenance)->late_urls,
-              ElementsAre(get_url("in/a")));
+  EXPECT_THAT(find_input_changes(job)->late_urls, ElementsAre(get_url("in/a")));
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ proto::JobRecord stage_job(storage::Storage& storage, uint32_t range_count, uint
     file.set_last_key("a");
     EXPECT_TRUE(stage_block_checksums(storage, hasher, range_count, file).ok());
   }
-  job.add_inputs()->set_size_bytes(range_count * block_count * get_block_record_count(1));
+  job.add_unpacked_inputs()->set_size_bytes(range_count * block_count * get_block_record_count(1));
   return job;
 }
 

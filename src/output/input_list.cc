@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "output/json_document.h"
+#include "proto/pinned_inputs.h"
 #include "sort/extent_digester.h"
 #include "storage/url.h"
 
@@ -31,7 +33,8 @@ std::vector<OptionalDigest> sum_extent_digests(const proto::JobRecord& job) {
   int run_id = 0;
   int extent_index = 0;
   uint64_t record_index = 0;
-  for (const proto::InputFile& file : job.inputs()) {
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) {
     const uint64_t begin_index = record_index;
     const uint64_t end_index = begin_index + file.size_bytes() / job.request().record_size();
     OptionalDigest& digest = digests.emplace_back(proto::ContentDigest());
@@ -143,15 +146,30 @@ Status check_digest_sum(const InputList& list, const Manifest& manifest) {
                     checksum, manifest.checksum);
 }
 
-}  // namespace
-
-InputList make_input_list(const proto::JobRecord& job) {
-  InputList list{.files = {job.inputs().begin(), job.inputs().end()},
-                 .digests = sum_extent_digests(job),
-                 .options = job.request().input_options()};
-  if (job.has_provenance()) list.provenance = job.provenance();
-  return list;
+std::string serialize_files(const std::ranges::random_access_range auto& files,
+                            const std::vector<OptionalDigest>& digests,
+                            const proto::InputOptions& options,
+                            const proto::Provenance* provenance) {
+  DocumentWriter writer;
+  writer.add_member("format_version", kInputListFormatVersion);
+  writer.add_member("record_terminator", get_terminator_name(options.record_terminator()));
+  writer.add_member("header_bytes", options.header_bytes());
+  add_strings("exclude", options.exclude_patterns(), writer);
+  add_strings("exclude_sorted", options.excluded_output_urls(), writer);
+  writer.add_array("files", files.size(), [&](size_t index) {
+    const proto::InputFile& file = files[index];
+    const OptionalDigest& digest = digests.at(index);
+    OutputJson element = encode_file(file, digest ? &*digest : nullptr);
+    if (!file.sorted_output_url().empty()) {
+      element["output"] = encode_bytes(file.sorted_output_url());
+    }
+    return element;
+  });
+  if (provenance != nullptr) add_provenance(*provenance, writer);
+  return std::move(writer).finish_with_checksum(kChecksumName);
 }
+
+}  // namespace
 
 std::string_view get_terminator_name(proto::RecordTerminator terminator) {
   return kTerminatorNames.at(terminator);
@@ -167,23 +185,14 @@ Result<proto::RecordTerminator> parse_terminator_name(std::string_view name) {
 }
 
 std::string serialize_input_list(const InputList& list) {
-  DocumentWriter writer;
-  writer.add_member("format_version", kInputListFormatVersion);
-  writer.add_member("record_terminator", get_terminator_name(list.options.record_terminator()));
-  writer.add_member("header_bytes", list.options.header_bytes());
-  add_strings("exclude", list.options.exclude_patterns(), writer);
-  add_strings("exclude_sorted", list.options.excluded_output_urls(), writer);
-  writer.add_array("files", list.files.size(), [&](size_t index) {
-    const proto::InputFile& file = list.files[index];
-    const OptionalDigest& digest = list.digests.at(index);
-    OutputJson element = encode_file(file, digest ? &*digest : nullptr);
-    if (!file.sorted_output_url().empty()) {
-      element["output"] = encode_bytes(file.sorted_output_url());
-    }
-    return element;
-  });
-  if (list.provenance) add_provenance(*list.provenance, writer);
-  return std::move(writer).finish_with_checksum(kChecksumName);
+  return serialize_files(list.files, list.digests, list.options,
+                         list.provenance ? &*list.provenance : nullptr);
+}
+
+std::string serialize_job_inputs(const proto::JobRecord& job) {
+  const proto::PinnedInputs inputs(job);
+  return serialize_files(inputs.get_files(), sum_extent_digests(job), job.request().input_options(),
+                         job.has_provenance() ? &job.provenance() : nullptr);
 }
 
 Result<InputList> parse_input_list(std::string_view content) {

@@ -29,15 +29,15 @@ struct InputList {
   proto::InputOptions options;
 };
 
-// A file has a digest if all runs with its records have extent digests.
-InputList make_input_list(const proto::JobRecord& job);
-
 // Returns auto, lf, crlf or none.
 std::string_view get_terminator_name(proto::RecordTerminator terminator);
 Result<proto::RecordTerminator> parse_terminator_name(std::string_view name);
 
 // The result depends only on `list`.
 std::string serialize_input_list(const InputList& list);
+
+// As serialize_input_list. A file has a digest if all runs with its records have extent digests.
+std::string serialize_job_inputs(const proto::JobRecord& job);
 
 // Returns kDataLoss if `content` is malformed, and kInvalidArgument for a newer format_version.
 Result<InputList> parse_input_list(std::string_view content);

@@ -181,7 +181,11 @@ void DocumentWriter::add_array(std::string_view name, size_t element_count,
   content_ += '[';
   for (size_t index = 0; index < element_count; ++index) {
     content_ += index == 0 ? "\n    " : ",\n    ";
-    content_ += make_element(index).dump();
+    const std::string element = make_element(index).dump();
+    // Growing by doubling would hold the document twice. Capacity that stays unused takes no
+    // memory.
+    if (index == 0) content_.reserve(content_.size() + 2 * element.size() * element_count);
+    content_ += element;
   }
   content_ += element_count == 0 ? "]" : "\n  ]";
 }

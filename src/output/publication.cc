@@ -5,6 +5,7 @@
 #include "output/input_list.h"
 #include "output/json_document.h"
 #include "output/manifest.h"
+#include "proto/pinned_inputs.h"
 #include "storage/url.h"
 
 namespace rangesort::output {
@@ -61,14 +62,14 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
   add_checksum_files(storage, job, manifest, publication);
   RS_RETURN_IF_ERROR(validate_manifest(manifest));
   uint64_t input_bytes = 0;
-  for (const proto::InputFile& file : job.inputs()) input_bytes += file.size_bytes();
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) input_bytes += file.size_bytes();
   if (manifest.record_count * manifest.record_size != input_bytes) {
     return make_error(StatusCode::kDataLoss,
                       "record_count={} of the accepted files does not match input_bytes={}",
                       manifest.record_count, input_bytes);
   }
-  publication.metadata_files.push_back(
-      {manifest.input_list_path, serialize_input_list(make_input_list(job))});
+  publication.metadata_files.push_back({manifest.input_list_path, serialize_job_inputs(job)});
   publication.manifest = {std::string(kManifestName), serialize_manifest(manifest)};
   if (publication.manifest.content.size() > kMaxDocumentBytes) {
     return make_error(StatusCode::kInvalidArgument,
@@ -92,7 +93,7 @@ Result<std::optional<PublishedJob>> read_published_job(storage::Storage& storage
   job.set_submit_unix_ms(manifest->submit_unix_ms);
   job.set_end_unix_ms(manifest->commit_unix_ms);
   job.set_input_bytes(manifest->record_count * manifest->record_size);
-  for (proto::InputFile& file : inputs.files) *job.add_inputs() = std::move(file);
+  proto::set_pinned_inputs(job, std::move(inputs.files));
   proto::JobRequest& request = *job.mutable_request();
   for (const std::string& url : manifest->input_urls) request.add_input_urls(url);
   request.set_output_url(output_url);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "proto/job_error.h"
+#include "proto/pinned_inputs.h"
 
 namespace rangesort::partition {
 namespace {
@@ -20,7 +21,8 @@ struct SortedOutput {
 std::vector<SortedOutput> find_sorted_outputs(const proto::JobRecord& job) {
   std::vector<SortedOutput> outputs;
   uint64_t end_index = 0;
-  for (const proto::InputFile& file : job.inputs()) {
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) {
     const uint64_t begin_index = end_index;
     end_index += file.size_bytes() / job.request().record_size();
     if (file.sorted_output_url().empty()) continue;
@@ -57,7 +59,7 @@ std::optional<proto::JobError> find_corrupt_input(const proto::JobRecord& job) {
     }
     if (checksum == output.checksum) continue;
     proto::JobError error = proto::create_job_error(
-        "input_corrupt",
+        proto::ErrorCode::kInputCorrupt,
         fmt::format("input={}: checksum={:016x} differs from the manifest's checksum={:016x}; "
                     "`rangesort verify` on it names the damaged file",
                     output.url, checksum, output.checksum),

@@ -10,6 +10,7 @@
 #include "base/memory_layout.h"
 #include "partition/boundary_placement.h"
 #include "partition/value_bounds.h"
+#include "proto/pinned_inputs.h"
 #include "sort/cut_message.h"
 #include "sort/record_sorter.h"
 
@@ -194,7 +195,8 @@ uint64_t compute_plan_hash(const proto::JobRecord& job, const proto::Partitionin
   identity.mutable_request()->set_record_size(job.request().record_size());
   *identity.mutable_plan()->mutable_split_ends() = job.plan().split_ends();
   uint64_t hash = hash_message(identity, 0);
-  for (const proto::InputFile& file : job.inputs()) hash = hash_message(file, hash);
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) hash = hash_message(file, hash);
   return hash_message(partitioning, hash);
 }
 

@@ -86,7 +86,7 @@ TEST(KeySampleTest, PlanHashCoversAllThatDeterminesARun) {
   const auto is_hash_new = [&] {
     return hashes.insert(partition::compute_plan_hash(job, partitioning)).second;
   };
-  job.mutable_inputs(1)->set_version("2");
+  (*job.mutable_repinned_versions())[1] = "2";
   EXPECT_TRUE(is_hash_new());
   job.mutable_request()->set_key("0:4");
   EXPECT_TRUE(is_hash_new());

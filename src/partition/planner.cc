@@ -9,6 +9,7 @@
 #include "base/s3_url.h"
 #include "partition/input_checksums.h"
 #include "partition/rebalancer.h"
+#include "proto/pinned_inputs.h"
 
 namespace rangesort::partition {
 namespace {
@@ -164,7 +165,8 @@ void limit_files_per_split(const proto::JobRecord& job, std::set<uint64_t>& spli
   uint64_t file_end = 0;
   uint64_t file_count = 0;
   auto split_end = split_ends.begin();
-  for (const proto::InputFile& file : job.inputs()) {
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) {
     if (file.size_bytes() == 0) continue;
     file_end += file.size_bytes() / job.request().record_size();
     ++file_count;
@@ -243,8 +245,8 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
   return plan;
 }
 
-InputIndex::InputIndex(const proto::JobRecord& job) : job_(job) {
-  for (const proto::InputFile& file : job.inputs()) {
+InputIndex::InputIndex(const proto::JobRecord& job) : job_(job), files_(job) {
+  for (const proto::InputFile& file : files_.get_files()) {
     file_ends_.push_back(get_record_count() + file.size_bytes() / job.request().record_size());
   }
 }
@@ -281,7 +283,7 @@ void InputIndex::append_sample_extents(uint32_t split_index, Extents& extents) c
   // More extents follow ordered input more closely, but on S3 each costs as much as megabytes.
   const int s3_extent_count = std::clamp(1024 / job_.plan().split_ends_size(), 1, 4);
   const uint64_t extent_count =
-      std::min<uint64_t>(sample_count, is_s3_url(job_.inputs(0).url()) ? s3_extent_count : 32);
+      std::min<uint64_t>(sample_count, is_s3_url(files_.get_file(0).url()) ? s3_extent_count : 32);
   std::minstd_rand random(split_index + 1);
   const uint64_t skipped_count = record_count - sample_count;
   uint64_t stratum_start = get_split_start(split_index);
@@ -299,7 +301,7 @@ void InputIndex::append_extents(uint64_t first_record, uint64_t record_count,
   const uint64_t record_size = job_.request().record_size();
   while (record_count > 0) {
     const auto file_end = std::ranges::upper_bound(file_ends_, first_record);
-    const proto::InputFile& file = job_.inputs(static_cast<int>(file_end - file_ends_.begin()));
+    const proto::InputFile& file = files_.get_file(file_end - file_ends_.begin());
     const uint64_t remaining_count = *file_end - first_record;
     const uint64_t extent_count = std::min(record_count, remaining_count);
     proto::Extent& extent = *extents.Add();

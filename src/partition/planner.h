@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "proto/pinned_inputs.h"
 #include "proto/state.pb.h"
 #include "sort/record_layout.h"
 
@@ -26,7 +27,8 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
                                 const std::vector<WorkerCapacity>& workers,
                                 bool force_map_merge = false);
 
-// Addresses the concatenated input by record index. `job` must outlive this object.
+// Addresses the concatenated input by record index. `job` must outlive this object. Not
+// thread-safe.
 class InputIndex {
  public:
   using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
@@ -49,6 +51,7 @@ class InputIndex {
   void append_extents(uint64_t first_record, uint64_t record_count, Extents& extents) const;
 
   const proto::JobRecord& job_;
+  proto::PinnedInputs files_;
   std::vector<uint64_t> file_ends_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/memory_layout.h"
 #include "partition/test_partitioning.h"
+#include "proto/pinned_inputs.h"
 
 namespace rangesort::test_partitioning {
 namespace {
@@ -115,7 +116,8 @@ std::vector<uint64_t> list_record_indexes(const proto::JobRecord& job,
                                           const partition::InputIndex::Extents& extents) {
   std::map<std::string, uint64_t> file_offsets;
   uint64_t file_offset = 0;
-  for (const proto::InputFile& file : job.inputs()) {
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) {
     file_offsets[file.url()] = std::exchange(file_offset, file_offset + file.size_bytes());
   }
   std::vector<uint64_t> indexes;

@@ -47,8 +47,8 @@ inline proto::JobRecord make_job(const std::vector<uint64_t>& file_record_counts
   job.mutable_request()->set_record_size(record_size);
   job.mutable_request()->set_output_url(root_url + "/output");
   for (const uint64_t record_count : file_record_counts) {
-    proto::InputFile& file = *job.add_inputs();
-    file.set_url(fmt::format("{}/input/{}", root_url, job.inputs_size() - 1));
+    proto::InputFile& file = *job.add_unpacked_inputs();
+    file.set_url(fmt::format("{}/input/{}", root_url, job.unpacked_inputs_size() - 1));
     file.set_size_bytes(record_count * record_size);
     job.set_input_bytes(job.input_bytes() + file.size_bytes());
   }

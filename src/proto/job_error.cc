@@ -3,40 +3,76 @@
 namespace rangesort::proto {
 namespace {
 
-const char* get_error_code(TaskFailure::Cause cause) {
+const char* get_code_name(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kCommitUnknown:
+      return "commit_unknown";
+    case ErrorCode::kInputChanged:
+      return "input_changed";
+    case ErrorCode::kInputCorrupt:
+      return "input_corrupt";
+    case ErrorCode::kInputMalformed:
+      return "input_malformed";
+    case ErrorCode::kInputUnreadable:
+      return "input_unreadable";
+    case ErrorCode::kOutputExists:
+      return "output_exists";
+    case ErrorCode::kOutputLost:
+      return "output_lost";
+    case ErrorCode::kOutputUnwritable:
+      return "output_unwritable";
+    case ErrorCode::kPlanImpossible:
+      return "plan_impossible";
+    case ErrorCode::kScratchExhausted:
+      return "scratch_exhausted";
+    case ErrorCode::kScratchFailed:
+      return "scratch_failed";
+    case ErrorCode::kStorageUnavailable:
+      return "storage_unavailable";
+    case ErrorCode::kTaskFailed:
+      return "task_failed";
+    case ErrorCode::kVerificationFailed:
+      return "verification_failed";
+  }
+  __builtin_unreachable();
+}
+
+ErrorCode get_error_code(TaskFailure::Cause cause) {
   switch (cause) {
     case TaskFailure::STORAGE_UNAVAILABLE:
-      return "storage_unavailable";
+      return ErrorCode::kStorageUnavailable;
     case TaskFailure::INPUT_CHANGED:
-      return "input_changed";
+      return ErrorCode::kInputChanged;
     case TaskFailure::INPUT_UNREADABLE:
-      return "input_unreadable";
+      return ErrorCode::kInputUnreadable;
     case TaskFailure::INPUT_MALFORMED:
-      return "input_malformed";
+      return ErrorCode::kInputMalformed;
     case TaskFailure::OUTPUT_UNWRITABLE:
-      return "output_unwritable";
+      return ErrorCode::kOutputUnwritable;
     case TaskFailure::SCRATCH_FULL:
-      return "scratch_exhausted";
+      return ErrorCode::kScratchExhausted;
     case TaskFailure::SCRATCH_FAILED:
-      return "scratch_failed";
+      return ErrorCode::kScratchFailed;
     default:
-      return "task_failed";
+      return ErrorCode::kTaskFailed;
   }
 }
 
 }  // namespace
 
-JobError create_job_error(std::string code, std::string message, std::string path) {
+bool has_code(const JobError& error, ErrorCode code) { return error.code() == get_code_name(code); }
+
+JobError create_job_error(ErrorCode code, std::string message, std::string path) {
   JobError error;
-  error.set_code(std::move(code));
+  error.set_code(get_code_name(code));
   error.set_message(std::move(message));
   error.set_path(std::move(path));
   error.set_retryable(true);
   return error;
 }
 
-JobError convert_to_job_error(std::string code, const Status& status) {
-  return create_job_error(std::move(code), get_message(status), get_attached_path(status));
+JobError convert_to_job_error(ErrorCode code, const Status& status) {
+  return create_job_error(code, get_message(status), get_attached_path(status));
 }
 
 JobError convert_to_job_error(const TaskFailure& failure, std::string worker_id) {

@@ -9,11 +9,28 @@
 
 namespace rangesort::proto {
 
-// The code of a job whose output may or may not be published; its client exits with status 3.
-inline constexpr const char* kCommitUnknownErrorCode = "commit_unknown";
+// JobError.code stores the name. docs/fault-tolerance.md describes each.
+enum class ErrorCode {
+  kCommitUnknown,
+  kInputChanged,
+  kInputCorrupt,
+  kInputMalformed,
+  kInputUnreadable,
+  kOutputExists,
+  kOutputLost,
+  kOutputUnwritable,
+  kPlanImpossible,
+  kScratchExhausted,
+  kScratchFailed,
+  kStorageUnavailable,
+  kTaskFailed,
+  kVerificationFailed,
+};
 
-JobError create_job_error(std::string code, std::string message, std::string path = {});
-JobError convert_to_job_error(std::string code, const Status& status);
+bool has_code(const JobError& error, ErrorCode code);
+
+JobError create_job_error(ErrorCode code, std::string message, std::string path = {});
+JobError convert_to_job_error(ErrorCode code, const Status& status);
 JobError convert_to_job_error(const TaskFailure& failure, std::string worker_id);
 
 }  // namespace rangesort::proto

@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <utility>
 
 namespace rangesort::proto {
 namespace {
@@ -14,7 +13,9 @@ constexpr int kMaxRetainedJobs = 1000;
 void compact_released_job(JobRecord& job) {
   job.mutable_maps()->set_completed(job.maps().completed() + job.runs_size());
   job.mutable_reduces()->set_completed(job.reduces().completed() + job.accepted_files_size());
-  job.clear_inputs();
+  job.clear_unpacked_inputs();
+  job.clear_packed_inputs();
+  job.clear_repinned_versions();
   job.clear_resubmitted_versions();
   job.clear_provenance();
   job.clear_ranges();
@@ -57,9 +58,7 @@ void apply_job_update(const LogRecord& record, PersistentState& state) {
   if (record.discards_plan()) discard_plan(*job);
   for (const auto& [file_index, version] : record.pinned_versions()) {
     job->mutable_resubmitted_versions()->erase(file_index);
-    if (std::cmp_less(file_index, job->inputs_size())) {
-      job->mutable_inputs(static_cast<int>(file_index))->set_version(version);
-    }
+    (*job->mutable_repinned_versions())[file_index] = version;
   }
   job->MergeFrom(update);
   for (const uint32_t index : record.revoked_range_indexes()) {

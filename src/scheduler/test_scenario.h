@@ -138,7 +138,7 @@ class Scenario {
     job.mutable_request()->set_record_size(kRecordSize);
     job.set_input_bytes(run_count * kRecordsPerRun * kRecordSize);
     job.set_shuffle_bytes(job.input_bytes());
-    job.add_inputs()->set_size_bytes(job.input_bytes());
+    job.add_unpacked_inputs()->set_size_bytes(job.input_bytes());
     job.mutable_plan()->set_format_version(partition::kPlanFormatVersion);
     job.mutable_plan()->set_slot_bytes(kMiB);
     job.mutable_plan()->set_range_count(range_count);

@@ -1,5 +1,7 @@
 #include "model_client.h"
 
+#include "proto/job_error.h"
+
 namespace rangesort::simulation {
 namespace {
 
@@ -81,7 +83,8 @@ void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
       status.state() != proto::FAILED ||
           error.message().find("injected task failure") != std::string::npos ||
           world_.event_counts.contains("input_changed") ||
-          (error.code() == "scratch_exhausted" && world_.event_counts.contains("fill_scratch")),
+          (proto::has_code(error, proto::ErrorCode::kScratchExhausted) &&
+           world_.event_counts.contains("fill_scratch")),
       "I8: a recoverable fault failed a job:", error.message());
 }
 

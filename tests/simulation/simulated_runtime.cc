@@ -16,6 +16,8 @@ SteadyTime get_steady_time() {
   return SteadyTime(std::chrono::milliseconds(World::current->loop.get_time()));
 }
 
+void release_free_memory() {}
+
 void start_detached_thread(std::function<void()> function) {
   simulation::EventLoop& loop = World::current->loop;
   loop.start_fiber(loop.get_current_process(), std::move(function));

@@ -1,5 +1,7 @@
 #include "scheduler/jobs/input_recheck.h"
 
+#include <algorithm>
+
 #include "base/file_version.h"
 #include "proto/job_error.h"
 #include "sort/extent_digester.h"
@@ -17,6 +19,7 @@ bool has_version(const std::map<uint32_t, std::string>& versions, uint32_t file_
 
 InputRecheck::InputRecheck(JobContext& job)
     : job_(job),
+      inputs_(job.job),
       queued_versions_(job.job.resubmitted_versions().begin(),
                        job.job.resubmitted_versions().end()) {}
 
@@ -48,19 +51,24 @@ TaskSet::Policy InputRecheck::create_policy() {
 }
 
 std::optional<uint32_t> InputRecheck::find_file_index(std::string_view url) {
-  if (file_indexes_.empty()) {
-    for (const proto::InputFile& file : job_.job.inputs()) {
-      file_indexes_.emplace(file.url(), file_indexes_.size());
+  const std::hash<std::string_view> hash_url;
+  if (url_hashes_.empty()) {
+    for (const proto::InputFile& file : inputs_.get_files()) {
+      url_hashes_.emplace_back(hash_url(file.url()), url_hashes_.size());
     }
+    std::ranges::sort(url_hashes_);
   }
-  const auto entry = file_indexes_.find(url);
-  return entry == file_indexes_.end() ? std::nullopt : std::optional(entry->second);
+  for (const auto& [hash, index] : std::ranges::equal_range(url_hashes_, hash_url(url), {},
+                                                            &std::pair<size_t, uint32_t>::first)) {
+    if (inputs_.get_file(index).url() == url) return index;
+  }
+  return std::nullopt;
 }
 
 bool InputRecheck::try_add_file(const proto::InputFile& current) {
   const std::optional<uint32_t> index = find_file_index(current.url());
   if (!index) return false;
-  const proto::InputFile& pinned = job_.job.inputs(static_cast<int>(*index));
+  const proto::InputFile& pinned = inputs_.get_file(*index);
   if (has_version(rejected_versions_, *index, current.version())) return false;
   if (has_version(compared_versions_, *index, current.version()) ||
       has_version(queued_versions_, *index, current.version())) {
@@ -91,9 +99,9 @@ bool InputRecheck::try_recover_task(const proto::TaskFailure& failure, proto::Jo
 }
 
 proto::JobError InputRecheck::create_content_error(uint32_t file_index) const {
-  const proto::InputFile& file = job_.job.inputs(static_cast<int>(file_index));
+  const proto::InputFile& file = inputs_.get_file(file_index);
   proto::JobError error = proto::create_job_error(
-      "input_changed",
+      proto::ErrorCode::kInputChanged,
       fmt::format("input changed: path={} has other records at version={} than at version={}",
                   file.url(), rejected_versions_.at(file_index), file.version()),
       file.url());

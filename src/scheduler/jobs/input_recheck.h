@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "scheduler/jobs/job_context.h"
@@ -64,7 +65,9 @@ class InputRecheck {
 
   JobContext& job_;
   std::optional<TaskSet> tasks_;
-  absl::flat_hash_map<std::string_view, uint32_t> file_indexes_;  // By URL; built at first use.
+  const proto::PinnedInputs inputs_;
+  // The hash of each URL and its file index, sorted. Built at first use.
+  std::vector<std::pair<size_t, uint32_t>> url_hashes_;
   // Files are compared in rounds, so that one task covers all small files of its split.
   VersionsByFile queued_versions_;
   VersionsByFile compared_versions_;

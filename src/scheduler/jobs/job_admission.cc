@@ -7,7 +7,9 @@
 #include <set>
 
 #include "base/file_version.h"
+#include "proto/job_error.h"
 #include "proto/persistent_state.h"
+#include "proto/pinned_inputs.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -18,9 +20,24 @@ const std::vector<proto::InputFile>* get_listed_files(const Submission& submissi
   return submission.refused_inputs ? &*submission.refused_inputs : nullptr;
 }
 
-std::set<std::string_view> collect_urls(const auto& files) {
-  std::set<std::string_view> urls;
-  for (const proto::InputFile& file : files) urls.insert(file.url());
+using FilesByUrl = absl::flat_hash_map<std::string_view, const proto::InputFile*>;
+
+FilesByUrl index_files(const std::vector<proto::InputFile>& files) {
+  FilesByUrl files_by_url(files.size());
+  for (const proto::InputFile& file : files) files_by_url[file.url()] = &file;
+  return files_by_url;
+}
+
+// Returns the URLs of those of `files` that `job` has not pinned, in their order.
+std::vector<std::string_view> find_unpinned_urls(const proto::JobRecord& job,
+                                                 const std::vector<proto::InputFile>& files) {
+  FilesByUrl unpinned_files = index_files(files);
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) unpinned_files.erase(file.url());
+  std::vector<std::string_view> urls;
+  for (const proto::InputFile& file : files) {
+    if (unpinned_files.contains(file.url())) urls.push_back(file.url());
+  }
   return urls;
 }
 
@@ -41,10 +58,12 @@ bool has_same_selection(const proto::JobRecord& job, const Submission& submissio
   if (keeps_exclusions && includes_exclusions(job.request(), submission.request)) return true;
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
   if (files == nullptr) return false;
-  const std::set<std::string_view> listed_urls = collect_urls(*files);
-  const std::set<std::string_view> pinned_urls = collect_urls(job.inputs());
-  return keeps_exclusions ? std::ranges::includes(listed_urls, pinned_urls)
-                          : listed_urls == pinned_urls;
+  const FilesByUrl listed_files = index_files(*files);
+  const proto::PinnedInputs inputs(job);
+  return (keeps_exclusions || listed_files.size() == inputs.get_count()) &&
+         std::ranges::all_of(inputs.get_files(), [&](const proto::InputFile& file) {
+           return listed_files.contains(file.url());
+         });
 }
 
 bool is_same_job(const proto::JobRecord& job, const Submission& submission) {
@@ -65,7 +84,7 @@ struct InputDifference {
   std::string format_difference(const proto::JobRecord& job) const {
     if (!change.empty()) return change;
     return fmt::format("path={} has a different version",
-                       job.inputs(static_cast<int>(other_versions.begin()->first)).url());
+                       proto::PinnedInputs(job).get_file(other_versions.begin()->first).url());
   }
 
   std::string change;  // The first difference that implies other content.
@@ -81,11 +100,11 @@ InputDifference compare_input(const proto::JobRecord& job, const Submission& sub
   }
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
   if (files == nullptr) return {};
-  absl::flat_hash_map<std::string_view, const proto::InputFile*> current_files(files->size());
-  for (const proto::InputFile& file : *files) current_files[file.url()] = &file;
+  const FilesByUrl current_files = index_files(*files);
+  const proto::PinnedInputs inputs(job);
   InputDifference difference;
-  for (int index = 0; index < job.inputs_size(); ++index) {
-    const proto::InputFile& file = job.inputs(index);
+  for (uint32_t index = 0; index < inputs.get_count(); ++index) {
+    const proto::InputFile& file = inputs.get_file(index);
     const auto current = current_files.find(file.url());
     if (current == current_files.end())
       return {fmt::format("path={} no longer exists", file.url())};
@@ -105,6 +124,13 @@ bool can_compare_content(const proto::JobRecord& job, const Submission& submissi
   return submission.inputs.ok() && !(job.has_commit_decided() && proto::is_published_in_place(job));
 }
 
+void add_columns_notice(const proto::JobRecord& job, Submission& submission) {
+  if (submission.request.columns() == job.request().columns()) return;
+  submission.notices.push_back(fmt::format(
+      "job_id={} keeps the --columns of its first submission; choose others with read --columns",
+      job.job_id()));
+}
+
 }  // namespace
 
 const proto::JobRecord* JobAdmission::find_latest_job(const std::string& output_url) const {
@@ -122,6 +148,7 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
   if (submission.published_job &&
       !(is_in_use && latest->job_id() == submission.published_job->job_id())) {
     submission.notices.emplace_back("the job had already finished; its output is unchanged");
+    add_columns_notice(*submission.published_job, submission);
     return attach_to_published_job(submission);
   }
   if (!is_in_use) {
@@ -133,7 +160,8 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
       latest->state() == proto::FAILED && !latest->commit_decided() && !submission.published_job;
   const bool is_same = is_same_job(*latest, submission);
   // Other options are the usual fix for malformed input.
-  if (!is_same && !(is_restartable && latest->error().code() == "input_malformed")) {
+  if (!is_same &&
+      !(is_restartable && proto::has_code(latest->error(), proto::ErrorCode::kInputMalformed))) {
     return make_error(
         StatusCode::kInvalidArgument,
         "output={} is in use by job_id={}, which has other inputs, key or record "
@@ -168,6 +196,7 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
     submission.notices.push_back(fmt::format(
         "job_id={} keeps the --ranges or --range-size of its first submission", latest->job_id()));
   }
+  add_columns_notice(*latest, submission);
   return attach_to_job(*latest, submission, difference.other_versions);
 }
 
@@ -260,17 +289,16 @@ const proto::JobRecord* JobAdmission::create_job(Submission& submission,
   record.set_deadline_unix_ms(submission.request.deadline_unix_ms());
   if (previous != nullptr) record.set_previous_job_id(previous->job_id());
   uint64_t input_bytes = 0;
-  for (proto::InputFile& file : *submission.inputs) {
-    input_bytes += file.size_bytes();
-    *record.add_inputs() = std::move(file);
-  }
+  for (const proto::InputFile& file : *submission.inputs) input_bytes += file.size_bytes();
+  proto::set_pinned_inputs(record, *std::move(submission.inputs));
   record.set_input_bytes(input_bytes);
   *record.mutable_provenance() = std::move(submission.provenance);
   registry_.set_job_state(submission.job_id, std::move(record));
   const proto::JobRecord* job = proto::find_job(context_.get_state(), submission.job_id);
-  context_.record_event(*job, LifecycleEvent::kSubmitted,
-                        fmt::format("input_files={} input_bytes={} output={}", job->inputs_size(),
-                                    input_bytes, submission.request.output_url()));
+  context_.record_event(
+      *job, LifecycleEvent::kSubmitted,
+      fmt::format("input_files={} input_bytes={} output={}", proto::PinnedInputs(*job).get_count(),
+                  input_bytes, submission.request.output_url()));
   return job;
 }
 
@@ -280,10 +308,9 @@ void JobAdmission::update_late_files(const proto::JobRecord& job, const proto::J
   // The commit's own listing, which goes into the manifest, may be the more recent one.
   const bool is_committing = proto::is_unfinished(job.state()) && job.commit_decided();
   if (files == nullptr || !submission.is_listing_complete || is_committing) return;
-  const std::set<std::string_view> pinned_urls = collect_urls(pinned.inputs());
   proto::LogRecord record;
-  for (const proto::InputFile& file : *files) {
-    if (!pinned_urls.contains(file.url())) record.mutable_job()->add_late_files(file.url());
+  for (const std::string_view url : find_unpinned_urls(pinned, *files)) {
+    record.mutable_job()->add_late_files(url.data(), url.size());
   }
   if (compare_input(pinned, submission).is_empty()) {
     record.mutable_job()->set_input_warning(submission.input_warning);

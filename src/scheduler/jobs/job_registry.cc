@@ -61,7 +61,7 @@ void JobRegistry::start_job(const proto::JobRecord& job) {
 void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
                           std::optional<proto::JobError> error) {
   if (error && job.commit_decided()) {
-    error = proto::create_job_error("commit_unknown",
+    error = proto::create_job_error(proto::ErrorCode::kCommitUnknown,
                                     "the output may or may not be published: " + error->message(),
                                     error->path());
   }

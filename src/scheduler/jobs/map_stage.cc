@@ -162,7 +162,8 @@ void MapStage::handle_run_lost(const Worker& worker, uint32_t run_id, const std:
   const uint32_t max_loss_count = job_.context.get_policy().max_losses_per_run;
   if (++loss_counts_[run_id] < max_loss_count) return;
   job_.error = proto::create_job_error(
-      "scratch_failed", fmt::format("scratch lost a run {} times: {}", max_loss_count, message),
+      proto::ErrorCode::kScratchFailed,
+      fmt::format("scratch lost a run {} times: {}", max_loss_count, message),
       worker.hello.scratch_path());
   job_.error->set_worker(worker.get_id());
 }

@@ -93,19 +93,20 @@ bool OutputCommit::handle_result(const OutputResult& result) {
   } else if (result.manifest == OutputResult::Manifest::kForeign) {
     const std::string& url = job_.job.request().output_url();
     job_.error = proto::create_job_error(
-        "output_exists", fmt::format("output={} holds data that this job did not write", url), url);
+        proto::ErrorCode::kOutputExists,
+        fmt::format("output={} holds data that this job did not write", url), url);
     // The job may have been published, and its manifest moved, before the other data arrived.
     if (job_.job.commit_decided()) withdraw_commit(/*clears_committed_urls=*/false);
   } else if (!result.status.ok()) {
-    job_.error = proto::convert_to_job_error("output_unwritable", result.status);
+    job_.error = proto::convert_to_job_error(proto::ErrorCode::kOutputUnwritable, result.status);
   }
   return state_ != State::kPublished && !job_.error;
 }
 
 void OutputCommit::handle_check(const OutputResult& check) {
   if (std::optional<std::string> difference = verify_accepted_files(job_.job)) {
-    job_.error = proto::create_job_error("verification_failed", *std::move(difference),
-                                         job_.job.request().output_url());
+    job_.error = proto::create_job_error(proto::ErrorCode::kVerificationFailed,
+                                         *std::move(difference), job_.job.request().output_url());
     return job_.error->set_retryable(false);
   }
   proto::LogRecord record;
@@ -161,7 +162,8 @@ void OutputCommit::revoke_ranges(const std::vector<uint32_t>& range_indexes) {
     record.add_revoked_range_indexes(index);
     if (++revocation_counts_[index] > job_.context.get_policy().max_revocations_per_range) {
       job_.error = proto::create_job_error(
-          "output_lost", message + "; workers and coordinator must see the same storage", url);
+          proto::ErrorCode::kOutputLost,
+          message + "; workers and coordinator must see the same storage", url);
     }
   }
   job_.context.append_record(std::move(record));

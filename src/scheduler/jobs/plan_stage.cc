@@ -61,7 +61,8 @@ void PlanStage::advance() {
   Result<proto::Plan> plan = partition::create_plan(job, job_.layout, capacities,
                                                     job_.context.get_options().force_map_merge);
   if (!plan.ok()) {
-    proto::JobError error = proto::convert_to_job_error("plan_impossible", plan.status());
+    proto::JobError error =
+        proto::convert_to_job_error(proto::ErrorCode::kPlanImpossible, plan.status());
     error.set_path(job.request().output_url());
     return job_.report_shortage(std::move(error));
   }

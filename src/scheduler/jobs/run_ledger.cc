@@ -46,7 +46,7 @@ bool RunLedger::try_accept_run(const proto::RunSummary& run, const Worker& worke
   }
   const proto::Extent& extent = extents[extent_index];
   job_.error = proto::create_job_error(
-      "input_changed",
+      proto::ErrorCode::kInputChanged,
       fmt::format("input changed: path={} has other records from offset={} than when run_id={} was "
                   "first read",
                   extent.file().url(), extent.offset_bytes(), run.run_id()),

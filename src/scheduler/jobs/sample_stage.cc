@@ -63,7 +63,7 @@ void SampleStage::advance() {
     if (worker == workers.get_workers().end()) return;
     const std::string& path = worker->hello.scratch_path();
     return job_.report_shortage(proto::create_job_error(
-        "scratch_exhausted",
+        proto::ErrorCode::kScratchExhausted,
         fmt::format("No space left for scratch: the job needs scratch_bytes={}, but its workers "
                     "have scratch_free_bytes={} in path={} and elsewhere",
                     estimate_scratch_bytes(), free_bytes, path),

@@ -1,0 +1,50 @@
+#include "proto/pinned_inputs.h"
+
+#include <gtest/gtest.h>
+
+#include <string>
+
+namespace rangesort::proto {
+namespace {
+
+std::vector<InputFile> create_files(uint32_t file_count) {
+  std::vector<InputFile> files(file_count);
+  for (uint32_t index = 0; index < file_count; ++index) {
+    files[index].set_url("/" + std::string(100, 'd') + "/" + std::to_string(index));
+    files[index].set_size_bytes(index);
+    files[index].set_version("listed");
+  }
+  return files;
+}
+
+TEST(PinnedInputsTest, ReturnsEveryFileInAnyOrder) {
+  for (const uint32_t file_count : {0, 1, 128, 129, 1000}) {
+    const std::vector<InputFile> files = create_files(file_count);
+    JobRecord job;
+    set_pinned_inputs(job, files);
+    const PinnedInputs inputs(job);
+    ASSERT_EQ(inputs.get_count(), file_count);
+    for (uint32_t step = 0; step < file_count; ++step) {
+      const uint32_t index = step * 131 % file_count;
+      EXPECT_EQ(inputs.get_file(index).SerializeAsString(), files[index].SerializeAsString());
+    }
+    EXPECT_LT(job.SpaceUsedLong(), 2000 + 30 * file_count);
+  }
+}
+
+TEST(PinnedInputsTest, LaterVersionReplacesTheListedOneInBothFormats) {
+  JobRecord packed_job;
+  set_pinned_inputs(packed_job, create_files(2));
+  JobRecord unpacked_job;
+  for (const InputFile& file : create_files(2)) *unpacked_job.add_unpacked_inputs() = file;
+  for (JobRecord* job : {&packed_job, &unpacked_job}) {
+    const PinnedInputs inputs(*job);
+    EXPECT_EQ(inputs.get_file(1).version(), "listed");
+    (*job->mutable_repinned_versions())[1] = "later";
+    EXPECT_EQ(inputs.get_file(1).version(), "later");
+    EXPECT_EQ(inputs.get_file(0).version(), "listed");
+  }
+}
+
+}  // namespace
+}  // namespace rangesort::proto
