@@ -171,6 +171,13 @@ TEST(FailureTest, TaskThatFailsOnThreeWorkingWorkersFailsTheJob) {
   EXPECT_EQ(scenario.get_status().error().code(), "output_unwritable");
 }
 
+TEST(FailureTest, UnexplainedFailureOnEveryWorkerFailsTheJob) {
+  Scenario scenario(4);
+  set_all_workers(scenario, &ScenarioWorker::reduce_failure, Failure::OTHER);
+  scenario.run_for(1min);
+  EXPECT_EQ(scenario.get_status().error().code(), "task_failed");
+}
+
 TEST(FailureTest, StorageOutageBlocksTheJobAndLaterFailsIt) {
   Scenario scenario(4);
   set_all_workers(scenario, &ScenarioWorker::reduce_failure, Failure::STORAGE_UNAVAILABLE);

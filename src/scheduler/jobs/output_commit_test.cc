@@ -1,0 +1,209 @@
+// One test for each transition of the diagram in docs/architecture.md.
+#include <gmock/gmock.h>
+
+#include "scheduler/jobs/test_commit_fixture.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class OutputCommitTest : public CommitFixture {
+ protected:
+  void run_to_check() {
+    start_epoch();
+    answer_operation(Kind::kPrepare);
+  }
+
+  void run_to_publication() {
+    run_to_check();
+    answer_operation(Kind::kCheck);
+  }
+
+  uint64_t get_url_hash(uint32_t range_index) {
+    return proto::hash_committed_url(get_job().accepted_files().at(range_index).url());
+  }
+};
+
+TEST_F(OutputCommitTest, NoTaskStartsUntilTheOutputIsPrepared) {
+  get_job().mutable_accepted_files()->erase(1);
+  start_epoch();
+  EXPECT_THAT(tasks, IsEmpty());
+  answer_operation(Kind::kPrepare);
+  EXPECT_EQ(tasks.size(), 1);
+}
+
+TEST_F(OutputCommitTest, ManifestOfAnEarlierCoordinatorEndsTheJob) {
+  start_epoch();
+  answer_operation(Kind::kPrepare, {.manifest = Manifest::kPublished});
+  EXPECT_EQ(get_job().state(), proto::SUCCEEDED);
+}
+
+TEST_F(OutputCommitTest, FailedReducePreparesTheStagingDirectoryAgain) {
+  get_job().mutable_accepted_files()->erase(1);
+  run_to_check();
+  proto::TaskResult result;
+  result.mutable_failure()->set_cause(proto::TaskFailure::OUTPUT_UNWRITABLE);
+  finish_task(take_task(proto::REDUCE_TASK), result);
+  answer_operation(Kind::kPrepare);
+}
+
+TEST_F(OutputCommitTest, LastAcceptedRangeStartsTheCheck) {
+  get_job().mutable_accepted_files()->erase(1);
+  run_to_check();
+  EXPECT_FALSE(operation.has_value());
+  finish_reduce();
+  answer_operation(Kind::kCheck);
+}
+
+TEST_F(OutputCommitTest, PublicationWaitsForTheDurableDecision) {
+  run_to_check();
+  set_log_blocked(true);
+  answer_operation(Kind::kCheck);
+  EXPECT_TRUE(get_job().commit_decided());
+  EXPECT_FALSE(operation.has_value());
+  set_log_blocked(false);
+  answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+  EXPECT_EQ(get_job().state(), proto::SUCCEEDED);
+}
+
+TEST_F(OutputCommitTest, JobCanBeCancelledUntilTheDecision) {
+  run_to_check();
+  EXPECT_TRUE(try_cancel_job());
+}
+
+TEST_F(OutputCommitTest, DecidedJobCannotBeCancelled) {
+  run_to_publication();
+  EXPECT_FALSE(try_cancel_job());
+}
+
+TEST_F(OutputCommitTest, DecisionRecordsLateAndChangedFiles) {
+  proto::InputFile longer_file = create_file(1, "appended");
+  longer_file.set_size_bytes(longer_file.size_bytes() + kRecordSize);
+  run_to_check();
+  answer_operation(Kind::kCheck,
+                   {.input_changes = OutputResult::InputChanges{{"late"}, {longer_file}}});
+  EXPECT_THAT(get_job().late_files(), ElementsAre("late"));
+  EXPECT_THAT(get_job().changed_files(), ElementsAre(longer_file.url()));
+  EXPECT_EQ(get_job().input_warning(), "");
+  answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+}
+
+TEST_F(OutputCommitTest, DecisionRecordsAFailedListingAndKeepsTheKnownLateFiles) {
+  get_job().add_late_files("late");
+  run_to_check();
+  answer_operation(Kind::kCheck, {.input_changes = absl::UnavailableError("outage")});
+  EXPECT_THAT(get_job().late_files(), ElementsAre("late"));
+  EXPECT_THAT(get_job().input_warning(), HasSubstr("outage"));
+  answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+}
+
+TEST_F(OutputCommitTest, DifferentChecksumFailsTheJobBeforeTheDecision) {
+  get_job().mutable_accepted_files()->at(1).set_checksum(1);
+  run_to_publication();
+  EXPECT_EQ(get_job().error().code(), "verification_failed");
+  EXPECT_FALSE(get_job().error().retryable());
+  EXPECT_FALSE(get_job().commit_decided());
+}
+
+TEST_F(OutputCommitTest, OverlappingRangesFailTheJobBeforeTheDecision) {
+  get_job().mutable_accepted_files()->at(0).set_last_key("z");
+  run_to_publication();
+  EXPECT_EQ(get_job().error().code(), "verification_failed");
+  EXPECT_THAT(get_job().error().message(), HasSubstr("range_index=1 is out of order"));
+}
+
+TEST_F(OutputCommitTest, DamagedRangeIsRecomputedAndCheckedAgain) {
+  run_to_check();
+  answer_operation(Kind::kCheck, {.damaged_range_indexes = {1}});
+  EXPECT_FALSE(get_job().accepted_files().contains(1));
+  answer_operation(Kind::kPrepare);
+  finish_reduce();
+  answer_operation(Kind::kCheck);
+  EXPECT_TRUE(get_job().commit_decided());
+}
+
+TEST_F(OutputCommitTest, RangeThatIsLostEachTimeFailsTheJob) {
+  run_to_check();
+  for (size_t count = 0; count < FailurePolicy().max_revocations_per_range; ++count) {
+    answer_operation(Kind::kCheck, {.damaged_range_indexes = {1}});
+    answer_operation(Kind::kPrepare);
+    finish_reduce();
+  }
+  const std::string url = get_job().accepted_files().at(1).url();
+  answer_operation(Kind::kCheck, {.damaged_range_indexes = {1}});
+  EXPECT_EQ(get_job().error().code(), "output_lost");
+  EXPECT_EQ(get_job().error().path(), url);
+}
+
+TEST_F(OutputCommitTest, ForeignDataFailsTheJob) {
+  run_to_check();
+  answer_operation(Kind::kCheck, {.manifest = Manifest::kForeign});
+  EXPECT_EQ(get_job().error().code(), "output_exists");
+}
+
+TEST_F(OutputCommitTest, RejectedPublicationWithdrawsTheDecisionAndItsFiles) {
+  run_to_publication();
+  answer_operation(Kind::kPublish, {.status = absl::PermissionDeniedError("denied")});
+  EXPECT_EQ(get_job().error().code(), "output_unwritable");
+  EXPECT_THAT(get_job().committed_url_hashes(), IsEmpty());
+  EXPECT_TRUE(try_cancel_job());
+}
+
+TEST_F(OutputCommitTest, RejectionAfterAnUnknownOutcomeKeepsTheDecision) {
+  run_to_publication();
+  answer_operation(Kind::kPublish, {.status = absl::UnavailableError("no reply")});
+  run_for(FailurePolicy().output_retry_delay);
+  answer_operation(Kind::kPublish, {.status = absl::PermissionDeniedError("denied")});
+  EXPECT_EQ(get_job().error().code(), "commit_unknown");
+  EXPECT_FALSE(try_cancel_job());
+}
+
+TEST_F(OutputCommitTest, RejectionAfterATakeoverKeepsTheDecision) {
+  run_to_publication();
+  run_to_publication();
+  answer_operation(Kind::kPublish, {.status = absl::PermissionDeniedError("denied")});
+  EXPECT_EQ(get_job().error().code(), "commit_unknown");
+}
+
+TEST_F(OutputCommitTest, OnlyTheFirstPublicationReliesOnTheListingOfTheCheck) {
+  run_to_check();
+  answer_operation(Kind::kCheck, {.listing_expiry_time = SteadyTime::max()});
+  EXPECT_EQ(operation.value_or(OutputOperation()).listing_expiry_time, SteadyTime::max());
+  answer_operation(Kind::kPublish, {.status = absl::UnavailableError("no reply")});
+  run_for(FailurePolicy().output_retry_delay);
+  EXPECT_EQ(operation.value_or(OutputOperation()).listing_expiry_time, std::nullopt);
+  answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+}
+
+// The paused first leader may still publish the file that its successor revoked.
+TEST_F(OutputCommitTest, CleanupKeepsTheFilesOfEveryDecision) {
+  run_to_publication();
+  const uint64_t revoked_hash = get_url_hash(1);
+  run_to_check();
+  answer_operation(Kind::kCheck, {.damaged_range_indexes = {1}});
+  answer_operation(Kind::kPrepare);
+  finish_reduce();
+  answer_operation(Kind::kCheck);
+  const auto has_all_files = UnorderedElementsAre(get_url_hash(0), get_url_hash(1), revoked_hash);
+  answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+  const OutputOperation cleanup = operation.value_or(OutputOperation());
+  EXPECT_EQ(cleanup.kind, Kind::kCleanUp);
+  EXPECT_THAT(cleanup.job.committed_url_hashes(), has_all_files);
+}
+
+// The first leader may have published the job, and a user moved its manifest.
+TEST_F(OutputCommitTest, ForeignDataAfterATakeoverKeepsTheDecidedFiles) {
+  run_to_publication();
+  start_epoch();
+  answer_operation(Kind::kPrepare, {.manifest = Manifest::kForeign});
+  EXPECT_EQ(get_job().error().code(), "output_exists");
+  EXPECT_TRUE(try_cancel_job());
+  EXPECT_EQ(get_job().committed_url_hashes_size(), 2);
+}
+
+}  // namespace
+}  // namespace rangesort::scheduler
