@@ -6,6 +6,7 @@
 #include "fetch/fetch_client.h"
 #include "fetch/fetch_server.h"
 #include "fetch/test_runs.h"
+#include "proto/fetch.pb.h"
 
 namespace rangesort::test_records {
 namespace {
@@ -44,27 +45,37 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
   fetch::RunLocationTable locations(update.plan_hash(), kRunCount);
   RS_CHECK(locations.apply_update(update).ok());
 
-  // A client without serving memory keeps no connection.
-  const auto client = fetch::FetchClient::create(
-      {"reducer", strategy.keep_connections ? layout.serving_bytes : 0, 1, [](const auto&) {}},
-      secret, source);
+  const auto create_client = [&] {
+    return fetch::FetchClient::create({"reducer", layout.serving_bytes, 1, [](const auto&) {}},
+                                      secret, source);
+  };
+  std::unique_ptr<fetch::FetchClient> client = create_client();
   const proto::Interval interval = runs.make_interval(slice_record_count, 2 * slice_record_count);
   const uint64_t record_count = runs.count_records(interval);
   const auto window = AlignedBuffer::allocate(record_count * TestRuns::kRecordSize).value();
   const auto staging = AlignedBuffer::allocate(get_staging_bytes(layout.slot_bytes)).value();
   const auto return_false = [] { return false; };
-  const fetch::WindowRequest request{
-      &locations,        &interval,          record_count, TestRuns::kRecordSize,
-      window.get_span(), staging.get_span(), return_false, return_false};
+  proto::FetchRequest cuts;
+  *cuts.mutable_interval() = interval;
+  const auto fetch_window = [&] {
+    if (!strategy.keep_connections) client = create_client();
+    const std::unique_ptr<fetch::Batch> batch = fetch::Batch::create(
+        {update.plan_hash(), kRunCount, TestRuns::kRecordSize, {record_count}}, window.get_span());
+    RS_CHECK(client
+                 ->fetch_batch({&locations, &cuts, batch.get(), 1, staging.get_span(), return_false,
+                                return_false})
+                 .ok());
+    return batch->read_window(0, staging.get_span()).value();
+  };
 
-  const auto slices = client->fetch_window(request).value().value();
+  const fetch::SliceList slices = fetch_window();
   for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {
     RS_CHECK(std::ranges::equal(slices[run_id], runs.get_slice(run_id, interval)));
   }
   const std::clock_t start_time = std::clock();
   double window_count = 0;
   while (std::clock() - start_time < CLOCKS_PER_SEC / 2) {
-    RS_CHECK(client->fetch_window(request).ok());
+    fetch_window();
     ++window_count;
   }
   const double seconds_per_window = (std::clock() - start_time) / window_count / CLOCKS_PER_SEC;

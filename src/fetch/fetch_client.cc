@@ -30,19 +30,26 @@ struct ClientState {
   const size_t max_transfer_count;
   const size_t fan_out_count;
   FetchConnectionPool pool;
-  std::atomic<bool> is_fan_out_taken = false;  // One window at a time may use fan_out_count.
+  std::atomic<bool> is_fan_out_taken = false;  // One batch at a time may use fan_out_count.
 };
 
-// Runs the transfers of one window, as its FetchSchedule directs.
-class WindowFetch {
+uint64_t estimate_stored_bytes(const BatchRequest& request) {
+  const uint64_t record_bytes =
+      request.batch->get_record_count() * request.batch->get_shape().record_size;
+  return static_cast<uint64_t>(request.stored_fraction * static_cast<double>(record_bytes));
+}
+
+// Runs the transfers of one batch, as its FetchSchedule directs.
+class BatchFetch {
  public:
-  WindowFetch(ClientState& client, const WindowRequest& request, uint32_t seed)
+  BatchFetch(ClientState& client, const BatchRequest& request, uint32_t seed)
       : client_(client),
         request_(request),
-        window_(request),
-        schedule_(window_,
+        batch_(*request.batch),
+        schedule_(batch_.get_delivered_runs(),
                   {.seed = seed,
                    .max_request_count = client.max_transfer_count,
+                   .batch_bytes = estimate_stored_bytes(request),
                    .get_fan_out_count = [this] { return acquire_fan_out_count(); }},
                   Clock::now()) {
     std::span<std::byte> staging = request.staging;
@@ -55,22 +62,25 @@ class WindowFetch {
     schedule_.set_locations(request.locations->get_snapshot());
   }
 
-  ~WindowFetch() { release_fan_out(); }
+  ~BatchFetch() { release_fan_out(); }
 
-  Result<std::optional<SliceList>> fetch_slices() {
-    while (!window_.is_complete()) {
+  Result<FetchResult> fetch_slices() {
+    while (!batch_.get_delivered_runs().is_complete()) {
       if (request_.is_cancelled()) {
         return make_error(StatusCode::kCancelled,
                           "the fetch was cancelled after {} of record_count={}", reported_count_,
-                          request_.record_count);
+                          batch_.get_record_count());
       }
       update_assignments();
-      if (check_blocked_runs() && request_.should_yield()) return std::nullopt;
+      if (check_blocked_runs() && request_.should_yield()) return FetchResult::kYielded;
       start_transfers();
-      RS_RETURN_IF_ERROR(advance_transfers());
+      const Status status = advance_transfers();
+      if (batch_.get_overflow_fraction()) return FetchResult::kOverflowed;
+      RS_RETURN_IF_ERROR(status);
       report_progress();
     }
-    return window_.get_slices();
+    RS_RETURN_IF_ERROR(batch_.check_record_counts());
+    return FetchResult::kComplete;
   }
 
  private:
@@ -103,7 +113,7 @@ class WindowFetch {
     remove_finished_transfers();
   }
 
-  // Once in each poll interval, sends any report and returns whether the window is blocked.
+  // Once in each poll interval, sends any report and returns whether the batch is blocked.
   bool check_blocked_runs() {
     const Clock::time_point now = Clock::now();
     if (now < next_check_time_) return false;
@@ -115,7 +125,7 @@ class WindowFetch {
   }
 
   void report_progress() {
-    const uint64_t count = std::min(window_.get_decoded_count(), request_.record_count);
+    const uint64_t count = std::min(batch_.get_received_count(), batch_.get_record_count());
     if (count > reported_count_) request_.on_progress(count - reported_count_);
     reported_count_ = count;
   }
@@ -129,14 +139,13 @@ class WindowFetch {
 
   std::unique_ptr<FetchTransfer> create_transfer(const FetchSchedule::Request& scheduled) {
     const RunHolder& holder = schedule_.get_locations().holders[scheduled.holder_index];
-    proto::FetchRequest request;
+    proto::FetchRequest request = *request_.cuts;
     request.set_worker_id(holder.worker_id);
-    request.set_plan_hash(window_.get_plan_hash());
-    *request.mutable_interval() = *request_.interval;
+    request.set_plan_hash(batch_.get_shape().plan_hash);
     request.mutable_run_ids()->Add(scheduled.run_ids.begin(), scheduled.run_ids.end());
     request.set_verify_blocks(scheduled.verify_blocks);
-    auto transfer = std::make_unique<FetchTransfer>(std::move(request), holder, window_,
-                                                    client_.pool, buffers_);
+    auto transfer =
+        std::make_unique<FetchTransfer>(std::move(request), holder, batch_, client_.pool, buffers_);
     if (holder.worker_id == client_.options.worker_id) transfer->use_local_runs(client_.local_runs);
     return transfer;
   }
@@ -199,8 +208,8 @@ class WindowFetch {
   }
 
   ClientState& client_;
-  const WindowRequest& request_;
-  WindowSlices window_;
+  const BatchRequest& request_;
+  Batch& batch_;
   FetchSchedule schedule_;
   TransferBuffers buffers_;
   std::vector<RunningTransfer> transfers_;
@@ -218,20 +227,20 @@ class PooledFetchClient final : public FetchClient {
                     RunSource& local_runs, const FetchLimits& limits)
       : state_{options,
                local_runs,
-               limits.get_transfer_count(options.max_window_count),
+               limits.get_transfer_count(options.max_batch_count),
                limits.get_fan_out_count(),
                {secret, limits.get_persistent_connection_count()}} {}
 
-  Result<std::optional<SliceList>> fetch_window(const WindowRequest& request) override {
+  Result<FetchResult> fetch_batch(const BatchRequest& request) override {
     state_.pool.close_expired_streams();
     const size_t seed =
-        std::hash<std::string>()(fmt::format("{}/{}", state_.options.worker_id, window_count_++));
-    return WindowFetch(state_, request, seed).fetch_slices();
+        std::hash<std::string>()(fmt::format("{}/{}", state_.options.worker_id, batch_count_++));
+    return BatchFetch(state_, request, seed).fetch_slices();
   }
 
  private:
   ClientState state_;
-  std::atomic<uint64_t> window_count_ = 0;
+  std::atomic<uint64_t> batch_count_ = 0;
 };
 
 }  // namespace

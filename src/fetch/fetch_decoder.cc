@@ -1,78 +1,44 @@
 #include "fetch/fetch_decoder.h"
 
+#include <absl/container/fixed_array.h>
+
+#include <algorithm>
 #include <cstring>
 
-#include "base/aligned_buffer.h"
 #include "fetch/fetch_protocol.h"
 
 namespace rangesort::fetch {
 
-WindowSlices::WindowSlices(const WindowRequest& request)
-    : plan_hash_(request.locations->get_plan_hash()),
-      record_size_(request.record_size),
-      record_count_(request.record_count),
-      slices_(request.locations->get_run_count()),
-      states_(slices_.size()),
-      incomplete_count_(slices_.size()) {
-  RS_CHECK(record_count_ <= request.window.size() / record_size_);
-  free_space_ = request.window.first(record_count_ * record_size_);
-}
-
-Result<std::span<std::byte>> WindowSlices::allocate_slice(uint32_t run_id, uint64_t record_count) {
-  std::span<std::byte>& slice = slices_[run_id];
-  if (states_[run_id] == State::kUnallocated) {
-    if (record_count > free_space_.size() / record_size_) {
-      return make_error(StatusCode::kOutOfRange,
-                        "the slices exceed the window's record_count={} at run_id={}",
-                        record_count_, run_id);
-    }
-    slice = take_prefix(free_space_, record_count * record_size_);
-    states_[run_id] = State::kAllocated;
-  } else if (record_count != slice.size() / record_size_) {
-    return make_error(StatusCode::kOutOfRange,
-                      "the slice of run_id={} has record_count={}, but had {} in an earlier fetch",
-                      run_id, record_count, slice.size() / record_size_);
-  }
-  return slice;
-}
-
-void WindowSlices::complete_slice(uint32_t run_id) {
-  RS_CHECK(states_[run_id] == State::kAllocated);
-  states_[run_id] = State::kComplete;
-  --incomplete_count_;
-}
-
-Result<SliceList> WindowSlices::get_slices() const {
-  if (!free_space_.empty()) {
-    return make_error(StatusCode::kDataLoss, "the slices have record_count={}, expected {}",
-                      record_count_ - free_space_.size() / record_size_, record_count_);
-  }
-  return SliceList(slices_.begin(), slices_.end());
-}
-
 Result<std::span<const std::byte>> ResponseDecoder::decode_bytes(std::span<const std::byte> bytes,
                                                                  std::span<std::byte> workspace) {
-  const uint32_t record_size = window_.get_record_size();
   while (!is_complete()) {
-    if (unfilled_.empty()) {
-      if (bytes.size() < sizeof(SliceHeader)) return bytes;
-      RS_RETURN_IF_ERROR(start_slice(bytes));
-      bytes = bytes.subspan(sizeof(SliceHeader));
+    if (received_count_ == record_count_) {
+      if (bytes.size() < get_header_bytes()) return bytes;
+      RS_RETURN_IF_ERROR(start_slice(bytes.first(get_header_bytes())));
+      bytes = bytes.subspan(get_header_bytes());
       continue;
     }
     if (bytes.size() < run::kBlockHeaderBytes) return bytes;
-    RS_ASSIGN_OR_RETURN(const run::BlockHeader block, run::parse_block_header(bytes, record_size));
+    RS_ASSIGN_OR_RETURN(const run::BlockHeader block,
+                        run::parse_block_header(bytes, batch_.get_shape().record_size));
     if (bytes.size() < block.block_bytes) return bytes;
-    RS_RETURN_IF_ERROR(
-        run::decode_block(bytes, record_size, next_block_, unfilled_, workspace).status());
+    if (block.record_count > record_count_ - received_count_) {
+      return make_error(StatusCode::kDataLoss, "a block exceeds record_count={} of run_id={}",
+                        record_count_, next_block_.run_id);
+    }
+    RS_RETURN_IF_ERROR(batch_.add_block(bytes.first(block.block_bytes), block, next_block_,
+                                        received_count_, workspace));
     bytes = bytes.subspan(block.block_bytes);
-    window_.add_decoded_records(block.record_count);
     next_block_.first_ordinal += block.record_count;
-    unfilled_ = unfilled_.subspan(size_t{block.record_count} * record_size);
+    received_count_ += block.record_count;
     complete_slice_if_filled();
   }
   if (bytes.empty()) return bytes;
   return make_error(StatusCode::kDataLoss, "size_bytes={} follow the response", bytes.size());
+}
+
+size_t ResponseDecoder::get_header_bytes() const {
+  return get_slice_header_bytes(batch_.get_shape().record_counts.size() - 1);
 }
 
 Status ResponseDecoder::start_slice(std::span<const std::byte> header_bytes) {
@@ -88,14 +54,25 @@ Status ResponseDecoder::start_slice(std::span<const std::byte> header_bytes) {
     ++answered_count_;
     return {};
   }
-  RS_ASSIGN_OR_RETURN(unfilled_, window_.allocate_slice(header.run_id, header.record_count));
-  next_block_ = {window_.get_plan_hash(), header.run_id, header.first_ordinal};
+  absl::FixedArray<uint64_t, kMaxWindowsPerRequest> window_ends(
+      batch_.get_shape().record_counts.size(), header.record_count);
+  std::memcpy(window_ends.data(), header_bytes.data() + sizeof header,
+              header_bytes.size() - sizeof header);
+  if (!std::ranges::is_sorted(window_ends)) {
+    return make_error(StatusCode::kDataLoss, "the window ends of run_id={} decrease",
+                      header.run_id);
+  }
+  RS_RETURN_IF_ERROR(batch_.start_slice(header.run_id, window_ends));
+  record_count_ = header.record_count;
+  received_count_ = 0;
+  next_block_ = {batch_.get_shape().plan_hash, header.run_id, header.first_ordinal};
   complete_slice_if_filled();
   return {};
 }
 
 void ResponseDecoder::complete_slice_if_filled() {
-  if (unfilled_.empty()) window_.complete_slice(run_ids_[answered_count_++]);
+  if (received_count_ < record_count_) return;
+  batch_.get_delivered_runs().complete_slice(run_ids_[answered_count_++]);
 }
 
 }  // namespace rangesort::fetch

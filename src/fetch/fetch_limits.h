@@ -10,7 +10,8 @@
 
 namespace rangesort::fetch {
 
-inline constexpr uint64_t kSendBufferBytes = 128 * kKiB;
+// Holds a typical response whole, so that only its last packet is short.
+inline constexpr uint64_t kSendBufferBytes = 256 * kKiB;
 inline constexpr uint64_t kServingThreadBytes = kSendBufferBytes + run::kRunWorkspaceBytes;
 
 class FetchLimits {
@@ -40,11 +41,11 @@ class FetchLimits {
                     descriptor_count_ / 4);
   }
 
-  // Returns the limit on concurrent requests of each of `window_count` reducers.
-  uint64_t get_transfer_count(uint64_t window_count) const {
+  // Returns the limit on concurrent requests of each of `batch_count` reducers.
+  uint64_t get_transfer_count(uint64_t batch_count) const {
     const uint64_t count_by_memory = std::max<uint64_t>(
-        memory_bytes_ / 16 / kReceivingConnectionBytes / window_count, kMinTransferCount);
-    return std::clamp<uint64_t>(std::min(count_by_memory, descriptor_count_ / 4 / window_count), 1,
+        memory_bytes_ / 16 / kReceivingConnectionBytes / batch_count, kMinTransferCount);
+    return std::clamp<uint64_t>(std::min(count_by_memory, descriptor_count_ / 4 / batch_count), 1,
                                 64);
   }
 

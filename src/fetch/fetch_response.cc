@@ -38,7 +38,8 @@ struct FetchResponse::ChunkBuilder {
         continue;
       }
       if (part == kHeader) {
-        append_bytes(std::as_bytes(std::span(&slice.header, 1)));
+        const std::pair header(slice.header, source.window_ends);
+        append_bytes(std::as_bytes(std::span(&header, 1)).first(part_bytes));
       } else if (part == kWholeBlocks) {
         RS_RETURN_IF_ERROR(append_whole_blocks(source));
       } else if (const auto& edge = part == kHeadBlock ? source.extent.head : source.extent.tail) {
@@ -97,7 +98,9 @@ struct FetchResponse::ChunkBuilder {
 };
 
 FetchResponse::FetchResponse(proto::FetchRequest request, RunSource& runs)
-    : request_(std::move(request)), runs_(runs) {
+    : request_(std::move(request)),
+      runs_(runs),
+      inner_cuts_(sort::read_cut_messages(request_.inner_cuts())) {
   if (request_.interval().has_lower())
     lower_cut_ = sort::read_cut_message(request_.interval().lower());
   if (request_.interval().has_upper())
@@ -117,7 +120,13 @@ Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, bool
         const run::RunPosition upper,
         upper_cut_ ? reader->locate_cut(*upper_cut_, workspace) : reader->get_end_position());
     if (verify_blocks) RS_RETURN_IF_ERROR(reader->verify_blocks(lower, upper, workspace));
-    return OpenSlice{reader, run::get_run_slice(lower, upper)};
+    OpenSlice slice{reader, run::get_run_slice(lower, upper)};
+    for (size_t index = 0; index < inner_cuts_.size() && lower.ordinal < upper.ordinal; ++index) {
+      RS_ASSIGN_OR_RETURN(const run::RunPosition position,
+                          reader->locate_cut(inner_cuts_[index], workspace));
+      slice.window_ends[index] = position.ordinal - lower.ordinal;
+    }
+    return slice;
   };
   Result<OpenSlice> slice = locate_slice();
   if (slice.ok() || (reader == nullptr && absl::IsUnavailable(slice.status()))) return slice;
@@ -127,6 +136,7 @@ Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, bool
 
 FetchResponse::OpenSlice FetchResponse::start_next_slice(std::span<std::byte> workspace) {
   PendingSlice& slice = slices_.emplace_back();
+  slice.part_bytes[kHeader] = get_slice_header_bytes(inner_cuts_.size());
   SliceHeader& header = slice.header;
   header.run_id = request_.run_ids(next_run_index_++);
   header.keep_alive = request_.keep_alive();

@@ -27,6 +27,7 @@ struct ResponseChunk {
 // that a socket did not accept are produced again. Reports lost runs to the RunSource.
 class FetchResponse {
  public:
+  // Requires: `request` has fewer than kMaxWindowsPerRequest inner cuts.
   FetchResponse(proto::FetchRequest request, RunSource& runs);
 
   bool is_complete() const { return slices_.empty() && next_run_index_ == request_.run_ids_size(); }
@@ -45,11 +46,13 @@ class FetchResponse {
   // A slice whose header has been produced.
   struct PendingSlice {
     SliceHeader header;
-    std::array<uint64_t, kPartCount> part_bytes{sizeof(SliceHeader)};
+    std::array<uint64_t, kPartCount> part_bytes{};
   };
   struct OpenSlice {
     std::shared_ptr<const run::RunReader> reader;
     run::RunSlice extent;
+    // For each inner cut, the number of the slice's records on its left.
+    std::array<uint64_t, kMaxWindowsPerRequest - 1> window_ends{};
   };
   struct ChunkBuilder;
 
@@ -61,6 +64,7 @@ class FetchResponse {
   RunSource& runs_;
   std::optional<sort::Cut> lower_cut_;
   std::optional<sort::Cut> upper_cut_;
+  const std::vector<sort::Cut> inner_cuts_;
   int next_run_index_ = 0;
   std::vector<PendingSlice> slices_;
   uint64_t consumed_bytes_ = 0;  // Of the first of `slices_`.

@@ -7,14 +7,18 @@
 namespace rangesort::fetch {
 namespace {
 
-// Bounds the bytes in flight. A request without data for activity_timeout does not count, so that
-// stalled holders do not delay the requests to others.
-constexpr size_t kMaxActiveRequestCount = 8;
+// These bound the bytes in flight, which a reducer's link receives in one burst. A request without
+// data for activity_timeout does not count, so that stalled holders do not delay those to others.
+constexpr uint64_t kMaxActiveBytes = 8 * kMiB;
+constexpr size_t kMinActiveRequestCount = 8;
 
 }  // namespace
 
-FetchSchedule::FetchSchedule(const WindowSlices& window, Options options, Time now)
-    : window_(window), options_(std::move(options)), random_(options_.seed), clock_time_(now) {}
+FetchSchedule::FetchSchedule(const DeliveredRuns& delivered_runs, Options options, Time now)
+    : delivered_runs_(delivered_runs),
+      options_(std::move(options)),
+      random_(options_.seed),
+      clock_time_(now) {}
 
 void FetchSchedule::set_locations(std::shared_ptr<const RunLocationSnapshot> locations) {
   for (size_t index = 0; index < holders_.size(); ++index) {
@@ -95,7 +99,7 @@ bool FetchSchedule::update_assignments() {
   has_unassigned_run_ = false;
   queue_.clear();
   for (uint32_t run_id = 0; run_id < locations_->run_holders.size(); ++run_id) {
-    if (window_.has_slice(run_id)) continue;
+    if (delivered_runs_.has_slice(run_id)) continue;
     if (const std::optional<uint32_t> index = choose_holder(run_id)) {
       Holder& holder = holders_[*index];
       if (holder.run_ids.empty() && !holder.has_request) queue_.push_back(*index);
@@ -104,6 +108,10 @@ bool FetchSchedule::update_assignments() {
       has_unassigned_run_ = true;
     }
   }
+  const size_t holder_count = std::max<size_t>(queue_.size() + requested_.size(), 1);
+  max_active_count_ =
+      std::max({max_active_count_, kMinActiveRequestCount,
+                kMaxActiveBytes / std::max<uint64_t>(options_.batch_bytes / holder_count, 1)});
   std::shuffle(queue_.begin(), queue_.end(), random_);
   // Holders that have not been tried go first, so that all of them are tried soon.
   std::stable_partition(queue_.begin(), queue_.end(), [&](uint32_t index) {
@@ -127,7 +135,7 @@ bool FetchSchedule::has_request_capacity() const {
   const size_t active_count = std::ranges::count_if(requested_, [&](uint32_t index) {
     return now_ - holders_[index].data_time < timeouts_.activity_timeout;
   });
-  return requested_.size() < options_.max_request_count && active_count < kMaxActiveRequestCount;
+  return requested_.size() < options_.max_request_count && active_count < max_active_count_;
 }
 
 std::optional<FetchSchedule::Request> FetchSchedule::start_request() {
@@ -168,7 +176,7 @@ void FetchSchedule::finish_request(uint32_t holder_index, Outcome outcome) {
   if (is_complete) record_signal(holder_index, Signal::kData);
   holder.has_request = holder.has_answered = false;
   std::erase(requested_, holder_index);
-  std::erase_if(holder.run_ids, [&](uint32_t run_id) { return window_.has_slice(run_id); });
+  std::erase_if(holder.run_ids, [&](uint32_t run_id) { return delivered_runs_.has_slice(run_id); });
   if (!holder.run_ids.empty()) queue_.push_back(holder_index);
   if (is_complete) holder.error_count = 0;
   if (outcome == Outcome::kDelivered) holder.retry_delay = {};

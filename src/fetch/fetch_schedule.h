@@ -10,14 +10,14 @@
 #include <span>
 #include <vector>
 
-#include "fetch/fetch_decoder.h"
+#include "fetch/delivered_runs.h"
 #include "fetch/run_location_table.h"
 #include "proto/fetch_timeouts.h"
 #include "proto/worker.pb.h"
 
 namespace rangesort::fetch {
 
-// Decides, for one window, which holder is asked for which runs and when, which requests end, and
+// Decides, for one batch, which holder is asked for which runs and when, which requests end, and
 // which holders are reported. A holder has at most one request at a time. Does no I/O and reads no
 // clock. The caller repeats these steps, more often than FetchTimeouts::max_observed_interval:
 //   1. advance_time
@@ -33,6 +33,7 @@ class FetchSchedule {
   struct Options {
     uint32_t seed = 0;  // Determines the order of the holders.
     size_t max_request_count = 8;
+    uint64_t batch_bytes = UINT64_MAX;  // The expected size of all responses together.
     // Asked while no holder gives a sign of life. Returns a limit that replaces max_request_count.
     std::function<size_t()> get_fan_out_count = [] { return SIZE_MAX; };
     proto::FetchTimeouts timeouts;
@@ -58,7 +59,7 @@ class FetchSchedule {
     bool verify_blocks = false;
   };
 
-  FetchSchedule(const WindowSlices& window, Options options, Time now);
+  FetchSchedule(const DeliveredRuns& delivered_runs, Options options, Time now);
 
   // The first call precedes all other methods.
   void set_locations(std::shared_ptr<const RunLocationSnapshot> locations);
@@ -79,7 +80,7 @@ class FetchSchedule {
   // Returns whether some run has no holder that sends data.
   bool is_blocked() const;
 
-  // Returns the unreachable holders that the window waits for, if a report of them is due.
+  // Returns the unreachable holders that the batch waits for, if a report of them is due.
   std::optional<proto::FetchProblem> take_report();
 
  private:
@@ -109,7 +110,7 @@ class FetchSchedule {
   bool has_request_capacity() const;
   bool is_unreachable(const Holder& holder) const;
 
-  const WindowSlices& window_;
+  const DeliveredRuns& delivered_runs_;
   const Options options_;
   const proto::FetchTimeouts& timeouts_ = options_.timeouts;
   std::mt19937 random_;
@@ -123,6 +124,7 @@ class FetchSchedule {
   std::vector<Holder> holders_;      // By holder index.
   std::deque<uint32_t> queue_;       // Holders with assigned runs and no request.
   std::vector<uint32_t> requested_;  // Holders with a request.
+  size_t max_active_count_ = 0;
   bool needs_assignment_ = true;
   bool has_unassigned_run_ = false;
 };

@@ -33,7 +33,7 @@ struct ScheduledWindow {
   ScheduledWindow(uint32_t run_count, uint32_t holder_count, uint32_t copy_count, Behavior behavior,
                   FetchSchedule::Options options = {})
       : behaviors(holder_count, behavior),
-        table(1, run_count),
+        window(run_count),
         schedule(window, std::move(options), {}) {
     for (uint32_t index = 0; index < holder_count; ++index) {
       locations.holders.push_back({std::to_string(index)});
@@ -80,10 +80,7 @@ struct ScheduledWindow {
   std::optional<Outcome> answer_request(uint32_t index, const std::vector<uint32_t>& run_ids) {
     switch (behaviors[index]) {
       case Behavior::kDeliver:
-        for (const uint32_t run_id : run_ids) {
-          EXPECT_TRUE(window.allocate_slice(run_id, 0).ok());
-          window.complete_slice(run_id);
-        }
+        for (const uint32_t run_id : run_ids) window.complete_slice(run_id);
         return Outcome::kDelivered;
       case Behavior::kRefuseConnection:
         return Outcome::kBroken;
@@ -102,8 +99,7 @@ struct ScheduledWindow {
 
   std::vector<Behavior> behaviors;
   RunLocationSnapshot locations;
-  RunLocationTable table;
-  WindowSlices window{{.locations = &table, .record_size = 1}};
+  DeliveredRuns window;
   FetchSchedule schedule;
   Duration elapsed{};
   std::map<uint32_t, std::vector<uint32_t>> requests;  // By holder index.

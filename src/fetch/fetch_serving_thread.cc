@@ -16,7 +16,7 @@ constexpr auto kMaintenanceInterval = 500ms;
 // Applies to transient connections, and only while another peer waits.
 constexpr auto kStallTimeout = 2s;
 // These two bound what one connection gets before the others are served.
-constexpr int kMaxChunksPerTurn = 8;
+constexpr int kMaxChunksPerTurn = 4;
 constexpr uint64_t kMaxSendfileBytes = kMiB;
 // With shorter rounds, even 1,000 ready connections each get a turn in every confirmation interval.
 constexpr auto kLongRoundDuration = 60ms;
@@ -169,10 +169,11 @@ Status FetchServingThread::read_request(Connection& connection) {
   if (!payload) return {};
   proto::FetchRequest request;
   if (!request.ParseFromString(*payload) || request.worker_id() != worker_id_ ||
-      request.run_ids().empty() || std::cmp_greater(request.run_ids_size(), kMaxRunsPerRequest)) {
+      request.run_ids().empty() || std::cmp_greater(request.run_ids_size(), kMaxRunsPerRequest) ||
+      std::cmp_greater_equal(request.inner_cuts_size(), kMaxWindowsPerRequest)) {
     return make_error(StatusCode::kInvalidArgument,
-                      "invalid fetch request: worker_id={} run_count={}", request.worker_id(),
-                      request.run_ids_size());
+                      "invalid fetch request: worker_id={} run_count={} inner_cut_count={}",
+                      request.worker_id(), request.run_ids_size(), request.inner_cuts_size());
   }
   if (!connection.is_persistent && request.keep_alive()) {
     connection.is_persistent = quota_.try_make_persistent();

@@ -39,6 +39,55 @@ TEST_P(FetchCodecTest, FetchesRandomIntervalsConcurrentlyOnEveryTransport) {
   for (const Server& server : servers_) EXPECT_GT(server.source->access_count, 0U);
 }
 
+TEST_P(FetchCodecTest, FetchesBatchesWhoseCutsDivideBlocksOnEveryTransport) {
+  constexpr size_t kRecordCount = 8000;
+  create_runs(9, kRecordCount, GetParam());
+  set_holders({local_holder_, start_server("unix").holder, start_proxy(start_server("tls"))}, true);
+  EXPECT_EQ(fetch_batch(runs_->make_windows({0, 2000, 4000, 6000, 7999})), StatusCode::kOk);
+  Random random(1);
+  for (int count = 0; count < 60; ++count) {
+    std::vector<uint64_t> ordinals(3 + random() % (fetch::kMaxWindowsPerRequest - 1));
+    const size_t size = choose_value<size_t>(random, {3, 700, kRecordCount - 1});
+    const size_t lower = random() % (kRecordCount - size);
+    for (uint64_t& ordinal : ordinals) ordinal = lower + random() % size;
+    std::ranges::sort(ordinals);
+    EXPECT_EQ(fetch_batch(runs_->make_windows(ordinals)), StatusCode::kOk);
+  }
+}
+
+TEST_F(FetchTest, BatchOpensEachRunOnce) {
+  create_runs(5, 400);
+  const Server& server = start_server("holder");
+  set_holders({server.holder});
+  EXPECT_EQ(fetch_batch(runs_->make_windows({0, 100, 200, 300})), StatusCode::kOk);
+  EXPECT_EQ(server.source->access_count, 5U);
+}
+
+TEST_F(FetchTest, BatchOverflowsOnlyIfItsBlocksExceedItsMemory) {
+  create_runs(4, 4000, run::BlockCodec::kFast);  // 1.6 MB of records, and 0.4 MB of blocks.
+  set_holders({start_server("holder").holder});
+  const std::vector<proto::Interval> windows = runs_->make_windows({0, 1000, 2000, 3000, 3999});
+  EXPECT_EQ(fetch_batch(windows, 0, 500'000), StatusCode::kOk);
+  EXPECT_EQ(fetch_batch(windows, 0, 300'000), kOverflowed);
+  EXPECT_TRUE(unreachable_ids_.empty());
+}
+
+TEST_F(FetchTest, BatchRestartsASliceAfterABrokenResponse) {
+  create_runs(3, 4000);
+  set_holders({start_proxy(start_server("holder"), 700'000)});
+  EXPECT_EQ(fetch_batch(runs_->make_windows({5, 1500, 3999})), StatusCode::kOk);
+  EXPECT_EQ(proxies_.back().get_connection_count(), 2);
+}
+
+TEST_F(FetchTest, BatchVerifiesBlocksOnArrival) {
+  create_runs(3, 4000);
+  std::fstream(runs_->get_path(1)).seekp(200'000) << "corrupt";
+  set_holders({local_holder_});
+  should_yield_ = [&] { return !local_source_->get_lost_run_ids().empty(); };
+  EXPECT_EQ(fetch_batch(runs_->make_windows({0, 1000, 3000})), kYielded);
+  EXPECT_EQ(local_source_->get_lost_run_ids(), std::set{1U});
+}
+
 TEST_P(FetchCodecTest, ResponseIsIndependentOfHowItIsConsumed) {
   create_runs(70, 1500, GetParam());
   const AlignedBuffer workspace = AlignedBuffer::allocate(run::kRunWorkspaceBytes).value();
@@ -60,6 +109,7 @@ TEST_P(FetchCodecTest, ResponseIsIndependentOfHowItIsConsumed) {
   for (const auto& [lower, upper] : {std::pair{10, 14}, {10, 1490}, {375, 1125}}) {
     proto::FetchRequest request = make_request("reducer");
     *request.mutable_interval() = runs_->make_interval(lower, upper);
+    *request.add_inner_cuts() = runs_->make_interval(lower + 2, upper).lower();
     EXPECT_TRUE(read_response(request, 50 * (upper - lower)) == read_response(request, SIZE_MAX));
   }
 }
@@ -182,6 +232,8 @@ TEST_F(FetchTest, RefusesWindowWithOtherRecordCount) {
   set_holders({start_server("holder").holder});
   EXPECT_EQ(fetch_window({}, 1), StatusCode::kDataLoss);
   EXPECT_EQ(fetch_window({}, -1), StatusCode::kDataLoss);
+  EXPECT_EQ(fetch_batch(runs_->make_windows({0, 50, 99}), 1), StatusCode::kDataLoss);
+  EXPECT_EQ(fetch_batch(runs_->make_windows({0, 50, 99}), -1), StatusCode::kDataLoss);
 }
 
 TEST_F(FetchTest, RefusesWrongSecret) {

@@ -12,13 +12,13 @@ constexpr int kMaxReadsPerTurn = 16;
 
 }  // namespace
 
-FetchTransfer::FetchTransfer(proto::FetchRequest request, RunHolder holder, WindowSlices& window,
+FetchTransfer::FetchTransfer(proto::FetchRequest request, RunHolder holder, Batch& batch,
                              FetchConnectionPool& pool, TransferBuffers& buffers)
     : request_(std::move(request)),
       holder_(std::move(holder)),
       pool_(pool),
       buffers_(buffers),
-      decoder_({request_.run_ids().begin(), request_.run_ids().end()}, window) {}
+      decoder_({request_.run_ids().begin(), request_.run_ids().end()}, batch) {}
 
 FetchTransfer::~FetchTransfer() {
   if (!block_buffer_.empty()) buffers_.free_blocks.push_back(block_buffer_);

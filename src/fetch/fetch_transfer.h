@@ -16,7 +16,7 @@
 
 namespace rangesort::fetch {
 
-// Shared by the transfers of one window. The first two therefore stay in the CPU cache.
+// Shared by the transfers of one batch. The first two therefore stay in the CPU cache.
 struct TransferBuffers {
   std::span<std::byte> workspace;  // kRunWorkspaceBytes.
   std::span<std::byte> receive;    // At least 2 * kMaxBlockBytes.
@@ -27,7 +27,7 @@ struct TransferBuffers {
 // One request to one holder, and its response. Never waits for the network.
 class FetchTransfer {
  public:
-  FetchTransfer(proto::FetchRequest request, RunHolder holder, WindowSlices& window,
+  FetchTransfer(proto::FetchRequest request, RunHolder holder, Batch& batch,
                 FetchConnectionPool& pool, TransferBuffers& buffers);
   FetchTransfer(const FetchTransfer&) = delete;
   FetchTransfer& operator=(const FetchTransfer&) = delete;

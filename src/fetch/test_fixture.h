@@ -24,6 +24,7 @@ using Clock = std::chrono::steady_clock;
 inline constexpr auto kTimeout = 120s;
 // What the fixture returns for a window that was given up after should_yield.
 inline constexpr StatusCode kYielded = StatusCode::kAborted;
+inline constexpr StatusCode kOverflowed = StatusCode::kResourceExhausted;
 inline constexpr uint64_t kServingBytes =
     compute_memory_layout(kMinWorkerMemoryBytes, 1).serving_bytes;
 
@@ -90,22 +91,50 @@ class FetchTest : public testing::Test {
     ASSERT_EQ(locations_->apply_update(update), Status());
   }
 
-  // Fetches a window and, on success, compares it with the runs' records.
   StatusCode fetch_window(const proto::Interval& interval = {}, int extra_record_count = 0) {
-    const uint64_t record_count = runs_->count_records(interval) + extra_record_count;
-    Bytes window(record_count * TestRuns::kRecordSize);
+    return fetch_batch({interval}, extra_record_count);
+  }
+
+  // Fetches adjacent windows and, on success, compares them with the runs' records.
+  // `extra_record_count` is added to the record count of the first.
+  StatusCode fetch_batch(const std::vector<proto::Interval>& windows, int extra_record_count = 0,
+                         size_t block_capacity_bytes = 16 * kMiB) {
+    fetch::Batch::Shape shape{locations_->get_plan_hash(), runs_->get_run_count(),
+                              TestRuns::kRecordSize};
+    proto::FetchRequest cuts;
+    *cuts.mutable_interval() = windows.back();
+    cuts.mutable_interval()->clear_lower();
+    for (const proto::Interval& window : windows) {
+      const bool is_first = shape.record_counts.empty();
+      shape.record_counts.push_back(runs_->count_records(window) +
+                                    (is_first ? extra_record_count : 0));
+      if (!window.has_lower()) continue;
+      *(is_first ? cuts.mutable_interval()->mutable_lower() : cuts.add_inner_cuts()) =
+          window.lower();
+    }
+    const AlignedBuffer memory =
+        AlignedBuffer::allocate(std::ranges::max(shape.record_counts) * TestRuns::kRecordSize +
+                                block_capacity_bytes)
+            .value();
+    const std::unique_ptr<fetch::Batch> batch = fetch::Batch::create(shape, memory.get_span());
     const AlignedBuffer staging = AlignedBuffer::allocate(kMiB).value();
     const Clock::time_point deadline = Clock::now() + kTimeout;
-    const auto slices = client_->fetch_window(
-        {locations_.get(), &interval, record_count, TestRuns::kRecordSize, window,
-         staging.get_span(), [&] { return is_cancelled_ || Clock::now() > deadline; },
-         should_yield_, on_progress_});
-    if (slices.ok() && !slices->has_value()) return kYielded;
-    for (uint32_t run_id = 0; slices.ok() && run_id < runs_->get_run_count(); ++run_id) {
-      EXPECT_TRUE(std::ranges::equal((*slices)->at(run_id), runs_->get_slice(run_id, interval)))
-          << "run_id=" << run_id;
+    const Result<fetch::FetchResult> result = client_->fetch_batch(
+        {locations_.get(), &cuts, batch.get(), 1, staging.get_span(),
+         [&] { return is_cancelled_ || Clock::now() > deadline; }, should_yield_, on_progress_});
+    if (!result.ok()) return result.status().code();
+    if (*result == fetch::FetchResult::kYielded) return kYielded;
+    if (*result == fetch::FetchResult::kOverflowed) return kOverflowed;
+    // The first window is read again at the end, as after a failed upload.
+    for (size_t count = 0; count <= windows.size(); ++count) {
+      const size_t index = count % windows.size();
+      const fetch::SliceList slices = batch->read_window(index, staging.get_span()).value();
+      for (uint32_t run_id = 0; run_id < runs_->get_run_count(); ++run_id) {
+        EXPECT_TRUE(std::ranges::equal(slices.at(run_id), runs_->get_slice(run_id, windows[index])))
+            << "run_id=" << run_id << " window_index=" << index;
+      }
     }
-    return slices.status().code();
+    return StatusCode::kOk;
   }
 
   void expect_unreachable(const fetch::RunHolder& holder) {

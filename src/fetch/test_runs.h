@@ -76,6 +76,15 @@ class TestRuns {
     return interval;
   }
 
+  // Returns the windows between consecutive `ordinals` of run 0.
+  std::vector<proto::Interval> make_windows(const std::vector<uint64_t>& ordinals) const {
+    std::vector<proto::Interval> windows;
+    for (size_t index = 1; index < ordinals.size(); ++index) {
+      windows.push_back(make_interval(ordinals[index - 1], ordinals[index]));
+    }
+    return windows;
+  }
+
   // Compares keys only, which are distinct.
   std::span<const std::byte> get_slice(uint32_t run_id, const proto::Interval& interval) const {
     const std::span<const std::byte> records = records_[run_id];

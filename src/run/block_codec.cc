@@ -94,9 +94,8 @@ BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_siz
   return {stored.record_count, static_cast<uint32_t>(block.size()), codec};
 }
 
-Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t record_size,
-                                 const BlockAddress& address, std::span<std::byte> output,
-                                 std::span<std::byte> workspace) {
+Result<BlockHeader> verify_block(std::span<const std::byte> bytes, uint32_t record_size,
+                                 const BlockAddress& address) {
   RS_ASSIGN_OR_RETURN(const BlockHeader header, parse_block_header(bytes, record_size));
   const auto make_block_error = [&](std::string_view reason) {
     return make_error(
@@ -104,17 +103,34 @@ Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t reco
         reason, address.run_id, address.first_ordinal, header.record_count, header.block_bytes);
   };
   if (header.block_bytes > bytes.size()) return make_block_error("truncated block");
-  const std::span<const std::byte> block = bytes.first(header.block_bytes);
-  const uint64_t checksum = compute_block_checksum(block, address);
-  if (std::memcmp(block.data(), &checksum, sizeof checksum) != 0) {
+  const uint64_t checksum = compute_block_checksum(bytes.first(header.block_bytes), address);
+  if (std::memcmp(bytes.data(), &checksum, sizeof checksum) != 0) {
     return make_block_error("block checksum mismatch");
   }
+  return header;
+}
+
+Status decode_verified_block(std::span<const std::byte> bytes, const BlockHeader& header,
+                             uint32_t record_size, std::span<std::byte> output,
+                             std::span<std::byte> workspace) {
+  const auto make_block_error = [&](std::string_view reason) {
+    return make_error(StatusCode::kDataLoss, "{}: record_count={} block_bytes={}", reason,
+                      header.record_count, header.block_bytes);
+  };
   const size_t record_bytes = size_t{header.record_count} * record_size;
   if (record_bytes > output.size()) return make_block_error("block has more records than expected");
-  if (!decompress_records(block.subspan(kBlockHeaderBytes), record_size, header.codec,
-                          output.first(record_bytes), workspace)) {
+  if (!decompress_records(bytes.first(header.block_bytes).subspan(kBlockHeaderBytes), record_size,
+                          header.codec, output.first(record_bytes), workspace)) {
     return make_block_error("invalid compressed block");
   }
+  return {};
+}
+
+Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t record_size,
+                                 const BlockAddress& address, std::span<std::byte> output,
+                                 std::span<std::byte> workspace) {
+  RS_ASSIGN_OR_RETURN(const BlockHeader header, verify_block(bytes, record_size, address));
+  RS_RETURN_IF_ERROR(decode_verified_block(bytes, header, record_size, output, workspace));
   return header;
 }
 

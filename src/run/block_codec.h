@@ -49,9 +49,18 @@ BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_siz
                          const BlockAddress& address, BlockCodec codec, std::span<std::byte> output,
                          std::span<std::byte> workspace);
 
-// Verifies the block at the start of `bytes` and writes its records to the start of `output`,
-// modifying no byte after them. Returns kDataLoss if the block is truncated, corrupt or not the one
-// at `address`, or if its records exceed `output`.
+// Returns the header of the block at the start of `bytes`, or kDataLoss if the block is truncated,
+// corrupt or not the one at `address`.
+Result<BlockHeader> verify_block(std::span<const std::byte> bytes, uint32_t record_size,
+                                 const BlockAddress& address);
+
+// Writes the records of a block for which verify_block returned `header` to the start of `output`,
+// modifying no byte after them. Returns kDataLoss if they exceed `output` or cannot be decoded.
+Status decode_verified_block(std::span<const std::byte> bytes, const BlockHeader& header,
+                             uint32_t record_size, std::span<std::byte> output,
+                             std::span<std::byte> workspace);
+
+// Calls verify_block and decode_verified_block.
 Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t record_size,
                                  const BlockAddress& address, std::span<std::byte> output,
                                  std::span<std::byte> workspace);

@@ -1,35 +1,102 @@
 #include "worker/reduce_task.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/fault_injection.h"
 #include "base/logging.h"
 #include "base/memory_layout.h"
+#include "fetch/fetch_protocol.h"
+#include "proto/fetch.pb.h"
 #include "sort/record_merger.h"
 #include "storage/storage.h"
+#include "worker/batch_planner.h"
 #include "worker/range_checker.h"
 
 namespace rangesort::worker {
 namespace {
 
-// Merged records are checked in batches of this size, while they are in the processor's cache.
-constexpr size_t kBatchBytes = 128 * kKiB;
+// Merged records are checked in parts of this size, while they are in the processor's cache.
+constexpr size_t kMergeStepBytes = 128 * kKiB;
 
 class RangeMerger {
  public:
-  RangeMerger(const ActiveJob& job, const WorkerResources& resources, TaskContext& context,
-              storage::PendingFile& file, uint64_t record_count)
-      : job_(job),
+  RangeMerger(const proto::ReduceTask& task, const ActiveJob& job, const WorkerResources& resources,
+              TaskContext& context, storage::PendingFile& file)
+      : task_(task),
+        job_(job),
         resources_(resources),
         context_(context),
         file_(file),
         record_size_(job.plan->layout.get_record_size()),
-        unwritten_bytes_(record_count * record_size_),
-        checker_(job.plan->layout) {}
+        checker_(job.plan->layout) {
+    const uint32_t key_size = job.plan->layout.get_key_size();
+    const uint32_t run_count = job.locations->get_run_count();
+    limits_ = {
+        .memory_bytes = record_size_ * get_window_capacity(context.get_memory().memory_bytes,
+                                                           record_size_, key_size, run_count),
+        .run_count = run_count,
+        .max_window_count = fetch::get_max_window_count(key_size),
+        .stored_fraction = task.stored_fraction() > 0 ? task.stored_fraction() : 1};
+    for (const proto::Window& window : task.range().windows()) {
+      window_sizes_bytes_.push_back(window.record_count() * record_size_);
+      unwritten_bytes_ += window_sizes_bytes_.back();
+    }
+  }
 
-  // Returns false, having written nothing, if it released its memory before the window was
-  // complete.
-  Result<bool> try_write_window(const proto::Window& window) {
+  Status write_windows(uint32_t range_index) {
+    size_t begin_index = 0;
+    size_t started_count = 0;
+    while (begin_index < window_sizes_bytes_.size()) {
+      for (const size_t window_count :
+           plan_batches(std::span(window_sizes_bytes_).subspan(begin_index), limits_)) {
+        const size_t end_index = begin_index + window_count;
+        for (; started_count < end_index; ++started_count) {
+          RS_RETURN_IF_ERROR(inject_fault("reduce.window", task_.output_url()));
+        }
+        RS_ASSIGN_OR_RETURN(const fetch::FetchResult result,
+                            try_write_batch(begin_index, end_index));
+        if (result == fetch::FetchResult::kComplete) {
+          begin_index = end_index;
+          continue;
+        }
+        log_info("{} range_index={} window_count={}",
+                 result == fetch::FetchResult::kYielded ? "memory_yielded" : "batch_overflowed",
+                 range_index, window_count);
+        break;
+      }
+    }
+    return {};
+  }
+
+  const RangeChecker& get_checker() const { return checker_; }
+
+ private:
+  // Windows whose records fit in memory together are fetched and merged as one window.
+  fetch::Batch::Shape describe_batch(size_t begin_index, size_t end_index,
+                                     proto::FetchRequest& cuts) const {
+    const auto sizes_bytes = std::span(window_sizes_bytes_).first(end_index).subspan(begin_index);
+    const bool is_one_window =
+        std::reduce(sizes_bytes.begin(), sizes_bytes.end()) <= limits_.memory_bytes;
+    fetch::Batch::Shape shape{job_.plan->plan_hash, limits_.run_count, record_size_, {0}};
+    proto::Interval& interval = *cuts.mutable_interval();
+    for (size_t index = begin_index; index < end_index; ++index) {
+      const proto::Window& window = task_.range().windows(static_cast<int>(index));
+      if (index == begin_index) {
+        interval = window.interval();
+      } else if (!is_one_window) {
+        *cuts.add_inner_cuts() = window.interval().lower();
+        shape.record_counts.push_back(0);
+      }
+      shape.record_counts.back() += window.record_count();
+      interval.clear_upper();
+      if (window.interval().has_upper()) *interval.mutable_upper() = window.interval().upper();
+    }
+    return shape;
+  }
+
+  // Writes nothing unless it returns kComplete.
+  Result<fetch::FetchResult> try_write_batch(size_t begin_index, size_t end_index) {
     const std::stop_token stop_token = context_.get_stop_token();
     context_.set_activity(Activity::kOther);
     RS_ASSIGN_OR_RETURN(const TaskArena::Lease lease,
@@ -37,47 +104,58 @@ class RangeMerger {
                                                         TaskArena::Priority::kLow, stop_token));
     std::span<std::byte> memory = lease->get_span();
     const std::span<std::byte> staging = take_prefix(memory, get_staging_bytes(memory.size()));
-    const uint64_t size_bytes = window.record_count() * record_size_;
+    proto::FetchRequest cuts;
+    fetch::Batch::Shape shape = describe_batch(begin_index, end_index, cuts);
+    if (shape.record_counts.size() > 1) memory = memory.first(limits_.memory_bytes);
+    const std::unique_ptr<fetch::Batch> batch = fetch::Batch::create(std::move(shape), memory);
     context_.set_remaining_bytes(2 * unwritten_bytes_);  // The passes are fetch and merge.
     context_.set_activity(Activity::kFetch);
-    const fetch::WindowRequest request = {
+    const fetch::BatchRequest request = {
         .locations = job_.locations.get(),
-        .interval = &window.interval(),
-        .record_count = window.record_count(),
-        .record_size = record_size_,
-        .window = take_prefix(memory, size_bytes),
+        .cuts = &cuts,
+        .batch = batch.get(),
+        .stored_fraction = limits_.stored_fraction,
         .staging = staging,
         .is_cancelled = [&] { return stop_token.stop_requested(); },
         .should_yield = [&] { return resources_.arena.is_high_priority_blocked(); },
         .on_progress =
             [&](uint64_t count) { context_.add_progress(count * record_size_).IgnoreError(); }};
-    RS_ASSIGN_OR_RETURN(const std::optional<fetch::SliceList> slices,
-                        resources_.fetch_client.fetch_window(request));
-    if (!slices) return false;
-    RS_RETURN_IF_ERROR(merge_slices(*slices, staging, size_bytes));
-    unwritten_bytes_ -= size_bytes;
-    return true;
+    RS_ASSIGN_OR_RETURN(const fetch::FetchResult result,
+                        resources_.fetch_client.fetch_batch(request));
+    if (const std::optional<double> fraction = batch->get_overflow_fraction()) {
+      limits_.stored_fraction = std::max(limits_.stored_fraction, *fraction);
+    }
+    if (result == fetch::FetchResult::kComplete) RS_RETURN_IF_ERROR(merge_batch(*batch, staging));
+    return result;
   }
 
-  const RangeChecker& get_checker() const { return checker_; }
-
- private:
-  Status merge_slices(const std::vector<std::span<const std::byte>>& slices,
-                      std::span<std::byte> workspace, uint64_t size_bytes) {
+  // Appends the batch as one segment, which the storage can have produced again.
+  Status merge_batch(fetch::Batch& batch, std::span<std::byte> workspace) {
+    const uint64_t size_bytes = batch.get_record_count() * record_size_;
     const RangeChecker::State initial_state = checker_.get_state();
     std::unique_ptr<sort::RecordSource> merger;
+    size_t window_index = 0;
+    uint64_t window_end_bytes = 0;
     const auto produce_records = [&](uint64_t offset_bytes,
                                      std::span<std::byte> space) -> Result<size_t> {
       context_.set_activity(Activity::kMerge);
       if (offset_bytes == 0) {
-        merger = sort::make_record_merger(job_.plan->layout, slices, workspace);
+        window_index = window_end_bytes = 0;
         checker_.restore_state(initial_state);
         context_.set_remaining_bytes(2 * unwritten_bytes_ - size_bytes);
       }
-      RS_ASSIGN_OR_RETURN(const size_t record_count,
-                          merger->read_records(space.first(std::min(space.size(), kBatchBytes))));
+      for (; offset_bytes == window_end_bytes; ++window_index) {
+        merger.reset();
+        RS_ASSIGN_OR_RETURN(const fetch::SliceList slices,
+                            batch.read_window(window_index, workspace));
+        merger = sort::make_record_merger(job_.plan->layout, slices, workspace);
+        window_end_bytes += batch.get_shape().record_counts[window_index] * record_size_;
+      }
+      RS_ASSIGN_OR_RETURN(
+          const size_t record_count,
+          merger->read_records(space.first(std::min(space.size(), kMergeStepBytes))));
       const std::span<const std::byte> records = space.first(record_count * record_size_);
-      RS_CHECK(!records.empty() && offset_bytes + records.size() <= size_bytes);
+      RS_CHECK(!records.empty() && offset_bytes + records.size() <= window_end_bytes);
       RS_RETURN_IF_ERROR(checker_.add_records(records));
       context_.set_activity(Activity::kOutputWrite);
       RS_RETURN_IF_ERROR(context_.add_progress(records.size()));
@@ -94,15 +172,19 @@ class RangeMerger {
     const Status write_status =
         file_.append_segment({size_bytes, produce_bytes, context_.get_stop_token()});
     RS_RETURN_IF_ERROR(merge_status);
+    unwritten_bytes_ -= size_bytes;
     return attach_failure_cause(write_status, ErrorSource::kOutput);
   }
 
+  const proto::ReduceTask& task_;
   const ActiveJob& job_;
   const WorkerResources& resources_;
   TaskContext& context_;
   storage::PendingFile& file_;
   const uint32_t record_size_;
-  uint64_t unwritten_bytes_;  // Of the current window and the later ones.
+  std::vector<uint64_t> window_sizes_bytes_;
+  BatchLimits limits_;
+  uint64_t unwritten_bytes_ = 0;  // Of the current batch and the later ones.
   RangeChecker checker_;
 };
 
@@ -128,15 +210,8 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
                                        output_buffer->get_span()),
           ErrorSource::kOutput));
 
-  RangeMerger merger(job, resources, context, *file, record_count);
-  for (const proto::Window& window : task.range().windows()) {
-    RS_RETURN_IF_ERROR(inject_fault("reduce.window", url));
-    while (true) {
-      RS_ASSIGN_OR_RETURN(const bool is_written, merger.try_write_window(window));
-      if (is_written) break;
-      log_info("memory_yielded range_index={}", result.attempt().index());
-    }
-  }
+  RangeMerger merger(task, job, resources, context, *file);
+  RS_RETURN_IF_ERROR(merger.write_windows(result.attempt().index()));
   context.set_activity(Activity::kOutputWrite);
   RS_RETURN_IF_ERROR(attach_failure_cause(file->finish(), ErrorSource::kOutput));
   RS_ASSIGN_OR_RETURN(

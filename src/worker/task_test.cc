@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/random_id.h"
+#include "sort/cut_message.h"
 #include "storage/extents.h"
 #include "worker/task_executor.h"
 
@@ -114,6 +115,38 @@ TEST_F(TaskTest, ReducerThatFillsTheArenaReleasesItForTheMapOfItsRun) {
   const proto::RangeFile range = reduce_result.get().range_file();
   EXPECT_EQ(range.record_count(), kRecordCount);
   EXPECT_EQ(range.checksum(), map_result.run().checksum());
+}
+
+TEST_F(TaskTest, ReducerShortensABatchThatCompressesLessThanExpected) {
+  constexpr size_t kWindowRecordCount = 25'000;
+  constexpr size_t kWindowCount = 6;
+  static_assert(kWindowCount * kWindowRecordCount * kRecordSize > 2 * kLayout.slot_bytes);
+  start_worker();
+  for (const Content content : {Content::kZeros, Content::kRandom}) {
+    const proto::TaskResult map_result =
+        run_task(make_map(write_input(kWindowCount * kWindowRecordCount, content)));
+    announce_run();
+    std::vector<sort::Cut> cuts;
+    std::vector<std::byte> workspace(run::kRunWorkspaceBytes);
+    ASSERT_TRUE((*runs_->get_run_reader(kPlanHash, 0))
+                    ->sample_records(kWindowRecordCount, kWindowCount * kWindowRecordCount,
+                                     kWindowRecordCount, cuts, workspace)
+                    .ok());
+    proto::Task reduce = make_reduce(kWindowRecordCount, generate_random_id());
+    auto& windows = *reduce.mutable_reduce()->mutable_range()->mutable_windows();
+    for (const sort::Cut& cut : cuts) {
+      *windows.rbegin()->mutable_interval()->mutable_upper() = sort::make_cut_message(cut);
+      *windows.Add()->mutable_interval()->mutable_lower() = sort::make_cut_message(cut);
+      windows.rbegin()->set_record_count(kWindowRecordCount);
+    }
+    reduce.mutable_reduce()->set_stored_fraction(0.02);
+    testing::internal::CaptureStderr();
+    const proto::RangeFile range = run_task(reduce).range_file();
+    EXPECT_EQ(testing::internal::GetCapturedStderr().find("batch_overflowed") != std::string::npos,
+              content == Content::kRandom);
+    EXPECT_EQ(range.record_count(), kWindowCount * kWindowRecordCount);
+    EXPECT_EQ(range.checksum(), map_result.run().checksum());
+  }
 }
 
 TEST_F(TaskTest, ReduceThatNamesNoOutputBufferGetsTheDefaultOne) {

@@ -90,7 +90,7 @@ Status WorkerService::create_components() {
   if (listen_address_) RS_RETURN_IF_ERROR(start_fetch_server(*listen_address_));
   fetch_client_ = fetch::FetchClient::create({.worker_id = scratch_->get_worker_id(),
                                               .serving_bytes = layout.serving_bytes,
-                                              .max_window_count = layout.slot_count,
+                                              .max_batch_count = layout.slot_count,
                                               .report_problem = report_fetch_problem},
                                              secret_, *runs_);
   executor_ = std::make_unique<TaskExecutor>(

@@ -34,7 +34,7 @@ ModelFetch::ModelFetch(World& world, ModelWorker& reducer, const ActiveJob& job,
       reducer_(reducer),
       job_(job),
       interval_(interval),
-      slices_({.locations = &job.locations, .record_size = kRecordSize}),
+      slices_(job.locations.get_run_count()),
       schedule_(slices_,
                 {.seed = static_cast<uint32_t>(world.loop.draw_bits()),
                  .max_request_count = kMaxRequestCount},
@@ -153,10 +153,7 @@ std::optional<ModelFetch::Outcome> ModelFetch::advance_transfer(Transfer& transf
 }
 
 ModelFetch::Outcome ModelFetch::deliver_slices(const Transfer& transfer) {
-  for (const uint32_t run_id : transfer.found_run_ids) {
-    RS_CHECK(slices_.allocate_slice(run_id, 0).ok());
-    slices_.complete_slice(run_id);
-  }
+  for (const uint32_t run_id : transfer.found_run_ids) slices_.complete_slice(run_id);
   fetched_run_count_ += transfer.found_run_ids.size();
   records_.insert(records_.end(), transfer.records.begin(), transfer.records.end());
   const bool is_complete = transfer.found_run_ids.size() == transfer.request.run_ids.size();

@@ -54,7 +54,7 @@ class ModelFetch {
   ModelWorker& reducer_;
   const ActiveJob& job_;
   const ModelInterval interval_;
-  fetch::WindowSlices slices_;  // Has no bytes: records_ takes their place.
+  fetch::DeliveredRuns slices_;
   fetch::FetchSchedule schedule_;
   std::vector<Transfer> transfers_;
   std::vector<Record> records_;

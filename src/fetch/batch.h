@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/status.h"
+#include "fetch/delivered_runs.h"
+#include "run/block_codec.h"
+
+namespace rangesort::fetch {
+
+// By run id: each run's records in one window.
+using SliceList = std::vector<std::span<const std::byte>>;
+
+// The memory of adjacent windows that are fetched together. A batch of one window decodes blocks
+// on arrival. A batch of several verifies and keeps the blocks, and decodes one window at a time.
+class Batch {
+ public:
+  struct Shape {
+    uint64_t plan_hash = 0;
+    uint32_t run_count = 0;
+    uint32_t record_size = 0;
+    std::vector<uint64_t> record_counts;  // By window; at least one.
+  };
+
+  // What a batch of several windows needs for each window of each run, besides the blocks.
+  static constexpr size_t kBytesPerSlice = 24;
+
+  // `memory` is 8-byte aligned, holds the records of the largest window, and outlives the batch.
+  static std::unique_ptr<Batch> create(Shape shape, std::span<std::byte> memory);
+
+  virtual ~Batch() = default;
+
+  const Shape& get_shape() const { return shape_; }
+  uint64_t get_record_count() const { return record_count_; }
+  DeliveredRuns& get_delivered_runs() { return delivered_runs_; }
+  // Includes the records of repeated fetches.
+  uint64_t get_received_count() const { return received_count_; }
+
+  // If the blocks have exceeded the memory, returns their size divided by that of their records.
+  virtual std::optional<double> get_overflow_fraction() const { return std::nullopt; }
+
+  // Starts or restarts the slice of a run. `window_ends` has, for each window, the number of the
+  // slice's records up to the end of that window, and does not decrease. Returns kOutOfRange if
+  // these contradict the shape or an earlier fetch, or after an overflow.
+  virtual Status start_slice(uint32_t run_id, std::span<const uint64_t> window_ends) = 0;
+
+  // Adds the block after the first `record_offset` records of a started slice, within which it
+  // ends. Returns kDataLoss if it is corrupt, and kOutOfRange after an overflow. `workspace` holds
+  // kCodecWorkspaceBytes.
+  Status add_block(std::span<const std::byte> block, const run::BlockHeader& header,
+                   const run::BlockAddress& address, uint64_t record_offset,
+                   std::span<std::byte> workspace);
+
+  // Returns kDataLoss unless the slices fill each window exactly. Requires that all are delivered.
+  Status check_record_counts() const;
+
+  // Returns the slices of a window, which are valid until the next call. Windows are fastest to
+  // read in order. Requires: check_record_counts has succeeded, and `workspace` holds
+  // kCodecWorkspaceBytes + kMaxBlockRecordBytes.
+  virtual Result<SliceList> read_window(size_t window_index, std::span<std::byte> workspace) = 0;
+
+ protected:
+  explicit Batch(Shape shape);
+
+  virtual Status store_block(std::span<const std::byte> block, const run::BlockAddress& address,
+                             uint64_t record_offset, std::span<std::byte> workspace) = 0;
+  virtual uint64_t count_records(size_t window_index) const = 0;
+
+  const Shape shape_;
+
+ private:
+  const uint64_t record_count_;
+  DeliveredRuns delivered_runs_;
+  uint64_t received_count_ = 0;
+};
+
+}  // namespace rangesort::fetch
