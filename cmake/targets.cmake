@@ -4,7 +4,7 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 pkg_check_modules(THIRD_PARTY REQUIRED
   absl_statusor absl_strings absl_time absl_flat_hash_map absl_flat_hash_set
-  protobuf openssl pugixml liblz4 libdeflate libzstd)
+  protobuf openssl pugixml liblz4 libdeflate libzstd zlib)
 
 add_library(rangesort_settings INTERFACE)
 target_include_directories(rangesort_settings INTERFACE ${PROJECT_SOURCE_DIR}/src)

@@ -9,14 +9,14 @@ build_packages=(
   g++ cmake make ninja-build pkg-config 'libboost1.81-dev|libboost1.83-dev' libssl-dev
   libprotobuf-dev protobuf-compiler libpugixml-dev libxxhash-dev libdeflate-dev liblz4-dev
   libfmt-dev libspdlog-dev libabsl-dev libcli11-dev nlohmann-json3-dev libtomlplusplus-dev
-  libzstd-dev
+  libzstd-dev zlib1g-dev
 )
 test_packages=(
   libgtest-dev libgmock-dev dpkg-dev file git iproute2 openssl procps strace systemd
   'chromium|chromium-browser' 'chromium-driver|chromium-chromedriver'
   python3-boto3 python3-jsonschema python3-numpy python3-pip python3-prometheus-client
   python3-pytest python3-pytest-xdist python3-selenium python3-setuptools python3-wheel
-  python3-xxhash
+  python3-xxhash pigz tabix zstd
 )
 
 is_package_installed() {

@@ -1,1 +1,1 @@
-add_source_directory(output sort storage)
+add_source_directory(output compression sort storage)

@@ -1,0 +1,83 @@
+#include "compression/seek_table.h"
+
+#include <boost/endian/conversion.hpp>
+
+namespace rangesort::compression {
+namespace {
+
+// The constants of the format's specification, version 0.1.0.
+constexpr uint32_t kSkippableFrameMagic = 0x184D2A5E;
+constexpr uint32_t kFooterMagic = 0x8F92EAB1;
+constexpr size_t kHeaderBytes = 8;  // The magic number and the size of the rest.
+constexpr size_t kEntryBytes = 8;
+constexpr size_t kChecksumBytes = 4;
+constexpr size_t kDescriptorOffset = 4;  // In the footer, after the frame count.
+constexpr std::byte kChecksumFlag{0x80};
+constexpr std::byte kReservedBits{0x7c};
+
+uint32_t load_uint32(std::span<const std::byte> bytes, size_t offset) {
+  return boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(&bytes[offset]));
+}
+
+void append_uint32(std::string& bytes, uint32_t value) {
+  unsigned char encoded[sizeof value];
+  boost::endian::store_little_u32(encoded, value);
+  bytes.append(std::begin(encoded), std::end(encoded));
+}
+
+size_t get_entry_bytes(std::span<const std::byte, kSeekTableFooterBytes> footer) {
+  const bool has_checksums = (footer[kDescriptorOffset] & kChecksumFlag) != std::byte{0};
+  return kEntryBytes + (has_checksums ? kChecksumBytes : 0);
+}
+
+}  // namespace
+
+uint64_t get_seek_table_bytes(uint64_t frame_count) {
+  return kHeaderBytes + frame_count * kEntryBytes + kSeekTableFooterBytes;
+}
+
+std::string encode_seek_table(std::span<const FrameSize> frames) {
+  const uint64_t table_bytes = get_seek_table_bytes(frames.size());
+  RS_CHECK(table_bytes <= UINT32_MAX);
+  std::string table;
+  table.reserve(table_bytes);
+  append_uint32(table, kSkippableFrameMagic);
+  append_uint32(table, static_cast<uint32_t>(table_bytes - kHeaderBytes));
+  for (const FrameSize& frame : frames) {
+    append_uint32(table, frame.stored_bytes);
+    append_uint32(table, frame.content_bytes);
+  }
+  append_uint32(table, static_cast<uint32_t>(frames.size()));
+  table.push_back(0);
+  append_uint32(table, kFooterMagic);
+  return table;
+}
+
+std::optional<uint64_t> parse_seek_table_footer(
+    std::span<const std::byte, kSeekTableFooterBytes> footer) {
+  if (load_uint32(footer, kDescriptorOffset + 1) != kFooterMagic ||
+      (footer[kDescriptorOffset] & kReservedBits) != std::byte{0}) {
+    return std::nullopt;
+  }
+  return kHeaderBytes + uint64_t{load_uint32(footer, 0)} * get_entry_bytes(footer) + footer.size();
+}
+
+Result<std::vector<FrameSize>> parse_seek_table(std::span<const std::byte> table) {
+  if (table.size() < get_seek_table_bytes(0) ||
+      parse_seek_table_footer(table.last<kSeekTableFooterBytes>()) != table.size() ||
+      load_uint32(table, 0) != kSkippableFrameMagic ||
+      load_uint32(table, sizeof kSkippableFrameMagic) != table.size() - kHeaderBytes) {
+    return make_error(StatusCode::kDataLoss, "invalid zstd seek table: table_bytes={}",
+                      table.size());
+  }
+  const auto footer = table.last<kSeekTableFooterBytes>();
+  std::vector<FrameSize> frames(load_uint32(footer, 0));
+  size_t offset = kHeaderBytes;
+  for (FrameSize& frame : frames) {
+    frame = {load_uint32(table, offset), load_uint32(table, offset + sizeof(uint32_t))};
+    offset += get_entry_bytes(footer);
+  }
+  return frames;
+}
+
+}  // namespace rangesort::compression

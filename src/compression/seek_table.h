@@ -1,0 +1,41 @@
+// The seek table of Zstandard's seekable format: a skippable frame at the end of a file that lists
+// the stored and the decompressed size of each frame before it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace rangesort::compression {
+
+// The last bytes of a table, which give its size.
+inline constexpr size_t kSeekTableFooterBytes = 9;
+
+struct FrameSize {
+  uint32_t stored_bytes = 0;
+  uint32_t content_bytes = 0;  // Decompressed.
+
+  bool operator==(const FrameSize&) const = default;
+};
+
+// Returns the size of what encode_seek_table writes for `frame_count` frames.
+uint64_t get_seek_table_bytes(uint64_t frame_count);
+
+// The table has no checksum column: each frame is expected to carry its own checksum.
+std::string encode_seek_table(std::span<const FrameSize> frames);
+
+// Returns the size of the whole table that ends with `footer`, or nothing if `footer` is not that
+// of a seek table. The size is untrusted, and may exceed that of the file.
+std::optional<uint64_t> parse_seek_table_footer(
+    std::span<const std::byte, kSeekTableFooterBytes> footer);
+
+// Returns kDataLoss unless `table` is exactly one seek table. Does not compare the sizes with the
+// file, and ignores a checksum column.
+Result<std::vector<FrameSize>> parse_seek_table(std::span<const std::byte> table);
+
+}  // namespace rangesort::compression
