@@ -2,14 +2,15 @@
 
 #include <libdeflate.h>
 #include <lz4frame.h>
+#define ZSTD_STATIC_LINKING_ONLY
 #include <zstd.h>
-#include <zstd_errors.h>
 
 #include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstring>
 #include <memory>
+#include <vector>
 
 namespace rangesort::input {
 namespace {
@@ -63,24 +64,24 @@ bool is_zstd(const FileSample& sample) {
   }
   const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(),
                                                                    ZSTD_freeDCtx);
-  // The window is allocated, but only the decoded bytes are touched.
-  ZSTD_DCtx_setParameter(context.get(), ZSTD_d_windowLogMax,
-                         ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
-  std::array<char, kDecodedBytes> buffer;
-  ZSTD_inBuffer input = {data.data(), data.size(), 0};
-  for (size_t decoded_bytes = 0; decoded_bytes <= 2 * ZSTD_BLOCKSIZE_MAX;) {
-    ZSTD_outBuffer output = {buffer.data(), buffer.size(), 0};
-    const size_t result = ZSTD_decompressStream(context.get(), &output, &input);
-    if (ZSTD_isError(result) != 0) return false;
-    if (result == 0) {
-      const std::string_view rest = data.substr(input.pos);
-      const uint64_t next_magic = load_integer(rest, 0, 4);
-      const bool has_checksum = (load_integer(data, 4, 1) & 4) != 0;
+  // Unlike the streaming interface, this one allocates no window, which may have gigabytes.
+  ZSTD_decompressBegin(context.get());
+  const bool has_checksum = (load_integer(data, 4, 1) & 4) != 0;
+  std::vector<char> output(3 * size_t{ZSTD_BLOCKSIZE_MAX});
+  for (size_t decoded_bytes = 0; output.size() - decoded_bytes >= ZSTD_BLOCKSIZE_MAX;) {
+    const size_t input_bytes = ZSTD_nextSrcSizeToDecompress(context.get());
+    if (input_bytes == 0) {
+      const uint64_t next_magic = load_integer(data, 0, 4);
       return has_checksum || next_magic == 0 || next_magic == ZSTD_MAGICNUMBER ||
              (next_magic & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START;
     }
-    if (output.pos == 0 && input.pos == input.size) return data.size() < sample.size_bytes;
-    decoded_bytes += output.pos;
+    if (input_bytes > ZSTD_BLOCKSIZE_MAX) return false;
+    if (input_bytes > data.size()) return sample.head.size() < sample.size_bytes;
+    const size_t result = ZSTD_decompressContinue(context.get(), &output[decoded_bytes],
+                                                  ZSTD_BLOCKSIZE_MAX, data.data(), input_bytes);
+    if (ZSTD_isError(result) != 0) return false;
+    decoded_bytes += result;
+    data.remove_prefix(input_bytes);
   }
   return true;
 }
@@ -161,6 +162,19 @@ bool is_arrow(const FileSample& sample) {
          load_integer(sample.tail, offset - 4, 4) < sample.size_bytes;
 }
 
+// After the byte-order mark, characters of the Latin-1 range, each with a zero byte.
+bool is_utf16(const FileSample& sample) {
+  constexpr size_t kCheckedBytes = 64;
+  if (sample.head.size() < kCheckedBytes) return false;
+  const int shift = sample.head[0] == '\xfe' ? 8 : 0;
+  for (size_t offset = 2; offset < kCheckedBytes; offset += 2) {
+    const uint64_t unit = load_integer(sample.head, offset, 2);
+    if (unit >> shift << shift != unit || unit >> shift < '\t' || unit >> shift > 0xff)
+      return false;
+  }
+  return true;
+}
+
 struct Format {
   std::string_view name;
   std::string_view signature;
@@ -182,6 +196,8 @@ constexpr auto kFormats = std::to_array<Format>({
     {"a Parquet file", "PAR1", is_parquet},
     {"an ORC file", "ORC", is_orc},
     {"an Avro file", "Obj\x01", is_avro},
+    {"UTF-16 text", "\xff\xfe", is_utf16},
+    {"UTF-16 text", "\xfe\xff", is_utf16},
     {"an Arrow file", "ARROW1\0\0"sv, is_arrow},
 });
 

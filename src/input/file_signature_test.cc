@@ -77,7 +77,7 @@ TEST(FileSignatureTest, AcceptsRandomRecordsThatStartWithASignature) {
   for (const std::string& signature :
        {"\x1f\x8b\x08"s, "\x1f\x8b\x08\0"s, "\x28\xb5\x2f\xfd"s, "\x50\x2a\x4d\x18"s,
         "\x04\x22\x4d\x18"s, "BZh9"s, "\xfd\x37zXZ\0"s, "PK\x03\x04"s, "PAR1"s, "ORC"s, "Obj\x01"s,
-        "ARROW1\0\0"s}) {
+        "ARROW1\0\0"s, "\xff\xfe"s}) {
     const std::string bytes = make_random_bytes(2'000'000, 256, random);
     for (size_t index = 0; index < 4000; ++index) {
       const size_t size_bytes = index % 10 == 0 ? 400'000 : 100 * (1 + index % 300);

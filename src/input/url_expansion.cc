@@ -67,15 +67,15 @@ class UrlExpander {
 
  private:
   Status add_named_url(const std::string& url) {
-    RS_ASSIGN_OR_RETURN(Entries entries, reader_.find_entries(url));
+    RS_ASSIGN_OR_RETURN(const Entries entries, reader_.find_entries(url));
     if (entries.size() > 1) {
       expansion_.omissions.add_refusal(
           url, "names both an object and a prefix; add a slash for the objects below it");
     }
     check_prefix_markers(entries, /*expects_directories=*/true);
-    for (Entry& entry : entries) {
+    for (const Entry& entry : entries) {
       if (entry.type == Type::kDirectory || !skip_if_excluded(entry)) {
-        RS_RETURN_IF_ERROR(add_entry(std::move(entry)));
+        RS_RETURN_IF_ERROR(add_entry(entry));
       }
     }
     return absl::OkStatus();
@@ -90,7 +90,7 @@ class UrlExpander {
         (patterns.size() == 2 && matches_pattern(patterns[1], output::format_range_name(0, 1)));
     RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, pattern, is_last));
     check_prefix_markers(entries, /*expects_directories=*/!is_last);
-    for (Entry& entry : entries) {
+    for (const Entry& entry : entries) {
       if (!is_last && (entry.type == Type::kFile || entry.type == Type::kSpecial)) continue;
       if (const Selection selection = select_entry(entry, pattern);
           selection != Selection::kInput) {
@@ -98,7 +98,7 @@ class UrlExpander {
           RS_RETURN_IF_ERROR(check_hidden_entry(directory_url, entry));
         }
       } else if (is_last) {
-        RS_RETURN_IF_ERROR(add_last_match(std::move(entry)));
+        RS_RETURN_IF_ERROR(add_last_match(entry));
       } else if (entry.type == Type::kDirectory) {
         RS_RETURN_IF_ERROR(add_matches(entry.file.url, patterns.subspan(1)));
       } else {
@@ -144,15 +144,15 @@ class UrlExpander {
   }
 
   // As for a directory that is named: without files, it may be a missing mount.
-  Status add_last_match(Entry entry) {
-    if (entry.type != Type::kDirectory) return add_entry(std::move(entry));
-    const std::string url = entry.file.url;
+  Status add_last_match(const Entry& entry) {
+    if (entry.type != Type::kDirectory) return add_entry(entry);
+    const std::string& url = entry.file.url;
     const auto count_results = [&] {
       return expansion_.files.size() + expansion_.outputs.size() +
              expansion_.omissions.get_count() + excluded_count_;
     };
     const size_t result_count = count_results();
-    RS_RETURN_IF_ERROR(add_entry(std::move(entry)));
+    RS_RETURN_IF_ERROR(add_entry(entry));
     if (count_results() == result_count) expansion_.empty_match_urls.push_back(url);
     return absl::OkStatus();
   }
@@ -241,7 +241,7 @@ class UrlExpander {
     return false;
   }
 
-  Status add_entry(Entry entry) {
+  Status add_entry(const Entry& entry) {
     if (entry.type == Type::kFile) {
       expansion_.files.push_back({storage::make_input_file(entry.file), entry.identity});
       return absl::OkStatus();
@@ -273,10 +273,10 @@ class UrlExpander {
           url, "is an output without its manifest, so it may be an incomplete copy");
     }
     check_prefix_markers(entries, /*expects_directories=*/false);
-    for (Entry& entry : entries) {
+    for (const Entry& entry : entries) {
       const Selection selection = select_entry(entry, "*");
       if (selection == Selection::kHidden) RS_RETURN_IF_ERROR(check_hidden_entry(url, entry));
-      if (selection == Selection::kInput) RS_RETURN_IF_ERROR(add_entry(std::move(entry)));
+      if (selection == Selection::kInput) RS_RETURN_IF_ERROR(add_entry(entry));
     }
     return absl::OkStatus();
   }

@@ -19,8 +19,8 @@ LINE_COUNT = 1000
 
 
 def make_lines(line_count=LINE_COUNT, size_bytes=100, terminator=b"\n"):
-    return [(b"%020d" % (index * 7919 % 1009)).ljust(size_bytes - len(terminator), b"x") + terminator
-            for index in range(line_count)]
+    return [(b"%020d" % (index * 7919 % 1009)).ljust(size_bytes - len(terminator), b"x")
+            + terminator for index in range(line_count)]
 
 
 def pad_to_records(content, padding=b"\0"):
@@ -65,6 +65,8 @@ MALFORMED_FILES = {
     "short-line": (b"".join(shorten_one_line(make_lines(), 3)), "offset_bytes=300:", "99 bytes"),
     "csv": (pad_to_records(CSV, b"\n"), "offset_bytes=0:", "CSV"),
     "latin-1-csv": (pad_to_records(CSV.decode().encode("latin-1")), "offset_bytes=0:", "CSV"),
+    "utf-16-csv": (pad_to_records(CSV.decode().encode("utf-16")), "UTF-16"),
+    "utf-16-be": (pad_to_records(b"\xfe\xff" + CSV.decode().encode("utf-16-be")), "UTF-16"),
     "json-lines": (pad_to_records(JSON_LINES, b" "), "offset_bytes=0:", "JSON Lines"),
     "gzip": (pad_to_records(gzip.compress(RECORDS)), "offset_bytes=0:", "gzip"),
     "bzip2": (pad_to_records(bz2.compress(RECORDS)), "bzip2"),

@@ -10,7 +10,7 @@ from support.gated_job import GatedJob
 from support.inputs import InputTree, read_input_list
 from support.records import make_records
 
-# The second is a whole number of records, so that no check of a size can tell whether it is skipped.
+# The second is a whole number of records, so no check of a size can tell whether it is skipped.
 pytestmark = pytest.mark.parametrize("header", [b"SCANS v2\n", bytes(200)], ids=["odd", "records"])
 
 

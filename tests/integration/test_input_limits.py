@@ -49,12 +49,13 @@ def test_deeply_nested_document_of_an_input_is_refused(tree, name):
     ("--config", "input = ", "[", 1_000_000, ""),
     ("--config", "", "a.", 1_000_000, "a = 1"),
 ])
-def test_client_refuses_an_oversized_file(cluster, tmp_path, option, prefix, element, count, suffix):
+def test_client_refuses_an_oversized_file(cluster, tmp_path, option, prefix, element, count,
+                                          suffix):
     path = tmp_path / "file"
     path.write_text(prefix + element * count + suffix)
     with subprocess.Popen(
-            [*ADDRESS_SPACE_PREFIX, BINARY, "submit", *cluster.get_coordinator_option(), option, path,
-             "--output", tmp_path / "output", "--key", "0:10"],
+            [*ADDRESS_SPACE_PREFIX, BINARY, "submit", *cluster.get_coordinator_option(), option,
+             path, "--output", tmp_path / "output", "--key", "0:10"],
             env=cluster.environment, stderr=subprocess.PIPE, text=True) as process:
         message = process.stderr.read(4000)
         process.stderr.close()
