@@ -11,6 +11,8 @@ namespace {
 
 // Takes about a millisecond to format, which is long beside the start of its thread.
 constexpr size_t kMaxBatchBytes = 2 * kMiB;
+// The row of a short record is many times its size.
+constexpr size_t kMaxBatchRecordCount = 32768;
 // This many threads format faster than a pipe or a file takes the text.
 constexpr size_t kMaxStartedCount = 24;
 
@@ -18,7 +20,7 @@ constexpr size_t kMaxStartedCount = 24;
 
 RowWriter::RowWriter(const RowFormatter& formatter, uint32_t record_size, TextConsumer consume)
     : formatter_(formatter),
-      batch_bytes_(kMaxBatchBytes / record_size * record_size),
+      batch_bytes_(std::min(kMaxBatchBytes / record_size, kMaxBatchRecordCount) * record_size),
       max_started_count_(std::min<size_t>(2 * get_usable_cpu_count(), kMaxStartedCount)),
       consume_(std::move(consume)),
       unwritten_header_(formatter.get_header()) {}
