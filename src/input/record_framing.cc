@@ -56,6 +56,15 @@ Status check_signature(const proto::InputFile& file, std::string_view head) {
                   *format));
 }
 
+// Reads the last byte of the file only if that decides.
+Result<bool> has_text_lines(const proto::InputFile& file, std::string_view head,
+                            uint32_t record_size) {
+  if (!is_text_with_lines(head, record_size, /*ends_with_line_feed=*/true)) return false;
+  if (is_text_with_lines(head, record_size)) return true;
+  RS_ASSIGN_OR_RETURN(const std::string last_byte, read_bytes(file, file.size_bytes() - 1, 1));
+  return last_byte == "\n";
+}
+
 }  // namespace
 
 bool is_malformed_input(const Status& status) {
@@ -110,12 +119,13 @@ Status FramingChecker::inspect_first_block(std::string_view records) {
     RS_RETURN_IF_ERROR(check_signature(file_, head));
   if (!is_automatic) return absl::OkStatus();
   // A small file that is framed correctly needs no classification.
-  const bool needs_check = has_head && head.find('\n') != std::string_view::npos &&
-                           (head.size() < file_.size_bytes() ||
-                            find_misframed_record(head, format_.record_size, format_.terminator));
-  if (!needs_check || !is_text_with_lines(head, format_.record_size)) {
-    format_.terminator = proto::TERMINATOR_NONE;
+  bool needs_check =
+      has_head && (head.size() < file_.size_bytes() ||
+                   find_misframed_record(head, format_.record_size, format_.terminator));
+  if (needs_check) {
+    RS_ASSIGN_OR_RETURN(needs_check, has_text_lines(file_, head, format_.record_size));
   }
+  if (!needs_check) format_.terminator = proto::TERMINATOR_NONE;
   return absl::OkStatus();
 }
 
@@ -142,10 +152,10 @@ Status FramingChecker::report_misframed_record(uint64_t offset_bytes,
   }
   offset_bytes = end_index * record_size;
   RS_ASSIGN_OR_RETURN(const std::string head, read_bytes(file_, 0, get_block_bytes(record_size)));
+  RS_ASSIGN_OR_RETURN(const bool has_lines, has_text_lines(file_, head, record_size));
   const std::string cause =
-      is_text_with_lines(head, record_size)
-          ? describe_line_format(head, record_size)
-          : "check --record-size, and whether the file is damaged or has another format";
+      has_lines ? describe_line_format(head, record_size)
+                : "check --record-size, and whether the file is damaged or has another format";
   if (format_.terminator != proto::TERMINATOR_AUTO) {
     return make_malformed_error(
         file_, offset_bytes,

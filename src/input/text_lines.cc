@@ -24,14 +24,25 @@ constexpr size_t kSampleLineCount = 100;
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
-bool has_line_structure(std::string_view text, uint32_t record_size) {
+// Returns the offsets within a record at which `text` has `character`.
+std::set<size_t> find_columns(std::string_view text, char character, uint32_t record_size) {
   std::set<size_t> columns;
-  for (size_t offset = text.find('\n'); offset != std::string_view::npos;
-       offset = text.find('\n', offset + 1)) {
+  for (size_t offset = text.find(character); offset != std::string_view::npos;
+       offset = text.find(character, offset + 1)) {
     columns.insert(offset % record_size);
-    if (columns.contains(record_size - 1) || columns.size() == kMinLineFeedColumnCount) return true;
   }
-  return !columns.empty() && text.ends_with('\n') && text.size() % record_size != 0;
+  return columns;
+}
+
+bool has_line_structure(std::string_view text, uint32_t record_size, bool ends_with_line_feed) {
+  const std::set<size_t> columns = find_columns(text, '\n', record_size);
+  if (columns.empty()) {
+    return find_columns(text, '\r', record_size).size() >= kMinLineFeedColumnCount;
+  }
+  // A header or one wrong line moves all later line ends to one other column.
+  return columns.contains(record_size - 1) || columns.size() >= kMinLineFeedColumnCount ||
+         ends_with_line_feed || text.starts_with(kByteOrderMark) ||
+         (text.ends_with('\n') && text.size() % record_size != 0);
 }
 
 std::vector<std::string_view> split_first_lines(std::string_view text) {
@@ -59,12 +70,13 @@ std::optional<std::string_view> identify_text_format(const std::vector<std::stri
 
 size_t count_text_bytes(std::string_view data) {
   const auto is_control = [](unsigned char byte) {
-    return (byte < ' ' && byte != '\t' && byte != '\n' && byte != '\r') || byte == 0x7f;
+    return (byte < ' ' && byte != '\t' && byte != '\n' && byte != '\f' && byte != '\r') ||
+           byte == 0x7f;
   };
   return std::ranges::find_if(data, is_control) - data.begin();
 }
 
-bool is_text_with_lines(std::string_view head, uint32_t record_size) {
+bool is_text_with_lines(std::string_view head, uint32_t record_size, bool ends_with_line_feed) {
   const std::string_view text = head.substr(0, count_text_bytes(head));
   const std::string_view rest = head.substr(text.size());
   // Text may be padded with NUL bytes or end with DOS's end-of-file byte; so may one record.
@@ -74,7 +86,7 @@ bool is_text_with_lines(std::string_view head, uint32_t record_size) {
       is_whole
           ? text.size() >= kMinTextBytes || (text.size() >= kMinUtf8Bytes && is_valid_utf8(text))
           : text.size() >= std::max(kMinTextBytes, kMinTextRecordCount * record_size);
-  return is_text && has_line_structure(text, record_size);
+  return is_text && has_line_structure(text, record_size, ends_with_line_feed);
 }
 
 std::string_view get_terminator_bytes(proto::RecordTerminator terminator) {
@@ -100,11 +112,10 @@ std::string describe_line_format(std::string_view head, uint32_t record_size) {
     return "the file starts with a UTF-8 byte-order mark; save it without one";
   }
   const std::vector<std::string_view> lines = split_first_lines(head);
-  const bool is_fixed_width = !lines.empty() && std::ranges::all_of(lines, [&](auto line) {
-    return line.size() == lines.front().size();
-  });
-  const std::optional<std::string_view> format =
-      lines.empty() ? std::nullopt : identify_text_format(lines);
+  if (lines.empty()) return "its lines end with CR alone; convert them to LF";
+  const bool is_fixed_width =
+      std::ranges::all_of(lines, [&](auto line) { return line.size() == lines.front().size(); });
+  const std::optional<std::string_view> format = identify_text_format(lines);
   if (is_fixed_width && lines.front().size() != record_size) {
     return fmt::format(
         "its first lines{2} have {0} bytes each, {1} included; pass --record-size {0}",
@@ -114,7 +125,8 @@ std::string describe_line_format(std::string_view head, uint32_t record_size) {
   if (format && !is_fixed_width) {
     return fmt::format("the file looks like {}; convert it to fixed-width records", *format);
   }
-  return "a line is too short or too long, or lacks its terminator; correct the file";
+  return "a line is too short or too long, or lacks its terminator; correct the file, or skip a "
+         "header with --header-bytes";
 }
 
 }  // namespace rangesort::input
