@@ -10,6 +10,9 @@
 
 namespace rangesort::input {
 
+// Beside range files on POSIX, it shows that they belong to an output.
+inline constexpr std::string_view kInputListName = "_inputs.json";
+
 inline constexpr const char* kGlobCharacters = "*?[";
 
 // Returns whether `name` starts with '.' or '_', or is lost+found.

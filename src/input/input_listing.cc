@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/file_version.h"
+#include "input/copied_files.h"
 #include "input/file_checks.h"
 #include "input/inherited_input.h"
 #include "input/input_selection.h"
@@ -37,10 +38,18 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
                       read_all_sources(selection.outputs, refusals));
   output::find_repeated_sources(all_sources, refusals);
   const std::vector<const proto::InputFile*> files = find_source_files(selection.files);
-  RS_ASSIGN_OR_RETURN(const std::vector<SourceMatch> matches,
-                      match_sources(files, all_sources, request.record_size()));
+  RS_ASSIGN_OR_RETURN(
+      const std::vector<SourceMatch> matches,
+      match_sources(files, all_sources, request.record_size(), ReorderedFiles::kDetect));
+  listing.notices = output::format_unknown_sources(all_sources);
   for (size_t index = 0; index < files.size(); ++index) {
     const auto& [relation, source, output] = matches[index];
+    if (relation == SourceMatch::Relation::kSimilar &&
+        listing.notices.size() < RefusalList::kMaxShownCount) {
+      listing.notices.push_back(fmt::format(
+          "input={} may repeat records: it has the first record of {}, which output={} holds",
+          files[index]->url(), source->url(), output->output_url));
+    }
     const bool is_identical = relation == SourceMatch::Relation::kIdentical;
     if (!is_identical && relation != SourceMatch::Relation::kOverlapping) continue;
     refusals.add_refusal(
@@ -49,7 +58,6 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
         output->output_url, is_identical ? "it" : "an earlier version of it",
         source->url() == files[index]->url() ? "" : " as " + source->url());
   }
-  listing.notices = output::format_unknown_sources(all_sources);
   absl::flat_hash_set<std::string> origin_urls;
   for (size_t index = 0; index < all_sources.size(); ++index) {
     output::OutputSources& sources = all_sources[index];
@@ -153,6 +161,7 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request) {
   InputListing listing{.is_complete = selection.omissions.get_count() == 0};
   check_files(selection.files, {request.record_size(), terminator}, selection.refusals);
   check_distinct_files(selection.files, selection.refusals);
+  RS_RETURN_IF_ERROR(check_copied_files(selection.files, selection.refusals));
   RS_RETURN_IF_ERROR(convert_to_refusal(inherit_sources(request, selection, listing)));
   record_skipped_files(selection, listing);
   listing.files.reserve(selection.files.size());

@@ -3,11 +3,11 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <map>
 #include <string_view>
 
 #include "base/parallel.h"
 #include "input/file_names.h"
+#include "input/named_ranges.h"
 #include "input/sorted_exclusion.h"
 #include "storage/extents.h"
 #include "storage/url.h"
@@ -98,57 +98,6 @@ Result<std::vector<UrlExpansion>> expand_urls(const proto::JobRequest& request,
   return expansions;
 }
 
-// Finds the output that `files`, which are named like its ranges, belong to.
-Status identify_range_files(const std::string& output_url, std::span<proto::InputFile* const> files,
-                            InputSelection& selection) {
-  Result<output::Manifest> manifest = output::read_manifest(output_url);
-  if (absl::IsUnavailable(manifest.status())) return manifest.status();
-  std::map<std::string, const output::ManifestRange*> unnamed_ranges;
-  if (manifest.ok()) {
-    for (const output::ManifestRange& range : manifest->ranges) {
-      unnamed_ranges[storage::join_url(output_url, range.path)] = &range;
-    }
-  }
-  std::vector<std::pair<proto::InputFile*, uint64_t>> range_checksums;
-  for (proto::InputFile* const file : files) {
-    const auto range = unnamed_ranges.find(file->url());
-    if (range != unnamed_ranges.end() && range->second->size_bytes == file->size_bytes()) {
-      range_checksums.emplace_back(file, range->second->checksum);
-      unnamed_ranges.erase(range);
-    } else if (storage::get_parent_url(file->url()) != output_url) {
-      selection.refusals.add_refusal(
-          file->url(),
-          "is a staged file that no manifest lists, and may repeat the records of another; name "
-          "the finished output={} instead",
-          output_url);
-    }
-  }
-  if (range_checksums.empty()) return absl::OkStatus();
-  const bool is_whole = unnamed_ranges.empty();
-  for (const auto& [file, checksum] : range_checksums) {
-    if (!is_whole) break;
-    file->set_sorted_output_url(output_url);
-    file->set_checksum(checksum);
-  }
-  selection.outputs.push_back({output_url, *std::move(manifest), is_whole});
-  return absl::OkStatus();
-}
-
-// A list or a glob such as `sorted/part-*` reaches the files of an output without its manifest.
-Status identify_outputs(const absl::flat_hash_set<std::string>& read_directory_urls,
-                        InputSelection& selection) {
-  std::map<std::string, std::vector<proto::InputFile*>> files_by_output;
-  for (ListedFile& listed : selection.files) {
-    if (!listed.file.sorted_output_url().empty()) continue;
-    const std::optional<std::string> url = output::get_range_output_url(listed.file.url());
-    if (url && !read_directory_urls.contains(*url)) files_by_output[*url].push_back(&listed.file);
-  }
-  for (const auto& [url, files] : files_by_output) {
-    RS_RETURN_IF_ERROR(identify_range_files(url, files, selection));
-  }
-  return absl::OkStatus();
-}
-
 // The range files of an output have no header, and an empty file needs none.
 void skip_headers(uint64_t header_bytes, InputSelection& selection) {
   if (header_bytes == 0) return;
@@ -184,7 +133,7 @@ Result<InputSelection> select_files(const proto::JobRequest& request) {
     selection.omissions.add_list(expansion.omissions);
     read_directory_urls.insert(expansion.directory_urls.begin(), expansion.directory_urls.end());
   }
-  RS_RETURN_IF_ERROR(identify_outputs(read_directory_urls, selection));
+  RS_RETURN_IF_ERROR(identify_outputs(request.input_options(), read_directory_urls, selection));
   skip_headers(request.input_options().header_bytes(), selection);
   RS_RETURN_IF_ERROR(exclude_sorted_files(request, selection));
   return selection;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/file_version.h"
 #include "input/source_matching.h"
 
 namespace rangesort::input {
@@ -45,6 +46,30 @@ Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::Jo
   return all_sources;
 }
 
+// A repeated source may also be a later version of the file, with further records.
+bool has_equal_versions(const output::OutputSources& excluded,
+                        const output::OutputSources& sources) {
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> contents;
+  absl::flat_hash_set<std::pair<uint64_t, std::string_view>> versions;
+  absl::flat_hash_set<std::pair<uint64_t, std::string_view>> versions_without_digest;
+  const auto get_version = [](const proto::SourceFile& file) {
+    return std::pair(file.size_bytes(), get_version_time_or_etag(file.version()));
+  };
+  for (const proto::SourceFile& file : excluded.files) {
+    versions.insert(get_version(file));
+    if (file.has_digest()) {
+      contents.emplace(file.size_bytes(), file.digest().checksum());
+    } else {
+      versions_without_digest.insert(get_version(file));
+    }
+  }
+  return std::ranges::all_of(sources.files, [&](const proto::SourceFile& file) {
+    if (!file.has_digest()) return versions.contains(get_version(file));
+    return contents.contains({file.size_bytes(), file.digest().checksum()}) ||
+           versions_without_digest.contains(get_version(file));
+  });
+}
+
 // Returns the URLs of the outputs in the input of which one excluded output holds all sources.
 Result<UrlSet> find_held_outputs(std::span<const output::OutputSources> excluded_outputs,
                                  InputSelection& selection) {
@@ -57,7 +82,8 @@ Result<UrlSet> find_held_outputs(std::span<const output::OutputSources> excluded
     for (const output::OutputSources& excluded : excluded_outputs) {
       RefusalList repeated;
       output::find_repeated_sources(std::array{excluded, sources}, repeated);
-      if (selection.outputs[index].is_whole && repeated.get_count() == sources.files.size()) {
+      if (selection.outputs[index].is_whole && repeated.get_count() == sources.files.size() &&
+          has_equal_versions(excluded, sources)) {
         held_urls.insert(sources.output_url);
       }
       overlaps.add_list(repeated);

@@ -1,9 +1,9 @@
 #include "input/source_matching.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <atomic>
 #include <string_view>
 
@@ -21,17 +21,21 @@ using Relation = SourceMatch::Relation;
 
 // The coordinator reads this much in seconds. Further files are compared by their versions.
 constexpr uint64_t kMaxComparedBytes = 16 * kGiB;
+// Comparisons that usually find a difference have a smaller budget of their own.
+constexpr uint64_t kMaxPrefixBytes = 4 * kGiB;
+constexpr size_t kMaxPrefixCount = 4;
 
 class SourceMatcher {
  public:
-  SourceMatcher(std::span<const output::OutputSources> outputs, uint32_t record_size)
-      : record_size_(record_size) {
+  SourceMatcher(std::span<const output::OutputSources> outputs, uint32_t record_size,
+                ReorderedFiles reordered_files)
+      : record_size_(record_size), reordered_files_(reordered_files) {
     for (const output::OutputSources& output : outputs) {
       for (const proto::SourceFile& file : output.files) {
         const SourceMatch source{.source = &file, .output = &output};
         by_url_[file.url()].push_back(source);
         if (file.has_digest()) {
-          digest_sizes_.insert(file.size_bytes());
+          by_first_record_[file.digest().first_record_checksum()].push_back(source);
           by_start_[{file.size_bytes(), file.digest().first_record_checksum()}].push_back(source);
         } else {
           by_version_[{file.size_bytes(), get_version_time_or_etag(file.version())}].push_back(
@@ -53,7 +57,7 @@ class SourceMatcher {
     if (file.size_bytes() < record_size_) {
       return named.empty() ? SourceMatch() : relate(named.front(), Relation::kReplaced);
     }
-    if (named.empty() && !digest_sizes_.contains(file.size_bytes())) return match_version(file);
+    if (named.empty() && by_first_record_.empty()) return match_version(file);
     RS_ASSIGN_OR_RETURN(const proto::ContentDigest first,
                         compute_prefix_digest(file, record_size_));
     const uint64_t first_checksum = first.checksum();
@@ -65,7 +69,9 @@ class SourceMatcher {
         return relate(source, Relation::kOverlapping);
       }
     }
-    return named.empty() ? match_version(file) : relate(named.front(), Relation::kReplaced);
+    RS_ASSIGN_OR_RETURN(match, match_start(file, first_checksum));
+    if (match.relation != Relation::kUnrelated) return match;
+    return named.empty() ? match_version(file) : match_reordered(file, named);
   }
 
  private:
@@ -105,6 +111,42 @@ class SourceMatcher {
     return SourceMatch();
   }
 
+  // Finds a source that has another name and other content now, as a rotated log has. A first
+  // record that several sources share is a header, and identifies none of them.
+  Result<SourceMatch> match_start(const proto::InputFile& file, uint64_t first_checksum) {
+    const Sources candidates = find_sources(by_first_record_, first_checksum);
+    const bool is_unique = candidates.size() == 1;
+    for (const SourceMatch& match :
+         candidates.first(std::min(candidates.size(), kMaxPrefixCount))) {
+      const uint64_t size_bytes = match.source->size_bytes();
+      // A source of one record may be only that header.
+      if (size_bytes >= file.size_bytes() || size_bytes == record_size_) continue;
+      RS_ASSIGN_OR_RETURN(const bool is_prefix, starts_with_source(file, *match.source));
+      if (is_prefix) return relate(match, Relation::kOverlapping);
+    }
+    return is_unique ? relate(candidates.front(), Relation::kSimilar) : SourceMatch();
+  }
+
+  Result<SourceMatch> match_reordered(const proto::InputFile& file, Sources named) {
+    for (const SourceMatch& match : named) {
+      if (reordered_files_ == ReorderedFiles::kIgnore ||
+          match.source->size_bytes() != file.size_bytes()) {
+        continue;
+      }
+      RS_ASSIGN_OR_RETURN(const bool is_equal, starts_with_source(file, *match.source));
+      if (is_equal) return relate(match, Relation::kIdentical);
+    }
+    return relate(named.front(), Relation::kReplaced);
+  }
+
+  // The order of the records does not count. Returns false beyond kMaxPrefixBytes.
+  Result<bool> starts_with_source(const proto::InputFile& file, const proto::SourceFile& source) {
+    if ((prefix_bytes_ += source.size_bytes()) > kMaxPrefixBytes) return false;
+    RS_ASSIGN_OR_RETURN(const proto::ContentDigest digest,
+                        compute_prefix_digest(file, source.size_bytes()));
+    return digest.checksum() == source.digest().checksum();
+  }
+
   // Finds a renamed source of release 1.0. Different files can have one modification time, so that
   // suggests a rename only if the source has gone.
   Result<SourceMatch> match_version(const proto::InputFile& file) const {
@@ -125,21 +167,24 @@ class SourceMatcher {
   }
 
   const uint32_t record_size_;
+  const ReorderedFiles reordered_files_;
   SourceMap<std::string_view> by_url_;
   SourceMap<std::pair<uint64_t, uint64_t>> by_start_;            // Size and first record.
   SourceMap<std::pair<uint64_t, std::string_view>> by_version_;  // Only those without a digest.
-  absl::flat_hash_set<uint64_t> digest_sizes_;
+  SourceMap<uint64_t> by_first_record_;
   std::atomic<uint64_t> compared_bytes_ = 0;
+  std::atomic<uint64_t> prefix_bytes_ = 0;
 };
 
 }  // namespace
 
 Result<std::vector<SourceMatch>> match_sources(std::span<const proto::InputFile* const> files,
                                                std::span<const output::OutputSources> outputs,
-                                               uint32_t record_size) {
+                                               uint32_t record_size,
+                                               ReorderedFiles reordered_files) {
   std::vector<SourceMatch> matches(files.size());
   if (outputs.empty()) return matches;
-  SourceMatcher matcher(outputs, record_size);
+  SourceMatcher matcher(outputs, record_size, reordered_files);
   RS_RETURN_IF_ERROR(
       run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
         RS_ASSIGN_OR_RETURN(matches[index], matcher.match_file(*files[index]));

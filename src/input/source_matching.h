@@ -18,6 +18,7 @@ struct SourceMatch {
     // It has or may have some of the source's records: it was appended to, cut or corrected, or
     // cannot be compared.
     kOverlapping,
+    kSimilar,   // It has another name and other content, but the first record of only this source.
     kReplaced,  // It has the source's name and starts with another record.
   };
   Relation relation = Relation::kUnrelated;
@@ -25,11 +26,13 @@ struct SourceMatch {
   const output::OutputSources* output = nullptr;
 };
 
+// Whether a file with a source's URL and size is read although it starts with another record.
+enum class ReorderedFiles : uint8_t { kIgnore, kDetect };
+
 // Returns one match for each of `files`. Reads nothing of a file that still has a source's URL and
-// version, the first record of one that has a source's URL or size, and all of it if that record is
-// the source's too.
-Result<std::vector<SourceMatch>> match_sources(std::span<const proto::InputFile* const> files,
-                                               std::span<const output::OutputSources> outputs,
-                                               uint32_t record_size);
+// version. Of any other it reads the first record, and more if that record is a source's too.
+Result<std::vector<SourceMatch>> match_sources(
+    std::span<const proto::InputFile* const> files, std::span<const output::OutputSources> outputs,
+    uint32_t record_size, ReorderedFiles reordered_files = ReorderedFiles::kIgnore);
 
 }  // namespace rangesort::input

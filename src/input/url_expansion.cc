@@ -19,7 +19,6 @@ using Type = Entry::Type;
 using Patterns = std::span<const std::string>;
 
 constexpr std::string_view kDataDirectoryName = "_data";
-constexpr std::string_view kInputListName = "_inputs.json";
 
 std::string get_name(const Entry& entry) { return storage::get_base_name(entry.file.url); }
 

@@ -25,9 +25,12 @@ std::vector<SortedOutput> find_sorted_outputs(const proto::JobRecord& job) {
   for (const proto::InputFile& file : inputs.get_files()) {
     const uint64_t begin_index = end_index;
     end_index += file.size_bytes() / job.request().record_size();
-    if (file.sorted_output_url().empty()) continue;
-    if (outputs.empty() || outputs.back().url != file.sorted_output_url()) {
-      outputs.push_back({.url = file.sorted_output_url(), .begin_index = begin_index});
+    if (file.sorted_output_url().empty() && file.checksum() == 0) continue;
+    // A range file that is read without the rest of its output is checked by itself.
+    const std::string& url =
+        file.sorted_output_url().empty() ? file.url() : file.sorted_output_url();
+    if (outputs.empty() || outputs.back().url != url) {
+      outputs.push_back({.url = url, .begin_index = begin_index});
     }
     outputs.back().end_index = end_index;
     outputs.back().checksum += file.checksum();
@@ -61,7 +64,7 @@ std::optional<proto::JobError> find_corrupt_input(const proto::JobRecord& job) {
     proto::JobError error = proto::create_job_error(
         proto::ErrorCode::kInputCorrupt,
         fmt::format("input={}: checksum={:016x} differs from the manifest's checksum={:016x}; "
-                    "`rangesort verify` on it names the damaged file",
+                    "`rangesort verify` on its output names the damaged file",
                     output.url, checksum, output.checksum),
         output.url);
     error.set_retryable(false);  // The runs hold the damaged records.
