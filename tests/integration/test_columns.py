@@ -79,3 +79,9 @@ def test_invalid_columns_are_refused(cluster, storage, option, value, expected_c
                "--key": "id=0:20", option: value}
     assert expected_cause in cluster.run_command(
         "sort", *(f"{name}={text}" for name, text in options.items()), expected_status=2).stderr
+
+
+def test_repeated_job_says_that_it_keeps_its_columns(cluster):
+    job = publish_records(cluster, make_records(10))
+    result = cluster.run_command("sort", *job.get_options(), "--columns", "a=30:1", "--workers", 1)
+    assert "keeps the --columns" in result.stderr and "columns" not in read_manifest(job)
