@@ -6,6 +6,8 @@ namespace rangesort::simulation {
 namespace {
 
 constexpr int64_t kPowerLossDetectionMs = 4000;
+// Half of the versions after which a file counts as changed, whatever its content.
+constexpr uint32_t kMaxReplacementCount = 4;
 
 bool is_state_file(const storage::MemoryStorage::Files::value_type& file) {
   return file.first.starts_with(kStateUrl);
@@ -42,6 +44,9 @@ FaultInjector::FaultInjector(World& world)
       {"block_fetches", Group::kAny, &FaultInjector::block_fetches},
       {"delete_run", Group::kAny, &FaultInjector::delete_run},
       {"delete_staged_file", Group::kAny, &FaultInjector::delete_staged_file},
+      {"overwrite_staged_file", Group::kAny, &FaultInjector::overwrite_staged_file},
+      {"resend_input", Group::kAny, &FaultInjector::resend_input},
+      {"correct_input", Group::kAny, &FaultInjector::correct_input},
       {"cancel_job", Group::kAny, &FaultInjector::cancel_job},
   };
   const int64_t percent = mode_ == Group::kCrash ? 75 : mode_ == Group::kOverload ? 40 : 25;
@@ -299,6 +304,28 @@ void FaultInjector::delete_staged_file() {
       world_.storage.delete_file(url).IgnoreError();
     }
   }
+}
+
+void FaultInjector::overwrite_staged_file() {
+  const proto::JobRecord* job =
+      world_.checker.find_logged_job(world_.clients.front()->get_job_id());
+  if (world_.has_commit_started || job == nullptr) return;
+  for (uint32_t index = 0; index < job->plan().range_count(); ++index) {
+    if (!job->accepted_files().contains(index) || !loop_.draw_percent(20)) continue;
+    const proto::RangeFile& file = job->accepted_files().at(index);
+    world_.storage.put_file(file.url(), std::string(file.record_count() * sizeof(Record), 'x'));
+  }
+}
+
+void FaultInjector::resend_input() { replace_input(/*keeps_content=*/true); }
+
+void FaultInjector::correct_input() { replace_input(/*keeps_content=*/false); }
+
+void FaultInjector::replace_input(bool keeps_content) {
+  if (++replacement_count_ > kMaxReplacementCount) return;
+  world_.record_event(keeps_content ? "input_resent" : "input_changed");
+  world_.has_replaced_input = true;
+  world_.input.replace_file(loop_, keeps_content);
 }
 
 void FaultInjector::cancel_job() {

@@ -38,6 +38,8 @@ class FaultInjector {
   Node draw_node();
   void restart_later(ModelWorker& worker, int64_t delay_ms);
 
+  void replace_input(bool keeps_content);
+
   void crash_workers();
   void crash_coordinator();
   void stall_disks();
@@ -60,6 +62,9 @@ class FaultInjector {
   void block_fetches();
   void delete_run();
   void delete_staged_file();
+  void overwrite_staged_file();
+  void resend_input();
+  void correct_input();
   void cancel_job();
   void roll_back_state();
 
@@ -68,6 +73,7 @@ class FaultInjector {
   const Group mode_;
   const int64_t max_gap_ms_;
   int64_t coordinator_power_loss_ms_ = 0;
+  uint32_t replacement_count_ = 0;
   std::vector<Fault> faults_;
   std::map<Node, Disk> disk_backups_;
   storage::MemoryStorage::Files state_backup_;

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "output/input_list.h"
 #include "output/manifest.h"
 #include "proto/persistent_state.h"
 #include "state_log/state_log_format.h"
@@ -62,7 +63,9 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
     return storage_.read_file(url, UINT32_MAX).value_or("");
   };
   read_listed_file(output::kManifestName);
-  read_listed_file(manifest.input_list_path);
+  const output::InputList inputs =
+      output::parse_input_list(read_listed_file(manifest.input_list_path))
+          .value_or(output::InputList());
   std::vector<Record> output;
   for (const output::ManifestRange& range : manifest.ranges) {
     const std::string records = read_listed_file(range.path);
@@ -74,7 +77,8 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
         count > 0 && count <= get_balance_limit(input_.get_record_count(), manifest.ranges.size()),
         "a range is empty or above the balance limit:", range.path);
   }
-  check_condition(output == input_.compute_expected_output(),
+  check_condition(output.size() == input_.get_record_count() &&
+                      output == input_.compute_expected_output(inputs.files),
                   "I1: the output is not the stable sort of the input:", output_url);
   if (has_state_rollback_) return;
   const proto::JobRecord* job = find_logged_job(manifest.job_id);
@@ -92,8 +96,10 @@ void InvariantChecker::check_record(const proto::LogRecord& record,
   }
   for (const uint32_t index : record.revoked_range_indexes()) {
     const std::string& job_id = record.job().job_id();
-    const std::string& url = proto::find_job(state, job_id)->accepted_files().at(index).url();
-    check_condition(!storage_.get_file_info(url).ok(), "I6: an existing file was revoked:", url);
+    const proto::RangeFile& file = proto::find_job(state, job_id)->accepted_files().at(index);
+    const Result<storage::FileInfo> current = storage_.get_file_info(file.url());
+    check_condition(!current.ok() || current->version != file.version(),
+                    "I6: an intact file was revoked:", file.url());
   }
 }
 

@@ -1,10 +1,10 @@
 #include "model_input.h"
 
 #include <algorithm>
+#include <iterator>
 #include <numeric>
 
 #include "base/status.h"
-#include "sort/extent_digester.h"
 
 namespace rangesort::simulation {
 namespace {
@@ -57,40 +57,81 @@ std::span<const Record> ModelRun::find_slice(const ModelInterval& interval) cons
 }
 
 ModelInput::ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
-                       const std::vector<int64_t>& file_record_counts, bool is_skewed) {
+                       const std::vector<int64_t>& file_record_counts, bool is_skewed)
+    : storage_(storage),
+      record_count_(std::reduce(file_record_counts.begin(), file_record_counts.end())) {
   const int64_t hot_percent = is_skewed ? loop.draw_choice({0, 0, 5, 50, 100}) : 0;
   const int64_t hot_value = loop.draw_choice({0, 30000, 65535});
   const int64_t max_value = is_skewed ? loop.draw_choice({2, 200, 65535}) : 65535;
   const int64_t max_time = loop.draw_percent(30) ? 0 : 255;
-  records_.resize(std::reduce(file_record_counts.begin(), file_record_counts.end()));
-  for (Record& record : records_) {
+  std::vector<Record> records(record_count_);
+  for (Record& record : records) {
     const int64_t value =
         loop.draw_percent(hot_percent) ? hot_value : loop.draw_integer(0, max_value);
     record = (value << 8 | loop.draw_integer(0, max_time)) * kKeyIncrement;
   }
-  if (is_skewed && loop.draw_percent(30)) std::ranges::sort(records_);
-  if (loop.draw_percent(50)) std::ranges::reverse(records_);
-  for (size_t index = 0; index < records_.size(); ++index) records_[index] |= index;
+  if (is_skewed && loop.draw_percent(30)) std::ranges::sort(records);
+  if (loop.draw_percent(50)) std::ranges::reverse(records);
+  for (size_t index = 0; index < records.size(); ++index) records[index] |= index;
 
   size_t start = 0;
   for (const int64_t count : file_record_counts) {
-    const std::string url = fmt::format("{}/{:04}.dat", kInputUrl, first_record_indexes_.size());
-    storage.put_file(url, encode_records(std::span(records_).subspan(start, count)));
-    first_record_indexes_[url] = start;
+    write_file(fmt::format("{}/{:04}.dat", kInputUrl, current_versions_.size()),
+               {records.data() + start, records.data() + start + count});
     start += count;
   }
+}
+
+void ModelInput::write_file(const std::string& url, std::vector<Record> records) {
+  storage_.put_file(url, encode_records(records));
+  current_versions_[url] = storage_.get_file_info(url).value().version;
+  contents_[current_versions_[url]] = std::move(records);
+}
+
+void ModelInput::replace_file(EventLoop& loop, bool keeps_content) {
+  const auto& [url, version] = *std::next(current_versions_.begin(),
+                                          loop.draw_integer(0, std::ssize(current_versions_) - 1));
+  const std::vector<Record>& old_records = contents_.at(version);
+  std::vector<Record> records = old_records;
+  for (size_t index = 0; !keeps_content && index < records.size(); ++index) {
+    const Record key = old_records[records.size() - 1 - index] & ~(kKeyIncrement - 1);
+    records[index] = key | (records[index] & (kKeyIncrement - 1));
+  }
+  write_file(url, std::move(records));
+}
+
+std::vector<proto::InputFile> ModelInput::find_modified_files(const Extents& extents) const {
+  std::vector<proto::InputFile> files;
+  for (const proto::Extent& extent : extents) {
+    const std::string& version = current_versions_.at(extent.file().url());
+    if (version != extent.file().version()) files.emplace_back(extent.file()).set_version(version);
+  }
+  return files;
+}
+
+std::span<const Record> ModelInput::get_records(const proto::Extent& extent) const {
+  RS_CHECK(extent.offset_bytes() + extent.size_bytes() <= extent.file().size_bytes());
+  return std::span(contents_.at(extent.file().version()))
+      .subspan(extent.offset_bytes() / kRecordSize, extent.size_bytes() / kRecordSize);
 }
 
 std::vector<Record> ModelInput::read_records(const Extents& extents) const {
   std::vector<Record> records;
   for (const proto::Extent& extent : extents) {
-    RS_CHECK(extent.offset_bytes() + extent.size_bytes() <= extent.file().size_bytes());
-    const auto source = std::span(records_).subspan(
-        first_record_indexes_.at(extent.file().url()) + extent.offset_bytes() / kRecordSize,
-        extent.size_bytes() / kRecordSize);
-    records.insert(records.end(), source.begin(), source.end());
+    std::ranges::copy(get_records(extent), std::back_inserter(records));
   }
   return records;
+}
+
+// A Record holds its index, so the sum of hashes already depends on the order.
+sort::ContentDigests ModelInput::compute_digests(const Extents& extents) const {
+  sort::ContentDigests digests;
+  for (const proto::Extent& extent : extents) {
+    uint64_t checksum = 0;
+    for (const Record record : get_records(extent)) checksum += hash_record(record);
+    digests.Add()->set_checksum(checksum);
+  }
+  return digests;
 }
 
 RunPointer ModelInput::create_run(uint32_t run_id, const Extents& extents, bool is_modified) const {
@@ -99,6 +140,7 @@ RunPointer ModelInput::create_run(uint32_t run_id, const Extents& extents, bool 
   if (is_modified) run->records.back() |= kKeyIncrement - 1;
   std::ranges::sort(run->records);
   run->summary.set_run_id(run_id);
+  *run->summary.mutable_extent_digests() = compute_digests(extents);
   run->summary.set_version_hash(sort::compute_version_hash(extents));
   run->summary.set_record_count(run->records.size());
   run->summary.set_stored_bytes(run->records.size() * kRecordSize);
@@ -108,8 +150,12 @@ RunPointer ModelInput::create_run(uint32_t run_id, const Extents& extents, bool 
   return run;
 }
 
-std::vector<Record> ModelInput::compute_expected_output() const {
-  std::vector<Record> records = records_;
+std::vector<Record> ModelInput::compute_expected_output(
+    const std::vector<proto::InputFile>& files) const {
+  std::vector<Record> records;
+  for (const proto::InputFile& file : files) {
+    std::ranges::copy(contents_.at(file.version()), std::back_inserter(records));
+  }
   std::ranges::stable_sort(records, {}, [](Record record) { return record >> kKeyShift; });
   return records;
 }

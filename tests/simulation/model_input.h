@@ -11,6 +11,7 @@
 
 #include "event_loop.h"
 #include "proto/worker.pb.h"
+#include "sort/extent_digester.h"
 #include "storage/memory_storage.h"
 
 namespace rangesort::simulation {
@@ -63,16 +64,28 @@ class ModelInput {
   ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
              const std::vector<int64_t>& file_record_counts, bool is_skewed);
 
-  size_t get_record_count() const { return records_.size(); }
+  size_t get_record_count() const { return record_count_; }
+  // Gives a random file a new version, with its keys in reverse order unless `keeps_content`.
+  void replace_file(EventLoop& loop, bool keeps_content);
+  // Returns the files of `extents` that have another version now.
+  std::vector<proto::InputFile> find_modified_files(const Extents& extents) const;
+
+  // These use the versions that `extents` name.
   std::vector<Record> read_records(const Extents& extents) const;
+  sort::ContentDigests compute_digests(const Extents& extents) const;
   // With `is_modified`, one record has content that the input never had.
   RunPointer create_run(uint32_t run_id, const Extents& extents, bool is_modified) const;
-  // Returns the records in the order of std::stable_sort.
-  std::vector<Record> compute_expected_output() const;
+  // Returns the records of these versions in the order of std::stable_sort.
+  std::vector<Record> compute_expected_output(const std::vector<proto::InputFile>& files) const;
 
  private:
-  std::vector<Record> records_;
-  std::map<std::string, size_t> first_record_indexes_;  // By file URL.
+  void write_file(const std::string& url, std::vector<Record> records);
+  std::span<const Record> get_records(const proto::Extent& extent) const;
+
+  storage::MemoryStorage& storage_;
+  size_t record_count_ = 0;
+  std::map<std::string, std::string> current_versions_;  // By URL.
+  std::map<std::string, std::vector<Record>> contents_;  // By version, which no two files share.
 };
 
 uint64_t sum_bytes(const ModelInput::Extents& extents);

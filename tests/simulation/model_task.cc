@@ -29,11 +29,13 @@ double ModelTask::get_progress() const {
 
 proto::TaskResult ModelTask::run_task() {
   *result_.mutable_attempt() = task_.attempt();
-  world_.checker.check_condition(task_.has_sample() || job_ != nullptr,
+  world_.checker.check_condition(task_.has_sample() || task_.has_digest() || job_ != nullptr,
                                  "a task has no job context:", task_.attempt().attempt_id());
   Status status;
   if (task_.has_sample()) {
     status = run_sample();
+  } else if (task_.has_digest()) {
+    status = run_digest();
   } else if (job_ != nullptr) {
     status = task_.has_map() ? run_map() : task_.has_reduce() ? run_reduce() : run_query();
   }
@@ -52,9 +54,21 @@ Status ModelTask::run_sample() {
   RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
                                          sum_bytes(task_.sample().extents()), 1, 1));
   RS_RETURN_IF_ERROR(draw_failure());
+  RS_RETURN_IF_ERROR(check_versions(task_.sample().extents()));
   for (const Record record : world_.input.read_records(task_.sample().extents())) {
     result_.mutable_sampled_keys()->append(get_key(record));
   }
+  return {};
+}
+
+Status ModelTask::run_digest() {
+  const ModelInput::Extents& extents = task_.digest().extents();
+  RS_RETURN_IF_ERROR(acquire_memory());
+  RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
+                                         sum_bytes(extents), extents.size(), 1));
+  RS_RETURN_IF_ERROR(check_versions(extents));
+  RS_RETURN_IF_ERROR(draw_failure());
+  *result_.mutable_digests() = world_.input.compute_digests(extents);
   return {};
 }
 
@@ -65,6 +79,7 @@ Status ModelTask::run_map() {
   RS_RETURN_IF_ERROR(acquire_memory());
   RS_RETURN_IF_ERROR(
       transfer_with_store(hardware.host.inbound_link, size_bytes, extents.size(), 0.5));
+  RS_RETURN_IF_ERROR(check_versions(extents));
   RS_RETURN_IF_ERROR(draw_failure());
   RS_RETURN_IF_ERROR(check_scratch_space(size_bytes));
   const uint64_t sort_bytes = size_bytes * world_.loop.draw_integer(80, 120) / 100;
@@ -198,20 +213,28 @@ Status ModelTask::finish_upload(const std::vector<Record>& output) {
   return sleep_for(delay_ms + 1);
 }
 
+Status ModelTask::check_versions(const ModelInput::Extents& extents) {
+  const std::vector<proto::InputFile> files = world_.input.find_modified_files(extents);
+  if (files.empty()) return {};
+  result_.mutable_failure()->mutable_modified_files()->Add(files.begin(), files.end());
+  return fail_task(proto::TaskFailure::INPUT_CHANGED, "a file has another version");
+}
+
 Status ModelTask::check_scratch_space(uint64_t size_bytes) {
   if (worker_.get_scratch_free_bytes() >= size_bytes) return {};
   return fail_task(proto::TaskFailure::SCRATCH_FULL, "no space left in scratch");
 }
 
-// A map goes before reducers.
+// A map or a digest task goes before reducers.
 Status ModelTask::acquire_memory() {
   ModelWorker::Arena& arena = worker_.get_arena();
   const uint64_t size_bytes = task_.memory_bytes();
-  const uint64_t awaited_bytes = task_.has_map() ? size_bytes : 0;
+  const bool has_priority = task_.has_map() || task_.has_digest();
+  const uint64_t awaited_bytes = has_priority ? size_bytes : 0;
   Status status;
   arena.awaited_map_bytes += awaited_bytes;
   while (status.ok() &&
-         arena.free_bytes < size_bytes + (task_.has_map() ? 0 : arena.awaited_map_bytes)) {
+         arena.free_bytes < size_bytes + (has_priority ? 0 : arena.awaited_map_bytes)) {
     status = sleep_for(kMemoryPollIntervalMs);
   }
   arena.awaited_map_bytes -= awaited_bytes;

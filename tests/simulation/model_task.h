@@ -36,12 +36,14 @@ class ModelTask {
   // After an error, result_ has its failure.
   Status run_sample();
   Status run_map();
+  Status run_digest();
   Status run_query();
   Status run_reduce();
   // Returns false if it gave its memory to a map before the window was complete.
   Result<bool> try_write_window(const proto::Window& window, std::vector<Record>& output);
   Status finish_upload(const std::vector<Record>& output);
 
+  Status check_versions(const ModelInput::Extents& extents);
   Status check_scratch_space(uint64_t size_bytes);
   Status acquire_memory();
   void release_memory();

@@ -324,8 +324,8 @@ void ModelWorker::check_task_fits(const proto::Task& task) const {
   uint64_t used_bytes = task.memory_bytes() + task.output_buffer_bytes();
   for (const ModelTask& running : memory_.tasks) {
     const proto::Task& other = running.get_task();
-    const bool is_ignored =
-        other.attempt().kind() == proto::QUERY_TASK || (task.has_map() && other.has_reduce());
+    const bool is_ignored = other.attempt().kind() == proto::QUERY_TASK ||
+                            ((task.has_map() || task.has_digest()) && other.has_reduce());
     task_count += is_ignored ? 0 : 1;
     // A coordinator does not know the memory of an aborted attempt of an earlier session.
     if (running.is_aborted() && !memory_.session_attempt_ids.contains(other.attempt().attempt_id()))

@@ -86,6 +86,7 @@ struct World {
   // Whether the only faults are crashes, which never justify a second copy of a run.
   bool has_only_crashes = false;
   bool discards_sample = false;
+  bool has_replaced_input = false;
   bool has_commit_started = false;
   bool has_job_failed = false;
   uint64_t state_restore_count = 0;  // A restore takes longer than any request in transit.
