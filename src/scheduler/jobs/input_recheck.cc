@@ -211,8 +211,11 @@ void InputRecheck::finish_comparisons() {
         job, "input_repinned",
         fmt::format("file_count={} compared_run_count={}", file_count, compared_run_ids_.size()));
   }
-  // The input may have been replaced as a whole, and the output would hold old and new files.
-  if (job.has_unverified_version() && !different_files_.empty() && !needs_new_plan_) {
+  // The input may have been replaced as a whole, and the output would hold old and new files. A
+  // change after the commit decision cannot have caused that, and must not keep the job from
+  // ending.
+  if (job.has_unverified_version() && !job.commit_decided() && !different_files_.empty() &&
+      !needs_new_plan_) {
     job_.error = create_content_error(*different_files_.begin());
   }
 }

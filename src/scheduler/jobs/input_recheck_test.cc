@@ -91,6 +91,16 @@ TEST_F(InputRecheckTest, OtherDigestFailsAJobThatMayHoldNewContentOfAnotherFile)
   EXPECT_EQ(get_job().error().code(), "input_changed");
 }
 
+TEST_F(InputRecheckTest, OtherDigestAfterTheDecisionIsOnlyReported) {
+  get_job().set_has_unverified_version(true);
+  get_job().set_commit_decided(true);
+  start_commit(create_file(1, "corrected"));
+  finish_digest(kOtherDigest);
+  answer_check(create_file(1, "corrected"));
+  EXPECT_EQ(get_job().changed_files_size(), 1);
+  answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+}
+
 TEST_F(InputRecheckTest, FileWhoseVersionKeepsChangingCountsAsChanged) {
   start_commit(create_file(1, "0"));
   for (uint32_t count = 1; count <= FailurePolicy().max_versions_per_file; ++count) {

@@ -1,0 +1,44 @@
+# The identity of input files
+
+## Problem
+
+Release 1.0 pinned a POSIX file by size and modification time. `cp -p` or `mv` of a file with the same two over an input during the maps gave exit status 0 and an output that matched neither version. The opposite case was wasteful: on S3, the same bytes uploaded again with another ETag failed the job.
+
+Pinning the inode and the change time too finds every replacement, but also `chmod`, a backup's hard link and an identical upload. So a version can only raise the question, and content has to answer it.
+
+## The digest
+
+The record checksum is a sum, so it cannot see a reordering, and a stable sort depends on the order.
+
+| Option | Result |
+|---|---|
+| A hash of the bytes of each split | A second pass, not additive, and a split of small files cannot say which file changed |
+| Sum of hash x (2 x index + 1) | Linear, so `abba` and `baab` collide for any records a and b |
+| Sum of a quadratic mix of hash + constant x index, for each extent | Chosen. One 128-bit multiplication per record, on the hash that the map has anyway. All 34,650 orders of 12 records of three values differ. |
+
+The index is that in the file, so extents add up to a digest of the file that is independent of the plan. The input list stores it, and a later submission can compare by content.
+
+## Pin first, or compare first
+
+The first design pinned the new version at once, marked the file's runs as unconfirmed and reran their maps. It was dropped on paper:
+
+- A rerun with other content replaces the stored run under the same name while reducers read it.
+- A mismatch at the commit needs the old pin back, to publish the earlier content with a warning as 1.0 does.
+- `chmod -R` would double the scratch space.
+
+`InputRecheck` compares first, with tasks that only read, and logs the new version afterwards. The recorded runs therefore always hold the content of the pinned versions. A takeover needs none of its state, and at worst repeats the reads. Maps in flight are covered by two rules: a first copy counts only if it was read from the versions pinned now, and a run that is recorded during a comparison joins it.
+
+Digest tasks must take memory from waiting reducers, as maps do. Otherwise reducers wait for a lost run, whose map waits for a comparison, which waits for a slot.
+
+A mismatch during the maps could also have invalidated the counts and ranges and continued. The job fails instead, as for another size: its input is being rewritten, and nothing says that this has ended. Only a job that is submitted again with other content is planned again, which matches the new job of 1.0.
+
+## Mistakes
+
+- Publishing and cleanup link and unlink range files, which updates their change time. Readers therefore pin without it, and the commit compares it only before its first decision.
+- A job that has pinned a partly read file again fails if another file has other content, because the whole input may have been replaced. In 2 of the simulator's first 1,200 seeds, that happened after a commit decision: the job could then be neither published nor cancelled. The rule now ends at the decision.
+
+## The commit's listings
+
+On S3, 1.0 listed the output three times in a commit. The check now lists it once, beside the input. The publisher lists again only if more time has passed since then than that listing took: any earlier, a second listing could at best halve the age of what it knows. With a few ranges it always lists; with thousands, only after a pause or a retry.
+
+Cleanup used to keep what the current manifest listed, and so deleted a finished job's files once another job's manifest stood at its URL. It now keeps what any commit record of the job lists. The record holds 8-byte hashes of the URLs, because it stays for as long as the job's history: 16 KB for 2,048 ranges.
