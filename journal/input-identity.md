@@ -36,6 +36,7 @@ A mismatch during the maps could also have invalidated the counts and ranges and
 
 - Publishing and cleanup link and unlink range files, which updates their change time. Readers therefore pin without it, and the commit compares it only before its first decision.
 - A job that has pinned a partly read file again fails if another file has other content, because the whole input may have been replaced. In 2 of the simulator's first 1,200 seeds, that happened after a commit decision: the job could then be neither published nor cancelled. The rule now ends at the decision.
+- A digest task that kept failing made its files count as changed in every phase. In 3 of 2,000 seeds, a job with unchanged content then failed with `input_changed`. Before the commit, it now fails with the task's own cause.
 
 ## The commit's listings
 

@@ -4,6 +4,7 @@
 
 #include "base/file_version.h"
 #include "proto/job_error.h"
+#include "proto/persistent_state.h"
 #include "sort/extent_digester.h"
 
 namespace rangesort::scheduler {
@@ -148,16 +149,19 @@ void InputRecheck::handle_digests(const proto::TaskResult& result) {
   if (tasks_) tasks_->set_need(run_id, Need::kNone);
 }
 
-void InputRecheck::handle_final_failure(uint32_t run_id, const proto::TaskFailure& failure) {
+bool InputRecheck::try_recover_digest(uint32_t run_id, const proto::TaskFailure& failure) {
   for (const proto::InputFile& file : failure.modified_files()) {
     if (const auto file_index = find_file_index(file.url())) compared_versions_.erase(*file_index);
     try_add_file(file);
   }
-  if (!failure.modified_files().empty()) return;
+  if (!failure.modified_files().empty()) return true;
+  // Once no map needs the files, the output is right without them, and reports them as changed.
+  if (proto::get_phase(job_.job) != proto::COMMIT) return false;
   for (const uint32_t file_index : get_comparison(run_id).file_indexes) {
     rejected_versions_[file_index] = compared_versions_.at(file_index);
   }
   if (tasks_) tasks_->set_need(run_id, Need::kNone);
+  return true;
 }
 
 // A map that read the pinned version may be recorded at any time before the new one is pinned.

@@ -41,8 +41,8 @@ class InputRecheck {
   bool try_recover_task(const proto::TaskFailure& failure, proto::JobError& error);
 
   void handle_digests(const proto::TaskResult& result);
-  // Takes the failure of a digest task that a repetition would not avoid.
-  void handle_final_failure(uint32_t run_id, const proto::TaskFailure& failure);
+  // Takes the final failure of a digest task. Returns false if the job must fail with its cause.
+  bool try_recover_digest(uint32_t run_id, const proto::TaskFailure& failure);
   // Starts and finishes comparisons.
   void advance();
 

@@ -41,6 +41,15 @@ class InputRecheckTest : public CommitFixture {
     finish_task(task, result);
   }
 
+  void fail_digests(proto::TaskFailure::Cause cause) {
+    proto::TaskResult result;
+    result.mutable_failure()->set_cause(cause);
+    for (uint32_t count = 0; count < FailurePolicy().max_task_failures; ++count) {
+      finish_task(take_task(proto::DIGEST_TASK), result);
+      run_for(FailurePolicy().max_retry_delay);
+    }
+  }
+
   void finish_digest(uint64_t digest) {
     proto::TaskResult result;
     result.add_digests()->set_ordered_checksum(digest);
@@ -109,6 +118,21 @@ TEST_F(InputRecheckTest, FileWhoseVersionKeepsChangingCountsAsChanged) {
   }
   answer_check(create_file(1, "last"));
   EXPECT_EQ(get_job().changed_files_size(), 1);
+}
+
+TEST_F(InputRecheckTest, FileThatCannotBeComparedAtTheCommitCountsAsChanged) {
+  start_commit(create_file(1, "resent"));
+  fail_digests(proto::TaskFailure::INPUT_UNREADABLE);
+  answer_check(create_file(1, "resent"));
+  EXPECT_EQ(get_job().changed_files_size(), 1);
+}
+
+TEST_F(InputRecheckTest, FailedComparisonDuringTheMapsFailsTheJobWithItsOwnCause) {
+  get_job().mutable_resubmitted_versions()->insert({0, "resent"});
+  start_maps(1);
+  fail_digests(proto::TaskFailure::INPUT_UNREADABLE);
+  EXPECT_EQ(get_job().error().code(), "input_unreadable");
+  EXPECT_TRUE(get_job().error().retryable());
 }
 
 TEST_F(InputRecheckTest, UnreadFileIsPinnedAgainWithoutATask) {

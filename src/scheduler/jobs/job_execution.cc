@@ -187,10 +187,10 @@ void JobExecution::handle_final_failure(const Attempt& attempt, const proto::Tas
   const uint32_t index = attempt.identity.index();
   proto::JobError error = proto::convert_to_job_error(
       failure, job_.cluster.workers.get_worker(attempt.worker_index).get_id());
-  if (attempt.identity.kind() == proto::DIGEST_TASK) {
-    return recheck_.handle_final_failure(index, failure);
+  if (attempt.identity.kind() == proto::DIGEST_TASK ? recheck_.try_recover_digest(index, failure)
+                                                    : recheck_.try_recover_task(failure, error)) {
+    return;
   }
-  if (recheck_.try_recover_task(failure, error)) return;
   if (attempt.identity.kind() == proto::MAP_TASK && maps_ &&
       failure.cause() != proto::TaskFailure::INPUT_CHANGED &&
       !maps_->get_runs().get_holders(index).empty()) {
