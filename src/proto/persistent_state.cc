@@ -18,6 +18,8 @@ void compact_released_job(JobRecord& job) {
   job.clear_repinned_versions();
   job.clear_resubmitted_versions();
   job.clear_provenance();
+  job.clear_measurements();
+  job.clear_entry_points();
   job.clear_ranges();
   job.clear_runs();
   job.clear_accepted_files();
@@ -56,6 +58,10 @@ void apply_job_update(const LogRecord& record, PersistentState& state) {
   }
   if (record.clears_committed_urls()) job->clear_committed_url_hashes();
   if (record.discards_plan()) discard_plan(*job);
+  if (record.replaces_inputs()) {
+    job->clear_packed_inputs();
+    job->clear_measurements();
+  }
   for (const auto& [file_index, version] : record.pinned_versions()) {
     job->mutable_resubmitted_versions()->erase(file_index);
     (*job->mutable_repinned_versions())[file_index] = version;
