@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
 
 #include "output/json_document.h"
 #include "proto/pinned_inputs.h"
@@ -146,8 +145,7 @@ Status check_digest_sum(const InputList& list, const Manifest& manifest) {
                     checksum, manifest.checksum);
 }
 
-std::string serialize_files(const std::ranges::random_access_range auto& files,
-                            const std::vector<OptionalDigest>& digests,
+std::string serialize_files(const auto& files, const std::vector<OptionalDigest>& digests,
                             const proto::InputOptions& options,
                             const proto::Provenance* provenance) {
   DocumentWriter writer;
@@ -157,7 +155,7 @@ std::string serialize_files(const std::ranges::random_access_range auto& files,
   add_strings("exclude", options.exclude_patterns(), writer);
   add_strings("exclude_sorted", options.excluded_output_urls(), writer);
   writer.add_array("files", files.size(), [&](size_t index) {
-    const proto::InputFile& file = files[index];
+    const proto::InputFile& file = *(files.begin() + static_cast<std::ptrdiff_t>(index));
     const OptionalDigest& digest = digests.at(index);
     OutputJson element = encode_file(file, digest ? &*digest : nullptr);
     if (!file.sorted_output_url().empty()) {

@@ -259,7 +259,7 @@ uint64_t InputIndex::get_split_record_count(uint32_t split_index) const {
   return job_.plan().split_ends(split_index) - get_split_start(split_index);
 }
 
-std::ranges::iota_view<uint32_t, uint32_t> InputIndex::get_file_splits(uint32_t file_index) const {
+boost::integer_range<uint32_t> InputIndex::get_file_splits(uint32_t file_index) const {
   const auto& split_ends = job_.plan().split_ends();
   const auto find_split = [&](uint64_t record_index) -> uint32_t {
     return std::ranges::upper_bound(split_ends, record_index) - split_ends.begin();

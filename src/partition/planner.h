@@ -1,8 +1,8 @@
 // Chooses task sizes for a job, and maps splits to input extents.
 #pragma once
 
+#include <boost/range/irange.hpp>
 #include <cstdint>
-#include <ranges>
 #include <vector>
 
 #include "base/status.h"
@@ -40,7 +40,7 @@ class InputIndex {
   // The following require that the job has a plan.
   uint64_t get_split_record_count(uint32_t split_index) const;
   // Returns the indexes of the splits that hold records of a file.
-  std::ranges::iota_view<uint32_t, uint32_t> get_file_splits(uint32_t file_index) const;
+  boost::integer_range<uint32_t> get_file_splits(uint32_t file_index) const;
   void append_split_extents(uint32_t split_index, Extents& extents) const;
   // Appends extents that hold get_sample_count(split_index) records. They depend only on the plan.
   void append_sample_extents(uint32_t split_index, Extents& extents) const;

@@ -44,9 +44,9 @@ void set_pinned_inputs(JobRecord& job, std::vector<InputFile> files) {
   PackedInputs& packed = *job.mutable_packed_inputs();
   packed.set_file_count(files.size());
   InputFileList list;
-  for (InputFile& file : files) {
-    *list.add_files() = std::move(file);
-    if (list.files_size() < int{kFilesPerBlock} && &file != &files.back()) continue;
+  for (size_t index = 0; index < files.size(); ++index) {
+    *list.add_files() = std::move(files[index]);
+    if ((index + 1) % kFilesPerBlock != 0 && index + 1 < files.size()) continue;
     add_block(list, packed);
     list.Clear();
   }

@@ -3,10 +3,11 @@
 // journal/coordinator-memory.md.
 #pragma once
 
-#include <cstddef>
+#include <boost/iterator/counting_iterator.hpp>
+#include <boost/iterator/transform_iterator.hpp>
+#include <boost/range/iterator_range_core.hpp>
 #include <cstdint>
 #include <optional>
-#include <ranges>
 #include <vector>
 
 #include "proto/state.pb.h"
@@ -19,16 +20,21 @@ void set_pinned_inputs(JobRecord& job, std::vector<InputFile> files);
 // Reads the files in input order, with their currently pinned versions. Consecutive indexes are
 // fastest. `job` must outlive this object. Not thread-safe.
 class PinnedInputs {
+  struct FileGetter {
+    const InputFile& operator()(uint32_t index) const { return inputs->get_file(index); }
+    const PinnedInputs* inputs = nullptr;
+  };
+  using Iterator = boost::transform_iterator<FileGetter, boost::counting_iterator<uint32_t>>;
+
  public:
   explicit PinnedInputs(const JobRecord& job) : job_(job) {}
 
   uint32_t get_count() const;
   // The result is valid until the next call.
   const InputFile& get_file(uint32_t index) const;
-  // Returns a view of get_file for each index.
-  auto get_files() const& {
-    return std::views::iota(uint32_t{0}, get_count()) |
-           std::views::transform([this](uint32_t index) -> auto& { return get_file(index); });
+  // Returns get_file of each index, for one pass.
+  boost::iterator_range<Iterator> get_files() const& {
+    return {Iterator(0, {this}), Iterator(get_count(), {this})};
   }
   void get_files() && = delete;
 

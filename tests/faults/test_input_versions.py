@@ -160,10 +160,11 @@ def test_manifest_names_input_that_the_output_lacks(cluster, change):
     gated_job = start_mapped_job(cluster)
     path = "input/late.dat" if change == "late" else FIRST_FILE
     records = gated_job.job.records[:RECORD_COUNT // 4 + (change == "appended")]
-    storage.write_file(path, (swap_neighbors(records) if change == "reordered" else records).tobytes())
+    records = swap_neighbors(records) if change == "reordered" else records
+    storage.write_file(path, records.tobytes())
     status = gated_job.run_to_success()
-    expected_lists = {"late_files": [], "changed_files": [],
-                      "late_files" if change == "late" else "changed_files": [storage.get_url(path)]}
+    expected_lists = {"late_files": [], "changed_files": []}
+    expected_lists["late_files" if change == "late" else "changed_files"] = [storage.get_url(path)]
     for report in (status, read_manifest(gated_job.job)):
         assert {name: report[name] for name in expected_lists} == expected_lists
 

@@ -59,9 +59,10 @@ std::optional<uint32_t> InputRecheck::find_file_index(std::string_view url) {
     }
     std::ranges::sort(url_hashes_);
   }
-  for (const auto& [hash, index] : std::ranges::equal_range(url_hashes_, hash_url(url), {},
-                                                            &std::pair<size_t, uint32_t>::first)) {
-    if (inputs_.get_file(index).url() == url) return index;
+  const size_t hash = hash_url(url);
+  for (auto entry = std::ranges::lower_bound(url_hashes_, std::pair(hash, uint32_t{0}));
+       entry != url_hashes_.end() && entry->first == hash; ++entry) {
+    if (inputs_.get_file(entry->second).url() == url) return entry->second;
   }
   return std::nullopt;
 }
