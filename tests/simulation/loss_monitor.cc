@@ -110,16 +110,15 @@ void LossMonitor::find_isolated_reducers() {
     if (!has_runs || !worker->get_process()->is_alive || worker->get_process()->is_paused) continue;
     const WorkerHistory& history = workers_[worker->get_node()];
     holder_count += history.absent_epochs.empty() ? 1 : 0;
-    if (history.inbound_outage.end_ms >= now_ms) impaired_holders.push_back(worker.get());
+    if (history.inbound_outage.has_lasted(now_ms, kIsolationTimeoutMs))
+      impaired_holders.push_back(worker.get());
   }
-  if (impaired_holders.empty() || 2 * impaired_holders.size() < holder_count) return;
   for (const auto& reducer : world_.workers) {
     const size_t unreachable_count = std::ranges::count_if(
         impaired_holders,
         [&](ModelWorker* holder) { return !is_reachable(world_, *reducer, *holder); });
-    if (unreachable_count > 0 && 2 * unreachable_count >= holder_count) {
-      handle_isolated_reducer(reducer->get_node(), kSampleIntervalMs);
-    }
+    workers_[reducer->get_node()].is_cut_off_by_holders =
+        unreachable_count > 1 && 2 * unreachable_count >= holder_count;
   }
 }
 
@@ -200,8 +199,8 @@ void LossMonitor::update_worker(Node node) {
       drained_incarnations_.contains(world_.workers[node]->get_incarnation()) ||
       worker.inbound_outage.has_lasted(now_ms, kWorkLossTimeoutMs) ||
       worker.stall.has_lasted(now_ms, kStallTimeoutMs);
-  const bool has_lost_attempts =
-      has_lost_runs || worker.outbound_outage.has_lasted(now_ms, kIsolationTimeoutMs);
+  const bool has_lost_attempts = has_lost_runs || worker.is_cut_off_by_holders ||
+                                 worker.outbound_outage.has_lasted(now_ms, kIsolationTimeoutMs);
   if (!std::exchange(worker.has_lost_runs, has_lost_runs) && has_lost_runs) record_run_losses(node);
   if (!std::exchange(worker.has_lost_attempts, has_lost_attempts) && has_lost_attempts) {
     record_attempt_losses(node);

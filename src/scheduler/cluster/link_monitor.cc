@@ -104,7 +104,8 @@ void LinkMonitor::apply_blame(const Blame& blame, size_t worker_count, size_t ho
         unavailable_holders_.insert(holder);
       }
     } else if (!reports.is_holder_silent && duration >= policy.isolation_timeout) {
-      if (2 * ++failed_holder_counts[reducer] >= holder_count) cut_off_reducers_.insert(reducer);
+      const size_t failed_count = ++failed_holder_counts[reducer];
+      if (failed_count > 1 && 2 * failed_count >= holder_count) cut_off_reducers_.insert(reducer);
       if (!may_be_load || is_cut_off(reducer)) isolated_reducers_.insert(reducer);
     }
   }

@@ -24,7 +24,7 @@ class LinkMonitor {
 
   // The worker is to blame for connections that it opens.
   bool is_isolated(WorkerIndex index) const { return isolated_reducers_.contains(index); }
-  // It is isolated from at least half of the holders.
+  // It is isolated from several holders, and at least half of them.
   bool is_cut_off(WorkerIndex index) const { return cut_off_reducers_.contains(index); }
   // The worker is to blame for connections to it, which fail now.
   bool is_unreachable(WorkerIndex index) const { return unreachable_since_.contains(index); }

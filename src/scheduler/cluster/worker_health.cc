@@ -73,6 +73,8 @@ std::optional<WorkerHealth::Change> WorkerHealth::handle_message(
 }
 
 void WorkerHealth::restart_timeouts() {
+  // A suspect worker stays so, but its messages may be waiting to be read.
+  last_widespread_silence_time_ = context_.get_now();
   for (Record& record : records_) {
     if (!record.health.is_responsive()) continue;
     record.last_message_time = record.responsive_since = context_.get_now();

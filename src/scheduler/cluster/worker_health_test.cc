@@ -106,6 +106,16 @@ TEST(SilenceTest, PauseOfCoordinatorCountsAgainstNobody) {
   EXPECT_EQ(scenario.count_backups(), 0);
 }
 
+TEST(SilenceTest, PauseOfCoordinatorDoesNotLoseASuspectWorkersRuns) {
+  Scenario scenario(4, 10);
+  scenario.workers[0].is_silent = true;
+  scenario.run_for(4s);
+  scenario.pause_coordinator(4s);
+  scenario.run_for(1s);
+  EXPECT_EQ(scenario.get_worker_status(0).state(), "suspect");
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+}
+
 TEST(SilenceTest, WorkerThatKeepsRestartingIsAvoidedUntilItStaysUp) {
   Scenario scenario(20);
   for (int count = 0; count < 3; ++count) scenario.connect_worker(0);
