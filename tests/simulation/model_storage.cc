@@ -1,5 +1,7 @@
 #include "model_storage.h"
 
+#include <cstring>
+
 #include "world.h"
 
 namespace rangesort::simulation {
@@ -11,6 +13,14 @@ bool holds_records(const std::string& url) { return url.ends_with(".dat"); }
 
 void set_nominal_size(storage::FileInfo& file) {
   if (holds_records(file.url)) file.size_bytes = file.size_bytes / sizeof(Record) * kRecordSize;
+}
+
+// Its size is prime, so that records at different offsets differ.
+std::vector<std::byte> generate_payload() {
+  std::vector<std::byte> payload(1'000'003);
+  std::ranges::generate(
+      payload, [random = std::mt19937()]() mutable { return static_cast<std::byte>(random()); });
+  return payload;
 }
 
 }  // namespace
@@ -74,7 +84,14 @@ Status ModelStorage::read_range(const storage::FileInfo& file, uint64_t offset,
     return call_storage([&] { return world_.storage.read_range(file, offset, buffer); });
   }
   // Payloads are not modelled, so the coordinator sees pseudorandom binary data.
-  for (std::byte& byte : buffer) byte = static_cast<std::byte>(hash_record(offset++) >> 56);
+  static const std::vector<std::byte> payload = generate_payload();
+  while (!buffer.empty()) {
+    const auto source = std::span(payload).subspan(offset % payload.size());
+    const size_t size_bytes = std::min(source.size(), buffer.size());
+    std::memcpy(buffer.data(), source.data(), size_bytes);
+    buffer = buffer.subspan(size_bytes);
+    offset += size_bytes;
+  }
   return get_file_info(file.url).status();
 }
 

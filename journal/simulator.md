@@ -1,0 +1,97 @@
+# Simulating the real coordinator under load
+
+## Problem
+
+1.0 passed 200,000 simulator seeds, and then reran 450 of 896 maps on VMs with no fault at all. The
+simulator could not have found that. It had at most 7 workers, a task took a fixed random time however
+busy its host was, and it checked safety but not waste. It also ran copies of the election loop, of
+submission inspection and of the fetch schedule, with other constants than the product's.
+
+## Running the real code
+
+| Option | Result |
+|---|---|
+| Rewrite the election as a state machine without I/O | Not tried. The state log, listing and commit block on storage, and would all have to follow. |
+| Pass a clock, threads, randomness and storage to each class | Not tried. `get_storage` had 15 callers, and listing and output code call `run_in_parallel`. |
+| Replace those services at link time (chosen) | The product keeps plain functions and pays nothing. `simulated_runtime.cc` defines them on fibers. |
+
+The coordinator's loop moved out of its server into `CoordinatorLoop`, which takes the existing
+`MessageServer` interface and one observer. A killed process unwinds its fibers with an exception. The
+cost is a rule: coordinator code may start threads and wait only through `base/runtime.h`.
+
+## The load model
+
+A disk, processor, link or store is a FIFO queue with a work clock that runs slower or stops, so a
+slowdown also delays the requests already queued. A rerun takes the store, the link, the processor and
+the disk from the tasks around it, which is all that a cascade needs. Records are nominally 64 KiB, so
+the real planner makes hundreds of runs from a few thousand keys.
+
+A wrong guess: with writes that wait for a stalled disk, 1.0 reran only 18 of 32 maps in
+`stalled-disks`, because the reruns stalled too. Real writes go to the page cache. With that it reran 48.
+
+## 1.0 and the new failure handling
+
+Seed 1 of each scenario, in simulated seconds. "1.0" is this model on the last commit with 1.0's
+scheduler and fetch schedule, with 1.0's worker behavior: a holder is silent until its disk delivers,
+and progress advances only after a read or a fetch is complete. That variant was not committed.
+
+| Scenario | Maps | 1.0: seconds | 1.0: extra map attempts | Now: seconds | Now: extra map attempts |
+|---|---|---|---|---|---|
+| `no-fault` | 200 | 3.9 | 0 | 3.9 | 0 |
+| `stalled-disks` | 32 | 13.1 | 48 | 11.8 | 0 |
+| `stalled-disks-large` | 200 | 49.9 | 1,864 | 44.4 | 0 |
+| `slow-disks` | 224 | Unfinished at 900 | 1,320 | 75.1 | 0 |
+| `slow-disks-large` | 640 | Unfinished at 900 | 35,555 | 47.5 | 0 |
+| `slow-links` | 256 | 46.7 | 0 | 46.5 | 0 |
+| `slow-store` | 256 | 97.7 | 86 backups | 91.5 | 12 backups |
+| `saturated-cpus` | 256 | 263.4 | 2,619 | 107.1 | 0 |
+| `isolated-reducer` | 400 | 14.2 | 30 | 14.9 | 0 |
+| `isolated-reducer-large` | 300 | 11.5 | 0 | 10.2 | 0 |
+| `pause-with-full-scratch` | 16 | Job failed | 11 | 9.0 | 0 |
+| `restart-with-full-scratch` | 16 | Job failed | 8 | 13.4 | 11 |
+| `slow-map` | 8 | 864.5 | 84 | 52.4 | 1 backup |
+| `lost-host` | 512 | 7.7 | 16 | 10.7 | 16 |
+
+- `lost-host` became slower. The host's 16 runs and 8 ranges exceed the budget, so some wait for the
+  6 s after which they count as lost. 1.0 repeated 25 reduces instead of 8.
+- The model understates the isolated reducer of 1.0, which reran half of the maps on real processes.
+  Its reducers are blocked silently and get a backup soon; with 150 workers no map reran.
+- The backups of `slow-store` start before most workers are late, and use the whole budget.
+
+## What counts as lost
+
+`LossMonitor` reads the models: an ended process or session, a failed attempt, a deleted run, a drain,
+6 s of silence or of unreachability, 30 s without progress. A loss justifies one more attempt of the
+same task only, so that the unused allowance of one task cannot hide the waste of another.
+
+Some faults cannot be told apart by any scheduler, and the first version of the check demanded it:
+
+- A connection has two ends. A reducer that fails on half of the holders has lost its ranges, and a
+  holder that several reducers alone fail on has lost its runs, whichever end the fault is at.
+- An idle disk shows no symptom. If all disks stall while only a few have reads, the 1% limit on
+  reruns would forbid what is right when only those few stall. Seeds therefore exempt those holders
+  from the 1%, but not from the budget. A periodic disk probe in each heartbeat would remove the case.
+
+## What it found
+
+The first 3,000 seeds gave 107 violations. Most were gaps in the monitor, which did not count drains.
+These were in the new scheduler; each now has a unit test or a scenario.
+
+| Finding | Fix |
+|---|---|
+| The first reducer to report an unreachable or paused holder was blamed, and its ranges were repeated outside the budget. | Only a reducer that fails on several holders, and half of them, loses its ranges. Otherwise the budget pays. Reports about a silent holder blame no reducer. |
+| A flapping verdict aborted the same range at each change. | Each verdict aborts once. |
+| A gap in a holder's heartbeats reset its saturation. With all disks stalled and CPUs saturated, the holders with timely heartbeats looked slow. | The samples stay; only the timeouts restart. |
+| All disks stalled during a query round. The runs of the few holders that had not answered moved, their new holders did not answer either, and so on: 55 reruns of 52 maps. | After a stall verdict, a later stall counts only once some holder has delivered. |
+| At the onset of CPU saturation, one worker was 2 s late before any gap had raised the timeout. | Slightly late heartbeats of most workers give the longest timeout. Doubling the gap factor was rejected untried: it would slow detection in every large cluster. |
+| A new or resumed execution stopped waiting for a holder's inventory once it was suspect, and reran its maps as lost. | It waits until the holder's runs are lost. |
+| A leader whose log was blocked spent the budget, and its successor spent it again. | The log reserves half of the budget at a time, before it is spent. That delays the first optional attempt by one log write. |
+| A coordinator that resumed from a pause wrote off a suspect worker before reading its messages. | The pause restarts that timeout too. |
+
+Left as it is: a coordinator does not know the memory of an attempt from an earlier session that it
+aborts, and may assign a task that waits briefly for the arena.
+
+## Cost
+
+At `-O1`, a seed of up to 7 workers takes about 30 ms, against 9 ms before, and one of 64 to 300 workers
+about 1 s. The default test run therefore has 150 seeds and the scenarios instead of 2,000 seeds.
