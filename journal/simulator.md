@@ -87,6 +87,7 @@ These were in the new scheduler; each now has a unit test or a scenario.
 | A new or resumed execution stopped waiting for a holder's inventory once it was suspect, and reran its maps as lost. | It waits until the holder's runs are lost. |
 | A leader whose log was blocked spent the budget, and its successor spent it again. | The log reserves half of the budget at a time, before it is spent. That delays the first optional attempt by one log write. |
 | A coordinator that resumed from a pause wrote off a suspect worker before reading its messages. | The pause restarts that timeout too. |
+| A worker that had held no run during a stall was slow as soon as it stored one. | Its timeouts start when it is first compared. |
 
 Left as it is: a coordinator does not know the memory of an attempt from an earlier session that it
 aborts, and may assign a task that waits briefly for the arena.

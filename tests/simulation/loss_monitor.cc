@@ -122,8 +122,8 @@ void LossMonitor::find_isolated_reducers() {
   }
 }
 
-// A holder is unreachable if several reducers fail to reach it, and one of them fails on no more
-// holders than that, even if the fault is theirs.
+// A holder is unreachable if several reducers, or its only peer, fail to reach it, and one of them
+// fails on no more holders than that, even if the fault is theirs.
 void LossMonitor::find_unreachable_holders() {
   std::map<Node, std::vector<size_t>> failure_counts;  // By holder, those of its reducers.
   for (const auto& reducer : world_.workers) {
@@ -133,8 +133,11 @@ void LossMonitor::find_unreachable_holders() {
     }
     for (const Node holder : holders) failure_counts[holder].push_back(holders.size());
   }
+  const size_t present_count = std::ranges::count_if(world_.workers, [&](const auto& worker) {
+    return worker->get_process()->is_alive && workers_[worker->get_node()].absent_epochs.empty();
+  });
   for (const auto& [holder, counts] : failure_counts) {
-    if (counts.size() > 1 && counts.size() >= std::ranges::min(counts)) {
+    if ((counts.size() > 1 || present_count <= 2) && counts.size() >= std::ranges::min(counts)) {
       handle_unreachable_holder(holder, kSampleIntervalMs);
     }
   }

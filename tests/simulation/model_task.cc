@@ -98,7 +98,10 @@ Status ModelTask::run_map() {
                                     ? world_.checker.find_logged_job(task_.attempt().job_id())
                                     : nullptr;
   const bool is_modified = job != nullptr && job->runs().contains(run_id);
-  if (is_modified) world_.record_event("input_changed");
+  if (is_modified) {
+    world_.record_event("input_changed");
+    world_.waste.record_loss(task_.attempt());  // No coordinator accepts this run.
+  }
   RunPointer run = world_.input.create_run(run_id, extents, is_modified);
   *result_.mutable_run() = run->summary;
   worker_.store_run(job_->get_plan_hash(), std::move(run));

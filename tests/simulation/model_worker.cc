@@ -9,6 +9,8 @@ namespace {
 constexpr int64_t kReconnectIntervalMs = 200;
 constexpr int64_t kWelcomeTimeoutMs = 10'000;
 
+constexpr int64_t kLoadPollIntervalMs = 200;
+
 // Consecutive deliveries mostly share their frame, and parsing a broadcast once saves much time.
 std::shared_ptr<const proto::CoordinatorMessage> parse_shared_frame(const rpc::Frame& frame) {
   static rpc::Frame last_frame;
@@ -115,9 +117,18 @@ void ModelWorker::handle_timer() {
   }
   const int64_t interval_ms =
       welcome.epoch() != 0 ? welcome.heartbeat_interval_ms() : kReconnectIntervalMs;
-  world_.loop.schedule_action(
-      process_, interval_ms + world_.loop.draw_integer(0, 20) + draw_scheduling_delay_ms(),
-      [this] { handle_timer(); });
+  world_.loop.schedule_action(process_, interval_ms + world_.loop.draw_integer(0, 20), [this] {
+    wait_for_processor(world_.loop.get_time(), draw_scheduling_delay_ms());
+  });
+}
+
+void ModelWorker::wait_for_processor(int64_t due_ms, int64_t delay_ms) {
+  // The wait ends with the load that caused it.
+  const int64_t remaining_ms =
+      due_ms + std::min(delay_ms, hardware_.max_scheduling_delay_ms) - world_.loop.get_time();
+  if (remaining_ms <= 0) return handle_timer();
+  world_.loop.schedule_action(process_, std::min(remaining_ms, kLoadPollIntervalMs),
+                              [this, due_ms, delay_ms] { wait_for_processor(due_ms, delay_ms); });
 }
 
 void ModelWorker::send_heartbeat() {

@@ -118,6 +118,8 @@ class ModelWorker {
   bool has_session() const { return memory_.session && memory_.session->is_open; }
   uint64_t get_plan_hash() const { return memory_.job ? memory_.job->get_plan_hash() : 0; }
   uint64_t get_arena_bytes() const;
+  // Calls handle_timer once the thread that was due at `due_ms` has waited for a processor.
+  void wait_for_processor(int64_t due_ms, int64_t delay_ms);
   void handle_timer();
   void send_heartbeat();
   void update_serving_totals();

@@ -57,6 +57,10 @@ void ServingMonitor::update_verdicts(const std::vector<WorkerIndex>& holder_inde
 
   for (const WorkerIndex index : holder_indexes) {
     Holder& holder = holders_[index];
+    // It held no run meanwhile, so it was not compared with the others.
+    if (now - std::exchange(holder.last_comparison_time, now) > policy.serving_window) {
+      holder.last_delivery_time = holder.last_adequate_time = now;
+    }
     const bool is_behind = holder.is_saturated &&
                            (holder.rate == 0 || holder.rate * policy.slow_rate_factor < *median);
     if (!is_behind || is_load_widespread) holder.last_adequate_time = now;

@@ -45,6 +45,7 @@ class ServingMonitor {
     double rate = 0;             // Bytes per second of busy time, in the last window that had any.
     Instant last_delivery_time;  // Or the last time at which it had no request to serve.
     Instant last_adequate_time;  // When it was last not far slower than the others.
+    Instant last_comparison_time;
     double slow_rate = 0;
     Instant slow_until;
     Instant stalled_until;

@@ -361,6 +361,20 @@ TEST(ServingTest, RunsMoveOnlyOnceWhileNoHolderDelivers) {
   EXPECT_THAT(scenario.get_worker_status(1).problem(), HasSubstr("stalled"));
 }
 
+TEST(ServingTest, TimeWithoutRunsDoesNotCountTowardAStall) {
+  Scenario scenario(2, 10);
+  scenario.kill_worker(1);
+  scenario.run_for(10s);
+  scenario.connect_worker(1);
+  stall_disk(scenario.workers[1]);
+  scenario.run_for(60s);
+  scenario.kill_worker(0);
+  scenario.connect_worker(0);
+  scenario.run_for(2500ms);
+  ASSERT_GT(scenario.get_worker_status(1).run_count(), 0);
+  EXPECT_EQ(scenario.get_worker_status(1).problem(), "");
+}
+
 TEST(ServingTest, StalledMajorityIsReplacedByTheRestOnlyAfterMinutes) {
   Scenario scenario(4);
   for (size_t index = 1; index < 4; ++index) stall_disk(scenario.workers[index]);
