@@ -88,6 +88,23 @@ def check_output_is_sorted_input(history):
             yield f"output={output} has the wrong digest={digest}"
 
 
+def check_read_command_returns_the_records(history):
+    """One output gives the bytes of its files, and several give the sort of their whole input."""
+    for read in history.events["read_command"]:
+        expected_digests = ({history.digests[read["dataset"]][read["key"]]} if "dataset" in read else
+                            {other["digest"] for other in history.reads_by_output[read["outputs"][0]]})
+        if read["digest"] not in expected_digests:
+            yield f"outputs={read['outputs']} were read with the wrong digest={read['digest']}"
+
+
+def check_complete_output_reports_no_omission(history):
+    """No scenario adds a file or gives one other content."""
+    for report in [*(read["manifest"] for read in history.published_reads),
+                   *(status for _, status in history.reports)]:
+        if urls := report.get("late_files") or report.get("changed_files"):
+            yield f"job_id={report['job_id']} reports urls={urls} as late or changed"
+
+
 def check_no_partial_output(history):
     for read in history.events["read"]:
         for problem in read["problems"]:
@@ -163,11 +180,11 @@ def check_job_never_restarts(history):
 
 
 def check_accepted_range_is_kept(history):
-    deleted_paths = [fault["target"] for fault in history.events["fault"]
-                     if fault["kind"] == "delete_staged_range"]
+    damaged_paths = [fault["target"] for fault in history.events["fault"]
+                     if fault["kind"] in ("delete_staged_range", "replace_staged_range")]
     for _, status in history.find_first_reports(lambda job: job["reduces"]["reruns"] > 0):
         # A restored state may list files that a forgotten cancellation deleted.
-        if not history.rollbacks and not any(status["job_id"] in path for path in deleted_paths):
+        if not history.rollbacks and not any(status["job_id"] in path for path in damaged_paths):
             yield f"job_id={status['job_id']} recomputed an accepted range"
 
 
@@ -230,7 +247,9 @@ def check_no_hang(history):
     return (event["message"] for event in history.events["hang"])
 
 
-CHECKS = (check_output_is_sorted_input, check_no_partial_output, check_success_is_published,
+CHECKS = (check_output_is_sorted_input, check_read_command_returns_the_records,
+          check_complete_output_reports_no_omission,
+          check_no_partial_output, check_success_is_published,
           check_output_is_immutable, check_one_job_per_output, check_accepted_job_is_known,
           check_outcome_is_final, check_unsuccessful_job_publishes_nothing,
           check_job_never_restarts, check_accepted_range_is_kept, check_faults_only_delay,
@@ -268,6 +287,8 @@ def count_coverage(events):
     counts.update(("jobs", reports[-1][1]["state"]) for reports in history.reports_by_job.values())
     counts.update(("reads", "published" if read["manifest"] else "absent")
                   for read in history.events["read"])
+    counts.update(("reads", "merged command" if "dataset" in read else "command")
+                  for read in history.events["read_command"])
     for *_, (_, status) in history.reports_by_job.values():
         counts["recovery", "map_reruns"] += status["maps"]["reruns"]
         counts["recovery", "reduce_reruns"] += status["reduces"]["reruns"]

@@ -19,6 +19,11 @@ FILE_COUNT = 5
 LAST_FILE_RECORD_COUNT = 100
 
 
+def compute_digests(records):
+    return {key: hashlib.sha256(b"".join(sorted(records, key=operator.itemgetter(key_slice))))
+            .hexdigest() for key, key_slice in KEYS.items()}
+
+
 class Dataset:
     """`files` are shared by all jobs. Each job has its own copy of `last_file`, to delete."""
 
@@ -35,6 +40,5 @@ class Dataset:
         ends = [*sorted(generator.choices(range(shared_count), k=FILE_COUNT - 1)), shared_count]
         self.files = [b"".join(records[start:end]) for start, end in zip([0, *ends], ends)]
         self.last_file = b"".join(records[shared_count:])
-        self.digests = {
-            key: hashlib.sha256(b"".join(sorted(records, key=operator.itemgetter(key_slice))))
-            .hexdigest() for key, key_slice in KEYS.items()}
+        parts = {"all": records, "shared": records[:shared_count], "last": records[shared_count:]}
+        self.digests_by_part = {name: compute_digests(part) for name, part in parts.items()}

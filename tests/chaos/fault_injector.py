@@ -67,6 +67,8 @@ class FaultInjector:
              self.corrupt_run, self.truncate_run, self.delete_run, self.delete_staged_range,
              self.back_up_state, self.block_state_log, self.restart_standby],
             self._generator.randint(4, 9))
+        if self.delete_staged_range in faults or self.corrupt_run in faults:
+            faults.append(self.replace_staged_range)
         end_time = time.monotonic() + duration_seconds
         next_fault_time = time.monotonic() + 0.5
         while (now := time.monotonic()) < end_time:
@@ -209,11 +211,18 @@ class FaultInjector:
         return path
 
     def delete_staged_range(self):
-        """Finds files only on POSIX storage: on S3, a staged file may already be published."""
-        paths = [path for path in self._cluster.storage.list_files("load/outputs")
-                 if re.search(r"\.rangesort-\w+/part-", path)]
-        if path := paths and self._generator.choice(paths):
+        if path := self._choose_staged_range():
             self._cluster.storage.delete_file(path)
+        return path
+
+    def replace_staged_range(self):
+        """Keeps the size. A write in place could reach a file that has just been published."""
+        path = self._choose_staged_range()
+        if not path or not path.endswith(".dat"):
+            return None
+        storage = self._cluster.storage
+        storage.write_file("replacement", storage.read_file(path)[::-1])
+        (storage.root / "replacement").rename(storage.root / path)
         return path
 
     def back_up_state(self):
@@ -292,6 +301,12 @@ class FaultInjector:
 
     def _choose_run(self):
         paths = [path for worker in self._cluster.workers for path in worker.list_run_files()]
+        return self._generator.choice(paths) if paths else None
+
+    def _choose_staged_range(self):
+        """Finds files only on POSIX storage: on S3, a staged file may already be published."""
+        paths = [path for path in self._cluster.storage.list_files("load/outputs")
+                 if re.search(r"\.rangesort-\w+/part-", path)]
         return self._generator.choice(paths) if paths else None
 
     def _find_leader(self):

@@ -6,6 +6,7 @@ variables come from the environment. All files are written below a new directory
 
 import argparse
 import contextlib
+import hashlib
 import json
 import os
 import random
@@ -51,7 +52,9 @@ class Load:
             dataset = Dataset(distribution, record_count, generator)
             for index, content in enumerate(dataset.files):
                 self.storage.write_file(f"inputs/{dataset.name}/{index}.dat", content)
-            self._history.record_event("dataset", name=dataset.name, digests=dataset.digests)
+            for part, digests in dataset.digests_by_part.items():
+                self._history.record_event("dataset", name=f"{dataset.name}/{part}",
+                                           digests=digests)
             self._datasets.append(dataset)
 
     def run_clients(self, client_count, duration_seconds, timeout_seconds, interval_seconds=0):
@@ -95,10 +98,25 @@ class Load:
 
     def run_job_command(self, job, command, *arguments):
         """Returns the command's reply, after reading the job's output."""
+        self._observations.setdefault(job.output, {})
         reply = self._retry_command(command, *arguments, output=job.output, key=job.key,
-                                    dataset=job.dataset.name, scenario=job.scenario)
+                                    dataset=job.dataset_name, scenario=job.scenario)
         self.retry_storage(self._read_output, job.output)
         return reply
+
+    def read_with_command(self, outputs, **fields):
+        """Runs `rangesort read` until it succeeds, so a damaged checksum file counts as a hang."""
+        while True:
+            start = time.monotonic()
+            result = subprocess.run(
+                [self._binary, "read", *(f"{self.storage.url}/{output}" for output in outputs)],
+                stdin=subprocess.DEVNULL, capture_output=True, env=self._environment)
+            if result.returncode == 0:
+                self._history.record_event("read_command", start, outputs=outputs, **fields,
+                                           digest=hashlib.sha256(result.stdout).hexdigest())
+                return
+            self._check_deadline(f"command=read stderr={result.stderr}")
+            time.sleep(1)
 
     def retry_storage(self, operation, *arguments):
         while True:
@@ -118,8 +136,9 @@ class Load:
                       generator.choice((1, 3, 5, 8, 16)))
             job_count += 1
             self.retry_storage(self.storage.write_file, job.last_file_path, job.dataset.last_file)
-            self._observations[job.output] = {}
             scenario(self, job, generator)
+            if self._observations[job.output].get("manifest"):
+                self.read_with_command([job.output])
             time.sleep(interval_seconds)
 
     def _settle_jobs(self):

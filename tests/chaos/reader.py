@@ -25,6 +25,10 @@ def observe_output(storage, output):
         return {**observation, "problems": [f"manifest={manifest_text} is absent or incomplete"]}
     if visible_paths and visible_paths != list_manifest_paths(manifest):
         observation["problems"].append(f"paths={sorted(visible_paths)} differ from the manifest")
+    for entry in manifest.get("checksum_files", []):
+        content = storage.read_file(f"{output}/{entry['path']}") or b""
+        if len(content) != entry["size_bytes"]:
+            observation["problems"].append(f"path={entry['path']} has size_bytes={len(content)}")
     digest = hashlib.sha256()
     for entry in manifest["ranges"]:
         content = storage.read_file(f"{output}/{entry['path']}") or b""

@@ -14,10 +14,15 @@ class Job:
     dataset: Dataset
     key: str
     range_count: int
+    part: str = "all"  # Of the dataset.
 
     @property
     def output(self):
-        return f"outputs/{self.name}"
+        return f"outputs/{self.name}" + ("-late" if self.part == "last" else "")
+
+    @property
+    def dataset_name(self):
+        return f"{self.dataset.name}/{self.part}"
 
     @property
     def last_file_path(self):
@@ -69,5 +74,21 @@ def delete_input(load, job, generator):
     load.submit_job(job)
 
 
+def send_input_again(load, job, generator):
+    status = load.submit_job(job, "--detach")
+    time.sleep(generator.uniform(0, 1))
+    load.retry_storage(load.storage.replace_file, job.last_file_path, job.dataset.last_file)
+    load.wait_for_job(job, status)
+    load.submit_job(job)
+
+
+def sort_late_file(load, job, generator):
+    first_job, late_job = (dataclasses.replace(job, part=part) for part in ("shared", "last"))
+    load.submit_job(first_job, "--exclude", job.last_file_path)
+    load.submit_job(late_job, "--exclude-sorted", f"{load.storage.url}/{first_job.output}")
+    load.read_with_command([first_job.output, late_job.output], key=job.key,
+                           dataset=job.dataset_name)
+
+
 SCENARIOS = (submit_and_wait, detach_and_wait, submit_duplicates, submit_conflicting_jobs,
-             cancel_job, delete_input)
+             cancel_job, delete_input, send_input_again, sort_late_file)

@@ -32,6 +32,11 @@ class PosixClient:
             os.fsync(descriptor)
             os.close(descriptor)
 
+    def replace_file(self, path, content):
+        """Gives `path` another version in one step."""
+        self.write_file(f"{path}.new", content)
+        (self._root / f"{path}.new").rename(self._root / path)
+
     def read_file(self, path):
         """Returns None if `path` is absent."""
         try:
@@ -59,6 +64,8 @@ class S3Client:
 
     def write_file(self, path, content):
         self._send_request("PUT", self._prefix + path, body=content)
+
+    replace_file = write_file
 
     def read_file(self, path):
         return self._send_request("GET", self._prefix + path)

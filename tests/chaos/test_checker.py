@@ -52,6 +52,13 @@ VIOLATIONS = [
     (checker.check_output_is_sorted_input, [SUCCESS, make_read(digest="other")]),
     (checker.check_output_is_sorted_input,
      [SUCCESS, make_command(make_status("succeeded"), key="second"), make_read()]),
+    (checker.check_read_command_returns_the_records,
+     [SUCCESS, make_read(), {"type": "read_command", "outputs": [OUTPUT], "digest": "other"}]),
+    (checker.check_read_command_returns_the_records,
+     [{"type": "read_command", "outputs": [OUTPUT, "late"], "dataset": "scans", "key": "first",
+       "digest": "second digest"}]),
+    (checker.check_complete_output_reports_no_omission,
+     [make_command({**make_status("succeeded"), "changed_files": ["/input"]})]),
     (checker.check_no_partial_output, [make_read(None, problems=["no manifest"])]),
     (checker.check_success_is_published, [SUCCESS, make_read(None)]),
     (checker.check_success_is_published, [SUCCESS, make_read("b")]),
@@ -108,13 +115,16 @@ def test_valid_history_passes(events):
 
 @pytest.mark.parametrize(("path", "content"), [
     ("_manifest.json", None), ("_manifest.json", b"{"), ("part-00000.dat", None),
-    ("part-00000.dat", b"a"), ("part-00001.dat", b"ab")])
+    ("part-00000.dat", b"a"), ("part-00001.dat", b"ab"), ("_checksums-00000.bin", None),
+    ("_checksums-00000.bin", b"a")])
 def test_reader_reports_partial_output(tmp_path, path, content):
     storage = PosixClient(tmp_path)
     storage.write_file("output/_inputs.json", b"{}")
     storage.write_file("output/part-00000.dat", b"ab")
+    storage.write_file("output/_checksums-00000.bin", bytes(8))
     storage.write_file("output/_manifest.json", json.dumps(
         {"record_size": 1, "input_list": "_inputs.json",
+         "checksum_files": [{"path": "_checksums-00000.bin", "size_bytes": 8}],
          "ranges": [{"path": "part-00000.dat", "record_count": 2}]}).encode())
     assert observe_output(storage, "output")["problems"] == []
     storage.delete_file(f"output/{path}")
