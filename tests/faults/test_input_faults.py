@@ -67,11 +67,16 @@ def test_read_errors_on_one_worker_only_delay_the_job(cluster):
 @pytest.mark.parametrize("record_count", [RECORD_COUNT - 4, RECORD_COUNT, RECORD_COUNT + 4],
                          ids=["shorter", "same_size", "longer"])
 def test_changed_input_fails_the_job_and_the_next_one_sorts_the_new_data(cluster, record_count):
-    # At equal size, only a recorded run can show the change.
-    gated = GatedJob(cluster, "map.start", 2)
-    gated.add_workers(1)
-    gated.submit()
-    gated.wait_for_status(lambda status: status["maps"]["completed"] == 1)
+    if record_count == RECORD_COUNT:
+        # At equal size, only a recorded run can show the change.
+        gated = GatedJob(cluster, "map.start", 2)
+        gated.add_workers(1)
+        gated.submit()
+        gated.wait_for_status(lambda status: status["maps"]["completed"] == 1)
+    else:
+        gated = GatedJob(cluster, "map.start", 1)
+        gated.add_workers(2)
+        gated.run_to_gate()
     new_job = gated.job.replace(records=make_records(record_count, seed=7))
     write_records(cluster.storage, "input", new_job.records)
     error = gated.run_to_failure()

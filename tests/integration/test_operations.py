@@ -151,7 +151,8 @@ def test_file_that_grows_after_its_map_is_reported(cluster, storage):
 
 def test_dry_run_reads_every_input_file(cluster, storage):
     job = create_job(storage, make_records(3000), file_count=20)
-    cluster.start_coordinator(faults="input.read=enospc@20")
+    # The listing reads the start of 16 files first, so this is the dry run's read of the last file.
+    cluster.start_coordinator(faults=f"input.read=enospc@{16 + 20}")
     cluster.start(1)
     error = cluster.run_client("submit", "--dry-run", *job.get_options(),
                                expected_status=2)["error"]
