@@ -196,8 +196,10 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
   const proto::PinnedInputs inputs(job);
   for (const proto::InputFile& pinned : inputs.get_files()) {
     const auto current = unpinned_files.extract(pinned.url());
-    if (current && (current.mapped()->size_bytes() != pinned.size_bytes() ||
-                    !is_same_version(pinned.version(), current.mapped()->version()))) {
+    if (!current) {
+      changes.removed_urls.push_back(pinned.url());
+    } else if (current.mapped()->size_bytes() != pinned.size_bytes() ||
+               !is_same_version(pinned.version(), current.mapped()->version())) {
       changes.modified_files.push_back(*current.mapped());
     }
   }

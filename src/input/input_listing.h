@@ -33,10 +33,11 @@ Result<InputListing> list_inputs(const proto::JobRequest& request);
 struct InputChanges {
   std::vector<std::string> late_urls;            // Of files that are not pinned.
   std::vector<proto::InputFile> modified_files;  // With their other size or version.
+  std::vector<std::string> removed_urls;         // Of pinned files.
 };
 
 // Compares the files that the job's input URLs match now with its pinned files. Validates nothing:
-// a URL may match no file any more. Both lists are in input order; see also
+// a URL may match no file any more. All lists are in input order; see also
 // find_inherited_late_files.
 Result<InputChanges> find_input_changes(const proto::JobRecord& job);
 

@@ -70,6 +70,7 @@ struct OutputResult {
   struct InputChanges {
     std::vector<std::string> late_urls;
     std::vector<proto::InputFile> modified_files;  // With their current size and version.
+    std::vector<std::string> removed_urls;
   };
   Status status;  // kUnavailable: outcome unknown; the scheduler repeats the operation.
   Manifest manifest = Manifest::kAbsent;

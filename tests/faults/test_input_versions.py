@@ -8,7 +8,7 @@ import pytest
 from support.checker import check_output, read_manifest
 from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
 from support.process import wait_until
-from support.records import create_job, make_records
+from support.records import create_job, make_records, write_records
 
 FIRST_FILE = "input/scans-000000.dat"
 
@@ -140,6 +140,33 @@ def test_map_that_read_the_earlier_version_is_not_mixed_in(cluster):
     gated_job.wait_for_events("input_repinned")
     check_complete(gated_job.job, gated_job.run_to_success())
     assert early_worker.count_faults("map.done", "block") >= 2
+
+
+@pytest.mark.all_storages
+def test_input_that_is_replaced_before_any_map_is_sorted_as_it_is_now(cluster):
+    gated_job = GatedJob(cluster, "map.start", 1)
+    gated_job.add_workers(2)
+    gated_job.run_to_gate()
+    gated_job.job = gated_job.job.replace(records=make_records(RECORD_COUNT, seed=7))
+    write_records(cluster.storage, "input", gated_job.job.records)
+    check_complete(gated_job.job, gated_job.run_to_success())
+    assert gated_job.list_events("input_repinned")
+
+
+@pytest.mark.parametrize("leaves_new_file", [False, True])
+def test_mapped_file_that_moves_over_an_unmapped_one_fails_the_job(cluster, leaves_new_file):
+    storage = cluster.storage
+    job = create_job(storage, make_records(RECORD_COUNT), "--ranges", RANGE_COUNT, file_count=240)
+    gated_job = GatedJob(cluster, "map.start", 3, job)
+    gated_job.add_workers(1)
+    gated_job.submit()
+    status = gated_job.wait_for_status(lambda status: status["maps"]["completed"] == 2)
+    assert status["maps"]["total"] > 2
+    (storage.root / FIRST_FILE).rename(storage.root / "input/scans-000239.dat")
+    if leaves_new_file:
+        storage.write_file(FIRST_FILE, make_records(1, seed=7).tobytes())
+    error = gated_job.run_to_failure()
+    assert error["code"] == "input_changed" and error["path"] == storage.get_url(FIRST_FILE)
 
 
 def test_successor_repeats_an_unfinished_comparison(cluster):

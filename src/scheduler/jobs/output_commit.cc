@@ -35,6 +35,26 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
       record_count, checksum, input_count, input_checksum);
 }
 
+// A file that got another version before its map may hold the records of one that was moved or
+// replaced after its map, as when logs rotate. A decided commit has passed this check.
+std::optional<proto::JobError> find_mixed_input(const proto::JobRecord& job,
+                                                const proto::JobRecord& update,
+                                                const std::vector<std::string>& removed_urls) {
+  if (!job.has_unverified_version() || job.commit_decided() ||
+      (removed_urls.empty() && update.changed_files().empty())) {
+    return std::nullopt;
+  }
+  const std::string& url = removed_urls.empty() ? update.changed_files(0) : removed_urls.front();
+  proto::JobError error = proto::create_job_error(
+      proto::ErrorCode::kInputChanged,
+      fmt::format("input changed: path={} was removed or changed after it was read, and another "
+                  "file before it was read, so the output could mix two states of the input",
+                  url),
+      url);
+  error.set_retryable(false);
+  return error;
+}
+
 void add_committed_urls(const proto::JobRecord& job, proto::JobRecord& update) {
   const std::set<uint64_t> known_hashes(job.committed_url_hashes().begin(),
                                         job.committed_url_hashes().end());
@@ -118,6 +138,8 @@ void OutputCommit::handle_check(const OutputResult& check) {
     for (const proto::InputFile& file : check.input_changes->modified_files) {
       if (!recheck_.try_add_file(file)) update.add_changed_files(file.url());
     }
+    job_.error = find_mixed_input(job_.job, update, check.input_changes->removed_urls);
+    if (job_.error) return;
   } else {
     update.set_input_warning("late files are unknown until the job is submitted again: " +
                              get_message(check.input_changes.status()));
