@@ -1,6 +1,6 @@
 #include "event_loop.h"
 
-#include <ranges>
+#include <algorithm>
 #include <utility>
 
 #include "fiber.h"
@@ -59,7 +59,8 @@ void EventLoop::kill_fibers(absl::FunctionRef<bool(const Fiber&)> is_selected) {
   for (const auto& [id, fiber] : fibers_) {
     if (is_selected(*fiber)) selected_fibers.push_back(fiber);
   }
-  for (const std::shared_ptr<Fiber>& fiber : std::views::reverse(selected_fibers)) {
+  std::ranges::reverse(selected_fibers);
+  for (const std::shared_ptr<Fiber>& fiber : selected_fibers) {
     fiber->get_process()->waiters.clear();
     fiber->get_process()->deferred_actions.clear();
     fiber->unwind_stack();

@@ -41,7 +41,7 @@ std::optional<int64_t> ModelCoordinator::get_silence_ms(Node worker_node) const 
 std::shared_ptr<Session> ModelCoordinator::connect_peer(
     const ProcessPointer& peer, net::PeerRole role,
     std::function<void(const rpc::Frame&)> handle_frame) {
-  const auto session =
+  auto session =
       std::make_shared<Session>(Session{this, ++last_session_id_, role, std::move(handle_frame),
                                         std::make_shared<Channel>(Channel{peer->node, process_}),
                                         std::make_shared<Channel>(Channel{node_, peer})});

@@ -274,7 +274,7 @@ void ModelWorker::handle_message(const std::shared_ptr<const proto::CoordinatorM
   }
 }
 
-void ModelWorker::set_context(std::shared_ptr<const proto::JobContext> context) {
+void ModelWorker::set_context(const std::shared_ptr<const proto::JobContext>& context) {
   const uint64_t plan_hash = context->partitioning().plan_hash();
   if (plan_hash != get_plan_hash()) {
     end_job();

@@ -126,7 +126,7 @@ class ModelWorker {
   void open_session();
   bool has_successor() const;
   void handle_message(const std::shared_ptr<const proto::CoordinatorMessage>& message);
-  void set_context(std::shared_ptr<const proto::JobContext> context);
+  void set_context(const std::shared_ptr<const proto::JobContext>& context);
   void end_job();
   void start_task(proto::Task task);
   void check_task_fits(const proto::Task& task) const;
