@@ -1,6 +1,7 @@
 #include "fetch/fetch_client.h"
 
 #include <atomic>
+#include <semaphore>
 
 #include "base/aligned_buffer.h"
 #include "base/logging.h"
@@ -29,8 +30,9 @@ struct ClientState {
   RunSource& local_runs;
   const size_t max_transfer_count;
   const size_t fan_out_count;
+  const size_t max_waiting_count;
   FetchConnectionPool pool;
-  std::atomic<bool> is_fan_out_taken = false;  // One batch at a time may use fan_out_count.
+  std::counting_semaphore<> fan_out_permits;  // A batch needs one to use fan_out_count.
 };
 
 uint64_t estimate_stored_bytes(const BatchRequest& request) {
@@ -50,6 +52,7 @@ class BatchFetch {
                   {.seed = seed,
                    .max_request_count = client.max_transfer_count,
                    .batch_bytes = estimate_stored_bytes(request),
+                   .max_waiting_count = client.max_waiting_count,
                    .get_fan_out_count = [this] { return acquire_fan_out_count(); }},
                   Clock::now()) {
     std::span<std::byte> staging = request.staging;
@@ -58,7 +61,8 @@ class BatchFetch {
     do {
       buffers_.free_blocks.push_back(take_prefix(staging, run::kMaxBlockBytes));
     } while (staging.size() >= run::kMaxBlockBytes &&
-             buffers_.free_blocks.size() < client.max_transfer_count);
+             buffers_.free_blocks.size() <
+                 std::max(client.max_transfer_count, client.fan_out_count));
     schedule_.set_locations(request.locations->get_snapshot());
   }
 
@@ -90,12 +94,12 @@ class BatchFetch {
   };
 
   size_t acquire_fan_out_count() {
-    has_fan_out_ = has_fan_out_ || !client_.is_fan_out_taken.exchange(true);
+    has_fan_out_ = has_fan_out_ || client_.fan_out_permits.try_acquire();
     return has_fan_out_ ? client_.fan_out_count : 0;
   }
 
   void release_fan_out() {
-    if (std::exchange(has_fan_out_, false)) client_.is_fan_out_taken = false;
+    if (std::exchange(has_fan_out_, false)) client_.fan_out_permits.release();
   }
 
   void update_assignments() {
@@ -225,11 +229,14 @@ class PooledFetchClient final : public FetchClient {
  public:
   PooledFetchClient(const FetchClientOptions& options, const net::ClusterSecret& secret,
                     RunSource& local_runs, const FetchLimits& limits)
-      : state_{options,
-               local_runs,
-               limits.get_transfer_count(options.max_batch_count),
-               limits.get_fan_out_count(),
-               {secret, limits.get_persistent_connection_count()}} {}
+      : state_{
+            options,
+            local_runs,
+            limits.get_transfer_count(options.max_batch_count),
+            limits.get_fan_out_count(),
+            limits.get_persistent_connection_count(),
+            {secret, limits.get_persistent_connection_count()},
+            std::counting_semaphore<>(static_cast<ptrdiff_t>(limits.get_fan_out_batch_count()))} {}
 
   Result<FetchResult> fetch_batch(const BatchRequest& request) override {
     state_.pool.close_expired_streams();

@@ -36,7 +36,8 @@ class FetchLimits {
   // Returns the limit, in each direction, on connections that stay open between requests.
   uint64_t get_persistent_connection_count() const {
     const uint64_t active_bytes = std::max(memory_bytes_ / 8, kMinActiveBytes);
-    const uint64_t idle_bytes = memory_bytes_ - std::min(memory_bytes_, active_bytes);
+    const uint64_t idle_bytes =
+        memory_bytes_ - std::min(memory_bytes_, active_bytes + get_fan_out_bytes());
     return std::min(std::max(idle_bytes / 2 / kIdleConnectionBytes, kMinPersistentCount),
                     descriptor_count_ / 4);
   }
@@ -49,11 +50,26 @@ class FetchLimits {
                                 64);
   }
 
-  // Returns the limit on concurrent requests of the one reducer at a time that may ask all holders
-  // at once. The connections that this adds take about 12 MiB of the allowance above --memory.
-  uint64_t get_fan_out_count() const { return std::min<uint64_t>(descriptor_count_ / 2, 256); }
+  // Returns the limit on concurrent requests of a reducer that may ask all holders at once.
+  uint64_t get_fan_out_count() const {
+    return std::min<uint64_t>(descriptor_count_ / 2, kMaxFanOutCount);
+  }
+
+  // Returns how many reducers at a time may do so. The connections of the first take about 12 MiB
+  // of the allowance above --memory.
+  uint64_t get_fan_out_batch_count() const {
+    return 1 + std::min(get_fan_out_bytes() / (kMaxFanOutCount * kReceivingConnectionBytes),
+                        descriptor_count_ / 8 / kMaxFanOutCount);
+  }
 
  private:
+  // Returns half of the memory beyond what keeps the connections of 1,000 workers.
+  uint64_t get_fan_out_bytes() const {
+    return (memory_bytes_ - std::min(memory_bytes_, 33 * kMiB)) / 2;
+  }
+
+  static constexpr uint64_t kMaxFanOutCount = 256;
+
   // Heap memory of one TLS session.
   static constexpr uint64_t kIdleConnectionBytes = 14 * kKiB;
   static constexpr uint64_t kSendingConnectionBytes = 48 * kKiB;

@@ -10,12 +10,6 @@ namespace {
 
 constexpr auto kStallDuration = proto::kFetchTimeouts.get_isolation_report_delay();
 
-void wait_until(const std::function<bool()>& is_true) {
-  const Clock::time_point deadline = Clock::now() + kTimeout;
-  while (!is_true() && Clock::now() < deadline) std::this_thread::sleep_for(1ms);
-  EXPECT_TRUE(is_true());
-}
-
 class FetchLivenessTest : public FetchTest {
  protected:
   // Runs `reducer_count` fetches, which must outlast a stall of `server` after `access_count` more

@@ -4,8 +4,6 @@
 #include <numeric>
 
 #include "base/fault_injection.h"
-#include "base/file_io.h"
-#include "base/page_cache.h"
 #include "sort/cut_message.h"
 
 namespace rangesort::fetch {
@@ -16,7 +14,13 @@ constexpr uint64_t kUnknownBlockBytes = run::kMaxBlockBytes + 1;
 // Shorter ranges are copied, so that several slices share one write.
 constexpr uint64_t kMinFileRangeBytes = 64 * kKiB;
 constexpr size_t kMaxSlicesPerChunk = 64;
-constexpr uint64_t kPrefetchBytes = kMiB;
+// These bound what one request has loaded at a time. Both exceed what one chunk can need.
+constexpr uint64_t kMaxLoadBytes = 8 * kMiB;
+constexpr size_t kMaxLoadRangeCount = 2 * kMaxSlicesPerChunk;
+
+FileRange limit_range(FileRange range, uint64_t max_bytes) {
+  return {range.begin_offset, std::min(range.end_offset, range.begin_offset + max_bytes)};
+}
 
 }  // namespace
 
@@ -67,17 +71,13 @@ struct FetchResponse::ChunkBuilder {
   Status append_whole_blocks(const OpenSlice& source) {
     const uint64_t file_offset = source.extent.file_offset + skipped_bytes;
     const uint64_t size_bytes = source.extent.size_bytes - skipped_bytes;
-    if (size_bytes >= kMinFileRangeBytes) {
-      prefetch_file_range(source.reader->get_file_descriptor(), file_offset,
-                          std::min(size_bytes, kPrefetchBytes));
-    }
-    if (allow_file_range && size_bytes >= kMinFileRangeBytes) {
-      chunk = {chunk.buffered_bytes, source.reader, file_offset, size_bytes};
+    if (allow_file_range && size_bytes >= kMinFileRangeBytes && source.reader->allows_sendfile()) {
+      chunk = {chunk.buffered_bytes, source.reader, file_offset,
+               std::min(size_bytes, kMaxFileRangeBytes)};
       is_full = true;
       return {};
     }
-    return read_fully(source.reader->get_file_descriptor(), reserve_space(size_bytes), file_offset,
-                      source.reader->get_path());
+    return source.reader->read_stored_bytes(file_offset, reserve_space(size_bytes));
   }
 
   Status append_edge_block(const run::RunReader& reader, const run::EdgeBlock& edge,
@@ -121,7 +121,9 @@ Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, bool
         upper_cut_ ? reader->locate_cut(*upper_cut_, workspace) : reader->get_end_position());
     if (verify_blocks) RS_RETURN_IF_ERROR(reader->verify_blocks(lower, upper, workspace));
     OpenSlice slice{reader, run::get_run_slice(lower, upper)};
-    for (size_t index = 0; index < inner_cuts_.size() && lower.ordinal < upper.ordinal; ++index) {
+    if (slice.extent.record_count == 0) return slice;
+    slice.file_range = {lower.block_begin.file_offset, upper.block_end.file_offset};
+    for (size_t index = 0; index < inner_cuts_.size(); ++index) {
       RS_ASSIGN_OR_RETURN(const run::RunPosition position,
                           reader->locate_cut(inner_cuts_[index], workspace));
       slice.window_ends[index] = position.ordinal - lower.ordinal;
@@ -145,6 +147,7 @@ FetchResponse::OpenSlice FetchResponse::start_next_slice(std::span<std::byte> wo
     header.state = absl::IsUnavailable(source.status()) ? SliceState::kBusy : SliceState::kMissing;
     return {};
   }
+  source->reader->record_slice(source->file_range, request_.run_ids_size());
   const run::RunSlice& extent = source->extent;
   header.state = SliceState::kPresent;
   header.first_ordinal = extent.first_ordinal;
@@ -172,9 +175,9 @@ Result<FetchResponse::OpenSlice> FetchResponse::reopen_slice(const PendingSlice&
 
 Result<ResponseChunk> FetchResponse::peek_chunk(std::span<std::byte> buffer,
                                                 std::span<std::byte> workspace,
-                                                bool allow_file_range) {
+                                                ChunkOptions options) {
   RS_CHECK(buffer.size() >= run::kMaxBlockBytes);
-  ChunkBuilder builder{buffer, workspace, allow_file_range, consumed_bytes_};
+  ChunkBuilder builder{buffer, workspace, options.allow_file_range, consumed_bytes_};
   for (size_t index = 0; index < kMaxSlicesPerChunk && !builder.is_full; ++index) {
     OpenSlice source;
     if (index < slices_.size()) {
@@ -183,6 +186,12 @@ Result<ResponseChunk> FetchResponse::peek_chunk(std::span<std::byte> buffer,
       source = start_next_slice(workspace);
     } else {
       break;
+    }
+    const FileRange range =
+        limit_range(get_unconsumed_range(index, source),
+                    options.allow_file_range ? kMaxFileRangeBytes : buffer.size());
+    if (!options.allow_disk_read && source.reader != nullptr && !source.reader->is_cached(range)) {
+      return ResponseChunk{.needs_disk = true};
     }
     if (Status status = builder.append_slice(slices_[index], source); !status.ok()) {
       if (!builder.is_run_replaced) {
@@ -193,6 +202,42 @@ Result<ResponseChunk> FetchResponse::peek_chunk(std::span<std::byte> buffer,
     }
   }
   return std::move(builder.chunk);
+}
+
+FileRange FetchResponse::get_unconsumed_range(size_t slice_index, const OpenSlice& source) const {
+  if (slice_index > 0 || slices_.empty()) return source.file_range;
+  const uint64_t head_bytes = slices_[0].part_bytes[kHeader] + slices_[0].part_bytes[kHeadBlock];
+  if (consumed_bytes_ <= head_bytes) return source.file_range;
+  return {
+      source.extent.file_offset + std::min(consumed_bytes_ - head_bytes, source.extent.size_bytes),
+      source.file_range.end_offset};
+}
+
+std::vector<RunRange> FetchResponse::list_uncached_ranges(std::span<std::byte> workspace) {
+  const auto run_ids = std::span(request_.run_ids().data(), request_.run_ids_size())
+                           .subspan(next_run_index_ - slices_.size());
+  std::vector<RunRange> ranges;
+  uint64_t remaining_bytes = kMaxLoadBytes;
+  for (size_t index = 0;
+       index < std::min(run_ids.size(), kMaxLoadRangeCount) && remaining_bytes > 0; ++index) {
+    const Result<OpenSlice> source = open_slice(run_ids[index], false, workspace);
+    if (!source.ok()) continue;
+    const FileRange range = limit_range(get_unconsumed_range(index, *source), remaining_bytes);
+    remaining_bytes -= range.get_size_bytes();
+    if (!source->reader->is_cached(range)) ranges.push_back({run_ids[index], range});
+  }
+  return ranges;
+}
+
+Result<ResponseChunk> FetchResponse::load_and_peek_chunk(std::span<std::byte> buffer,
+                                                         std::span<std::byte> workspace) {
+  RS_ASSIGN_OR_RETURN(ResponseChunk chunk,
+                      peek_chunk(buffer, workspace, {.allow_disk_read = false}));
+  if (!chunk.needs_disk) return chunk;
+  for (const RunRange& range : list_uncached_ranges(workspace)) {
+    load_run_range(runs_, request_.plan_hash(), range);
+  }
+  return peek_chunk(buffer, workspace, {});
 }
 
 void FetchResponse::consume_bytes(uint64_t size_bytes) {

@@ -21,7 +21,15 @@ struct ResponseChunk {
   std::shared_ptr<const run::RunReader> file_reader;
   uint64_t file_offset = 0;
   uint64_t file_bytes = 0;
+  bool needs_disk = false;  // If so, the chunk is empty.
 };
+
+struct ChunkOptions {
+  bool allow_file_range = false;
+  bool allow_disk_read = true;
+};
+
+inline constexpr uint64_t kMaxFileRangeBytes = kMiB;
 
 // Produces the response to one request. Between calls it holds no buffer and no open file: bytes
 // that a socket did not accept are produced again. Reports lost runs to the RunSource.
@@ -36,7 +44,17 @@ class FetchResponse {
   // if the arguments are the same. `buffer` holds at least kMaxBlockBytes, and `workspace`
   // kRunWorkspaceBytes. An error means that the response cannot be completed.
   Result<ResponseChunk> peek_chunk(std::span<std::byte> buffer, std::span<std::byte> workspace,
-                                   bool allow_file_range);
+                                   ChunkOptions options);
+
+  // Returns the ranges that are not cached among the next few MiB of the response.
+  std::vector<RunRange> list_uncached_ranges(std::span<std::byte> workspace);
+
+  // As peek_chunk without file ranges, but first loads any uncached ranges on the calling thread.
+  Result<ResponseChunk> load_and_peek_chunk(std::span<std::byte> buffer,
+                                            std::span<std::byte> workspace);
+
+  uint64_t get_plan_hash() const { return request_.plan_hash(); }
+  sort::Cut get_lower_cut() const { return lower_cut_.value_or(sort::Cut{}); }
 
   void consume_bytes(uint64_t size_bytes);
 
@@ -51,12 +69,14 @@ class FetchResponse {
   struct OpenSlice {
     std::shared_ptr<const run::RunReader> reader;
     run::RunSlice extent;
+    FileRange file_range;  // Of all blocks with a record of the slice.
     // For each inner cut, the number of the slice's records on its left.
     std::array<uint64_t, kMaxWindowsPerRequest - 1> window_ends{};
   };
   struct ChunkBuilder;
 
   Result<OpenSlice> open_slice(uint32_t run_id, bool verify_blocks, std::span<std::byte> workspace);
+  FileRange get_unconsumed_range(size_t slice_index, const OpenSlice& source) const;
   OpenSlice start_next_slice(std::span<std::byte> workspace);
   Result<OpenSlice> reopen_slice(const PendingSlice& slice, std::span<std::byte> workspace);
 

@@ -7,8 +7,9 @@
 namespace rangesort::fetch {
 namespace {
 
-// These bound the bytes in flight, which a reducer's link receives in one burst. A request without
-// data for activity_timeout does not count, so that stalled holders do not delay those to others.
+// These bound the bytes in flight, which a reducer's link receives in one burst. A request that
+// waits at its holder, or has had no data for activity_timeout, does not count, so that stalled
+// holders do not delay those to others.
 constexpr uint64_t kMaxActiveBytes = 8 * kMiB;
 constexpr size_t kMinActiveRequestCount = 8;
 
@@ -128,14 +129,21 @@ bool FetchSchedule::is_request_current(uint32_t holder_index,
 }
 
 bool FetchSchedule::has_request_capacity() const {
-  if (silence_ >= timeouts_.fan_out_timeout) {
-    return requested_.size() < options_.max_request_count ||
-           requested_.size() < options_.get_fan_out_count();
+  if (silence_ < timeouts_.fan_out_timeout) {
+    size_t unconfirmed_count = 0;
+    size_t active_count = 0;
+    for (const uint32_t index : requested_) {
+      if (holders_[index].is_waiting) continue;
+      ++unconfirmed_count;
+      active_count += now_ - holders_[index].data_time < timeouts_.activity_timeout;
+    }
+    if (unconfirmed_count >= options_.max_request_count || active_count >= max_active_count_ ||
+        requested_.size() >= std::max(options_.max_request_count, options_.max_waiting_count)) {
+      return false;
+    }
   }
-  const size_t active_count = std::ranges::count_if(requested_, [&](uint32_t index) {
-    return now_ - holders_[index].data_time < timeouts_.activity_timeout;
-  });
-  return requested_.size() < options_.max_request_count && active_count < max_active_count_;
+  return requested_.size() < options_.max_request_count ||
+         requested_.size() < options_.get_fan_out_count();
 }
 
 std::optional<FetchSchedule::Request> FetchSchedule::start_request() {
@@ -147,6 +155,7 @@ std::optional<FetchSchedule::Request> FetchSchedule::start_request() {
   requested_.push_back(index);
   Holder& holder = holders_[index];
   holder.has_request = true;
+  holder.is_waiting = false;
   holder.request_time = holder.signal_time = holder.data_time = now_;
   const size_t run_count = std::min(holder.run_ids.size(), kMaxRunsPerRequest);
   return Request{index,
@@ -158,6 +167,7 @@ void FetchSchedule::record_signal(uint32_t holder_index, Signal signal) {
   Holder& holder = holders_[holder_index];
   if (!holder.has_request) return;  // The index has been redefined.
   holder.has_answered = true;
+  holder.is_waiting = signal == Signal::kConfirmation;
   holder.silence = silence_ = {};
   holder.signal_time = now_;
   if (signal == Signal::kData) holder.data_time = now_;

@@ -34,7 +34,10 @@ class FetchSchedule {
     uint32_t seed = 0;  // Determines the order of the holders.
     size_t max_request_count = 8;
     uint64_t batch_bytes = UINT64_MAX;  // The expected size of all responses together.
-    // Asked while no holder gives a sign of life. Returns a limit that replaces max_request_count.
+    // Requests that wait at their holder do not count towards max_request_count, up to this total.
+    size_t max_waiting_count = SIZE_MAX;
+    // Returns a limit on all requests. Asked before max_request_count is exceeded, which also
+    // happens while no holder gives a sign of life.
     std::function<size_t()> get_fan_out_count = [] { return SIZE_MAX; };
     proto::FetchTimeouts timeouts;
   };
@@ -99,6 +102,7 @@ class FetchSchedule {
     // Of the current request.
     bool has_request = false;
     bool has_answered = false;
+    bool is_waiting = false;  // The last signal was a confirmation.
     Time request_time;
     Time signal_time;
     Time data_time;

@@ -130,11 +130,32 @@ TEST(FetchScheduleTest, DividesRequestsAboveTheRunLimit) {
 }
 
 TEST(FetchScheduleTest, WaitsForConfirmingHoldersWithoutReportOrRetry) {
-  ScheduledWindow fetch(250, 250, 1, Behavior::kConfirm, {.max_request_count = 12});
+  ScheduledWindow fetch(250, 250, 1, Behavior::kConfirm,
+                        {.max_request_count = 12, .max_waiting_count = 100});
   fetch.run_for(10min);
   EXPECT_THAT(fetch.reports, IsEmpty());
-  EXPECT_EQ(fetch.requested_holders.size(), 12U);
+  EXPECT_EQ(fetch.requested_holders.size(), 100U);
   EXPECT_TRUE(fetch.schedule.is_blocked());
+}
+
+TEST(FetchScheduleTest, AsksFurtherHoldersOnlyInPlaceOfThoseThatConfirm) {
+  ScheduledWindow fetch(250, 250, 1, Behavior::kStaySilent, {.max_request_count = 12});
+  fetch.run_for(kStep);
+  fetch.behaviors[fetch.requested_holders.front()] = Behavior::kConfirm;
+  fetch.run_for(5s);
+  EXPECT_EQ(fetch.requested_holders.size(), 13U);
+  std::ranges::fill(fetch.behaviors, Behavior::kConfirm);
+  fetch.run_for(1min);
+  EXPECT_EQ(fetch.requests.size(), 250U);
+}
+
+TEST(FetchScheduleTest, BoundsTheExpectedBytesInFlight) {
+  for (const auto& [response_bytes, request_count] : {std::pair{256 * kKiB, 32U}, {kGiB, 8U}}) {
+    ScheduledWindow fetch(250, 250, 1, Behavior::kDeliver,
+                          {.max_request_count = 64, .batch_bytes = 250 * response_bytes});
+    fetch.run_for(1min);
+    EXPECT_EQ(fetch.peak_request_count, request_count);
+  }
 }
 
 TEST(FetchScheduleTest, RetriesOverloadedHolderWithoutReport) {

@@ -1,5 +1,7 @@
 #include "fetch/fetch_server.h"
 
+#include <random>
+
 #include "fetch/fetch_limits.h"
 #include "fetch/fetch_serving_thread.h"
 #include "fetch/overload_responder.h"
@@ -14,15 +16,25 @@ using Clock = std::chrono::steady_clock;
 // Each tick confirms the requests that have had no sign of life since the previous one.
 constexpr auto kTickInterval = proto::kFetchTimeouts.confirmation_interval / 2;
 
+// Keeps the disks of a typical host busy, and a solid-state one at its bandwidth.
+constexpr size_t kSweepThreadCount = 4;
+
+double choose_start_fraction(const std::string& worker_id) {
+  std::mt19937_64 random(std::hash<std::string>()(worker_id));
+  return std::uniform_real_distribution()(random);
+}
+
 // Authenticates connections and confirms requests on a thread that never waits for a disk.
 class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
  public:
-  ThreadedFetchServer(const FetchServerOptions& options, const net::ClusterSecret& secret)
+  ThreadedFetchServer(const FetchServerOptions& options, const net::ClusterSecret& secret,
+                      RunSource& runs)
       : limits_(options.serving_bytes, net::raise_open_file_limit()),
         acceptor_(
             poller_, secret,
             [this] { return get_free_connection_count() + overload_responder_.get_capacity(); },
-            [this](std::unique_ptr<net::Stream> stream) { dispatch_stream(std::move(stream)); }) {}
+            [this](std::unique_ptr<net::Stream> stream) { dispatch_stream(std::move(stream)); }),
+        sweep_(runs, meter_, choose_start_fraction(options.worker_id), kSweepThreadCount) {}
 
   ~ThreadedFetchServer() override {
     is_stopping_ = true;
@@ -40,7 +52,7 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
     while (serving_threads_.size() < limits_.get_serving_thread_count(options.thread_count)) {
       RS_ASSIGN_OR_RETURN(AlignedBuffer buffer, AlignedBuffer::allocate(kServingThreadBytes));
       serving_threads_.push_back(std::make_unique<FetchServingThread>(
-          options.worker_id, runs, static_cast<ConnectionQuota&>(*this), meter_,
+          options.worker_id, runs, static_cast<ConnectionQuota&>(*this), meter_, sweep_,
           std::move(buffer)));
     }
     accepting_thread_ = std::thread([this] { accept_connections(); });
@@ -102,6 +114,7 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
   OverloadResponder overload_responder_{poller_};
   net::Acceptor acceptor_;
   ServingMeter meter_;
+  DiskSweep sweep_;
   std::vector<std::unique_ptr<FetchServingThread>> serving_threads_;
   std::atomic<bool> is_stopping_ = false;
   std::thread accepting_thread_;
@@ -112,7 +125,7 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
 Result<std::unique_ptr<FetchServer>> FetchServer::start(const FetchServerOptions& options,
                                                         const net::ClusterSecret& secret,
                                                         RunSource& runs) {
-  auto server = std::make_unique<ThreadedFetchServer>(options, secret);
+  auto server = std::make_unique<ThreadedFetchServer>(options, secret, runs);
   if (const Status status = server->start_threads(options, runs); !status.ok()) {
     return Status(StatusCode::kInvalidArgument, status.message());
   }

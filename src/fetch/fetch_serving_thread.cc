@@ -6,6 +6,7 @@
 
 #include "base/signals.h"
 #include "fetch/fetch_limits.h"
+#include "net/socket.h"
 
 namespace rangesort::fetch {
 namespace {
@@ -15,9 +16,8 @@ using namespace std::chrono_literals;
 constexpr auto kMaintenanceInterval = 500ms;
 // Applies to transient connections, and only while another peer waits.
 constexpr auto kStallTimeout = 2s;
-// These two bound what one connection gets before the others are served.
+// Bounds what one connection gets before the others are served.
 constexpr int kMaxChunksPerTurn = 4;
-constexpr uint64_t kMaxSendfileBytes = kMiB;
 // With shorter rounds, even 1,000 ready connections each get a turn in every confirmation interval.
 constexpr auto kLongRoundDuration = 60ms;
 // Fills whole TLS records, and leaves space for a frame header before it.
@@ -28,11 +28,12 @@ constexpr size_t kChunkBytes =
 
 FetchServingThread::FetchServingThread(std::string worker_id, RunSource& runs,
                                        ConnectionQuota& quota, ServingMeter& meter,
-                                       AlignedBuffer buffer)
+                                       DiskSweep& sweep, AlignedBuffer buffer)
     : worker_id_(std::move(worker_id)),
       runs_(runs),
       quota_(quota),
       meter_(meter),
+      sweep_(sweep),
       buffer_(std::move(buffer)),
       thread_([this] { run_event_loop(); }) {}
 
@@ -40,6 +41,7 @@ FetchServingThread::~FetchServingThread() {
   is_stopping_ = true;
   poller_.wake();
   thread_.join();
+  connections_.clear();  // Until then, the sweep can call back.
 }
 
 void FetchServingThread::add_stream(std::unique_ptr<net::Stream> stream) {
@@ -52,7 +54,7 @@ void FetchServingThread::add_stream(std::unique_ptr<net::Stream> stream) {
 }
 
 void FetchServingThread::confirm_requests(Clock::time_point oldest_time) {
-  if (!had_long_round_.exchange(false) &&
+  if (!had_long_round_.exchange(false) && queued_count_ == 0 &&
       round_start_time_.load() > Clock::now() - kLongRoundDuration) {
     return;
   }
@@ -90,6 +92,7 @@ void FetchServingThread::serve_events(std::span<const epoll_event> events) {
   for (const epoll_event& event : events) {
     if (event.data.u64 == net::Poller::kWakeToken) {
       adopt_new_channels();
+      resume_loaded_responses();
     } else {
       serve_connection(event.data.u64);
     }
@@ -116,13 +119,30 @@ void FetchServingThread::adopt_new_channels() {
   }
 }
 
-void FetchServingThread::serve_connection(uint64_t token) {
+void FetchServingThread::resume_loaded_responses() {
+  std::vector<uint64_t> tokens;
+  {
+    const MutexLock lock(&mutex_);
+    tokens.swap(loaded_tokens_);
+  }
+  for (const uint64_t token : tokens) serve_connection(token, true);
+}
+
+// After a load, the first chunk is sent even if it has been evicted, so that the response advances.
+void FetchServingThread::serve_connection(uint64_t token, bool is_loaded) {
   const auto entry = connections_.find(token);
   if (entry == connections_.end()) return;
   Connection& connection = entry->second;
+  if (connection.sweep_ticket && !is_loaded) {
+    // The event may also be a stale one, from before the response was queued.
+    if (net::wait_for_socket(connection.channel->get_socket(), POLLRDHUP, {}))
+      close_connection(token);
+    return;
+  }
+  leave_sweep(connection);
   if (!connection.response && !read_request(connection).ok()) return close_connection(token);
   for (int count = 0; connection.response && count < kMaxChunksPerTurn; ++count) {
-    const Result<bool> is_writable = write_chunk(connection);
+    const Result<bool> is_writable = write_chunk(token, connection, is_loaded && count == 0);
     if (!is_writable.ok()) return close_connection(token);
     if (connection.response->is_complete()) {
       const Result<bool> is_finished = connection.channel->try_finish_response();
@@ -133,7 +153,9 @@ void FetchServingThread::serve_connection(uint64_t token) {
     }
     if (!*is_writable) break;
   }
-  const uint32_t events = connection.response ? EPOLLOUT : EPOLLIN;
+  const uint32_t events = connection.sweep_ticket ? EPOLLRDHUP
+                          : connection.response   ? EPOLLOUT
+                                                  : EPOLLIN;
   if (std::exchange(connection.awaited_events, events) != events) {
     poller_.modify_socket(connection.channel->get_socket(), token, events);
   }
@@ -141,6 +163,7 @@ void FetchServingThread::serve_connection(uint64_t token) {
 
 void FetchServingThread::close_connection(uint64_t token) {
   const bool is_persistent = connections_.at(token).is_persistent;
+  leave_sweep(connections_.at(token));
   connections_.erase(token);
   {
     const MutexLock lock(&mutex_);
@@ -154,7 +177,7 @@ void FetchServingThread::close_stalled_connections() {
   const auto is_stalled = [&](uint64_t token) {
     const auto entry = connections_.find(token);
     return entry != connections_.end() && !entry->second.is_persistent &&
-           entry->second.progress_time < oldest_allowed_time;
+           !entry->second.sweep_ticket && entry->second.progress_time < oldest_allowed_time;
   };
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     const uint64_t token = (entry++)->first;
@@ -184,8 +207,31 @@ Status FetchServingThread::read_request(Connection& connection) {
   return {};
 }
 
-// Returns whether the socket may accept more bytes.
-Result<bool> FetchServingThread::write_chunk(Connection& connection) {
+void FetchServingThread::queue_response(uint64_t token, Connection& connection,
+                                        std::vector<RunRange> ranges) {
+  const auto on_loaded = [this, token] {
+    const MutexLock lock(&mutex_);
+    if (loaded_tokens_.empty()) poller_.wake();
+    loaded_tokens_.push_back(token);
+  };
+  ++queued_count_;
+  connection.sweep_ticket =
+      sweep_.add_request({connection.response->get_lower_cut(),
+                          connection.response->get_plan_hash(), std::move(ranges), on_loaded});
+  // Lets the reducer ask its other holders meanwhile.
+  connection.channel->confirm_request(Clock::now());
+}
+
+void FetchServingThread::leave_sweep(Connection& connection) {
+  if (!connection.sweep_ticket) return;
+  connection.sweep_ticket.reset();
+  connection.progress_time = Clock::now();
+  --queued_count_;
+}
+
+// Returns whether the connection can take another chunk at once.
+Result<bool> FetchServingThread::write_chunk(uint64_t token, Connection& connection,
+                                             bool allow_disk_read) {
   std::span<std::byte> workspace = buffer_.get_span();
   const std::span<std::byte> buffer = take_prefix(workspace, kSendBufferBytes).last(kChunkBytes);
   const auto record_progress = [&](size_t size_bytes) {
@@ -195,8 +241,15 @@ Result<bool> FetchServingThread::write_chunk(Connection& connection) {
     meter_.add_served_bytes(size_bytes);
   };
   RS_ASSIGN_OR_RETURN(const ResponseChunk chunk,
-                      connection.response->peek_chunk(buffer, workspace, connection.use_sendfile));
-  const size_t file_bytes = std::min(chunk.file_bytes, kMaxSendfileBytes);
+                      connection.response->peek_chunk(buffer, workspace,
+                                                      {connection.use_sendfile, allow_disk_read}));
+  if (chunk.needs_disk) {
+    std::vector<RunRange> ranges = connection.response->list_uncached_ranges(workspace);
+    if (ranges.empty()) return write_chunk(token, connection, true);
+    queue_response(token, connection, std::move(ranges));
+    return false;
+  }
+  const size_t file_bytes = chunk.file_bytes;
   RS_ASSIGN_OR_RETURN(
       const size_t taken_bytes,
       connection.channel->write_bytes(buffer.first(chunk.buffered_bytes), file_bytes));

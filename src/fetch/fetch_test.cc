@@ -97,7 +97,7 @@ TEST_P(FetchCodecTest, ResponseIsIndependentOfHowItIsConsumed) {
     fetch::FetchResponse response(request, *local_source_);
     Bytes bytes;
     for (size_t unconsumed_bytes = 0; !response.is_complete();) {
-      const size_t size = response.peek_chunk(buffer, workspace.get_span(), false)->buffered_bytes;
+      const size_t size = response.peek_chunk(buffer, workspace.get_span(), {})->buffered_bytes;
       EXPECT_GE(size, unconsumed_bytes);
       const size_t step = std::min(size, random() % max_step);
       bytes.insert(bytes.end(), buffer.begin(), buffer.begin() + step);

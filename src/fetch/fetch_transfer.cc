@@ -115,7 +115,7 @@ Result<bool> FetchTransfer::open_next_frame() {
 Result<size_t> FetchTransfer::read_bytes(std::span<std::byte> buffer) {
   if (local_response_ != nullptr) {
     RS_ASSIGN_OR_RETURN(const ResponseChunk chunk,
-                        local_response_->peek_chunk(buffer, buffers_.workspace, false));
+                        local_response_->load_and_peek_chunk(buffer, buffers_.workspace));
     local_response_->consume_bytes(chunk.buffered_bytes);
     return chunk.buffered_bytes;
   }

@@ -15,7 +15,7 @@ struct ServingTotals {
   std::chrono::steady_clock::duration busy_time{};
 };
 
-// Sums the work of all serving threads. Thread-safe.
+// Sums the work of all serving threads and the waits for the disk. Thread-safe.
 class ServingMeter {
  public:
   using Time = std::chrono::steady_clock::time_point;
@@ -25,13 +25,13 @@ class ServingMeter {
   void begin_work(Time now) {
     const MutexLock lock(&mutex_);
     advance_time(now);
-    ++busy_thread_count_;
+    ++work_count_;
   }
 
   void end_work(Time now) {
     const MutexLock lock(&mutex_);
     advance_time(now);
-    --busy_thread_count_;
+    --work_count_;
   }
 
   // Includes the work that has not ended, such as a stalled read.
@@ -44,7 +44,7 @@ class ServingMeter {
  private:
   void advance_time(Time now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (now <= time_) return;  // Another thread read the clock later, but got the lock first.
-    if (busy_thread_count_ > 0) busy_time_ += now - time_;
+    if (work_count_ > 0) busy_time_ += now - time_;
     time_ = now;
   }
 
@@ -52,7 +52,7 @@ class ServingMeter {
   Mutex mutex_;
   Time time_ ABSL_GUARDED_BY(mutex_);
   Time::duration busy_time_ ABSL_GUARDED_BY(mutex_){};
-  int busy_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  int work_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace rangesort::fetch

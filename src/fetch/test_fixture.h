@@ -28,6 +28,12 @@ inline constexpr StatusCode kOverflowed = StatusCode::kResourceExhausted;
 inline constexpr uint64_t kServingBytes =
     compute_memory_layout(kMinWorkerMemoryBytes, 1).serving_bytes;
 
+inline void wait_until(const std::function<bool()>& is_true) {
+  const Clock::time_point deadline = Clock::now() + kTimeout;
+  while (!is_true() && Clock::now() < deadline) std::this_thread::sleep_for(1ms);
+  EXPECT_TRUE(is_true());
+}
+
 // Each server has every run; the location table decides which one is asked.
 class FetchTest : public testing::Test {
  protected:

@@ -50,7 +50,8 @@ class TestRuns {
                                .staging = staging.get_span()},
                               *sort::make_record_merger(plan_->layout, {&records, 1}))
                    .ok());
-      readers_.push_back(run::RunReader::open(get_path(run_id), plan_, run_id, cache_).value());
+      readers_.push_back(
+          run::RunReader::open(get_path(run_id), plan_, run_id, cache_, &tuner_).value());
     }
   }
   ~TestRuns() { std::filesystem::remove_all(directory_); }
@@ -110,6 +111,7 @@ class TestRuns {
   const std::shared_ptr<run::RunPlan> plan_ = std::make_shared<run::RunPlan>(
       run::RunPlan{sort::RecordLayout::parse("0:10", kRecordSize).value(), 42, {}});
   run::RunIndexCache cache_{64 * kMiB};
+  run::ReadAheadTuner tuner_;
   std::vector<Bytes> records_;
   std::vector<std::shared_ptr<const run::RunReader>> readers_;
 };
@@ -120,7 +122,9 @@ class TestRunSource final : public fetch::RunSource {
   explicit TestRunSource(const TestRuns& runs) : runs_(runs) {}
 
   Result<std::shared_ptr<const run::RunReader>> get_run_reader(uint64_t, uint32_t run_id) override {
-    while (access_count >= stalled_access_index) {
+    last_thread_id = std::this_thread::get_id();
+    while (access_count >= stalled_access_index && std::this_thread::get_id() != exempt_thread_id) {
+      ++stall_count;
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
     if (++access_count <= busy_access_count) return Status(StatusCode::kUnavailable, "busy");
@@ -143,6 +147,9 @@ class TestRunSource final : public fetch::RunSource {
   std::atomic<uint64_t> busy_access_count = 0;
   // The access with this index blocks, as on a stalled disk, until the value is raised.
   std::atomic<uint64_t> stalled_access_index = UINT64_MAX;
+  std::atomic<std::thread::id> exempt_thread_id;  // Never blocks.
+  std::atomic<std::thread::id> last_thread_id;
+  std::atomic<uint64_t> stall_count = 0;  // Grows while an access blocks.
 
  private:
   const TestRuns& runs_;

@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "base/page_cache.h"
 
 namespace rangesort::worker {
 namespace {
@@ -166,19 +165,19 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t 
 Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(
     const std::shared_ptr<const run::RunPlan>& plan, uint32_t run_id, const std::string& path) {
   Result<std::shared_ptr<const run::RunReader>> reader =
-      run::RunReader::open(path, plan, run_id, index_cache_);
+      run::RunReader::open(path, plan, run_id, index_cache_, &read_ahead_tuner_);
+  bool is_kept_open = false;
   if (reader.ok()) {
-    // Read-ahead would load slices that are evicted before their reducers ask for them.
-    disable_read_ahead((*reader)->get_file_descriptor());
     const MutexLock lock(&mutex_);
     const ScratchFile* file = find_file(plan->plan_hash, run_id);
-    if (is_active(plan->plan_hash) && file != nullptr && file->get_path() == path &&
-        open_readers_.size() < options_.max_open_run_count) {
-      open_readers_.emplace(run_id, *reader);
-    }
+    is_kept_open = is_active(plan->plan_hash) && file != nullptr && file->get_path() == path &&
+                   open_readers_.size() < options_.max_open_run_count &&
+                   open_readers_.emplace(run_id, *reader).second;
   } else if (!absl::IsUnavailable(reader.status())) {
     discard_copy(plan->plan_hash, run_id, path, reader.status());
   }
+  // The request that needs a corrupt page reports it.
+  if (is_kept_open) (*reader)->load_cut_index().IgnoreError();
   return reader;
 }
 

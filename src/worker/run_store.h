@@ -75,6 +75,7 @@ class RunStore final : public fetch::RunSource {
 
   const Options options_;
   run::RunIndexCache index_cache_;
+  run::ReadAheadTuner read_ahead_tuner_;
 
   mutable Mutex mutex_;
   std::map<uint64_t, StoredPlan> plans_ ABSL_GUARDED_BY(mutex_);

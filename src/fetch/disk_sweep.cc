@@ -1,0 +1,91 @@
+#include "fetch/disk_sweep.h"
+
+#include <algorithm>
+
+namespace rangesort::fetch {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Keeps a fast disk from evicting what the serving threads have yet to send.
+constexpr size_t kMaxLoadedCount = 4;
+
+}  // namespace
+
+struct DiskSweep::Entry {
+  Request request;
+  size_t taken_count = 0;  // Of the ranges.
+  size_t loaded_count = 0;
+  bool is_cancelled = false;
+  // Stands for the ticket. A thread that is loading a range has another reference.
+  std::shared_ptr<Entry> self;
+
+  bool is_loaded() const { return loaded_count == request.ranges.size(); }
+};
+
+DiskSweep::Ticket DiskSweep::add_request(Request request) {
+  RS_CHECK(!request.ranges.empty());
+  const auto entry = std::make_shared<Entry>(Entry{std::move(request)});
+  entry->self = entry;
+  const MutexLock lock(&mutex_);
+  while (threads_.size() < thread_count_) {
+    threads_.emplace_back([this](const std::stop_token& stop_token) { load_ranges(stop_token); });
+  }
+  meter_.begin_work(Clock::now());
+  next_pass_.push_back(entry.get());
+  work_added_.notify_all();
+  return {entry.get(), {this}};
+}
+
+void DiskSweep::remove_entry(Entry* entry) {
+  const MutexLock lock(&mutex_);
+  if (entry->is_loaded()) {
+    if (loaded_count_-- >= kMaxLoadedCount) work_added_.notify_all();
+  } else {
+    entry->is_cancelled = true;
+    std::erase(pass_, entry);
+    std::erase(next_pass_, entry);
+    meter_.end_work(Clock::now());
+  }
+  const std::shared_ptr<Entry> ticket_reference = std::move(entry->self);
+}
+
+bool DiskSweep::has_work() const {
+  return loaded_count_ < kMaxLoadedCount && !(pass_.empty() && next_pass_.empty());
+}
+
+void DiskSweep::start_pass() {
+  pass_.swap(next_pass_);
+  std::ranges::stable_sort(
+      pass_, {}, [](const Entry* entry) -> const sort::Cut& { return entry->request.position; });
+  const auto start_index =
+      static_cast<ptrdiff_t>(start_fraction_ * static_cast<double>(pass_.size()));
+  std::rotate(pass_.begin(), pass_.begin() + start_index, pass_.end());
+}
+
+void DiskSweep::load_ranges(const std::stop_token& stop_token) {
+  while (true) {
+    std::shared_ptr<Entry> entry;
+    RunRange range;
+    {
+      const MutexLock lock(&mutex_);
+      work_added_.wait(mutex_, stop_token,
+                       [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return has_work(); });
+      if (stop_token.stop_requested()) return;
+      if (pass_.empty()) start_pass();
+      entry = pass_.front()->self;
+      range = entry->request.ranges[entry->taken_count++];
+      if (entry->taken_count == entry->request.ranges.size()) pass_.pop_front();
+    }
+    load_run_range(runs_, entry->request.plan_hash, range);
+    const MutexLock lock(&mutex_);
+    if (entry->is_cancelled) continue;
+    ++entry->loaded_count;
+    if (!entry->is_loaded()) continue;
+    ++loaded_count_;
+    meter_.end_work(Clock::now());
+    entry->request.on_loaded();
+  }
+}
+
+}  // namespace rangesort::fetch
