@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <random>
 
 #include "base/memory_layout.h"
@@ -9,6 +10,7 @@
 #include "base/s3_url.h"
 #include "partition/input_checksums.h"
 #include "partition/rebalancer.h"
+#include "partition/split_placement.h"
 #include "proto/pinned_inputs.h"
 
 namespace rangesort::partition {
@@ -19,7 +21,14 @@ constexpr uint64_t kMinTaskBytes = kMiB;
 constexpr uint64_t kPreferredSliceBytes = 16 * kKiB;
 constexpr uint64_t kMinSliceBytes = 4 * kKiB;  // Smaller slices cost more than a third pass.
 constexpr uint64_t kMaxRangeCount = 1'000'000;
-constexpr uint64_t kMaxDefaultRangeCount = 2048;  // Or four per slot, if that is more.
+// Each range costs a request to every holder and a few to the store. More than this many are
+// planned only to give each slot kWaveCount.
+constexpr uint64_t kMaxDefaultRangeCount = 2000;
+// A phase ends with idle slots for about half a task's duration, and a lost task is redone whole.
+// So each slot gets this many tasks, unless they would be too small for a store to move
+// efficiently.
+constexpr uint64_t kWaveCount = 4;
+constexpr uint64_t kMinEfficientTaskBytes = 128'000'000;
 
 // Workers may join after the plan, so a job has this many maps and ranges whatever the cluster's
 // size, as long as each is large enough to amortize its requests.
@@ -35,47 +44,71 @@ constexpr uint64_t kPreferredSampleBytes = 64 * kMiB;
 constexpr uint64_t kMaxSampleBytes = 256 * kMiB;
 constexpr uint64_t kMaxSampleBytesPerTask = 2 * kMiB;
 
-struct ClusterCapacity {
-  uint64_t slot_bytes = kMaxSegmentBytes;  // A window is written as one segment.
-  uint64_t output_buffer_bytes = UINT64_MAX;
-  uint64_t min_memory_bytes = UINT64_MAX;
+// What runs one kind of task.
+struct Parallelism {
   uint64_t slot_count = 0;
   uint64_t thread_count = 0;
 };
 
+struct ClusterCapacity {
+  uint64_t slot_bytes = kMaxSegmentBytes;  // A batch is written as one segment.
+  uint64_t output_buffer_bytes = UINT64_MAX;
+  uint64_t min_memory_bytes = UINT64_MAX;
+  Parallelism maps;
+  Parallelism reduces;
+};
+
 ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers) {
+  // If hosts have more workers than CPUs, one worker's I/O overlaps another's computation, and each
+  // needs only one slot for each thread. Fewer, larger tasks make fewer requests.
+  const bool has_spare_workers =
+      2 * std::ranges::count(workers, true, &WorkerCapacity::takes_maps) <= std::ssize(workers);
+  const auto count_slots = [&](const WorkerCapacity& worker) {
+    const uint32_t count =
+        compute_memory_layout(worker.memory_bytes, worker.thread_count).slot_count;
+    return has_spare_workers ? std::min(count, worker.thread_count) : count;
+  };
+  const auto compute_slot = [&](const WorkerCapacity& worker) {
+    return compute_equal_share(compute_memory_layout(worker.memory_bytes, 1).arena_bytes,
+                               count_slots(worker));
+  };
   std::vector<uint64_t> slot_sizes;
   slot_sizes.reserve(workers.size());
-  for (const WorkerCapacity& worker : workers) {
-    slot_sizes.push_back(
-        compute_memory_layout(worker.memory_bytes, worker.thread_count).slot_bytes);
-  }
+  for (const WorkerCapacity& worker : workers)
+    slot_sizes.push_back(compute_slot(worker).memory_bytes);
   std::ranges::sort(slot_sizes);
   ClusterCapacity total;
   for (const WorkerCapacity& worker : workers) {
-    const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
-    if (layout.slot_bytes < slot_sizes[slot_sizes.size() / 2] / 2) continue;
-    total.slot_bytes = std::min(total.slot_bytes, layout.slot_bytes);
-    total.output_buffer_bytes = std::min(total.output_buffer_bytes, layout.output_buffer_bytes);
+    const TaskMemory slot = compute_slot(worker);
+    if (slot.memory_bytes < slot_sizes[slot_sizes.size() / 2] / 2) continue;
+    total.slot_bytes = std::min(total.slot_bytes, slot.memory_bytes);
+    total.output_buffer_bytes = std::min(total.output_buffer_bytes, slot.output_buffer_bytes);
     total.min_memory_bytes = std::min(total.min_memory_bytes, worker.memory_bytes);
-    total.slot_count += layout.slot_count;
-    total.thread_count += std::min(worker.thread_count, layout.slot_count);
+    for (const auto& [is_taken, parallelism] : {std::pair(worker.takes_maps, &total.maps),
+                                                std::pair(worker.takes_reduces, &total.reduces)}) {
+      // The first worker counts in any case, since those that were preferred may be left out.
+      if (!is_taken && parallelism->slot_count > 0) continue;
+      parallelism->slot_count += count_slots(worker);
+      parallelism->thread_count += std::min(worker.thread_count, count_slots(worker));
+    }
   }
   return total;
 }
 
-uint64_t get_min_task_count(uint64_t input_bytes) {
-  return std::min(kMinTaskCount, input_bytes / kMinPreferredTaskBytes);
+uint64_t get_min_task_count(uint64_t input_bytes, const Parallelism& parallelism) {
+  return std::max(
+      std::min(kMinTaskCount, input_bytes / kMinPreferredTaskBytes),
+      std::min(kWaveCount * parallelism.slot_count, input_bytes / kMinEfficientTaskBytes));
 }
 
 // Returns at least `required_count`: enough tasks to occupy every slot if the input is large
 // enough for that, and a whole number for each thread.
 uint64_t choose_task_count(uint64_t required_count, uint64_t input_bytes,
-                           const ClusterCapacity& cluster) {
+                           const Parallelism& parallelism) {
   const uint64_t max_parallel_count =
-      std::min({cluster.slot_count, input_bytes / kMinTaskBytes,
+      std::min({parallelism.slot_count, input_bytes / kMinTaskBytes,
                 static_cast<uint64_t>(std::sqrt(input_bytes / (2 * kMinSliceBytes)))});
-  const uint64_t unit = cluster.thread_count;
+  const uint64_t unit = parallelism.thread_count;
   if (max_parallel_count < unit && required_count <= unit)
     return std::max(required_count, max_parallel_count);
   return std::max(divide_rounding_up(required_count, unit), max_parallel_count / unit) * unit;
@@ -120,9 +153,9 @@ uint64_t choose_split_count(uint64_t record_count, const sort::RecordLayout& lay
   if (slice_bytes < kMinSliceBytes) fan_in = std::max(fan_in, kPreferredSliceBytes / slice_bytes);
   if (force_map_merge) fan_in = chunk_count;
   fan_in = std::min(fan_in, get_max_merge_fan_in(cluster.slot_bytes));
-  const uint64_t required_count =
-      std::max(divide_rounding_up(chunk_count, fan_in), get_min_task_count(input_bytes));
-  return std::min(record_count, choose_task_count(required_count, input_bytes, cluster));
+  const uint64_t required_count = std::max(divide_rounding_up(chunk_count, fan_in),
+                                           get_min_task_count(input_bytes, cluster.maps));
+  return std::min(record_count, choose_task_count(required_count, input_bytes, cluster.maps));
 }
 
 Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window_count,
@@ -145,14 +178,15 @@ Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window
     }
   }
   const uint64_t record_count = job.input_bytes() / request.record_size();
-  const uint64_t default_count = std::min(
-      {std::max(window_count, get_min_task_count(job.input_bytes())),
-       std::max(kMaxDefaultRangeCount, 4 * cluster.slot_count),
-       record_count / kMinBalancedRecordCount / cluster.thread_count * cluster.thread_count});
+  const uint64_t default_count =
+      std::min({std::max(window_count, get_min_task_count(job.input_bytes(), cluster.reduces)),
+                std::max(kMaxDefaultRangeCount, kWaveCount * cluster.reduces.slot_count),
+                record_count / kMinBalancedRecordCount / cluster.reduces.thread_count *
+                    cluster.reduces.thread_count});
   const uint64_t range_count = std::min(
       record_count, requested_count != 0 ? requested_count
                                          : choose_task_count(std::max(default_count, min_count),
-                                                             job.input_bytes(), cluster));
+                                                             job.input_bytes(), cluster.reduces));
   if (range_count > kMaxRangeCount) {
     return make_error(StatusCode::kInvalidArgument, "ranges={} exceeds the limit of {}",
                       range_count, kMaxRangeCount);
@@ -160,24 +194,30 @@ Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window
   return range_count;
 }
 
-// Adds split ends until no split has more than kMaxFilesPerSplit nonempty files.
-void limit_files_per_split(const proto::JobRecord& job, std::set<uint64_t>& split_ends) {
-  uint64_t file_end = 0;
-  uint64_t file_count = 0;
-  auto split_end = split_ends.begin();
-  const proto::PinnedInputs inputs(job);
-  for (const proto::InputFile& file : inputs.get_files()) {
-    if (file.size_bytes() == 0) continue;
-    file_end += file.size_bytes() / job.request().record_size();
-    ++file_count;
-    if (*split_end <= file_end) {
-      split_end = split_ends.upper_bound(file_end);
-      file_count = *std::prev(split_end) == file_end ? 0 : 1;
-    } else if (file_count == kMaxFilesPerSplit) {
-      split_ends.insert(file_end);
-      file_count = 0;
-    }
-  }
+uint64_t find_max_split_size(const proto::Plan& plan) {
+  std::vector<uint64_t> sizes(plan.split_ends_size());
+  std::adjacent_difference(plan.split_ends().begin(), plan.split_ends().end(), sizes.begin());
+  return std::ranges::max(sizes);
+}
+
+std::set<uint64_t> place_splits(const proto::JobRecord& job, const sort::RecordLayout& layout,
+                                const ClusterCapacity& cluster, bool force_map_merge) {
+  const uint64_t record_count = job.input_bytes() / layout.get_record_size();
+  const uint64_t split_count = choose_split_count(record_count, layout, cluster, force_map_merge);
+  const uint64_t chunk_capacity = get_chunk_capacity(cluster.slot_bytes, layout.get_record_size());
+  const uint64_t fan_in =
+      divide_rounding_up(divide_rounding_up(record_count, split_count), chunk_capacity);
+  const InputIndex input(job);
+  // On an object store, each piece of a file costs a request, as much as megabytes of data.
+  const bool ends_at_files =
+      input.is_on_s3() && job.input_bytes() / split_count >= kMinEfficientTaskBytes / 2;
+  std::set<uint64_t> split_ends =
+      ends_at_files
+          ? place_splits_at_files(input.get_file_ends(), split_count, fan_in * chunk_capacity)
+          : place_equal_splits(record_count, split_count);
+  split_ends.merge(find_required_split_ends(job));
+  limit_files_per_split(input.get_file_ends(), kMaxFilesPerSplit, split_ends);
+  return split_ends;
 }
 
 // Returns the least memory, in whole MiB, whose arena holds `task_bytes`.
@@ -200,7 +240,8 @@ void plan_sample(uint64_t record_count, const sort::RecordLayout& layout,
       max_per_task);
   const uint64_t required_count = divide_rounding_up(split_count, max_per_task / per_split);
   plan.set_samples_per_split(per_split);
-  plan.set_sample_task_count(std::min(split_count, std::max(required_count, cluster.slot_count)));
+  plan.set_sample_task_count(
+      std::min(split_count, std::max(required_count, cluster.reduces.slot_count)));
 }
 
 }  // namespace
@@ -214,22 +255,22 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
   if (record_count == 0) return plan;
 
   const ClusterCapacity cluster = sum_capacity(workers);
-  const uint64_t split_count = choose_split_count(record_count, layout, cluster, force_map_merge);
-  std::set<uint64_t> split_ends = find_required_split_ends(job);
-  for (uint64_t index = 1; index <= split_count; ++index) {
-    split_ends.insert(static_cast<uint64_t>(__uint128_t{record_count} * index / split_count));
-  }
-  limit_files_per_split(job, split_ends);
-  const uint64_t window_capacity = get_window_capacity(cluster.slot_bytes, record_size,
-                                                       layout.get_key_size(), split_ends.size());
+  const std::set<uint64_t> split_ends = place_splits(job, layout, cluster, force_map_merge);
+  uint64_t window_capacity = get_window_capacity(cluster.slot_bytes, record_size,
+                                                 layout.get_key_size(), split_ends.size());
   if (window_capacity * record_size < cluster.slot_bytes / 2) {
     return make_error(StatusCode::kInvalidArgument,
                       "input_bytes={} needs run_count={}, more than worker memory={} can merge: "
                       "raise --memory or lower --threads",
                       job.input_bytes(), split_ends.size(), cluster.min_memory_bytes);
   }
-  const uint64_t window_count = choose_window_count(record_count, window_capacity, layout);
+  uint64_t window_count = choose_window_count(record_count, window_capacity, layout);
   RS_ASSIGN_OR_RETURN(const uint64_t range_count, choose_range_count(job, window_count, cluster));
+  if (range_count < window_count) {
+    // The other half of a reducer's memory holds further windows of the range, as stored.
+    window_capacity = divide_rounding_up(window_capacity, 2);
+    window_count = choose_window_count(record_count, window_capacity, layout);
+  }
 
   plan.mutable_split_ends()->Add(split_ends.begin(), split_ends.end());
   plan.set_slot_bytes(cluster.slot_bytes);
@@ -239,7 +280,7 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
   plan.set_range_count(range_count);
   plan.set_partitions_per_range(divide_rounding_up(window_count, range_count));
   plan.set_window_capacity(window_capacity);
-  plan.set_merge_fan_in(divide_rounding_up(divide_rounding_up(record_count, split_count),
+  plan.set_merge_fan_in(divide_rounding_up(find_max_split_size(plan),
                                            get_chunk_capacity(cluster.slot_bytes, record_size)));
   plan_sample(record_count, layout, cluster, plan);
   return plan;
@@ -250,6 +291,8 @@ InputIndex::InputIndex(const proto::JobRecord& job) : job_(job), files_(job) {
     file_ends_.push_back(get_record_count() + file.size_bytes() / job.request().record_size());
   }
 }
+
+bool InputIndex::is_on_s3() const { return is_s3_url(files_.get_file(0).url()); }
 
 uint64_t InputIndex::get_split_start(uint32_t split_index) const {
   return split_index == 0 ? 0 : job_.plan().split_ends(split_index - 1);
@@ -270,7 +313,10 @@ boost::integer_range<uint32_t> InputIndex::get_file_splits(uint32_t file_index) 
 }
 
 uint64_t InputIndex::get_sample_count(uint32_t split_index) const {
-  return std::min<uint64_t>(job_.plan().samples_per_split(), get_split_record_count(split_index));
+  if (max_split_size_ == 0) max_split_size_ = find_max_split_size(job_.plan());
+  const uint64_t size = get_split_record_count(split_index);
+  return std::min(size,
+                  divide_rounding_up(size * job_.plan().samples_per_split(), max_split_size_));
 }
 
 void InputIndex::append_split_extents(uint32_t split_index, Extents& extents) const {
@@ -282,8 +328,7 @@ void InputIndex::append_sample_extents(uint32_t split_index, Extents& extents) c
   const uint64_t sample_count = get_sample_count(split_index);
   // More extents follow ordered input more closely, but on S3 each costs as much as megabytes.
   const int s3_extent_count = std::clamp(1024 / job_.plan().split_ends_size(), 1, 4);
-  const uint64_t extent_count =
-      std::min<uint64_t>(sample_count, is_s3_url(files_.get_file(0).url()) ? s3_extent_count : 32);
+  const uint64_t extent_count = std::min<uint64_t>(sample_count, is_on_s3() ? s3_extent_count : 32);
   std::minstd_rand random(split_index + 1);
   const uint64_t skipped_count = record_count - sample_count;
   uint64_t stratum_start = get_split_start(split_index);

@@ -18,6 +18,9 @@ inline constexpr uint32_t kPlanFormatVersion = 2;
 struct WorkerCapacity {
   uint64_t memory_bytes;
   uint32_t thread_count;
+  // False if other workers occupy the CPUs of its host with such tasks.
+  bool takes_maps = true;
+  bool takes_reduces = true;
 };
 
 // Returns kInvalidArgument if the job cannot run in the workers' memory. Tasks are sized for the
@@ -37,6 +40,11 @@ class InputIndex {
 
   uint64_t get_record_count() const { return file_ends_.empty() ? 0 : file_ends_.back(); }
 
+  // Returns, for each file, the index of the record after its last.
+  const std::vector<uint64_t>& get_file_ends() const { return file_ends_; }
+  // Judges by the first file. Requires: there is one.
+  bool is_on_s3() const;
+
   // The following require that the job has a plan.
   uint64_t get_split_record_count(uint32_t split_index) const;
   // Returns the indexes of the splits that hold records of a file.
@@ -44,6 +52,7 @@ class InputIndex {
   void append_split_extents(uint32_t split_index, Extents& extents) const;
   // Appends extents that hold get_sample_count(split_index) records. They depend only on the plan.
   void append_sample_extents(uint32_t split_index, Extents& extents) const;
+  // Proportional to the size of the split.
   uint64_t get_sample_count(uint32_t split_index) const;
 
  private:
@@ -53,6 +62,7 @@ class InputIndex {
   const proto::JobRecord& job_;
   proto::PinnedInputs files_;
   std::vector<uint64_t> file_ends_;
+  mutable uint64_t max_split_size_ = 0;  // 0 until it is first needed.
 };
 
 }  // namespace rangesort::partition

@@ -100,6 +100,23 @@ TEST(PlannerTest, LeavesOutAMuchSmallerWorker) {
   EXPECT_EQ(plan.slot_bytes(), compute_memory_layout(200 * kMiB, 1).slot_bytes);
 }
 
+TEST(PlannerTest, HostsWithSpareWorkersGetWholeArenasAndRangesOfSeveralWindows) {
+  constexpr uint64_t kMemoryBytes = 256 * kMiB;
+  std::vector<partition::WorkerCapacity> workers;
+  workers.reserve(1000);
+  for (int index = 0; index < 1000; ++index) {
+    workers.push_back({kMemoryBytes, 1, index % 8 < 2, index % 8 < 4});
+  }
+  const proto::Plan plan =
+      partition::create_plan(make_job({5'000'000'000}), make_layout(), workers).value();
+  EXPECT_EQ(plan.slot_bytes() + plan.output_buffer_bytes(),
+            compute_memory_layout(kMemoryBytes, 1).arena_bytes);
+  EXPECT_EQ(plan.range_count(), 4 * 500);
+  EXPECT_EQ(plan.partitions_per_range(), 4);
+  EXPECT_LE(2 * plan.window_capacity() * 100, plan.slot_bytes());
+  EXPECT_EQ(plan.merge_fan_in(), 1);
+}
+
 TEST(PlannerTest, RefusesJobsBeyondALimit) {
   const auto get_refusal = [](proto::JobRecord job, uint32_t range_count) {
     job.mutable_request()->set_range_count(range_count);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "proto/persistent_state.h"
+#include "proto/pinned_inputs.h"
 #include "scheduler/dispatcher.h"
 #include "scheduler/jobs/job_admission.h"
 #include "scheduler/jobs/status_builder.h"
@@ -222,7 +223,7 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
   RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
                       sort::RecordLayout::parse(request.key(), request.record_size()));
   const std::vector<partition::WorkerCapacity> capacities =
-      get_worker_capacities(implementation_->cluster.workers);
+      get_worker_capacities(implementation_->cluster);
   if (capacities.empty()) {
     return make_error(StatusCode::kFailedPrecondition, "no worker is connected to plan for");
   }
@@ -231,6 +232,7 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
   for (const proto::InputFile& file : *submission.inputs) {
     job.set_input_bytes(job.input_bytes() + file.size_bytes());
   }
+  proto::set_pinned_inputs(job, *submission.inputs);
   proto::DryRunReply reply;
   RS_ASSIGN_OR_RETURN(*reply.mutable_plan(), partition::create_plan(job, layout, capacities));
   reply.set_input_file_count(submission.inputs->size());

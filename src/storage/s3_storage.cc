@@ -7,6 +7,7 @@
 
 #include "base/fault_injection.h"
 #include "base/parallel.h"
+#include "base/resource_limits.h"
 #include "storage/s3_hedging.h"
 #include "storage/s3_probe.h"
 #include "storage/s3_upload.h"
@@ -18,7 +19,12 @@ namespace {
 
 // One connection to Amazon S3 carries about 90 MB/s, and a retry repeats at most one request.
 constexpr size_t kReadConcurrency = 4;
-constexpr uint64_t kMaxRequestBytes = 32 * kMiB;
+// A request costs a distributed store as much as several megabytes: journal/s3-request-size.md.
+constexpr uint64_t kMaxRequestBytes = 64 * kMiB;
+// Such a store collapses under too many bytes in flight, so a process sends at most this many large
+// GETs for each CPU. That is more than a CPU can sort. Small GETs are bound by latency instead.
+constexpr uint64_t kLargeReadsPerCpu = 2;
+constexpr uint64_t kMinLargeReadBytes = 16 * kMiB;
 
 // Stores differ in whether they quote an ETag.
 std::string parse_version(std::string etag) {
@@ -73,6 +79,10 @@ Result<std::vector<FileInfo>> parse_listed_keys(const S3Response& page, const st
 }
 
 }  // namespace
+
+S3Storage::S3Storage(std::unique_ptr<S3Client> client)
+    : client_(std::move(client)),
+      large_read_slots_(std::max(kReadConcurrency, kLargeReadsPerCpu * get_usable_cpu_count())) {}
 
 Result<std::vector<FileInfo>> S3Storage::list_files(const std::string& directory_url) {
   std::vector<FileInfo> files;
@@ -149,7 +159,11 @@ Status S3Storage::read_range(const FileInfo& file, uint64_t offset, std::span<st
   return run_in_parallel(request_count, kReadConcurrency, [&](size_t index, size_t) {
     const size_t start = buffer.size() * index / request_count;
     const size_t end = buffer.size() * (index + 1) / request_count;
-    return get_range(file, offset + start, buffer.subspan(start, end - start));
+    const bool is_large = end - start >= kMinLargeReadBytes;
+    if (is_large) large_read_slots_.acquire();
+    Status status = get_range(file, offset + start, buffer.subspan(start, end - start));
+    if (is_large) large_read_slots_.release();
+    return status;
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <semaphore>
 #include <set>
 
 #include "base/mutex.h"
@@ -11,7 +12,7 @@ namespace rangesort::storage {
 // Storage for s3://bucket/key URLs.
 class S3Storage final : public ObjectStorage {
  public:
-  explicit S3Storage(std::unique_ptr<S3Client> client) : client_(std::move(client)) {}
+  explicit S3Storage(std::unique_ptr<S3Client> client);
 
   Result<std::vector<FileInfo>> list_files(const std::string& directory_url) override;
   Status list_keys(const KeyQuery& query, const std::function<bool(FileInfo)>& visit_key) override;
@@ -33,6 +34,7 @@ class S3Storage final : public ObjectStorage {
   Status get_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer);
 
   std::unique_ptr<S3Client> client_;
+  std::counting_semaphore<> large_read_slots_;
   Mutex mutex_;
   std::set<std::string> probed_buckets_ ABSL_GUARDED_BY(mutex_);
 };

@@ -19,7 +19,7 @@ namespace rangesort::worker {
 namespace {
 
 // Bounds the time between progress reports and checks for cancellation.
-constexpr uint64_t kMaxReadBytes = 96 * kMiB;
+constexpr uint64_t kMaxReadBytes = 256 * kMiB;
 // A serialized ContentDigest: three tagged 8-byte fields, a tag and a length.
 constexpr uint64_t kMaxAnnotationBytesPerExtent = 32;
 

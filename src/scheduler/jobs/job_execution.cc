@@ -99,7 +99,7 @@ void JobExecution::handle_tick() {
       health.get_links().is_failure_widespread()) {
     reduces_->get_tasks().get_stragglers().restart_clock();
   }
-  reduces_->get_tasks().handle_tick();
+  reduces_->handle_tick();
 }
 
 void JobExecution::restart_timeouts() {

@@ -21,7 +21,6 @@ std::shared_ptr<const proto::CoordinatorMessage> create_context_message(
   context.set_key(job.request().key());
   context.set_record_size(job.request().record_size());
   context.set_run_count(job.plan().split_ends_size());
-  context.set_slot_bytes(job.plan().slot_bytes());
   *context.mutable_partitioning() = job.partitioning();
   context.mutable_partitioning()->clear_boundary_cut_indexes();
   return message;
@@ -95,10 +94,11 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t run_id) const {
 
 void MapStage::update_placement() {
   const proto::JobRecord& job = job_.job;
-  is_oversubscribed_ = find_oversubscribed_workers(job_.cluster, [&](const Worker& worker) {
-    return run_count_ > 0 && has_memory_for_plan(worker, job.plan()) &&
-           worker.heartbeat.scratch_free_bytes() >= get_split_bytes(0);
-  });
+  is_oversubscribed_ =
+      find_oversubscribed_workers(job_.cluster, proto::MAP_TASK, [&](const Worker& worker) {
+        return run_count_ > 0 && has_memory_for_plan(worker, job.plan()) &&
+               worker.heartbeat.scratch_free_bytes() >= get_split_bytes(0);
+      });
   needs_compression_ =
       sum_scratch_bytes(job_.cluster.workers, job.plan()) < kAmpleScratchFactor * job.input_bytes();
 }

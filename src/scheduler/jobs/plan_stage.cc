@@ -4,14 +4,21 @@
 #include <map>
 
 #include "proto/job_error.h"
+#include "scheduler/tasks/slot_allocator.h"
 
 namespace rangesort::scheduler {
 
-std::vector<partition::WorkerCapacity> get_worker_capacities(const WorkerTable& workers) {
+std::vector<partition::WorkerCapacity> get_worker_capacities(const Cluster& cluster) {
+  const auto is_usable = [](const Worker&) { return true; };
+  const std::vector<bool> skips_maps =
+      find_oversubscribed_workers(cluster, proto::MAP_TASK, is_usable);
+  const std::vector<bool> skips_reduces =
+      find_oversubscribed_workers(cluster, proto::REDUCE_TASK, is_usable);
   std::vector<partition::WorkerCapacity> capacities;
-  for (const Worker& worker : workers.get_workers()) {
+  for (const Worker& worker : cluster.workers.get_workers()) {
     if (!worker.is_connected() || worker.draining) continue;
-    capacities.push_back({worker.hello.memory_bytes(), worker.hello.thread_count()});
+    capacities.push_back({worker.hello.memory_bytes(), worker.hello.thread_count(),
+                          !skips_maps[worker.index], !skips_reduces[worker.index]});
   }
   return capacities;
 }
@@ -54,8 +61,7 @@ void PlanStage::advance() {
   const uint64_t capacity_version = job_.cluster.capacity_version;
   if (job.input_bytes() > 0 && is_awaiting_workers()) return;
   if (std::exchange(planned_capacity_version_, capacity_version) == capacity_version) return;
-  const std::vector<partition::WorkerCapacity> capacities =
-      get_worker_capacities(job_.cluster.workers);
+  const std::vector<partition::WorkerCapacity> capacities = get_worker_capacities(job_.cluster);
   if (job.input_bytes() > 0 && capacities.empty()) return;
 
   Result<proto::Plan> plan = partition::create_plan(job, job_.layout, capacities,

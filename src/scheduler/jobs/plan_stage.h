@@ -8,7 +8,7 @@
 namespace rangesort::scheduler {
 
 // Returns the workers that a plan made now would count on.
-std::vector<partition::WorkerCapacity> get_worker_capacities(const WorkerTable& workers);
+std::vector<partition::WorkerCapacity> get_worker_capacities(const Cluster& cluster);
 
 bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan);
 

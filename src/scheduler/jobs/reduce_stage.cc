@@ -1,6 +1,7 @@
 #include "scheduler/jobs/reduce_stage.h"
 
 #include "partition/key_sample.h"
+#include "scheduler/jobs/plan_stage.h"
 
 namespace rangesort::scheduler {
 
@@ -16,6 +17,18 @@ ReduceStage::ReduceStage(JobContext& job)
     job.details.add_range_size_bytes(record_count * job.layout.get_record_size());
     job.budget.add_task(get_range_bytes(index));
   }
+  update_placement();
+}
+
+void ReduceStage::update_placement() {
+  is_oversubscribed_ = find_oversubscribed_workers(
+      job_.cluster, proto::REDUCE_TASK,
+      [&](const Worker& worker) { return has_memory_for_plan(worker, job_.job.plan()); });
+}
+
+void ReduceStage::handle_tick() {
+  if (tasks_.has_queued_tasks()) update_placement();
+  tasks_.handle_tick();
 }
 
 uint64_t ReduceStage::get_range_bytes(uint32_t range_index) const {
@@ -32,11 +45,15 @@ TaskSet::Policy ReduceStage::create_policy() {
                 const uint32_t index = task.attempt().index();
                 task.mutable_attempt()->set_task_hash(partition::compute_range_hash(job, index));
                 *task.mutable_reduce()->mutable_range() = job.ranges(static_cast<int>(index));
+                task.mutable_reduce()->set_stored_fraction(
+                    static_cast<double>(job.shuffle_bytes()) / job.input_bytes());
                 task.mutable_reduce()->set_output_url(fmt::format(
                     "{}/part-{:05}-{}.dat", job.staging_url(), index, task.attempt().attempt_id()));
               },
           .rate_worker =
               [this](const Worker& worker, uint32_t) {
+                if (worker.index < is_oversubscribed_.size() && is_oversubscribed_[worker.index])
+                  return Rating::kAvoided;
                 return job_.cluster.health.get_health(worker.index).is_isolated
                            ? Rating::kLastResort
                            : Rating::kPreferred;

@@ -14,6 +14,7 @@ class ReduceStage {
   explicit ReduceStage(JobContext& job);
 
   TaskSet& get_tasks() { return tasks_; }
+  void handle_tick();
   // Call when the range's accepted file has been revoked.
   void rerun_range(uint32_t range_index);
   // Takes its ranges from a worker that has become isolated.
@@ -21,10 +22,12 @@ class ReduceStage {
 
  private:
   TaskSet::Policy create_policy();
+  void update_placement();
   uint64_t get_range_bytes(uint32_t range_index) const;
 
   JobContext& job_;
   TaskSet tasks_;
+  std::vector<bool> is_oversubscribed_;  // By worker.
   std::set<uint32_t> started_ranges_;
   std::set<uint32_t> revoked_ranges_;
   std::set<WorkerIndex> isolated_workers_;

@@ -26,7 +26,8 @@ Batch::Batch(Context& context, Cluster& cluster, std::string batch_id, proto::Ba
       batch_id_(std::move(batch_id)),
       request_(std::move(request)),
       targets_(find_targets(cluster.workers, request_)),
-      is_oversubscribed_(find_oversubscribed_workers(cluster, [](const Worker&) { return true; })),
+      is_oversubscribed_(find_oversubscribed_workers(cluster, proto::BATCH_TASK,
+                                                     [](const Worker&) { return true; })),
       tasks_(context, cluster, count_tasks(request_, targets_), create_policy()) {
   for (uint32_t index = 0; index < count_tasks(request_, targets_); ++index) {
     reply_.add_results();

@@ -8,6 +8,9 @@ namespace {
 
 // With fewer workers, the requests to additional holders cost less than idle workers do.
 constexpr size_t kMinLargeClusterSize = 64;
+// A reduce mostly waits for holders and for the store, so a host needs this many to stay busy. More
+// would only add connections and lengthen the last wave.
+constexpr uint32_t kReduceThreadsPerCpu = 2;
 
 uint64_t get_reserved_bytes(const Worker& worker, const TaskMemory& memory) {
   return memory.memory_bytes == 0 ? worker.hello.arena_bytes() / worker.hello.max_task_count()
@@ -65,14 +68,15 @@ std::vector<const Worker*> SlotAllocator::list_candidates() const {
   return candidates;
 }
 
-std::vector<bool> find_oversubscribed_workers(const Cluster& cluster,
+std::vector<bool> find_oversubscribed_workers(const Cluster& cluster, proto::TaskKind kind,
                                               const std::function<bool(const Worker&)>& is_usable) {
   std::vector<bool> is_oversubscribed(cluster.workers.get_workers().size());
   if (cluster.workers.get_connected_count() < kMinLargeClusterSize) return is_oversubscribed;
+  const uint32_t threads_per_cpu = kind == proto::REDUCE_TASK ? kReduceThreadsPerCpu : 1;
   std::vector<uint32_t> thread_counts(cluster.workers.get_host_count());
   for (const Worker& worker : cluster.workers.get_workers()) {
     uint32_t& thread_count = thread_counts[worker.host_index];
-    if (thread_count > 0 && thread_count >= worker.hello.host_cpu_count()) {
+    if (thread_count > 0 && thread_count >= threads_per_cpu * worker.hello.host_cpu_count()) {
       is_oversubscribed[worker.index] = true;
     } else if (cluster.health.get_health(worker.index).state == HealthState::kHealthy &&
                !worker.draining && is_usable(worker)) {

@@ -37,8 +37,8 @@ class SlotAllocator {
 };
 
 // Returns, for each worker of a large cluster, whether usable workers with lower indexes already
-// occupy all CPUs of its host. See journal/holder-count.md.
-std::vector<bool> find_oversubscribed_workers(const Cluster& cluster,
+// occupy all CPUs of its host with tasks of `kind`. See journal/holder-count.md.
+std::vector<bool> find_oversubscribed_workers(const Cluster& cluster, proto::TaskKind kind,
                                               const std::function<bool(const Worker&)>& is_usable);
 
 }  // namespace rangesort::scheduler

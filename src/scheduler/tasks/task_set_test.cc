@@ -224,8 +224,8 @@ TEST(PlacementTest, NextWorkerOfHostReplacesUnusableOne) {
     hello.set_thread_count(1);
     cluster.health.handle_connected(cluster.workers.connect_worker(index + 1, hello));
   }
-  const std::vector<bool> is_oversubscribed =
-      find_oversubscribed_workers(cluster, [](const Worker& worker) { return worker.index != 0; });
+  const std::vector<bool> is_oversubscribed = find_oversubscribed_workers(
+      cluster, proto::MAP_TASK, [](const Worker& worker) { return worker.index != 0; });
   // Worker 0 is neither, and workers 1 and 2 occupy the first host's CPUs.
   EXPECT_EQ(std::ranges::count(is_oversubscribed, false),
             kWorkerCount / kWorkersPerHost * kCpusPerHost + 1);
