@@ -3,10 +3,20 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <semaphore>
 #include <thread>
 #include <vector>
 
 namespace rangesort {
+namespace {
+
+// Nested calls would multiply their thread counts, so the inner ones of a process share this many.
+// It lets two outer items use kStorageConcurrency in full.
+constexpr ptrdiff_t kMaxNestedThreadCount = 2 * kStorageConcurrency;
+std::counting_semaphore<> nested_thread_slots(kMaxNestedThreadCount);
+thread_local bool is_in_started_thread = false;
+
+}  // namespace
 
 Status run_in_parallel(
     size_t item_count, size_t thread_count,
@@ -30,7 +40,13 @@ Status run_in_parallel(
   {
     std::vector<std::jthread> threads;
     for (size_t index = 1; index < std::min(thread_count, item_count); ++index) {
-      threads.emplace_back(run_items, index);
+      const bool is_nested = is_in_started_thread;
+      if (is_nested && !nested_thread_slots.try_acquire()) break;
+      threads.emplace_back([&run_items, index, is_nested] {
+        is_in_started_thread = true;
+        run_items(index);
+        if (is_nested) nested_thread_slots.release();
+      });
     }
     run_items(0);
   }
