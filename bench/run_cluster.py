@@ -176,6 +176,7 @@ class Benchmark:
             job, usage = measure_job(
                 self._options, self._group, self._store, services,
                 ["--input", dataset["url"], "--key", dataset["key"], "--stable",
+                 "--expect-records", dataset["record_count"],
                  "--record-size", dataset["record_size"], "--timeout", self._options.timeout,
                  *build.submit_options], fault)
         if self._group.index == 0:

@@ -69,6 +69,26 @@ Status prepare_empty_directory(const std::string& url) {
   return storage->prepare_directory(url);
 }
 
+// Runs `tasks` until a listing shows all of their files. A distributed store can lose a finished
+// object when a concurrent PUT of the same name is abandoned: journal/cluster-data-path.md.
+Status write_files(const std::string& output_url, std::vector<proto::Task> tasks,
+                   const TaskRunner& run_tasks) {
+  // A file that vanishes this often is being deleted.
+  constexpr int kMaxRoundCount = 3;
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    RS_RETURN_IF_ERROR(run_tasks(tasks).status());
+    RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
+                        storage->list_files(output_url));
+    std::erase_if(tasks, [&](const proto::Task& task) {
+      return std::ranges::binary_search(files, task.generate().url(), {}, &storage::FileInfo::url);
+    });
+    if (tasks.empty()) return {};
+  }
+  return make_error(StatusCode::kDataLoss, "path={} is absent after it was written {} times",
+                    tasks.front().generate().url(), kMaxRoundCount);
+}
+
 }  // namespace
 
 Result<std::vector<proto::Task>> plan_generate_tasks(const GenerateOptions& options) {
@@ -145,7 +165,7 @@ Result<GenerateSummary> generate_dataset(const GenerateOptions& options,
   RS_ASSIGN_OR_RETURN(const std::vector<proto::Task> tasks, plan_generate_tasks(options));
   RS_ASSIGN_OR_RETURN(const Distribution* distribution, find_distribution(options.distribution));
   RS_RETURN_IF_ERROR(prepare_empty_directory(options.output_url));
-  RS_RETURN_IF_ERROR(run_tasks(tasks).status());
+  RS_RETURN_IF_ERROR(write_files(options.output_url, tasks, run_tasks));
   const proto::GenerateTask& task = tasks.front().generate();
   return GenerateSummary{.file_count = tasks.size(),
                          .record_count = task.total_record_count(),

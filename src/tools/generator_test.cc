@@ -80,6 +80,28 @@ TEST(DistributionTest, SortedAndReversedAreInKeyOrder) {
 
 using GeneratorTest = output::DatasetTest;
 
+TEST_F(GeneratorTest, RewritesAFileThatTheStoreLosesAndFailsIfItKeepsLosingIt) {
+  for (const int loss_count : {2, 3}) {
+    const GenerateOptions options{.output_url = get_url(fmt::format("scans-{}", loss_count)),
+                                  .size_bytes = 20'000'000};
+    storage::Storage& storage = *storage::get_storage(options.output_url).value();
+    std::vector<size_t> task_counts;
+    const Result<GenerateSummary> summary =
+        generate_dataset(options, [&](const std::vector<proto::Task>& tasks) {
+          auto results = make_local_task_runner()(tasks);
+          task_counts.push_back(tasks.size());
+          if (std::ssize(task_counts) <= loss_count) {
+            EXPECT_TRUE(storage.delete_file(tasks.back().generate().url()).ok());
+          }
+          return results;
+        });
+    EXPECT_EQ(task_counts, (std::vector<size_t>{task_counts[0], 1, 1}));
+    EXPECT_EQ(summary.ok(), loss_count == 2);
+    EXPECT_EQ(storage.list_files(options.output_url).value().size(),
+              task_counts[0] - (summary.ok() ? 0 : 1));
+  }
+}
+
 TEST_F(GeneratorTest, WritesWholeRecordsAndNeverOverwrites) {
   const GenerateOptions options{.output_url = get_url("scans"), .size_bytes = 20'000'099};
   EXPECT_GT(generate_dataset(options, make_local_task_runner()).value().file_count, 1);

@@ -51,7 +51,10 @@ TaskSet::Policy Batch::create_policy() {
                 return worker.index < is_oversubscribed_.size() && is_oversubscribed_[worker.index]
                            ? Rating::kAvoided
                            : Rating::kPreferred;
-              }};
+              },
+          // Two attempts to generate a file write the same name, and a store may lose the winner's
+          // object when the loser is aborted.
+          .try_charge_budget = [this](uint32_t) { return !request_.tasks(0).has_generate(); }};
 }
 
 void Batch::store_result(uint32_t index, const Worker& worker, const proto::TaskResult& result) {
