@@ -85,7 +85,7 @@ def test_missing_command_lists_commands(cluster):
     ("wait id --timeout 90", "--timeout"),
     ("read output --shard 4/4", "0 <= I < N"),
     ("read output --prefix ''", "--prefix: the value is empty"),
-    ("read output --format xml", "neither raw nor csv"),
+    ("read output --format xml", "is not raw, csv or jsonl"),
     ("read output", "output"),
     ("verify output", "output"),
     ("generate --output output --size 1MB --distribution normal", "scan-events"),
