@@ -1,6 +1,7 @@
 """After any one corruption of an output, each read gives the right records or an error."""
 
 import json
+import os
 import random
 
 import numpy as np
@@ -125,6 +126,10 @@ def test_random_corruption_gives_right_records_or_an_error(cluster, storage, see
         first_id, last_id = map(reads.get_parcel_id, sorted(generator.sample(range(30_000), 2)))
         assert reads.count_failures() == 2, f"round_index={round_index}"
         reads.count_failures(prefix=first_id)
+        # A random key is rarely in the damaged block.
+        if "part-" in name:
+            offset = len(os.path.commonprefix([content, storage.read_file(path)]))
+            reads.count_failures(prefix=content[min(offset, len(content) - 1) // 100 * 100:][:20])
         reads.count_failures(from_key=first_id, to_key=last_id)
         reads.count_failures(shard=(generator.randrange(SHARD_COUNT), SHARD_COUNT))
         assert cluster.run_command("verify", reads.url, "--output-only",
