@@ -30,6 +30,10 @@ constexpr auto kFinalUploadWords = std::to_array<std::string_view>(
 constexpr auto kFinalBackupWords =
     std::to_array<std::string_view>({"backup", "old", "orig", "save", "copy"});
 
+// Extensions of data and flag files, which a directory hardly has.
+constexpr auto kFileWords = std::to_array<std::string_view>(
+    {"dat", "bin", "txt", "csv", "log", "done", "ok", "ready", "flag", "complete", "success"});
+
 // A job id has 16 hexadecimal digits; half of that is still unlikely in another name.
 constexpr size_t kMinJobIdSize = 8;
 
@@ -69,11 +73,17 @@ bool is_hidden_name(std::string_view name) {
   return name.starts_with('.') || name.starts_with('_') || name == "lost+found";
 }
 
-bool may_name_directory(std::string_view name) {
+std::string_view get_extension(std::string_view url) {
+  const std::string_view name = url.substr(url.rfind('/') + 1);
   const size_t dot = name.rfind('.');
-  const bool has_extension =
-      dot != std::string_view::npos && std::ranges::any_of(name.substr(dot), absl::ascii_isalpha);
-  return !has_extension && !is_hidden_name(name) && !name.starts_with("part-") &&
+  const std::string_view extension = dot == std::string_view::npos ? "" : name.substr(dot + 1);
+  return std::ranges::any_of(extension, absl::ascii_isalpha) ? extension : "";
+}
+
+bool may_name_directory(std::string_view name) {
+  const bool has_file_extension = std::ranges::any_of(
+      kFileWords, [&](auto word) { return is_equal_ignoring_case(get_extension(name), word); });
+  return !has_file_extension && !is_hidden_name(name) && !name.starts_with("part-") &&
          !name.ends_with("_$folder$");
 }
 

@@ -18,8 +18,11 @@ inline constexpr const char* kGlobCharacters = "*?[";
 // Returns whether `name` starts with '.' or '_', or is lost+found.
 bool is_hidden_name(std::string_view name);
 
-// Returns whether `name` is not hidden, has no extension, and is not one that Hadoop gives to
-// files.
+// Returns what follows the last dot of the name, if that has a letter, and otherwise nothing.
+std::string_view get_extension(std::string_view url);
+
+// Returns whether `name` is not hidden, has no usual extension of a file, and is not one that
+// Hadoop gives to files.
 bool may_name_directory(std::string_view name);
 
 bool matches_pattern(const std::string& pattern, const std::string& name);

@@ -11,6 +11,7 @@
 #include "base/file_version.h"
 #include "input/copied_files.h"
 #include "input/file_checks.h"
+#include "input/file_names.h"
 #include "input/inherited_input.h"
 #include "input/input_selection.h"
 #include "input/source_matching.h"
@@ -80,6 +81,19 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
     }
   }
   return absl::OkStatus();
+}
+
+// A misspelled pattern would leave its files in the input without a notice.
+void report_unused_patterns(const proto::InputOptions& options, const InputSelection& selection,
+                            InputListing& listing) {
+  for (const std::string& pattern : options.exclude_patterns()) {
+    proto::InputOptions single_pattern;
+    single_pattern.add_exclude_patterns(pattern);
+    const bool is_used = std::ranges::any_of(
+        selection.skipped_files,
+        [&](const proto::SkippedFile& file) { return is_excluded(single_pattern, file.url()); });
+    if (!is_used) listing.notices.push_back(fmt::format("--exclude {} skips nothing", pattern));
+  }
 }
 
 void record_skipped_files(InputSelection& selection, InputListing& listing) {
@@ -163,6 +177,7 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request) {
   check_distinct_files(selection.files, selection.refusals);
   RS_RETURN_IF_ERROR(check_copied_files(selection.files, selection.refusals));
   RS_RETURN_IF_ERROR(convert_to_refusal(inherit_sources(request, selection, listing)));
+  report_unused_patterns(request.input_options(), selection, listing);
   record_skipped_files(selection, listing);
   listing.files.reserve(selection.files.size());
   for (ListedFile& listed : selection.files) {

@@ -40,7 +40,7 @@ void check_not_empty(const proto::JobRequest& request, const std::string& url,
                      const UrlExpansion& expansion, RefusalList& refusals) {
   const auto& skipped = expansion.skipped_files;
   if (!expansion.files.empty() || !expansion.outputs.empty() ||
-      expansion.omissions.get_count() > 0 ||
+      expansion.omissions.get_count() > 0 || !expansion.marker_urls.empty() ||
       std::ranges::count(skipped, proto::SkippedFile::EXCLUDED, &proto::SkippedFile::reason) > 0) {
     for (const std::string& directory_url : expansion.empty_match_urls) {
       refusals.add_refusal(directory_url,
@@ -114,6 +114,25 @@ void skip_headers(uint64_t header_bytes, InputSelection& selection) {
   }
 }
 
+// An empty object with the extension of a data file is one too; `depot.fr` may hide a prefix.
+void refuse_markers(const std::vector<std::string>& marker_urls, InputSelection& selection) {
+  if (marker_urls.empty()) return;
+  absl::flat_hash_set<std::string_view> data_extensions;
+  for (const auto& [file, identity] : selection.files) {
+    if (file.size_bytes() > 0) data_extensions.insert(get_extension(file.url()));
+  }
+  for (const std::string& url : marker_urls) {
+    const std::string_view extension = get_extension(url);
+    if (!extension.empty() && (data_extensions.empty() || data_extensions.contains(extension))) {
+      continue;
+    }
+    selection.omissions.add_refusal(
+        url,
+        "this empty object may mark a prefix, whose objects MinIO then does not list; delete it, "
+        "or skip it with --exclude if nothing is below it");
+  }
+}
+
 template <typename Element>
 void append_elements(std::vector<Element> source, std::vector<Element>& target) {
   if (target.empty()) return target.swap(source);
@@ -125,7 +144,9 @@ Result<InputSelection> select_files(const proto::JobRequest& request) {
   RS_ASSIGN_OR_RETURN(std::vector<UrlExpansion> expansions,
                       expand_urls(request, selection.refusals));
   absl::flat_hash_set<std::string> read_directory_urls;
+  std::vector<std::string> marker_urls;
   for (UrlExpansion& expansion : expansions) {
+    append_elements(std::move(expansion.marker_urls), marker_urls);
     append_elements(std::move(expansion.files), selection.files);
     append_elements(std::move(expansion.outputs), selection.outputs);
     append_elements(std::move(expansion.skipped_files), selection.skipped_files);
@@ -133,6 +154,7 @@ Result<InputSelection> select_files(const proto::JobRequest& request) {
     selection.omissions.add_list(expansion.omissions);
     read_directory_urls.insert(expansion.directory_urls.begin(), expansion.directory_urls.end());
   }
+  refuse_markers(marker_urls, selection);
   RS_RETURN_IF_ERROR(identify_outputs(request.input_options(), read_directory_urls, selection));
   skip_headers(request.input_options().header_bytes(), selection);
   RS_RETURN_IF_ERROR(exclude_sorted_files(request, selection));

@@ -49,7 +49,11 @@ class UrlExpander {
     if (is_prefix) url.pop_back();
     const size_t glob_offset = url.find_first_of(kGlobCharacters);
     if (glob_offset == std::string::npos) {
-      RS_RETURN_IF_ERROR(is_prefix ? add_directory(url) : add_named_url(url));
+      if (!is_prefix) {
+        RS_RETURN_IF_ERROR(add_named_url(url));
+      } else if (!skip_if_excluded({Type::kDirectory, {.url = url}})) {
+        RS_RETURN_IF_ERROR(add_directory(url));
+      }
     } else {
       const size_t slash = url.rfind('/', glob_offset);
       const std::vector<std::string> patterns = absl::StrSplit(url.substr(slash + 1), '/');
@@ -73,9 +77,7 @@ class UrlExpander {
     }
     check_prefix_markers(entries, /*expects_directories=*/true);
     for (const Entry& entry : entries) {
-      if (entry.type == Type::kDirectory || !skip_if_excluded(entry)) {
-        RS_RETURN_IF_ERROR(add_entry(entry));
-      }
+      if (!skip_if_excluded(entry)) RS_RETURN_IF_ERROR(add_entry(entry));
     }
     return absl::OkStatus();
   }
@@ -176,7 +178,7 @@ class UrlExpander {
   }
 
   // Some tools mark a prefix by an empty object of its name. MinIO then lists no key below it, so
-  // such an object without keys is refused. Among data files it is more likely one of them.
+  // such an object without keys is suspect. Among data files it is more likely one of them.
   void check_prefix_markers(const Entries& entries, bool expects_directories) {
     if (entries.empty() || !is_s3_url(entries.front().file.url)) return;
     absl::flat_hash_set<std::string_view> directory_urls;
@@ -192,13 +194,10 @@ class UrlExpander {
         continue;
       }
       if (has_data_file && !expects_directories) {
-        expansion_.possible_marker_urls.push_back(file.url);
+        if (get_extension(file.url).empty()) expansion_.possible_marker_urls.push_back(file.url);
         continue;
       }
-      expansion_.omissions.add_refusal(
-          file.url,
-          "this empty object may mark a prefix, whose objects MinIO then does not list; delete it, "
-          "or skip it with --exclude if nothing is below it");
+      expansion_.marker_urls.push_back(file.url);
     }
   }
 

@@ -31,6 +31,7 @@ struct UrlExpansion {
   std::vector<std::string> directory_urls;        // Those whose entries are all input.
   std::vector<std::string> empty_match_urls;      // Directories without input that a glob selects.
   std::vector<std::string> possible_marker_urls;  // Empty objects that may hide a prefix.
+  std::vector<std::string> marker_urls;           // Those without data files beside them.
   std::vector<proto::SkippedFile> skipped_files;
   // Names that may stand for records which `files` lacks, such as broken links.
   RefusalList omissions;

@@ -75,6 +75,27 @@ def test_output_with_a_later_version_of_a_source_is_not_excluded(tree):
                        options=["--exclude-sorted", tree.get_url("first")])
 
 
+def test_excluded_directory_is_skipped_although_a_shell_has_named_it(tree):
+    tree.write_files("other/c.dat")
+    for index, path in enumerate(["other", "other/"]):
+        tree.sort(["in", path], f"output-{index}", ["in/a.dat", "in/b.dat"],
+                  ["--exclude", "other", "--exclude", "*.DAT"])
+        assert "--exclude *.DAT skips nothing" in tree.last_result.stderr
+        assert "--exclude other" not in tree.last_result.stderr
+
+
+def test_empty_object_with_a_dot_in_its_name_may_hide_a_prefix(tree):
+    tree.write_files("depots/de/a.scan")
+    tree.storage.write_file("depots/empty/b.scan", b"")
+    if tree.storage.name == "s3":
+        tree.write_files("depots/depot.fr/a.scan")
+        tree.storage.write_file("depots/depot.fr", b"")
+        for inputs in (["depots"], ["depots/*/a.scan"], ["depots/de", "depots/depot.fr"]):
+            tree.check_refusal(inputs, "depot.fr: this empty object may mark a prefix")
+        tree.storage.delete_file("depots/depot.fr")
+    tree.sort(["depots/de", "depots/empty"], "output", ["depots/de/a.scan"])
+
+
 def sort_into_ranges(tree):
     """Returns the paths of the three range files of the output `first`."""
     job = tree.sort(["in"], "first", ["in/a.dat", "in/b.dat"], ["--ranges", 3])

@@ -45,6 +45,14 @@ class RandomTree:
         self.outputs = {}
         for index in range(DIRECTORY_COUNT):
             self.add_directory(self.root, "in", f"d{index}", depth=0)
+        # A random job that meets a fault often has a second reason to be refused, which hides it.
+        self.single_fault_inputs = []
+        for index, add in enumerate([self.add_temporary_file, self.add_unfinished_output,
+                                     *[self.add_broken_link] * (tree.storage.name == "posix")]):
+            node, path = Node(children={}), f"faults/d{index}"
+            self.add_file(node, path, "e0")
+            add(node, path, "e1")
+            self.single_fault_inputs += [path, f"{path}/*", f"faults/d[{index}]"]
 
     def add_directory(self, parent, parent_path, name, depth):
         path = f"{parent_path}/{name}"
@@ -75,20 +83,29 @@ class RandomTree:
                 [f"{path}/_SUCCESS", f"{path}/.{name}.dat.crc", f"{path}/_temporary/{name}.dat"]))
 
     def add_fault(self, node, path, name):
-        if self.random.random() < 0.5:
-            name += self.random.choice([".dat.tmp.17", ".dat~", ".dat.uploading"])
-            self.write_source(f"{path}/{name}")
-        else:
-            self.write_source(f"{path}/{name}/_data/0123456789abcdef/part-00000-1.dat")
+        add = self.add_temporary_file if self.random.random() < 0.5 else self.add_unfinished_output
+        add(node, path, name)
+
+    def add_temporary_file(self, node, path, name):
+        name += self.random.choice([".dat.tmp.17", ".dat~", ".dat.uploading"])
+        self.write_source(f"{path}/{name}")
         node.children[name] = Node((REFUSED,))
+
+    def add_unfinished_output(self, node, path, name):
+        self.write_source(f"{path}/{name}/_data/0123456789abcdef/part-00000-1.dat")
+        node.children[name] = Node((REFUSED,))
+
+    def add_broken_link(self, node, path, name):
+        self.tree.create_link(f"{path}/{name}.dat", REFUSED)
+        node.children[f"{name}.dat"] = Node((REFUSED,))
 
     def add_link(self, node, path, name):
         link_path = f"{path}/{name}.dat"
         kind = self.random.choice(["broken", "symbolic", "hard", "external"])
         target = self.random.choice(self.source_paths)
         if kind == "broken":
-            target = REFUSED
-        elif kind == "external":
+            return self.add_broken_link(node, path, name)
+        if kind == "external":
             [target] = self.write_source(f"external/{len(self.tree.records)}.dat").sources
         self.tree.create_link(link_path, target, os.link if kind == "hard" else os.symlink)
         node.children[f"{name}.dat"] = Node((target,))
@@ -119,7 +136,8 @@ class RandomTree:
                     list_sources(Node(children=selected), excluded_pattern))
         if form == 2 and self.outputs:
             path = self.random.choice(list(self.outputs))
-            return path, list(self.outputs[path])
+            is_excluded = fnmatch.fnmatch(path.rpartition("/")[2], excluded_pattern)
+            return path, [] if is_excluded else list(self.outputs[path])
         pattern = self.random.choice(["*", "*.dat", "e[01]*"])
         selected = {key: child for key, child in directory.children.items()
                     if fnmatch.fnmatch(key, pattern)}
@@ -143,7 +161,8 @@ def test_job_has_each_intended_file_once_or_is_refused(cluster, seed):
         sources = [source for _, input_sources in choices for source in input_sources]
         job = tree.create_job([path for path, _ in choices], f"output-{job_index}",
                               options=["--exclude", pattern] if pattern else [])
-        is_valid = REFUSED not in sources and len(set(sources)) == len(sources)
+        is_valid = (bool(sources) and REFUSED not in sources and len(set(sources)) == len(sources)
+                    and len(set(job.inputs)) == len(job.inputs))
         tree.submit(job, expected_status=0 if is_valid else 2)
         outcomes[is_valid] += 1
         if not is_valid:
@@ -152,4 +171,6 @@ def test_job_has_each_intended_file_once_or_is_refused(cluster, seed):
         paths = [f"{job.output}/{entry['path']}" for entry in read_manifest(job)["ranges"]]
         assert sort_rows(read_records(tree.storage, paths)) == sort_rows(
             np.vstack([tree.records[source] for source in sources]))
+    for path in model.single_fault_inputs:
+        tree.check_refusal([path], "/e1")
     assert outcomes[True] > 0 and outcomes[False] > 0
