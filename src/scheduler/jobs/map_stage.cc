@@ -86,9 +86,11 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t run_id) const {
   if (health.runs == Availability::kAtRisk || job_.cluster.workers.has_unroutable_address(worker)) {
     return Rating::kLastResort;
   }
-  const bool is_avoided =
-      (worker.index < is_oversubscribed_.size() && is_oversubscribed_[worker.index]) ||
-      worker.heartbeat.scratch_free_bytes() < get_split_bytes(run_id);
+  // A spare worker starts at once, whereas a reducer first finishes its upload.
+  const bool are_reducers_waiting = proto::get_phase(job_.job) == proto::REDUCE;
+  const bool is_avoided = (!are_reducers_waiting && worker.index < is_oversubscribed_.size() &&
+                           is_oversubscribed_[worker.index]) ||
+                          worker.heartbeat.scratch_free_bytes() < get_split_bytes(run_id);
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
 }
 
