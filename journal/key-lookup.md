@@ -20,7 +20,18 @@ deterministic. Assigning whole files to shards would limit the shard count to th
 would have to join the files that a hot parcel spans. The cost of our choice: a file that two shards
 share is read in full by neither, so neither checks its checksum.
 
-**Measurements.** 4 GB of scan events in 4 ranges. One run each, on 32 cores with a load average of
+**With block checksums** (`block-checksums.md`), a probe reads and checks a whole 256 KiB block
+instead of one record, and shared files are checked too. `read` now searches 4-way: in a 300 MB file
+that is 5 rounds and 4 MB, where 8-way would be 4 rounds and 7 MB (computed). Probing unchecked
+records and checking only the final block would also be correct and read less, but a damaged probe
+would then need its own error path.
+
+In 20 GB with evicted files, three series of 40 lookups by `read --key` had medians of 11 to 14 ms
+and maxima of 28, 71 and 71 ms. Python had medians of 6 to 9 ms and maxima of 132 to 477 ms. Every
+lookup reads about the same amount, so I attribute the maxima to the virtual disk, but did not
+confirm that.
+
+**Measurements** before block checksums. 4 GB of scan events in 4 ranges. One run each, on 32 cores with a load average of
 about 50 from other work, so they show only the order of magnitude.
 
 | Operation | Wall time | CPU time |
