@@ -11,6 +11,7 @@
 #include "base/file_io.h"
 #include "base/page_cache.h"
 #include "base/sizes.h"
+#include "base/tmpfs.h"
 
 namespace rangesort {
 namespace {
@@ -18,6 +19,8 @@ namespace {
 constexpr size_t kMaxDirectChunkBytes = 2 * kMiB;
 // A buffered write is a copy, so the producer makes it while the chunk is in its processor's cache.
 constexpr size_t kMaxBufferedChunkBytes = 256 * kKiB;
+// A task with a smaller buffer has too little memory to spare for a batch of huge pages.
+constexpr size_t kMinBufferBytesForHugePages = 4 * kMiB;
 
 size_t align_up(size_t size_bytes) {
   return divide_rounding_up(size_bytes, kDirectIoAlignmentBytes) * kDirectIoAlignmentBytes;
@@ -31,10 +34,15 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& p
   std::unique_ptr<FileWriter> writer(new FileWriter);
   writer->path_ = path;
   writer->fault_point_ = options.fault_point;
-  RS_ASSIGN_OR_RETURN(writer->file_, open_file(path, O_WRONLY | O_CREAT | O_EXCL));
+  RS_ASSIGN_OR_RETURN(writer->file_, open_file(path, O_RDWR | O_CREAT | O_EXCL));
   const int descriptor = writer->file_.get();
-  // A file system without O_DIRECT, such as tmpfs before Linux 6.6, refuses the flag.
-  writer->is_direct_ = options.use_direct_io && ::fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
+  const bool is_in_memory = is_on_tmpfs(descriptor);
+  if (is_in_memory && buffer.size() >= kMinBufferBytesForHugePages) {
+    writer->huge_page_limit_bytes_ = options.expected_size_bytes;
+  }
+  // A file system without O_DIRECT refuses the flag. On tmpfs it would still be a copy.
+  writer->is_direct_ =
+      options.use_direct_io && !is_in_memory && ::fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
   if (writer->is_direct_ && options.expected_size_bytes > 0 &&
       ::fallocate(descriptor, 0, 0, align_up(options.expected_size_bytes)) != 0 &&
       errno != EOPNOTSUPP) {
@@ -59,6 +67,11 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& p
 
 Status FileWriter::write_chunk(uint64_t offset, std::span<std::byte> chunk) {
   RS_RETURN_IF_ERROR(inject_fault(fault_point_, path_));
+  if (huge_page_end_ < std::min(offset + chunk.size(), huge_page_limit_bytes_)) {
+    allocate_huge_pages(file_.get(), huge_page_end_,
+                        std::min(kHugePageBatchBytes, huge_page_limit_bytes_ - huge_page_end_));
+    huge_page_end_ += kHugePageBatchBytes;
+  }
   const size_t padded_bytes = is_direct_ ? align_up(chunk.size()) : chunk.size();
   std::memset(chunk.data() + chunk.size(), 0, padded_bytes - chunk.size());
   return write_fully(file_.get(), {chunk.data(), padded_bytes}, offset, path_);
@@ -66,7 +79,7 @@ Status FileWriter::write_chunk(uint64_t offset, std::span<std::byte> chunk) {
 
 Status FileWriter::close_file(bool make_durable) {
   RS_RETURN_IF_ERROR(stream_->flush_chunks());
-  if (is_direct_ && ::ftruncate(file_.get(), stream_->get_size_bytes()) != 0) {
+  if ((is_direct_ || huge_page_end_ > 0) && ::ftruncate(file_.get(), stream_->get_size_bytes()) != 0) {
     return make_errno_error(errno, "ftruncate", path_);
   }
   return close_written_file(std::move(file_), make_durable, path_);

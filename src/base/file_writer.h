@@ -12,11 +12,12 @@
 namespace rangesort {
 
 struct FileWriterOptions {
-  // Bypasses the page cache where the file system supports O_DIRECT.
+  // Bypasses the page cache where the file system supports O_DIRECT and is not tmpfs.
   bool use_direct_io = true;
   // The least space that acquire_buffer returns. At most a quarter of the buffer.
   size_t min_span_bytes = size_t{64} * 1024;
-  // If known, a bound of the final size; preallocation lets direct writes run concurrently.
+  // If known, a bound of the final size; preallocation lets direct writes run concurrently, and
+  // gives a file on tmpfs huge pages.
   uint64_t expected_size_bytes = 0;
   // Passed to inject_fault before each write.
   std::string fault_point;
@@ -46,6 +47,9 @@ class FileWriter {
   std::string fault_point_;
   FileDescriptor file_;
   bool is_direct_ = false;
+  // On tmpfs, huge pages are allocated ahead of the writes, up to the limit. It is 0 elsewhere.
+  uint64_t huge_page_limit_bytes_ = 0;
+  uint64_t huge_page_end_ = 0;
   std::unique_ptr<BackgroundWriter> stream_;
 };
 
