@@ -57,14 +57,18 @@ void for_each_record_hash(std::span<const std::byte> records, uint32_t record_si
   return sums;
 }
 
-[[gnu::flatten]] OrderedChecksum compute_ordered_checksum(std::span<const std::byte> records,
-                                                          uint32_t record_size,
-                                                          const std::vector<KeyWord>& key_words) {
+[[gnu::flatten]] OrderedChecksum compute_ordered_checksum(
+    std::span<const std::byte> records, uint32_t record_size, const std::vector<KeyWord>& key_words,
+    std::optional<ContiguousKey> contiguous_key) {
   uint64_t sum = 0;
   size_t offset = 0;
   for (; offset < records.size(); offset += record_size) {
-    if (offset > 0 && has_smaller_key(key_words, &records[offset], &records[offset - record_size]))
+    const std::byte* const record = &records[offset];
+    if (offset > 0 &&
+        (contiguous_key ? contiguous_key->has_smaller_key(record, record - record_size)
+                        : has_smaller_key(key_words, record, record - record_size))) {
       break;
+    }
     sum += XXH3_64bits(&records[offset], record_size);
   }
   return {sum, offset};

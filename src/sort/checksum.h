@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "sort/contiguous_key.h"
 #include "sort/key_words.h"
 
 namespace rangesort::sort {
@@ -33,9 +34,11 @@ struct OrderedChecksum {
 };
 
 // As compute_record_checksum, but stops before a record whose key is below its predecessor's. For
-// records in the processor's cache, one pass takes a fifth less time than two.
+// records in the processor's cache, one pass takes a fifth less time than two. A
+// `contiguous_key` replaces `key_words`.
 OrderedChecksum compute_ordered_checksum(std::span<const std::byte> records, uint32_t record_size,
-                                         const std::vector<KeyWord>& key_words);
+                                         const std::vector<KeyWord>& key_words,
+                                         std::optional<ContiguousKey> contiguous_key = {});
 
 // Returns valsort's checksum: the sum of the zlib CRC32 of each record.
 CrcSum compute_crc_sum(std::span<const std::byte> records, uint32_t record_size);

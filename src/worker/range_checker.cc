@@ -8,6 +8,7 @@ namespace rangesort::worker {
 RangeChecker::RangeChecker(const sort::RecordLayout& layout)
     : layout_(layout),
       key_words_(sort::make_key_words(layout, sizeof(uint64_t))),
+      contiguous_key_(sort::ContiguousKey::create(layout)),
       state_{.block_hasher = output::BlockHasher(
                  uint64_t{output::get_block_record_count(layout.get_record_size())} *
                  layout.get_record_size())} {}
@@ -26,7 +27,7 @@ Status RangeChecker::add_records(std::span<const std::byte> records) {
     return make_order_error(0);
   }
   const auto [checksum, ordered_bytes] =
-      sort::compute_ordered_checksum(records, record_size, key_words_);
+      sort::compute_ordered_checksum(records, record_size, key_words_, contiguous_key_);
   if (ordered_bytes < records.size()) return make_order_error(ordered_bytes);
   summary.set_last_key(layout_.get_normalized_key(records.last(record_size).data()));
   summary.set_record_count(summary.record_count() + records.size() / record_size);

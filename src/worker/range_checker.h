@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "output/block_checksums.h"
 #include "proto/job.pb.h"
+#include "sort/contiguous_key.h"
 #include "sort/key_words.h"
 #include "sort/record_layout.h"
 #include "storage/storage.h"
@@ -43,6 +44,7 @@ class RangeChecker {
  private:
   const sort::RecordLayout& layout_;
   const std::vector<sort::KeyWord> key_words_;
+  const std::optional<sort::ContiguousKey> contiguous_key_;
   State state_;
 };
 
