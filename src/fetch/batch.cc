@@ -49,7 +49,9 @@ class DecodedBatch final : public Batch {
                      uint64_t record_offset, std::span<std::byte> workspace) override {
     const std::span<std::byte> output =
         slices_[address.run_id].subspan(record_offset * shape_.record_size);
-    return run::decode_block(block, shape_.record_size, address, output, workspace).status();
+    return run::decode_block(block, shape_.record_size, address, output, workspace,
+                             run::Destination::kMemory)
+        .status();
   }
 
   uint64_t count_records(size_t) const override {
@@ -175,9 +177,9 @@ class StoredBatch final : public Batch {
       const std::span<std::byte> part =
           take_prefix(output, std::min(output.size(), (end_offset - record_offset) * record_size));
       const bool is_whole = part.size() == header.record_count * record_size;
-      RS_RETURN_IF_ERROR(run::decode_verified_block({bytes, header.block_bytes}, header,
-                                                    record_size, is_whole ? part : divided_block,
-                                                    workspace));
+      RS_RETURN_IF_ERROR(run::decode_verified_block(
+          {bytes, header.block_bytes}, header, record_size, is_whole ? part : divided_block,
+          workspace, is_whole ? run::Destination::kMemory : run::Destination::kCache));
       if (!is_whole) {
         std::memcpy(part.data(),
                     &divided_block[(record_offset - slice.cursor_offset) * record_size],

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "base/memory_copy.h"
 #include "run/block_hash.h"
 #include "run/column_codec.h"
 
@@ -35,13 +36,18 @@ size_t compress_records(std::span<const std::byte> records, uint32_t record_size
 
 // Returns whether `payload` is valid and fills `records` exactly.
 bool decompress_records(std::span<const std::byte> payload, uint32_t record_size, BlockCodec codec,
-                        std::span<std::byte> records, std::span<std::byte> workspace) {
+                        std::span<std::byte> records, std::span<std::byte> workspace,
+                        Destination destination) {
   if (codec == BlockCodec::kNone) {
-    std::memcpy(records.data(), payload.data(), records.size());
+    if (destination == Destination::kMemory) {
+      copy_bypassing_cache(records.data(), payload.data(), records.size());
+    } else {
+      std::memcpy(records.data(), payload.data(), records.size());
+    }
     return true;
   }
   if (codec == BlockCodec::kFast) {
-    return decompress_columns(payload, record_size, records, workspace);
+    return decompress_columns(payload, record_size, records, workspace, destination);
   }
   return LZ4_decompress_safe(reinterpret_cast<const char*>(payload.data()),
                              reinterpret_cast<char*>(records.data()), payload.size(),
@@ -112,7 +118,7 @@ Result<BlockHeader> verify_block(std::span<const std::byte> bytes, uint32_t reco
 
 Status decode_verified_block(std::span<const std::byte> bytes, const BlockHeader& header,
                              uint32_t record_size, std::span<std::byte> output,
-                             std::span<std::byte> workspace) {
+                             std::span<std::byte> workspace, Destination destination) {
   const auto make_block_error = [&](std::string_view reason) {
     return make_error(StatusCode::kDataLoss, "{}: record_count={} block_bytes={}", reason,
                       header.record_count, header.block_bytes);
@@ -120,7 +126,7 @@ Status decode_verified_block(std::span<const std::byte> bytes, const BlockHeader
   const size_t record_bytes = size_t{header.record_count} * record_size;
   if (record_bytes > output.size()) return make_block_error("block has more records than expected");
   if (!decompress_records(bytes.first(header.block_bytes).subspan(kBlockHeaderBytes), record_size,
-                          header.codec, output.first(record_bytes), workspace)) {
+                          header.codec, output.first(record_bytes), workspace, destination)) {
     return make_block_error("invalid compressed block");
   }
   return {};
@@ -128,9 +134,10 @@ Status decode_verified_block(std::span<const std::byte> bytes, const BlockHeader
 
 Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t record_size,
                                  const BlockAddress& address, std::span<std::byte> output,
-                                 std::span<std::byte> workspace) {
+                                 std::span<std::byte> workspace, Destination destination) {
   RS_ASSIGN_OR_RETURN(const BlockHeader header, verify_block(bytes, record_size, address));
-  RS_RETURN_IF_ERROR(decode_verified_block(bytes, header, record_size, output, workspace));
+  RS_RETURN_IF_ERROR(
+      decode_verified_block(bytes, header, record_size, output, workspace, destination));
   return header;
 }
 

@@ -25,6 +25,12 @@ enum class BlockCodec : uint8_t {
   kStrong = 2,  // LZ4: finds repetitions at any offset, as in free text.
 };
 
+// Where decoded records will be when they are read.
+enum class Destination : uint8_t {
+  kCache,   // A small buffer that is reused.
+  kMemory,  // A buffer larger than the processor's cache.
+};
+
 // The position of a block. It is not stored but seeds the checksum, so that a block fails
 // verification at any other position.
 struct BlockAddress {
@@ -58,11 +64,13 @@ Result<BlockHeader> verify_block(std::span<const std::byte> bytes, uint32_t reco
 // modifying no byte after them. Returns kDataLoss if they exceed `output` or cannot be decoded.
 Status decode_verified_block(std::span<const std::byte> bytes, const BlockHeader& header,
                              uint32_t record_size, std::span<std::byte> output,
-                             std::span<std::byte> workspace);
+                             std::span<std::byte> workspace,
+                             Destination destination = Destination::kCache);
 
 // Calls verify_block and decode_verified_block.
 Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t record_size,
                                  const BlockAddress& address, std::span<std::byte> output,
-                                 std::span<std::byte> workspace);
+                                 std::span<std::byte> workspace,
+                                 Destination destination = Destination::kCache);
 
 }  // namespace rangesort::run

@@ -58,6 +58,14 @@ TEST(BlockCodecTest, DecodesWhatEveryCodecEncodes) {
       ++block_counts
           [run::decode_block(block, record_size, address, decoded, workspace).value().codec];
       EXPECT_TRUE(decoded == expected);
+
+      const size_t offset = random() % 64;
+      expected.insert(expected.begin(), offset, std::byte{0x33});
+      decoded.assign(expected.size(), std::byte{0x33});
+      EXPECT_TRUE(run::decode_block(block, record_size, address, std::span(decoded).subspan(offset),
+                                    workspace, run::Destination::kMemory)
+                      .ok());
+      EXPECT_TRUE(decoded == expected);
     }
   }
   EXPECT_GT(block_counts[run::BlockCodec::kFast], 300);

@@ -5,7 +5,7 @@
 #include <bit>
 #include <cstring>
 
-#include "run/block_codec.h"
+#include "base/memory_copy.h"
 #include "sort/extract_bits.h"
 
 namespace rangesort::run {
@@ -17,6 +17,7 @@ constexpr size_t kMaxRecordCount = kMaxBlockRecordBytes / kWordBytes;
 constexpr int kMaxPackedBits = 56;
 constexpr int kHashBits = 13;
 constexpr size_t kIndexesPerWord = kWordBytes / sizeof(uint16_t);
+static_assert(kIndexesPerWord * std::bit_width(kMaxRecordCount - 1) <= kMaxPackedBits);
 
 struct [[gnu::packed]] ColumnHeader {
   uint64_t constant_bits;
@@ -71,10 +72,11 @@ void pack_words(const void* words, size_t count, uint64_t mask, std::byte* outpu
     return;
   }
   const auto* input = static_cast<const std::byte*>(words);
+  const bool use_bmi2 = sort::has_bmi2();
   uint64_t pending_bits = 0;
   unsigned pending_count = 0;
   for (size_t index = 0; index < count; ++index) {
-    pending_bits |= sort::extract_bits(load_word(input + index * kWordBytes), mask)
+    pending_bits |= sort::extract_bits(load_word(input + index * kWordBytes), mask, use_bmi2)
                     << pending_count;
     store_word(output, pending_bits);
     pending_count += width;
@@ -95,6 +97,22 @@ void unpack_fields(const std::byte* input, size_t count, size_t width, std::byte
     store_word(output + index * stride,
                convert(load_word(input + bit_offset / 8) >> bit_offset % 8));
   }
+}
+
+// As unpack_fields for indexes into `dictionary`, of which one load holds kIndexesPerWord.
+void unpack_indexes(const std::byte* input, size_t count, size_t width, std::byte* output,
+                    size_t stride, const uint64_t* dictionary) {
+  const uint64_t index_mask = (uint64_t{1} << width) - 1;
+  const auto unpack_word = [&](size_t first_row, size_t index_count) {
+    const size_t bit_offset = first_row * width;
+    uint64_t indexes = load_word(input + bit_offset / 8) >> bit_offset % 8;
+    for (size_t index = 0; index < index_count; ++index, indexes >>= width, output += stride) {
+      store_word(output, dictionary[indexes & index_mask]);
+    }
+  };
+  size_t row = 0;
+  for (; row + kIndexesPerWord <= count; row += kIndexesPerWord) unpack_word(row, kIndexesPerWord);
+  unpack_word(row, count - row);
 }
 
 // Fills `values` and `first_row_by_hash`, and returns the mask of the bits that vary.
@@ -193,12 +211,15 @@ size_t compress_columns(std::span<const std::byte> records, uint32_t record_size
 }
 
 bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size,
-                        std::span<std::byte> records, std::span<std::byte> workspace) {
+                        std::span<std::byte> records, std::span<std::byte> workspace,
+                        Destination destination) {
   if (record_size < kWordBytes) return false;
   Workspace& arrays = construct_workspace(workspace);
   uint64_t* const dictionary = arrays.dictionary.data();
-  // Strided stores are slow if they miss the cache, so the records are assembled in the workspace.
-  auto* const decoded = reinterpret_cast<std::byte*>(arrays.values.data());
+  // Strided stores are slow if they miss the cache.
+  std::byte* const decoded = destination == Destination::kCache
+                                 ? records.data()
+                                 : reinterpret_cast<std::byte*>(arrays.values.data());
   const size_t record_count = records.size() / record_size;
   for (size_t column = divide_rounding_up(record_size, kWordBytes); column-- > 0;) {
     ColumnHeader header;
@@ -210,9 +231,9 @@ bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size
         column_bytes + kWordBytes > payload.size()) {
       return false;
     }
-    const auto restore_value = [constant_bits = header.constant_bits,
-                                mask = header.varying_mask](uint64_t field) {
-      return sort::deposit_bits(field, mask) | constant_bits;
+    const auto restore_value = [constant_bits = header.constant_bits, mask = header.varying_mask,
+                                use_bmi2 = sort::has_bmi2()](uint64_t field) {
+      return sort::deposit_bits(field, mask, use_bmi2) | constant_bits;
     };
     const std::byte* values = &payload[sizeof header];
     std::byte* output = decoded + get_word_offset(column, record_size);
@@ -224,13 +245,12 @@ bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size
       // Every index that fits its field has an entry, so none needs a bounds check.
       const size_t index_mask = (size_t{1} << header.get_index_bits()) - 1;
       std::fill(dictionary + header.dictionary_size, dictionary + index_mask + 1, 0);
-      unpack_fields(values + header.get_value_bytes(record_count), record_count,
-                    header.get_index_bits(), output, record_size,
-                    [=](uint64_t field) { return dictionary[field & index_mask]; });
+      unpack_indexes(values + header.get_value_bytes(record_count), record_count,
+                     header.get_index_bits(), output, record_size, dictionary);
     }
     payload = payload.subspan(column_bytes);
   }
-  std::memcpy(records.data(), decoded, records.size());
+  if (decoded != records.data()) copy_bypassing_cache(records.data(), decoded, records.size());
   return payload.size() == kWordBytes;
 }
 

@@ -8,6 +8,8 @@
 #include <cstdint>
 #include <span>
 
+#include "run/block_codec.h"
+
 namespace rangesort::run {
 
 // Returns the size of the payload, or 0 if it exceeds `output` or `record_size` is below 8.
@@ -16,6 +18,7 @@ size_t compress_columns(std::span<const std::byte> records, uint32_t record_size
 
 // Returns whether `payload` is valid and fills `records` exactly.
 bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size,
-                        std::span<std::byte> records, std::span<std::byte> workspace);
+                        std::span<std::byte> records, std::span<std::byte> workspace,
+                        Destination destination = Destination::kCache);
 
 }  // namespace rangesort::run
