@@ -32,7 +32,7 @@ struct ThreadState {
   AlignedBuffer records = AlignedBuffer::allocate(kRecordCount * kRecordSize).value();
   std::vector<std::byte> chunk = std::vector<std::byte>(kFileChunkBytes);
   std::string path;
-  FileDescriptor file;
+  FileDescriptor file = FileDescriptor();
   volatile uint64_t result = 1;
 };
 
@@ -94,7 +94,7 @@ void read_file(ThreadState& state) {
 
 void delete_file(ThreadState& state) {
   RS_CHECK(::unlink(state.path.c_str()) == 0);
-  state.file = {};
+  state.file = FileDescriptor();
 }
 
 // Returns the time of each step in the last of two rounds; the first maps the memory.
@@ -124,11 +124,10 @@ std::vector<double> measure_steps(std::span<const Step> steps, size_t thread_cou
 }
 
 void print_table(std::string_view directory) {
-  const std::vector<Step> steps = {{"serial", multiply_serially}, {"hash", hash_cached_records},
-                                   {"store", store_records},      {"load", load_records},
-                                   {"gather", gather_records},    {"write", write_file},
-                                   {"read", read_file},           {"reread", read_file},
-                                   {"delete", delete_file}};
+  const std::vector<Step> steps = {
+      {"serial", multiply_serially}, {"hash", hash_cached_records}, {"store", store_records},
+      {"load", load_records},        {"gather", gather_records},    {"write", write_file},
+      {"read", read_file},           {"reread", read_file},         {"delete", delete_file}};
   fmt::print("threads");
   for (const Step& step : steps) fmt::print("{:>7}", step.name);
   for (size_t count = 1; count <= std::thread::hardware_concurrency(); count *= 2) {

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,6 +12,10 @@
 #include "base/status.h"
 
 namespace rangesort {
+
+// Called by a read that has filled the first `filled_bytes` of its buffer, while the last of them
+// are in the processor's cache. A read may never call it, start over, or still fail.
+using FillCallback = std::function<void(size_t filled_bytes)>;
 
 // Calls open(2) with `flags` | O_CLOEXEC and mode 0666.
 Result<FileDescriptor> open_file(const std::string& path, int flags);

@@ -79,7 +79,8 @@ Status FileWriter::write_chunk(uint64_t offset, std::span<std::byte> chunk) {
 
 Status FileWriter::close_file(bool make_durable) {
   RS_RETURN_IF_ERROR(stream_->flush_chunks());
-  if ((is_direct_ || huge_page_end_ > 0) && ::ftruncate(file_.get(), stream_->get_size_bytes()) != 0) {
+  if ((is_direct_ || huge_page_end_ > 0) &&
+      ::ftruncate(file_.get(), stream_->get_size_bytes()) != 0) {
     return make_errno_error(errno, "ftruncate", path_);
   }
   return close_written_file(std::move(file_), make_durable, path_);

@@ -11,17 +11,25 @@
 #include <cstring>
 
 #include "base/file_io.h"
+#include "base/tmpfs.h"
 
 namespace rangesort {
 namespace {
 
 constexpr size_t kMinDirectReadBytes = kMiB;
 
-// Returns false on file systems without RWF_NOWAIT, such as tmpfs and NFS.
-bool is_page_uncached(int descriptor, uint64_t offset) {
+// Fits in the L2 cache, and amortizes a system call.
+constexpr size_t kCachedReadBytes = 256 * kKiB;
+
+// NFS, for one, cannot tell.
+enum class PageState { kCached, kUncached, kUnknown };
+
+PageState get_page_state(int descriptor, uint64_t offset) {
   std::byte byte{};
   const iovec target = {&byte, 1};
-  return ::preadv2(descriptor, &target, 1, offset, RWF_NOWAIT) < 0 && errno == EAGAIN;
+  if (::preadv2(descriptor, &target, 1, offset, RWF_NOWAIT) >= 0) return PageState::kCached;
+  if (errno == EAGAIN) return PageState::kUncached;
+  return is_on_tmpfs(descriptor) ? PageState::kCached : PageState::kUnknown;
 }
 
 // Fills the start of `buffer`, which may be unaligned, from the aligned `offset`. Returns the
@@ -112,10 +120,19 @@ Status FileCache::read_range(std::span<std::byte> buffer, uint64_t offset,
 }
 
 Status read_without_caching(int descriptor, std::span<std::byte> buffer, uint64_t offset,
-                            std::string_view path) {
+                            std::string_view path, const FillCallback& on_filled) {
   size_t filled_bytes = 0;
-  if (buffer.size() >= kMinDirectReadBytes &&
-      is_page_uncached(descriptor, offset + buffer.size() / 2)) {
+  const PageState state = buffer.size() < kMinDirectReadBytes
+                              ? PageState::kUnknown
+                              : get_page_state(descriptor, offset + buffer.size() / 2);
+  while (state == PageState::kCached && on_filled &&
+         buffer.size() - filled_bytes > kCachedReadBytes) {
+    RS_RETURN_IF_ERROR(read_fully(descriptor, buffer.subspan(filled_bytes, kCachedReadBytes),
+                                  offset + filled_bytes, path));
+    filled_bytes += kCachedReadBytes;
+    on_filled(filled_bytes);
+  }
+  if (state == PageState::kUncached) {
     disable_read_ahead(descriptor);
     filled_bytes = -offset % kDirectIoAlignmentBytes;
     RS_RETURN_IF_ERROR(read_fully(descriptor, buffer.first(filled_bytes), offset, path));

@@ -8,6 +8,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/file_io.h"
 #include "base/sizes.h"
 #include "base/status.h"
 
@@ -63,8 +64,8 @@ class FileCache {
 };
 
 // As read_fully, for data that is read once: a large range that is not cached is read with
-// O_DIRECT. No other thread may use `descriptor`.
+// O_DIRECT. No other thread may use `descriptor`. A large cached range is read in parts.
 Status read_without_caching(int descriptor, std::span<std::byte> buffer, uint64_t offset,
-                            std::string_view path);
+                            std::string_view path, const FillCallback& on_filled = {});
 
 }  // namespace rangesort

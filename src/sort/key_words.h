@@ -24,6 +24,16 @@ class KeyWord {
     return ((__builtin_bswap64(value) << first_piece_.rotation) & first_piece_.mask) ^ xor_mask_;
   }
 
+  // If true, load_value is a fixed transformation of load_big_endian(record + get_load_offset()),
+  // which moves bit i to bit i + get_load_shift() if get_value_mask() has the latter.
+  bool is_single_load() const { return is_single_load_; }
+  uint32_t get_load_offset() const { return first_piece_.record_offset; }
+  int get_load_shift() const { return first_piece_.rotation; }
+  uint64_t get_value_mask() const { return first_piece_.mask; }
+  static uint64_t load_big_endian(const std::byte* bytes) {
+    return __builtin_bswap64(load_bytes(bytes));
+  }
+
   // Returns load_value(left) == load_value(right), without assembling a word of several pieces.
   bool has_equal_value(const std::byte* left, const std::byte* right) const {
     if (is_single_load_ || load_size_ < 8) [[likely]] {

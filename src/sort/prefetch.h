@@ -14,4 +14,9 @@ inline void prefetch_record(const std::byte* record, size_t record_size) {
                : "r"(record), "r"(last_offset / 2), "r"(last_offset));
 }
 
+// The address need not be valid.
+inline void prefetch_line(const std::byte* base, size_t offset) {
+  asm volatile("prefetcht1 (%0,%1)" : : "r"(base), "r"(offset));
+}
+
 }  // namespace rangesort::sort

@@ -9,11 +9,10 @@
 #include <array>
 #include <bit>
 #include <cstring>
-#include <numeric>
 #include <vector>
 
 #include "base/memory_layout.h"
-#include "sort/extract_bits.h"
+#include "sort/key_prefix.h"
 #include "sort/key_words.h"
 #include "sort/prefetch.h"
 #include "sort/radix_sort.h"
@@ -23,38 +22,33 @@ namespace {
 
 static_assert(kSortBytesPerRecord == 2 * sizeof(uint64_t));
 
-constexpr size_t kWordsPerPass = 8;
+// A larger sample of a small group would cost as much as the pass that it may save.
+constexpr size_t kMinSampleCount = 16;
 constexpr size_t kMaxSampleCount = 128;
+constexpr size_t kMinSampleStride = 8;
 constexpr size_t kMaxComparisonSortCount = 4;
 constexpr size_t kPrefetchDistance = 64;
+// The first level reads a batch again if it has new varying bits, so a batch fits in the L2 cache.
+constexpr size_t kIndexBatchCount = 1024;
 
-// One mask for each of kWordsPerPass consecutive key words.
-using WordMasks = std::array<uint64_t, kWordsPerPass>;
+// Loops keep a copy in registers; the compiler would reload a member after each store.
+struct RecordLocator {
+  const std::byte* const* slice_starts;
+  size_t record_size;
+  uint64_t index_mask;
+  uint64_t position_mask;
+  int position_bit_count;
 
-// The key bits that make up a prefix.
-struct PrefixBits {
-  WordMasks masks{};
-  size_t word_count = 0;  // The words up to the last one that could contribute.
-  bool is_full = false;   // Whether varying bits may follow in the last of those words.
-
-  bool operator==(const PrefixBits&) const = default;
+  const std::byte* get_record(uint64_t entry) const {
+    return slice_starts[(entry & index_mask) >> position_bit_count] +
+           (entry & position_mask) * record_size;
+  }
+  void prefetch_entry(uint64_t entry) const { prefetch_record(get_record(entry), record_size); }
 };
 
-PrefixBits select_prefix_bits(const WordMasks& varying_bits, size_t word_count, int capacity_bits) {
-  PrefixBits prefix;
-  while (prefix.word_count < word_count && !prefix.is_full) {
-    uint64_t mask = varying_bits[prefix.word_count];
-    capacity_bits -= std::popcount(mask);
-    prefix.is_full = capacity_bits <= 0;
-    for (; capacity_bits < 0; ++capacity_bits) mask &= mask - 1;
-    prefix.masks[prefix.word_count++] = mask;
-  }
-  return prefix;
-}
-
-class RecordSorter final : public RecordSource {
+class PrefixSorter final : public RecordSorter {
  public:
-  RecordSorter(const RecordLayout& layout, std::span<const std::span<const std::byte>> slices,
+  PrefixSorter(const RecordLayout& layout, std::span<const std::span<const std::byte>> slices,
                std::span<std::byte> workspace)
       : words_(make_key_words(layout, sizeof(uint64_t))),
         record_size_(layout.get_record_size()),
@@ -67,22 +61,38 @@ class RecordSorter final : public RecordSource {
     }
     RS_CHECK(record_count_ <= UINT32_MAX &&
              workspace.size() >= record_count_ * kSortBytesPerRecord);
-    temporary_ = entries_;
+    temporary_ = entries_ + record_count_;
     for (const std::span<const std::byte> slice : slices) {
       if (slice.empty()) continue;
-      uint64_t* const begin = std::exchange(temporary_, temporary_ + slice.size() / record_size_);
-      std::iota(begin, temporary_, slice_starts_.size() << position_bit_count_);
       slice_starts_.push_back(slice.data());
-      index_bit_count_ = std::max<int>(position_bit_count_, std::bit_width(temporary_[-1]));
+      slice_counts_.push_back(slice.size() / record_size_);
     }
-    position_mask_ = (uint64_t{1} << position_bit_count_) - 1;
+    index_bit_count_ =
+        position_bit_count_ + std::bit_width(std::max<size_t>(slice_starts_.size(), 1) - 1);
     index_mask_ = (uint64_t{1} << index_bit_count_) - 1;
-    groups_.push_back({record_count_, 0});
+    locator_ = {slice_starts_.data(), record_size_, index_mask_,
+                (uint64_t{1} << position_bit_count_) - 1, position_bit_count_};
+  }
+
+  void index_records(size_t record_count) override {
+    RS_CHECK(record_count <= record_count_);
+    while (indexed_count_ < record_count) {
+      const size_t slice_index = next_index_ >> position_bit_count_;
+      const size_t remaining_count =
+          slice_counts_[slice_index] - (next_index_ & locator_.position_mask);
+      const size_t count =
+          std::min({remaining_count, record_count - indexed_count_, kIndexBatchCount});
+      index_batch(count);
+      indexed_count_ += count;
+      next_index_ =
+          count == remaining_count ? (slice_index + 1) << position_bit_count_ : next_index_ + count;
+    }
   }
 
   Result<size_t> read_records(std::span<std::byte> output) override {
     const size_t count = std::min(output.size() / record_size_, record_count_ - position_);
     const size_t end = position_ + count;
+    if (position_ == 0 && count > 0) sort_first_level();
     while (position_ < end) {
       const Group group = groups_.back();
       gather_records(group, std::min(end, group.end),
@@ -104,22 +114,58 @@ class RecordSorter final : public RecordSource {
     size_t next_word_index;
   };
 
-  const std::byte* get_record(uint64_t entry) const {
-    return slice_starts_[(entry & index_mask_) >> position_bit_count_] +
-           (entry & position_mask_) * record_size_;
+  // Entries of the first level up to `end`, and the bits that their prefixes have.
+  struct Segment {
+    size_t end;
+    PrefixBits prefix;
+  };
+
+  std::span<const KeyWord> get_pass_words(size_t first_word_index) const {
+    return std::span(words_).subspan(first_word_index,
+                                     std::min(kWordsPerPass, words_.size() - first_word_index));
   }
 
-  void prefetch_entry(uint64_t entry) const { prefetch_record(get_record(entry), record_size_); }
+  // Writes the next `count` entries, which are in one slice, with the bits that vary so far.
+  void index_batch(size_t count) {
+    const auto get_row = [first_record = get_record(next_index_), first_index = next_index_,
+                          record_size = record_size_](size_t row) {
+      const std::byte* const record = first_record + row * record_size;
+      prefetch_line(record, kPrefetchDistance * record_size);
+      return std::pair(record, first_index + row);
+    };
+    const PrefixBits prefix =
+        write_exact_prefixes({entries_ + indexed_count_, count}, get_row, get_pass_words(0),
+                             slice_starts_.front(), 64 - index_bit_count_, first_varying_bits_);
+    if (segments_.empty() || segments_.back().prefix != prefix) segments_.push_back({0, prefix});
+    segments_.back().end = indexed_count_ + count;
+  }
+
+  void sort_first_level() {
+    index_records(record_count_);
+    const PrefixBits& prefix = segments_.back().prefix;
+    for (size_t index = 0, begin = 0; index + 1 < segments_.size();
+         begin = segments_[index++].end) {
+      convert_prefixes({entries_ + begin, entries_ + segments_[index].end}, index_mask_,
+                       get_pass_words(0), slice_starts_.front(), segments_[index].prefix, prefix);
+    }
+    sort_entries({entries_, record_count_}, temporary_, index_bit_count_);
+    groups_.push_back({record_count_, prefix.get_complete_word_count()});
+  }
+
+  const std::byte* get_record(uint64_t entry) const { return locator_.get_record(entry); }
 
   // Copies records and advances position_ to `end`, or to the first tie in `group`.
   void gather_records(const Group& group, size_t end, std::byte* output) {
     const size_t tie_end = group.next_word_index < words_.size() ? group.end - 1 : 0;
+    const RecordLocator locator = locator_;
+    const uint64_t* const entries = entries_;
+    const size_t last_position = record_count_ - 1;
     size_t position = position_;
-    for (; position < end; ++position, output += record_size_) {
-      const uint64_t entry = entries_[position];
-      if (position < tie_end && (entry ^ entries_[position + 1]) <= index_mask_) break;
-      prefetch_entry(entries_[std::min(position + kPrefetchDistance, record_count_ - 1)]);
-      std::memcpy(output, get_record(entry), record_size_);
+    for (; position < end; ++position, output += locator.record_size) {
+      const uint64_t entry = entries[position];
+      if (position < tie_end && (entry ^ entries[position + 1]) <= locator.index_mask) break;
+      locator.prefetch_entry(entries[std::min(position + kPrefetchDistance, last_position)]);
+      std::memcpy(output, locator.get_record(entry), locator.record_size);
     }
     position_ = position;
   }
@@ -151,75 +197,44 @@ class RecordSorter final : public RecordSource {
 
   // Returns Group::next_word_index.
   size_t sort_by_prefix(std::span<uint64_t> entries, size_t first_word_index) {
-    const auto words = std::span(words_).subspan(
-        first_word_index, std::min(kWordsPerPass, words_.size() - first_word_index));
-    const int capacity_bits = 64 - index_bit_count_;
+    const std::span<const KeyWord> words = get_pass_words(first_word_index);
     // A sample predicts the varying bits. Writing the prefixes finds any that it missed.
     WordMasks varying_bits = sample_varying_bits(entries, words);
-    PrefixBits prefix = select_prefix_bits(varying_bits, words.size(), capacity_bits);
-    while (true) {
-      write_prefixes(entries, words, prefix, varying_bits);
-      const PrefixBits exact_prefix = select_prefix_bits(varying_bits, words.size(), capacity_bits);
-      if (exact_prefix == prefix) break;
-      prefix = exact_prefix;
-    }
+    const auto get_row = [entries, locator = locator_](size_t row) {
+      locator.prefetch_entry(entries[std::min(row + kPrefetchDistance, entries.size() - 1)]);
+      return std::pair(locator.get_record(entries[row]), entries[row] & locator.index_mask);
+    };
+    const PrefixBits prefix = write_exact_prefixes(
+        entries, get_row, words, get_record(entries.back()), 64 - index_bit_count_, varying_bits);
     sort_entries(entries, temporary_, index_bit_count_);
-    return first_word_index + prefix.word_count - (prefix.is_full ? 1 : 0);
+    return first_word_index + prefix.get_complete_word_count();
   }
 
   // Stops at the word that fills a prefix.
   WordMasks sample_varying_bits(std::span<const uint64_t> entries,
                                 std::span<const KeyWord> words) const {
-    const size_t stride = divide_rounding_up(entries.size(), kMaxSampleCount);
-    for (size_t index = 0; index < entries.size(); index += stride) prefetch_entry(entries[index]);
+    const size_t stride = divide_rounding_up(
+        entries.size(),
+        std::clamp(entries.size() / kMinSampleStride, kMinSampleCount, kMaxSampleCount));
+    std::array<const std::byte*, kMaxSampleCount> records;
+    size_t sample_count = 0;
+    for (size_t index = 0; index < entries.size(); index += stride) {
+      records[sample_count] = get_record(entries[index]);
+      prefetch_record(records[sample_count++], record_size_);
+    }
     WordMasks varying_bits{};
     int free_bits = 64 - index_bit_count_;
     for (size_t word_index = 0; word_index < words.size() && free_bits > 0; ++word_index) {
       const KeyWord& word = words[word_index];
       const uint64_t last_value = word.load_value(get_record(entries.back()));
-      for (size_t index = 0; index < entries.size(); index += stride) {
-        varying_bits[word_index] |= word.load_value(get_record(entries[index])) ^ last_value;
+      uint64_t differences = 0;
+      for (const std::byte* record : std::span(records).first(sample_count)) {
+        differences |= word.load_value(record) ^ last_value;
       }
-      free_bits -= std::popcount(varying_bits[word_index]);
+      varying_bits[word_index] = differences;
+      free_bits -= std::popcount(differences);
     }
     return varying_bits;
-  }
-
-  // Adds to `varying_bits` all bits that vary in the first prefix.word_count words.
-  void write_prefixes(std::span<uint64_t> entries, std::span<const KeyWord> words,
-                      const PrefixBits& prefix, WordMasks& varying_bits) const {
-    static constexpr std::array kFunctions = {
-        &RecordSorter::write_prefixes_of_words<1>, &RecordSorter::write_prefixes_of_words<2>,
-        &RecordSorter::write_prefixes_of_words<3>, &RecordSorter::write_prefixes_of_words<4>,
-        &RecordSorter::write_prefixes_of_words<5>, &RecordSorter::write_prefixes_of_words<6>,
-        &RecordSorter::write_prefixes_of_words<7>, &RecordSorter::write_prefixes_of_words<8>};
-    static_assert(kFunctions.size() == kWordsPerPass);
-    (this->*kFunctions[prefix.word_count - 1])(entries, words.data(), prefix.masks, varying_bits);
-  }
-
-  template <size_t kWordCount>
-  void write_prefixes_of_words(std::span<uint64_t> entries, const KeyWord* words, WordMasks masks,
-                               WordMasks& varying_bits) const {
-    std::array<uint64_t, kWordCount> first_values;
-    std::array<int, kWordCount> shifts;
-    for (int word = 0, shift = 64; word < static_cast<int>(kWordCount); ++word) {
-      first_values[word] = words[word].load_value(get_record(entries.front()));
-      shift -= std::popcount(masks[word]);
-      shifts[word] = shift % 64;
-    }
-    WordMasks differences = varying_bits;
-    for (size_t index = 0; index < entries.size(); ++index) {
-      prefetch_entry(entries[std::min(index + kPrefetchDistance, entries.size() - 1)]);
-      const std::byte* record = get_record(entries[index]);
-      uint64_t entry = entries[index] & index_mask_;
-      for (size_t word = 0; word < kWordCount; ++word) {
-        const uint64_t value = words[word].load_value(record);
-        differences[word] |= value ^ first_values[word];
-        entry |= extract_bits(value, masks[word]) << shifts[word];
-      }
-      entries[index] = entry;
-    }
-    varying_bits = differences;
   }
 
   const std::vector<KeyWord> words_;
@@ -227,27 +242,32 @@ class RecordSorter final : public RecordSource {
   uint64_t* const entries_;
   uint64_t* temporary_;  // Follows the entries.
   std::vector<const std::byte*> slice_starts_;
+  std::vector<size_t> slice_counts_;
   size_t record_count_ = 0;
   int position_bit_count_ = 0;
   int index_bit_count_ = 0;
-  uint64_t position_mask_;
+  RecordLocator locator_;
   uint64_t index_mask_;
+  size_t indexed_count_ = 0;
+  uint64_t next_index_ = 0;  // Of the first record without an entry.
+  WordMasks first_varying_bits_{};
+  std::vector<Segment> segments_;
   size_t position_ = 0;        // The number of records read.
   std::vector<Group> groups_;  // Each lies within the previous one.
 };
 
 }  // namespace
 
-std::unique_ptr<RecordSource> make_record_sorter(const RecordLayout& layout,
+std::unique_ptr<RecordSorter> make_record_sorter(const RecordLayout& layout,
                                                  std::span<const std::byte> records,
                                                  std::span<std::byte> workspace) {
   return make_slice_sorter(layout, {&records, 1}, workspace);
 }
 
-std::unique_ptr<RecordSource> make_slice_sorter(const RecordLayout& layout,
+std::unique_ptr<RecordSorter> make_slice_sorter(const RecordLayout& layout,
                                                 std::span<const std::span<const std::byte>> slices,
                                                 std::span<std::byte> workspace) {
-  return std::make_unique<RecordSorter>(layout, slices, workspace);
+  return std::make_unique<PrefixSorter>(layout, slices, workspace);
 }
 
 }  // namespace rangesort::sort

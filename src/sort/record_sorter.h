@@ -9,18 +9,25 @@
 
 namespace rangesort::sort {
 
-// Returns a source that yields `records` in stable key order and never fails. The sort is
-// incremental: read_records sorts as much as it needs, so that it gathers cached records.
-//
-// `records` is not modified. `workspace` is 8-byte aligned and holds kSortBytesPerRecord bytes for
-// each of at most UINT32_MAX records. Both must outlive the source.
-std::unique_ptr<RecordSource> make_record_sorter(const RecordLayout& layout,
+// Yields records in stable key order and never fails. The sort is incremental: read_records sorts
+// as much as it needs, so that it gathers cached records.
+class RecordSorter : public RecordSource {
+ public:
+  // Reads the keys of the first `record_count` records, unless an earlier call did. Optional: a
+  // caller that has just written them saves read_records a pass over uncached memory.
+  virtual void index_records(size_t record_count) = 0;
+};
+
+// `records` is not modified, and not read before the first call of the sorter. `workspace` is
+// 8-byte aligned and holds kSortBytesPerRecord bytes for each of at most UINT32_MAX records. Both
+// must outlive the sorter.
+std::unique_ptr<RecordSorter> make_record_sorter(const RecordLayout& layout,
                                                  std::span<const std::byte> records,
                                                  std::span<std::byte> workspace);
 
 // As make_record_sorter, for the concatenation of `slices`. The array `slices` need not outlive the
 // source.
-std::unique_ptr<RecordSource> make_slice_sorter(const RecordLayout& layout,
+std::unique_ptr<RecordSorter> make_slice_sorter(const RecordLayout& layout,
                                                 std::span<const std::span<const std::byte>> slices,
                                                 std::span<std::byte> workspace);
 

@@ -74,5 +74,27 @@ TEST(ExtractBitsTest, BothImplementationsMatchDefinition) {
   }
 }
 
+// Later parts have bits that were constant before, which changes the prefixes of earlier ones.
+TEST(RecordSorterTest, IndexesPartsAsTheyArrive) {
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    Random random(seed);
+    const sort::RecordLayout layout = make_random_layout(random);
+    SCOPED_TRACE(fmt::format("seed={} key={}", seed, layout.format_specification()));
+    const size_t record_size = layout.get_record_size();
+    const size_t record_count = choose_record_count(layout, 5000, random);
+    const Bytes records = make_random_records(layout, record_count, random);
+    Bytes buffer(records.size(), std::byte{0x5a});
+    Bytes workspace(record_count * kSortBytesPerRecord);
+    const auto sorter = sort::make_record_sorter(layout, buffer, workspace);
+    for (size_t count = 1; count < record_count; count += 1 + random() % count) {
+      std::copy_n(records.begin(), count * record_size, buffer.begin());
+      sorter->index_records(count);
+    }
+    std::ranges::copy(records, buffer.begin());
+    EXPECT_TRUE(read_all_records(*sorter, record_size, random) ==
+                sort_with_stable_sort(layout, records));
+  }
+}
+
 }  // namespace
 }  // namespace rangesort::test_records

@@ -65,9 +65,10 @@ std::vector<proto::InputFile> find_modified_files(const ExtentList& extents) {
 }
 
 Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
-                       std::span<std::byte> buffer) {
+                       std::span<std::byte> buffer, const FillCallback& on_filled) {
   RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(file.url()));
-  return storage->read_range(make_file_info(file), file.header_bytes() + offset_bytes, buffer);
+  return storage->read_range_in_parts(make_file_info(file), file.header_bytes() + offset_bytes,
+                                      buffer, on_filled);
 }
 
 uint64_t get_read_size(uint64_t max_bytes, uint32_t record_size) {
@@ -83,7 +84,8 @@ uint64_t get_total_bytes(const ExtentList& extents) {
 }
 
 Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<std::byte> buffer,
-                    const std::function<Status(uint64_t size_bytes)>& on_read) {
+                    const std::function<Status(uint64_t size_bytes)>& on_read,
+                    const FillCallback& on_filled) {
   struct Read {
     const proto::InputFile* file;
     uint64_t offset_bytes;
@@ -105,7 +107,8 @@ Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<
   Mutex callback_mutex;
   return run_in_parallel(reads.size(), kStorageConcurrency, [&](size_t index, size_t) {
     const Read& read = reads[index];
-    RS_RETURN_IF_ERROR(read_file_range(*read.file, read.offset_bytes, read.buffer));
+    RS_RETURN_IF_ERROR(read_file_range(*read.file, read.offset_bytes, read.buffer,
+                                       reads.size() == 1 ? on_filled : FillCallback()));
     const MutexLock lock(&callback_mutex);
     return on_read ? on_read(read.buffer.size()) : Status();
   });

@@ -33,9 +33,9 @@ Result<proto::InputFile> pin_file(const std::string& url);
 // whose attributes cannot be read.
 std::vector<proto::InputFile> find_modified_files(const ExtentList& extents);
 
-// Storage::read_range on the back end of `file`.
+// Storage::read_range_in_parts on the back end of `file`.
 Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
-                       std::span<std::byte> buffer);
+                       std::span<std::byte> buffer, const FillCallback& on_filled = {});
 
 // Returns the largest multiple of `record_size` up to `max_bytes` that, if possible, is also a
 // multiple of the page size. Requires: record_size <= max_bytes.
@@ -47,7 +47,9 @@ uint64_t get_total_bytes(const ExtentList& extents);
 // Reads several extents concurrently. Returns the errors of Storage::read_range.
 // Requires: offset_bytes + buffer.size() <= get_total_bytes(extents).
 // `on_read` gets the size of each completed read, on one thread at a time. Its error ends the call.
+// `on_filled` is called only if `buffer` lies in one extent, on the calling thread.
 Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<std::byte> buffer,
-                    const std::function<Status(uint64_t size_bytes)>& on_read = {});
+                    const std::function<Status(uint64_t size_bytes)>& on_read = {},
+                    const FillCallback& on_filled = {});
 
 }  // namespace rangesort::storage

@@ -19,8 +19,9 @@ class MountedStorage final : public PosixStorage {
   Result<FileInfo> get_file_info(const std::string& url) override {
     return classify_result(PosixStorage::get_file_info(url));
   }
-  Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) override {
-    return classify_result(PosixStorage::read_range(file, offset, buffer));
+  Status read_range_in_parts(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
+                             const FillCallback& on_filled) override {
+    return classify_result(PosixStorage::read_range_in_parts(file, offset, buffer, on_filled));
   }
   Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override {
     return classify_result(PosixStorage::read_file(url, max_size_bytes));

@@ -109,11 +109,18 @@ Result<FileInfo> PosixStorage::get_file_info(const std::string& url) {
 
 Status PosixStorage::read_range(const FileInfo& file, uint64_t offset,
                                 std::span<std::byte> buffer) {
+  return read_range_in_parts(file, offset, buffer, {});
+}
+
+Status PosixStorage::read_range_in_parts(const FileInfo& file, uint64_t offset,
+                                         std::span<std::byte> buffer,
+                                         const FillCallback& on_filled) {
   RS_RETURN_IF_ERROR(check_read_bounds(file, offset, buffer.size()));
   RS_RETURN_IF_ERROR(inject_fault("input.read", file.url));
   return retry_stale_handle([&]() -> Status {
     RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_for_reading(file.url));
-    Status read_status = read_without_caching(descriptor.get(), buffer, offset, file.url);
+    Status read_status =
+        read_without_caching(descriptor.get(), buffer, offset, file.url, on_filled);
     // A write updates the modification time before the data, so this one check covers changes
     // both before and during the read.
     RS_ASSIGN_OR_RETURN(const FileInfo current, get_open_file_info(descriptor, file.url));

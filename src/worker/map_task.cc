@@ -86,27 +86,47 @@ class SplitSorter {
   }
 
  private:
-  // Fills `records` from the split and returns their checksum.
-  Result<uint64_t> read_input(uint64_t offset_bytes, std::span<std::byte> records) {
+  // Fills `records` from the split and returns their checksum. They are scanned and indexed by
+  // `sorter` block by block, so that they are loaded into the cache at most once.
+  Result<uint64_t> read_input(uint64_t offset_bytes, std::span<std::byte> records,
+                              sort::RecordSorter& sorter) {
+    const size_t block_bytes = input::FramingChecker::get_block_bytes(record_size_);
+    size_t scanned_bytes = 0;
+    uint64_t checksum = 0;
+    Status scan_status;
+    const auto scan_whole_blocks = [&](size_t filled_bytes) {
+      context_.set_activity(Activity::kSort);
+      while (scan_status.ok() && scanned_bytes < records.size()) {
+        const size_t size_bytes = std::min(block_bytes, records.size() - scanned_bytes);
+        if (scanned_bytes + size_bytes > filled_bytes) break;
+        const Result<uint64_t> sum =
+            scanner_.scan_records(records.subspan(scanned_bytes, size_bytes));
+        scan_status = sum.status();
+        checksum += sum.value_or(0);
+        scanned_bytes += size_bytes;
+        sorter.index_records(scanned_bytes / record_size_);
+      }
+      context_.set_activity(Activity::kInputRead);
+    };
     const auto add_progress = [&](uint64_t size_bytes) {
       return context_.add_progress(size_bytes);
     };
-    uint64_t checksum = 0;
-    while (!records.empty()) {
-      const std::span<std::byte> part = take_prefix(
-          records, std::min(records.size(), storage::get_read_size(kMaxReadBytes, record_size_)));
-      context_.set_activity(Activity::kInputRead);
+    const size_t read_bytes = storage::get_read_size(kMaxReadBytes, record_size_);
+    context_.set_activity(Activity::kInputRead);
+    for (size_t begin = 0; begin < records.size() && scan_status.ok(); begin += read_bytes) {
+      const auto part = records.subspan(begin, std::min(read_bytes, records.size() - begin));
+      // An error of the read comes first: a file that changed meanwhile can seem malformed.
       RS_RETURN_IF_ERROR(attach_failure_cause(
-          storage::read_extents(extents_, offset_bytes, part, add_progress), ErrorSource::kInput));
-      context_.set_activity(Activity::kSort);
-      const Result<uint64_t> part_checksum = scanner_.scan_records(part);
-      if (input::is_malformed_input(part_checksum.status())) {
-        return attach_failure_cause(part_checksum.status(), proto::TaskFailure::INPUT_MALFORMED);
-      }
-      RS_RETURN_IF_ERROR(attach_failure_cause(part_checksum.status(), ErrorSource::kInput));
-      checksum += *part_checksum;
-      offset_bytes += part.size();
+          storage::read_extents(
+              extents_, offset_bytes + begin, part, add_progress,
+              [&](size_t filled_bytes) { scan_whole_blocks(begin + filled_bytes); }),
+          ErrorSource::kInput));
+      scan_whole_blocks(begin + part.size());
     }
+    if (input::is_malformed_input(scan_status)) {
+      return attach_failure_cause(scan_status, proto::TaskFailure::INPUT_MALFORMED);
+    }
+    RS_RETURN_IF_ERROR(attach_failure_cause(scan_status, ErrorSource::kInput));
     return checksum;
   }
 
@@ -117,9 +137,10 @@ class SplitSorter {
     const size_t size_bytes = record_count * record_size_;
     const std::span<std::byte> records =
         take_prefix(memory, divide_rounding_up(size_bytes, 16) * 16).first(size_bytes);
-    RS_ASSIGN_OR_RETURN(const uint64_t checksum, read_input(first_record * record_size_, records));
-    const std::unique_ptr<sort::RecordSource> sorter = sort::make_record_sorter(
+    const std::unique_ptr<sort::RecordSorter> sorter = sort::make_record_sorter(
         plan.layout, records, take_prefix(memory, record_count * kSortBytesPerRecord));
+    RS_ASSIGN_OR_RETURN(const uint64_t checksum,
+                        read_input(first_record * record_size_, records, *sorter));
     return write_file(std::move(file), plan, *sorter, record_count, checksum);
   }
 

@@ -1,4 +1,4 @@
-#include "base/file_writer.h"
+#include "base/tmpfs.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
@@ -6,17 +6,19 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "base/aligned_buffer.h"
 #include "base/file_io.h"
+#include "base/file_writer.h"
+#include "base/page_cache.h"
 #include "base/random_id.h"
-#include "base/tmpfs.h"
 
 namespace rangesort {
 namespace {
 
-TEST(FileWriterTest, FileOnTmpfsKeepsNoPreallocatedSpace) {
+TEST(TmpfsTest, WrittenFileKeepsNoPreallocatedSpace) {
   constexpr uint64_t kExpectedBytes = 2 * kHugePageBatchBytes + 3 * kMiB;
   const AlignedBuffer buffer = AlignedBuffer::allocate(4 * kMiB).value();
   for (const uint64_t size_bytes :
@@ -41,6 +43,24 @@ TEST(FileWriterTest, FileOnTmpfsKeepsNoPreallocatedSpace) {
     ASSERT_TRUE(read_fully(file.get(), stored, 0, path).ok());
     EXPECT_TRUE(stored == content);
   }
+}
+
+TEST(TmpfsTest, ReadReportsEachPartOnceItIsFilled) {
+  constexpr size_t kOffset = 7;
+  const FileDescriptor file = open_file("/dev/shm", O_RDWR | O_TMPFILE).value();
+  std::vector<std::byte> content(2 * kMiB + 100);
+  for (size_t index = 0; index < content.size(); ++index)
+    content[index] = std::byte(1 + index % 251);
+  ASSERT_TRUE(write_fully(file.get(), content, kOffset, "file").ok());
+  std::vector<std::byte> buffer(content.size());
+  size_t call_count = 0;
+  const auto check_part = [&](size_t filled_bytes) {
+    ++call_count;
+    EXPECT_EQ(std::ranges::mismatch(buffer, content).in1 - buffer.begin(), filled_bytes);
+  };
+  ASSERT_TRUE(read_without_caching(file.get(), buffer, kOffset, "file", check_part).ok());
+  EXPECT_GT(call_count, 1);
+  EXPECT_TRUE(buffer == content);
 }
 
 }  // namespace
