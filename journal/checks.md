@@ -28,3 +28,22 @@ The whole suite showed no defect under AddressSanitizer, UndefinedBehaviorSaniti
 ## Amazon S3
 
 The client was compared with the API reference and has not run against Amazon. The differences from MinIO that needed code or a test: throttling by the key service can arrive as HTTP 400, a new bucket can answer 307, a wrong region answers 301, a completion's reply is padded with whitespace, and every chunk of a streamed body but the last needs 8 KiB.
+
+## Cost of the input and output checks
+
+Release 1.1 added content digests, the terminator check, block checksums, version pinning and a stricter listing. They may cost 2% of a job. `bench/run.py all-cores --repeats 14` compared `6ff7e5a`, which has them and no speed work, with 1.0 (`cf90d87`): 20 GB in tmpfs on 32 workers, on an otherwise idle 32-vCPU machine. Ratios are geometric means over the 14 alternating pairs, with their standard errors.
+
+| Input | 1.0: wall s, CPU s/GB | With checks | Wall ratio | CPU ratio |
+|---|---|---|---|---|
+| Scan events | 4.14 (worst 4.57), 6.26 | 4.08 (4.57), 6.14 | 0.994 ± 0.010 | 0.993 ± 0.010 |
+| Lines that end in CRLF | 4.37 (4.76), 7.20 | 4.39 (4.68), 7.26 | 1.002 ± 0.009 | 1.001 ± 0.009 |
+
+Two standard errors above each ratio is 1.014 for scan events and 1.020 for lines. The failure handling was rewritten between the two commits, so a profile attributes the cost independently; the machine has no instruction counters. On lines, of 29,300 samples:
+
+| Functions | 1.0 | With checks |
+|---|---|---|
+| Record hashes and order check; with the checks, also the ordered digest | 2,075 | 1,980 |
+| Terminator check (`memchr`) | 0 | 244 |
+| Block checksums | 0 | 156 |
+
+The sum is 1.0% of the job. The checks are cheap because each reads bytes that the record hash has just loaded, and the order check now shares that loop.
