@@ -95,6 +95,14 @@ class Scenario {
     scheduler_.handle_request(1, request);
   }
 
+  // Every worker reports it; the scheduler ignores those that do not hold it.
+  void lose_run(uint32_t run_id) {
+    proto::WorkerMessage message;
+    message.mutable_runs_lost()->set_plan_hash(kPlanHash);
+    message.mutable_runs_lost()->add_run_ids(run_id);
+    for (const ScenarioWorker& worker : workers) send_message(worker, message);
+  }
+
   void pause_coordinator(Duration duration) { time_ += duration; }
 
   void run_for(Duration duration) {
