@@ -186,3 +186,110 @@ nothing (`CleanupKeepsPublishedFilesAfterManifestIsMoved`).
 
 The same seeds on d5e70db had no violation or hang (6,274 faults, 2,248 jobs). The author of these
 fixes ran them, with the unchanged runner and checker.
+
+## Third audit: input, publication and reads of 1.1
+
+Done by someone who wrote none of the new checks: first by reading each place that skips, trusts or
+deletes something, then by giving the program what that reading suggested.
+
+### Promises and evidence
+
+The new tests ran against the 1.0 binary; the last column is what they saw there.
+
+| Promise | Test | On 1.0 |
+|---|---|---|
+| Exact stable output, atomic commit, faults only delay, no restart from zero, loud failure | The chaos checks above | |
+| A glob refuses what a directory does | `test_glob_refuses_what_a_directory_or_a_name_refuses` | Exit 0 |
+| An empty object hides no prefix | `test_object_that_hides_a_prefix_from_the_listing_is_refused` | Exit 0 |
+| An unfinished output is refused | `test_unfinished_output_in_the_input_is_refused` | Exit 0 |
+| No source is held twice | `test_source_that_would_be_held_twice_is_refused_by_name` | Exit 0 |
+| Misframed input is refused | `test_other_formats_are_refused_with_their_cause` | Exit 0 |
+| Backups and uploads are refused | `test_refusal_lists_all_temporary_and_backup_files` | Names one of ten; sorts `.bak` when tried alone |
+| Replaced input is detected | `test_replacement_with_equal_size_and_time_fails_the_job` | Exit 0 |
+| The manifest names late and changed files | `test_manifest_names_input_that_the_output_lacks` | No such member |
+| Readers check what they search or return | `test_flipped_bit_fails_only_the_reads_that_need_its_block` | Wrong record, exit 0 |
+| An overwritten staged range is recomputed | `test_damaged_accepted_file_is_recomputed` | Wrong records published |
+| Cleanup deletes no committed file | `test_cleanup_keeps_the_files_of_a_moved_manifest_when_another_job_takes_its_url` | `NoSuchKey` |
+| Lost quorum overwrites nothing | `test_replaced_leader_overwrites_no_segment_without_read_quorum` | A segment is overwritten |
+| Access rules are kept | `test_output_has_the_access_of_files_created_in_its_directory` | No ACL |
+| Remote plain HTTP is refused | `test_plain_http_to_another_host_needs_permission` | It connects |
+| A store that keeps chunk framing is refused | `test_store_that_keeps_the_chunk_framing_is_refused` | Exit 0 |
+| Reversed bounds are refused | `test_bounds_in_reverse_order_are_refused` | Exit 0 |
+| Both releases read both outputs | By hand, 20 MB on a directory and on MinIO: `verify`, `ranges`, `read` and Python, whole and in shards | Equal digests |
+| Recovery repeats bounded work; optional work fails no job | The simulator's invariants; not examined again here | |
+
+Lists and configuration files were saved in 37 other ways (encodings, line ends, spacing). 31 gave
+the same records, and 6, such as an empty file, an error with the cause.
+
+### Wrong results
+
+Each had exit status 0.
+
+| Input | Result | Cause | Fix |
+|---|---|---|---|
+| `mv mapped.dat unmapped.dat` at equal size, during the maps | One file twice, one missing. **1.0 failed this job.** | An unmapped file is pinned again without a comparison, and the commit ignored removed files. | Such a job fails if another file was removed or changed. |
+| 100-byte lines after a 50-byte header line, a byte-order mark or a short first line | Garbage | One column of LFs counted as a binary field. | It counts as lines if the file ends with LF. |
+| Lines that end with CR alone, or follow a form feed | Garbage | Not classified as text | Classified |
+| A sorted file grows and is renamed, as a log is | 215 records for 115 | Only equal URLs or sizes were compared. | The first record finds the source, and a digest of the prefix confirms it. |
+| An output, and one of its sources in another order | 200 for 100 | Another first record meant a reused name. | At equal URL and size, the content is compared. |
+| `--input NEWER --exclude-sorted OLDER`, whose common source had grown | 50 records lost | "Held twice" was taken for "identical". | Versions must be equal. |
+| `--input 'sorted/*.dat'` with a lost or cut range, or a damaged or absent manifest | 2,000 of 3,000 | Only the directory form was checked. | The same refusals; a single range is checked against its checksum. |
+| `b (1).dat`, `b - Copy.dat` or `b.dat.1` beside `b.dat` | Doubled | No list of suffixes covers names that also hold real data. | A derived name and equal first bytes are refused. |
+| The empty object `depot.fr` above `depot.fr/` | A depot missing | Any extension meant a file. | Only a usual one, or that of an input file, does. |
+| `--input in/* --exclude depot-b` | `depot-b` sorted | A named directory was exempt. | It is skipped, and an unused pattern is reported. |
+
+For shifted lines, refusing every text with an LF in each record would be simpler. But one byte of a
+4-byte timestamp is LF for hours at a time, which would refuse valid files on some nights.
+
+After the fixes, 120 jobs had their input swapped, moved, rotated or replaced at a random time, half
+of them with a coordinator restart. 31 failed, and each of the other 89 outputs was the sort of the
+input either before or after the change.
+
+### What still cannot be detected
+
+- On MinIO, an empty object without an extension beside data files may hide a prefix. It is only
+  reported, because a flag such as `READY` looks the same.
+- Two files of one job with equal content and unrelated names are both sorted.
+- A merged read has no file contents, so it misses a source that grew *and* was renamed between two
+  jobs, unless the second one used `--exclude-sorted`.
+- Shifted lines pass if the file does not end with LF, and so do lines with NUL bytes.
+  `--record-terminator lf` checks both.
+
+### The property tests can fail
+
+| Planted defect | Detected at first |
+|---|---|
+| No check of repeated files; of sources repeated between outputs; between an output and a file | Yes, each |
+| A broken link is skipped; an unfinished output is skipped | **No**: those jobs had a second reason to be refused. Each fault now also occurs alone. |
+| No block check, or no manifest check, in either reader | Yes, all four |
+| No check when one block is read | **No**: a random key is rarely in the damaged block. That key is now looked up. |
+
+All ten are detected now. The tree test also passes with 40 further seeds on each storage.
+
+### Chaos runs
+
+The runner now also sends input again, sorts late files, replaces staged ranges at equal size, and
+reads every output and each late pair with `rangesort read`. Two checks are new: the command returns
+the right records, and a complete output reports no late or changed file. No check was relaxed,
+except that a replaced range, like a deleted one, may be recomputed.
+
+| Commit | Seeds | Faults | Jobs | Violations |
+|---|---|---|---|---|
+| 2a13e27 | 101 to 140 | 869 | 328 | 0 |
+| abc5ac4 | 201 to 240 | 839 | 380 | 0 |
+
+### Tests that changed since 1.0
+
+| Test | Change | As strict? |
+|---|---|---|
+| `test_changed_input_fails_the_job_and_the_next_one_sorts_the_new_data` | The change came after the first map, not before it. | No. Restored for other sizes. At equal size the job now sorts the new content, which a new test compares byte for byte. |
+| `test_dry_run_reads_every_input_file` | `EIO` became `ENOSPC`, since `EIO` is retried. | No: the listing's 16 new reads let it pass without the reads that it tests. The fault is on the last file again. |
+| The simulator's three fixed seeds | Removed, since seeds mean other faults now | No. Two rules had no test left: `map_stage_test.cc` and `worker_table_test.cc` fail without them. The third rule no longer exists. |
+| The simulator's seeds in `./test.sh` | 150 and the scenarios, in place of 2,000 | Each checks more, but fewer schedules are tried: a seed now takes about 60 ms of CPU. Not restored. |
+| The simulator's invariants | A range of another version may be revoked; the balance limit is the documented one. | Yes |
+| `test_drain_survives_a_crash_and_ends_with_the_worker_process` | Expects the drained worker's maps to rerun | Yes: the count is exact. |
+| `test_unfinished_job_resumes_from_state_runs_and_staged_ranges` | Replaced: a job of 1.0 is planned again. | No, by design: no stored sample shows that runs and ranges are kept. The restart tests still do, within one release. |
+| `test_one_shard_detects_corruption_of_a_file_that_several_share` | Runs on an output without block checksums | Yes; `test_read_corruption.py` covers the others. |
+| Reversed bounds; the deadline, memory and format messages | Expect the new refusal or text | Yes |
+| Unit tests of degraded holders, slow holders, liveness, backups and the buffer pool | Replaced with the rules that they tested | Yes: `worker_health_test.cc`, `task_set_test.cc`, `fetch_schedule_test.cc`, `task_arena_test.cc` |
+| The nightly script's tests; the fixtures of the network and S3 tests | Moved | Yes: the same assertions |

@@ -91,8 +91,9 @@ def check_output_is_sorted_input(history):
 def check_read_command_returns_the_records(history):
     """One output gives the bytes of its files, and several give the sort of their whole input."""
     for read in history.events["read_command"]:
-        expected_digests = ({history.digests[read["dataset"]][read["key"]]} if "dataset" in read else
-                            {other["digest"] for other in history.reads_by_output[read["outputs"][0]]})
+        expected_digests = {file["digest"] for file in history.reads_by_output[read["outputs"][0]]}
+        if "dataset" in read:
+            expected_digests = {history.digests[read["dataset"]][read["key"]]}
         if read["digest"] not in expected_digests:
             yield f"outputs={read['outputs']} were read with the wrong digest={read['digest']}"
 

@@ -55,7 +55,8 @@ def test_corrected_file_under_another_name_is_not_late(tree):
 def test_first_record_that_files_share_identifies_none(tree):
     paths = ["shared/a.dat", "shared/b.dat", "shared/c.dat"]
     for index, path in enumerate(paths):
-        tree.write_records(path, np.vstack([make_records(1), make_records(9 + index, seed=index + 50)]))
+        records = make_records(9 + index, seed=index + 50)
+        tree.write_records(path, np.vstack([make_records(1), records]))
         if index == 1:
             tree.sort(["shared"], "first", paths[:2])
     tree.sort(["shared"], "late", paths[2:], ["--exclude-sorted", tree.get_url("first")])
