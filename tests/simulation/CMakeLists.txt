@@ -3,7 +3,7 @@ add_executable(simulator
   model_client.cc model_coordinator.cc model_fetch.cc model_input.cc model_network.cc
   model_storage.cc model_task.cc model_worker.cc scenarios.cc seeded_run.cc simulated_runtime.cc
   simulator.cc waste_checker.cc world.cc)
-target_link_libraries(simulator PRIVATE rangesort_coordinator rangesort_fetch rangesort_test_doubles)
+target_link_libraries(simulator PRIVATE rangesort_coordinator rangesort_worker rangesort_test_doubles)
 foreach(first_seed RANGE 1 150 50)
   add_test(NAME simulation/seed_${first_seed} COMMAND simulator --seed ${first_seed} --count 50)
 endforeach()

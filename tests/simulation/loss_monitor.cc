@@ -195,13 +195,17 @@ void LossMonitor::update_worker(Node node) {
   const int64_t now_ms = world_.loop.get_time();
   WorkerHistory& worker = workers_[node];
   update_absence(node);
-  if (world_.workers[node]->get_hardware().disk.is_stalled()) {
+  ModelWorker& model = *world_.workers[node];
+  const bool has_delivered =
+      std::exchange(worker.served_bytes, model.get_served_bytes()) != model.get_served_bytes();
+  if (has_delivered && !model.get_hardware().disk.is_stalled()) {
+    worker.stall = {};
+  } else if (model.get_hardware().disk.is_stalled() || model.has_pending_read()) {
     worker.stall.extend_outage(now_ms, kSampleIntervalMs);
   }
-  const bool has_lost_runs =
-      drained_incarnations_.contains(world_.workers[node]->get_incarnation()) ||
-      worker.inbound_outage.has_lasted(now_ms, kWorkLossTimeoutMs) ||
-      worker.stall.has_lasted(now_ms, kStallTimeoutMs);
+  const bool has_lost_runs = drained_incarnations_.contains(model.get_incarnation()) ||
+                             worker.inbound_outage.has_lasted(now_ms, kWorkLossTimeoutMs) ||
+                             worker.stall.has_lasted(now_ms, kStallTimeoutMs);
   const bool has_lost_attempts = has_lost_runs || worker.is_cut_off_by_holders ||
                                  worker.outbound_outage.has_lasted(now_ms, kIsolationTimeoutMs);
   if (!std::exchange(worker.has_lost_runs, has_lost_runs) && has_lost_runs) record_run_losses(node);

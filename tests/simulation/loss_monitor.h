@@ -57,6 +57,7 @@ class LossMonitor {
     int64_t minority_wait_end_ms = 0;  // Of the last long one.
     std::set<uint64_t> absent_epochs;  // Of the leaders that do not hear from it.
     std::map<std::string, Progress> attempt_progress;  // By attempt id.
+    uint64_t served_bytes = 0;
     bool is_cut_off_by_holders = false;
     bool has_lost_attempts = false;
     bool has_lost_runs = false;

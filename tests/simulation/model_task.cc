@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/s3_url.h"
+#include "fetch/fetch_protocol.h"
+#include "worker/batch_planner.h"
 
 namespace rangesort::simulation {
 namespace {
@@ -148,30 +150,58 @@ Status ModelTask::run_query() {
 
 Status ModelTask::run_reduce() {
   std::vector<Record> output;
-  for (const proto::Window& window : task_.reduce().range().windows()) {
+  int end_index = 0;
+  for (const size_t window_count : plan_batches()) {
+    const int begin_index = std::exchange(end_index, end_index + static_cast<int>(window_count));
     for (bool is_written = false; !is_written;) {
       RS_RETURN_IF_ERROR(acquire_memory());
-      RS_ASSIGN_OR_RETURN(is_written, try_write_window(window, output));
+      RS_ASSIGN_OR_RETURN(is_written, try_write_batch(begin_index, end_index, output));
       release_memory();
     }
     RS_RETURN_IF_ERROR(draw_failure());
   }
-  RS_RETURN_IF_ERROR(finish_upload(output));
+  RS_ASSIGN_OR_RETURN(const std::string version, finish_upload(output));
   proto::RangeFile& file = *result_.mutable_range_file();
   for (const Record record : output) file.set_checksum(file.checksum() + hash_record(record));
   file.set_url(task_.reduce().output_url());
-  file.set_version(world_.storage.get_file_info(file.url()).value_or(storage::FileInfo()).version);
+  file.set_version(version);
   file.set_record_count(output.size());
   file.set_first_key(get_key(output.front()));
   file.set_last_key(get_key(output.back()));
   return {};
 }
 
-Result<bool> ModelTask::try_write_window(const proto::Window& window, std::vector<Record>& output) {
-  const double half_share = 0.5 / task_.reduce().range().windows_size();
+std::vector<size_t> ModelTask::plan_batches() const {
+  const auto key_size = static_cast<uint32_t>(get_key(0).size());
+  const uint32_t run_count = job_->locations.get_run_count();
+  const worker::BatchLimits limits = {
+      .memory_bytes =
+          kRecordSize * get_window_capacity(task_.memory_bytes(), kRecordSize, key_size, run_count),
+      .run_count = run_count,
+      .max_window_count = fetch::get_max_window_count(key_size)};
+  std::vector<uint64_t> window_sizes_bytes;
+  for (const proto::Window& window : task_.reduce().range().windows()) {
+    window_sizes_bytes.push_back(window.record_count() * kRecordSize);
+  }
+  return worker::plan_batches(window_sizes_bytes, limits);
+}
+
+// Runs are not compressed, so the records of a batch fit in memory, and it is fetched as one
+// window.
+Result<bool> ModelTask::try_write_batch(int begin_index, int end_index,
+                                        std::vector<Record>& output) {
+  const auto& windows = task_.reduce().range().windows();
+  proto::Interval interval = windows[end_index - 1].interval();
+  interval.clear_lower();
+  if (windows[begin_index].interval().has_lower())
+    *interval.mutable_lower() = windows[begin_index].interval().lower();
+  uint64_t record_count = 0;
+  for (int index = begin_index; index < end_index; ++index)
+    record_count += windows[index].record_count();
+  const double half_share = 0.5 * (end_index - begin_index) / windows.size();
   const double initial_progress = progress_;
   const ModelWorker::Arena& arena = worker_.get_arena();
-  ModelFetch& fetch = fetch_.emplace(world_, worker_, *job_, window.interval());
+  ModelFetch& fetch = fetch_.emplace(world_, worker_, *job_, interval);
   for (int64_t delay_ms = 0; (delay_ms = fetch.advance_transfers()) > 0;) {
     progress_ = initial_progress + half_share * fetch.get_progress();
     if (arena.awaited_map_bytes > arena.free_bytes && fetch.is_blocked()) {
@@ -187,8 +217,8 @@ Result<bool> ModelTask::try_write_window(const proto::Window& window, std::vecto
   fetch_.reset();
   const uint64_t size_bytes = records.size() * kRecordSize;
   world_.checker.check_condition(
-      records.size() == window.record_count() && size_bytes < task_.memory_bytes(),
-      "I7: a window has the wrong size or exceeds its memory:", task_.reduce().output_url());
+      records.size() == record_count && size_bytes < task_.memory_bytes(),
+      "I7: a batch has the wrong size or exceeds its memory:", task_.reduce().output_url());
   std::ranges::sort(records);
   output.insert(output.end(), records.begin(), records.end());
 
@@ -198,22 +228,25 @@ Result<bool> ModelTask::try_write_window(const proto::Window& window, std::vecto
   return true;
 }
 
-Status ModelTask::finish_upload(const std::vector<Record>& output) {
+Result<std::string> ModelTask::finish_upload(const std::vector<Record>& output) {
   const std::string& url = task_.reduce().output_url();
-  const auto create_file = [&world = world_, url, content = encode_records(output)] {
+  const auto version = std::make_shared<std::string>();
+  const auto create_file = [&world = world_, url, version, content = encode_records(output)] {
     world.checker.check_condition(world.storage.create_if_absent(url, content).ok(),
                                   "two attempts wrote one file:", url);
+    *version = world.storage.get_file_info(url).value().version;
   };
   if (!is_s3_url(url) || !world_.loop.draw_percent(world_.fault_rates.late_upload_percent)) {
     create_file();
-    return {};
+    return *version;
   }
   // The store applies the PUT even if the task is aborted or killed before the response.
   const int64_t delay_ms = world_.loop.draw_integer(0, kMaxLateUploadMs);
   world_.record_event("late_upload", url);
   world_.loop.schedule_action(delay_ms, create_file);
   is_upload_sent_ = true;
-  return sleep_for(delay_ms + 1);
+  RS_RETURN_IF_ERROR(sleep_for(delay_ms + 1));
+  return *version;
 }
 
 Status ModelTask::check_versions(const ModelInput::Extents& extents) {

@@ -39,9 +39,11 @@ class ModelTask {
   Status run_digest();
   Status run_query();
   Status run_reduce();
-  // Returns false if it gave its memory to a map before the window was complete.
-  Result<bool> try_write_window(const proto::Window& window, std::vector<Record>& output);
-  Status finish_upload(const std::vector<Record>& output);
+  std::vector<size_t> plan_batches() const;
+  // Returns false if it gave its memory to a map before the batch was complete.
+  Result<bool> try_write_batch(int begin_index, int end_index, std::vector<Record>& output);
+  // Returns the version that the write gave the file.
+  Result<std::string> finish_upload(const std::vector<Record>& output);
 
   Status check_versions(const ModelInput::Extents& extents);
   Status check_scratch_space(uint64_t size_bytes);

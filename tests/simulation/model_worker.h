@@ -71,6 +71,7 @@ class ModelWorker {
   uint64_t get_scratch_free_bytes() const;
   int64_t draw_scheduling_delay_ms();
   const std::list<ModelTask>& get_tasks() const { return memory_.tasks; }
+  uint64_t get_served_bytes() const { return memory_.served_bytes; }
   // Whether a query or a fetch request waits for its disk.
   bool has_pending_read() const;
   // Returns the attempts that are running, or whose results await acknowledgement.

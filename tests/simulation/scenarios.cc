@@ -43,6 +43,14 @@ void stall_disks_in_reduce(World& world, int64_t duration_ms) {
   stall_all_disks(world, duration_ms);
 }
 
+// One holder is left with a query, and the stall of the others has no symptom.
+void stall_disks_in_last_query(World& world) {
+  wait_for_event(world, "QUERY_TASK");
+  world.workers[0]->get_hardware().disk.stall_for(500);
+  world.loop.sleep_for(400);
+  stall_all_disks(world, 100'000);
+}
+
 void slow_disks_in_reduce(World& world) {
   wait_for_event(world, "REDUCE_TASK");
   slow_all_disks(world, 20);
@@ -166,6 +174,12 @@ std::span<const Scenario> get_scenarios() {
        .shape = make_shape(100, 200),
        .inject_faults = [](World& world) { stall_disks_in_reduce(world, 40'000); },
        .max_seconds = 58},
+      {.name = "stalled-query",
+       .description = "All 16 scratch disks stall for 100 s while one holder has a query",
+       .shape = make_shape(16, 32),
+       .inject_faults = stall_disks_in_last_query,
+       .max_seconds = 135,
+       .max_map_rerun_count = 2},
       {.name = "slow-disks",
        .description = "All 16 scratch disks are 20 times slower in the reduce phase",
        .shape = make_shape(16, 224),
