@@ -108,6 +108,10 @@ void RebalanceStage::report_lagging_query(const Attempt& attempt) {
   const Duration age =
       job_.context.get_now() -
       std::max(attempt.start_time, job_.cluster.health.get_responsive_since(attempt.worker_index));
+  // If the holder that replaces a lagging one lags too, all disks may have stalled.
+  if (unconfirmed_lag_time_ && attempt.start_time >= *unconfirmed_lag_time_ &&
+      age <= policy.widespread_fault_timeout)
+    return;
   const Duration excess_time = age - policy.stall_duration_factor * slowest_answer_;
   ServingMonitor& serving = job_.cluster.health.get_serving();
   if (age > policy.widespread_fault_timeout ||
@@ -115,6 +119,7 @@ void RebalanceStage::report_lagging_query(const Attempt& attempt) {
     serving.report_stall(attempt.worker_index, job_.context.get_now() - age);
   } else if (answer_count_ > 0 && excess_time > policy.min_query_timeout &&
              queries_.size() <= 1 + answer_count_ / policy.workers_per_lagging_query) {
+    if (!unconfirmed_lag_time_) unconfirmed_lag_time_ = job_.context.get_now();
     serving.mark_slow(attempt.worker_index);
   }
 }
@@ -153,6 +158,7 @@ void RebalanceStage::handle_attempt_end(const Attempt& attempt, const proto::Tas
     return;
   }
   ++answer_count_;
+  unconfirmed_lag_time_.reset();
   job_.cluster.health.get_serving().record_delivery();
   slowest_answer_ = std::max(slowest_answer_, job_.context.get_now() - attempt.start_time);
   if (queries_.empty() && unqueried_run_ids_.empty()) {

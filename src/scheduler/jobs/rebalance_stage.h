@@ -41,6 +41,7 @@ class RebalanceStage {
   uint32_t query_count_ = 0;
   // Of this round.
   size_t answer_count_ = 0;
+  std::optional<Instant> unconfirmed_lag_time_;  // Of the first slow verdict since the last answer.
   Duration slowest_answer_{};
 };
 
