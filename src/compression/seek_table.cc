@@ -63,6 +63,14 @@ std::optional<uint64_t> parse_seek_table_footer(
 }
 
 Result<std::vector<FrameSize>> parse_seek_table(std::span<const std::byte> table) {
+  std::vector<FrameSize> frames;
+  frames.reserve(table.size() / kEntryBytes);
+  RS_RETURN_IF_ERROR(visit_seek_table(table, [&](FrameSize frame) { frames.push_back(frame); }));
+  return frames;
+}
+
+Status visit_seek_table(std::span<const std::byte> table,
+                        const std::function<void(FrameSize)>& visit) {
   if (table.size() < get_seek_table_bytes(0) ||
       parse_seek_table_footer(table.last<kSeekTableFooterBytes>()) != table.size() ||
       load_uint32(table, 0) != kSkippableFrameMagic ||
@@ -71,13 +79,11 @@ Result<std::vector<FrameSize>> parse_seek_table(std::span<const std::byte> table
                       table.size());
   }
   const auto footer = table.last<kSeekTableFooterBytes>();
-  std::vector<FrameSize> frames(load_uint32(footer, 0));
-  size_t offset = kHeaderBytes;
-  for (FrameSize& frame : frames) {
-    frame = {load_uint32(table, offset), load_uint32(table, offset + sizeof(uint32_t))};
-    offset += get_entry_bytes(footer);
+  for (size_t offset = kHeaderBytes; offset < table.size() - footer.size();
+       offset += get_entry_bytes(footer)) {
+    visit({load_uint32(table, offset), load_uint32(table, offset + sizeof(uint32_t))});
   }
-  return frames;
+  return {};
 }
 
 }  // namespace rangesort::compression

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -37,5 +38,9 @@ std::optional<uint64_t> parse_seek_table_footer(
 // Returns kDataLoss unless `table` is exactly one seek table. Does not compare the sizes with the
 // file, and ignores a checksum column.
 Result<std::vector<FrameSize>> parse_seek_table(std::span<const std::byte> table);
+
+// As parse_seek_table, without memory for the frames. Calls `visit` only if it succeeds.
+Status visit_seek_table(std::span<const std::byte> table,
+                        const std::function<void(FrameSize)>& visit);
 
 }  // namespace rangesort::compression

@@ -54,6 +54,7 @@ void print_plan_json(const proto::JobRequest& job, const proto::DryRunReply& rep
   print_json({{"input_file_count", reply.input_file_count()},
               {"input_bytes", reply.input_bytes()},
               {"record_count", reply.input_bytes() / job.record_size()},
+              {"is_size_estimated", reply.is_size_estimated()},
               {"output", job.output_url()},
               {"key", job.key()},
               {"worker_count", reply.worker_count()},

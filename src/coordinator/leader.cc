@@ -153,7 +153,7 @@ void Leader::start_submission(scheduler::RequestId request_id, const proto::JobR
   run_in_background([=]() -> Continuation {
     Result<scheduler::Submission> submission = inspect_submission(request);
     Result<std::string> sampled_keys = std::string();
-    if (submission.ok() && is_dry_run) sampled_keys = read_sample_keys(*submission);
+    if (submission.ok() && is_dry_run) sampled_keys = sample_dry_run_input(*submission);
     return [=, submission = std::move(submission)](Leader& leader) mutable {
       if (PendingRequest* pending = leader.find_pending_request(request_id)) {
         const Status& error = submission.ok() ? submission->inputs.status() : submission.status();

@@ -12,12 +12,15 @@
 #include "base/runtime.h"
 #include "base/sizes.h"
 #include "input/content_digests.h"
+#include "input/content_stream.h"
 #include "input/inherited_input.h"
 #include "input/input_listing.h"
 #include "input/input_selection.h"
+#include "input/size_estimate.h"
 #include "output/columns.h"
 #include "output/output_reader.h"
 #include "output/publication.h"
+#include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
 #include "sort/record_layout.h"
 #include "storage/extents.h"
@@ -70,7 +73,7 @@ Status repin_equal_files(const Digests& digests, scheduler::Submission& submissi
   const proto::PinnedInputs inputs(job);
   struct Comparison {
     uint32_t file_index;
-    const proto::InputFile* current;
+    proto::InputFile current;
     proto::ContentDigest digest;
     bool is_equal = false;
   };
@@ -79,14 +82,16 @@ Status repin_equal_files(const Digests& digests, scheduler::Submission& submissi
   for (uint32_t index = 0; index < inputs.get_count(); ++index) {
     const proto::InputFile& pinned = inputs.get_file(index);
     const auto entry = current_files.find(pinned.url());
-    if (entry == current_files.end() || entry->second->size_bytes() != pinned.size_bytes() ||
+    if (entry == current_files.end() ||
+        proto::get_stored_bytes(*entry->second) != proto::get_stored_bytes(pinned) ||
         is_same_version(pinned.version(), entry->second->version())) {
       continue;
     }
     const std::optional<proto::ContentDigest>& digest = digests[index];
     if (digest && compared_bytes + pinned.size_bytes() <= kMaxComparedBytes) {
       compared_bytes += pinned.size_bytes();
-      comparisons.push_back({index, entry->second, *digest});
+      comparisons.push_back({index, pinned, *digest});
+      comparisons.back().current.set_version(entry->second->version());
     } else if (is_same_version(remove_change_time(pinned.version()), entry->second->version())) {
       versions[index] = entry->second->version();
       submission.input_warning = fmt::format(
@@ -97,13 +102,13 @@ Status repin_equal_files(const Digests& digests, scheduler::Submission& submissi
   RS_RETURN_IF_ERROR(
       run_in_parallel(comparisons.size(), kStorageConcurrency, [&](size_t index, size_t) {
         Comparison& comparison = comparisons[index];
-        const Result<bool> is_equal = input::has_same_content(
-            *comparison.current, comparison.digest, job.request().record_size());
+        const Result<bool> is_equal = input::has_same_content(comparison.current, comparison.digest,
+                                                              job.request().record_size());
         comparison.is_equal = is_equal.value_or(false);
         return absl::IsUnavailable(is_equal.status()) ? is_equal.status() : Status();
       }));
   for (const Comparison& comparison : comparisons) {
-    if (comparison.is_equal) versions[comparison.file_index] = comparison.current->version();
+    if (comparison.is_equal) versions[comparison.file_index] = comparison.current.version();
   }
   return {};
 }
@@ -193,30 +198,46 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
   return submission;
 }
 
-Result<std::string> read_sample_keys(const scheduler::Submission& submission) {
+Result<std::string> sample_dry_run_input(scheduler::Submission& submission) {
   RS_RETURN_IF_ERROR(submission.inputs.status());
-  const uint32_t record_size = submission.request.record_size();
+  std::vector<proto::InputFile>& files = *submission.inputs;
+  const proto::JobRequest& request = submission.request;
+  const uint32_t record_size = request.record_size();
   RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
-                      sort::RecordLayout::parse(submission.request.key(), record_size));
-  storage::ExtentList extents;
-  for (const proto::InputFile& file : *submission.inputs) {
-    if (file.size_bytes() > 0) *extents.Add() = storage::make_extent(file, 0, file.size_bytes());
-  }
+                      sort::RecordLayout::parse(request.key(), record_size));
   RS_RETURN_IF_ERROR(convert_to_refusal(
-      run_in_parallel(extents.size(), kStorageConcurrency, [&](size_t index, size_t) {
+      run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
+        if (proto::is_empty_file(files[index])) return Status();
         std::byte first_byte{};
-        return storage::read_file_range(extents[static_cast<int>(index)].file(), 0,
-                                        {&first_byte, 1});
+        return storage::read_stored_range(files[index], 0, {&first_byte, 1});
       })));
-  const uint64_t record_count = storage::get_total_bytes(extents) / record_size;
+  Result<input::SizeEstimate> estimate = input::estimate_sizes(request, files);
+  RS_RETURN_IF_ERROR(convert_to_refusal(estimate.status()));
+  submission.is_size_extrapolated = estimate->is_extrapolated;
+  submission.entry_points = std::move(estimate->entry_points);
+  uint64_t record_count = 0;
+  for (const proto::InputFile& file : files) record_count += file.size_bytes() / record_size;
+  if (estimate->is_extrapolated) {
+    submission.notices.emplace_back(
+        "the sizes of compressed files are estimated; only the job counts their records");
+  } else if (const auto message = proto::check_measured_count(request, record_count)) {
+    return absl::InvalidArgumentError(*message);
+  }
   const uint64_t key_count = std::min(kSampleKeyCount, record_count);
-  std::vector<std::byte> record(record_size);
   std::string keys;
+  auto file = files.begin();
+  uint64_t file_start = 0;
   for (uint64_t index = 0; index < key_count; ++index) {
-    const uint64_t record_index = index * record_count / key_count;
-    RS_RETURN_IF_ERROR(
-        convert_to_refusal(storage::read_extents(extents, record_index * record_size, record)));
-    keys += layout.get_normalized_key(record.data());
+    const uint64_t offset_bytes = index * record_count / key_count * record_size;
+    while (file_start + file->size_bytes() <= offset_bytes) file_start += (file++)->size_bytes();
+    // A compressed file is read from its start.
+    const uint64_t file_offset = proto::is_compressed(*file)
+                                     ? std::min(offset_bytes - file_start, index * record_size)
+                                     : offset_bytes - file_start;
+    const Result<std::string> record = input::read_content(*file, file_offset, record_size);
+    RS_RETURN_IF_ERROR(convert_to_refusal(record.status()));
+    if (record->size() < record_size) continue;
+    keys += layout.get_normalized_key(reinterpret_cast<const std::byte*>(record->data()));
   }
   return keys;
 }

@@ -12,8 +12,8 @@ namespace rangesort::coordinator {
 // kInvalidArgument for a request that cannot match any job, and kUnavailable for a storage outage.
 Result<scheduler::Submission> inspect_submission(const proto::JobRequest& request);
 
-// Returns the concatenated normalized keys of a few evenly spaced input records, for a dry run.
-// Returns kInvalidArgument if any input file is unreadable.
-Result<std::string> read_sample_keys(const scheduler::Submission& submission);
+// Estimates the sizes of the compressed input files, and returns the concatenated normalized keys
+// of a few evenly spaced input records. Returns kInvalidArgument if any input file is unreadable.
+Result<std::string> sample_dry_run_input(scheduler::Submission& submission);
 
 }  // namespace rangesort::coordinator

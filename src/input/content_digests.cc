@@ -15,20 +15,21 @@ constexpr uint64_t kComparisonBufferBytes = 4 * kMiB;
 }  // namespace
 
 Result<sort::ContentDigests> compute_extent_digests(
-    const sort::Extents& extents, uint32_t record_size, std::span<std::byte> buffer,
-    const std::function<Status(double)>& set_progress) {
+    const sort::Extents& extents, InputReader& reader, uint32_t record_size,
+    std::span<std::byte> buffer, const std::function<Status(double)>& set_progress) {
   sort::ExtentDigester digester(extents, record_size);
   const uint64_t total_bytes = storage::get_total_bytes(extents);
   const uint64_t read_size = storage::get_read_size(buffer.size(), record_size);
   uint64_t read_bytes = 0;
   const auto add_read_bytes = [&](uint64_t size_bytes) {
     read_bytes += size_bytes;
-    return set_progress ? set_progress(static_cast<double>(read_bytes) / total_bytes) : Status();
+    return set_progress ? set_progress(static_cast<double>(read_bytes) / reader.get_work_bytes())
+                        : Status();
   };
   for (uint64_t offset_bytes = 0; offset_bytes < total_bytes; offset_bytes += read_size) {
     const std::span<std::byte> records =
         buffer.first(std::min(read_size, total_bytes - offset_bytes));
-    RS_RETURN_IF_ERROR(storage::read_extents(extents, offset_bytes, records, add_read_bytes));
+    RS_RETURN_IF_ERROR(reader.read_next(records, add_read_bytes));
     digester.add_records(offset_bytes, records);
   }
   return digester.get_digests();
@@ -39,8 +40,9 @@ Result<proto::ContentDigest> compute_digest(const proto::Extent& extent, uint32_
   *extents.Add() = extent;
   std::vector<std::byte> buffer(
       std::clamp<uint64_t>(extent.size_bytes(), record_size, kComparisonBufferBytes));
+  InputReader reader(extents);
   RS_ASSIGN_OR_RETURN(const sort::ContentDigests digests,
-                      compute_extent_digests(extents, record_size, buffer));
+                      compute_extent_digests(extents, reader, record_size, buffer));
   return digests[0];
 }
 

@@ -7,20 +7,22 @@
 #include <span>
 
 #include "base/status.h"
+#include "input/input_reader.h"
 #include "proto/job.pb.h"
 #include "sort/extent_digester.h"
 
 namespace rangesort::input {
 
 // Returns the digests that a map of `extents` would compute, or the error of a read or of
-// `set_progress`, which gets the fraction read. Requires: record_size <= buffer.size().
+// `set_progress`, which gets the fraction read. `reader` is a new reader of `extents`.
+// Requires: record_size <= buffer.size().
 Result<sort::ContentDigests> compute_extent_digests(
-    const sort::Extents& extents, uint32_t record_size, std::span<std::byte> buffer,
-    const std::function<Status(double)>& set_progress = {});
+    const sort::Extents& extents, InputReader& reader, uint32_t record_size,
+    std::span<std::byte> buffer, const std::function<Status(double)>& set_progress = {});
 
 Result<proto::ContentDigest> compute_digest(const proto::Extent& extent, uint32_t record_size);
 
-// Reads all of `file`. Requires: `record_size` divides its size.
+// Reads all of `file`. Requires: its size is known, and `record_size` divides it.
 Result<bool> has_same_content(const proto::InputFile& file, const proto::ContentDigest& digest,
                               uint32_t record_size);
 

@@ -9,7 +9,9 @@
 
 #include "base/parallel.h"
 #include "base/sizes.h"
-#include "storage/extents.h"
+#include "input/content_stream.h"
+#include "input/file_names.h"
+#include "proto/input_file.h"
 
 namespace rangesort::input {
 namespace {
@@ -34,17 +36,22 @@ void visit_original_urls(std::string_view url, size_t begin, size_t end, const a
   };
   if (name.starts_with(kCopyPrefix)) visit_without(0, kCopyPrefix.size());
   const size_t last_dot = name.rfind('.');
+  // As in `b (1).dat.gz`.
+  const size_t inner_dot =
+      find_compression_suffix(name) ? name.rfind('.', last_dot - 1) : std::string_view::npos;
   for (size_t offset = 1; offset < name.size(); ++offset) {
     if (absl::ascii_isalnum(name[offset])) continue;
     visit_without(offset, name.size());
-    if (last_dot != std::string_view::npos && offset < last_dot) visit_without(offset, last_dot);
+    for (const size_t dot : {last_dot, inner_dot}) {
+      if (dot != std::string_view::npos && offset < dot) visit_without(offset, dot);
+    }
   }
 }
 
 std::vector<Candidate> find_candidates(const std::vector<ListedFile>& files) {
   absl::flat_hash_map<std::string_view, const proto::InputFile*> files_by_url;
   const auto is_source = [](const proto::InputFile& file) {
-    return file.size_bytes() > 0 && file.sorted_output_url().empty();
+    return !proto::is_empty_file(file) && file.sorted_output_url().empty();
   };
   for (const auto& [file, identity] : files) {
     if (is_source(file)) files_by_url[file.url()] = &file;
@@ -65,12 +72,10 @@ std::vector<Candidate> find_candidates(const std::vector<ListedFile>& files) {
 }
 
 Result<bool> has_same_start(const proto::InputFile& left, const proto::InputFile& right) {
-  std::vector<std::byte> left_start(
-      std::min({left.size_bytes(), right.size_bytes(), kComparedBytes}));
-  std::vector<std::byte> right_start(left_start.size());
-  RS_RETURN_IF_ERROR(storage::read_file_range(left, 0, left_start));
-  RS_RETURN_IF_ERROR(storage::read_file_range(right, 0, right_start));
-  return left_start == right_start;
+  RS_ASSIGN_OR_RETURN(const std::string left_start, read_content(left, 0, kComparedBytes));
+  RS_ASSIGN_OR_RETURN(const std::string right_start, read_content(right, 0, kComparedBytes));
+  return !left_start.empty() && !right_start.empty() &&
+         (left_start.starts_with(right_start) || right_start.starts_with(left_start));
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "base/file_version.h"
 #include "base/parallel.h"
 #include "input/file_names.h"
+#include "proto/input_file.h"
 
 namespace rangesort::input {
 namespace {
@@ -18,7 +19,8 @@ namespace {
 constexpr size_t kInspectedFileCount = kStorageConcurrency;
 
 // Returns whether the name is acceptable.
-bool check_name(const std::string& url, RefusalList& refusals) {
+bool check_name(const proto::InputFile& file, RefusalList& refusals) {
+  const std::string& url = file.url();
   const std::string_view name = std::string_view(url).substr(url.rfind('/') + 1);
   if (const auto suffix = find_upload_suffix(name)) {
     refusals.add_refusal(
@@ -30,8 +32,13 @@ bool check_name(const std::string& url, RefusalList& refusals) {
     refusals.add_refusal(
         url, "extension {} indicates a backup copy; remove it or skip it with --exclude",
         *backup_suffix);
-  } else if (const auto compression_suffix = find_compression_suffix(name)) {
-    refusals.add_refusal(url, "extension {} indicates a compressed file; decompress it first",
+  } else if (proto::is_compressed(file) && file.compressed_bytes() == 0) {
+    refusals.add_refusal(url, "size_bytes=0: a compressed file is never empty, so it is truncated");
+  } else if (const auto compression_suffix = find_compression_suffix(name);
+             compression_suffix && !proto::is_compressed(file)) {
+    refusals.add_refusal(url,
+                         "extension {} indicates a compressed file, but only *.gz and *.zst are "
+                         "read; decompress it first",
                          *compression_suffix);
   } else {
     return true;
@@ -56,18 +63,9 @@ void refuse_sizes(std::span<const proto::InputFile* const> files, const RecordFo
   const std::vector<Status> causes =
       inspect_files(files.first(std::min(files.size(), RefusalList::kMaxShownCount)), format);
   for (size_t index = 0; index < files.size(); ++index) {
-    const proto::InputFile& file = *files[index];
-    std::string cause =
-        "it may be truncated, or need another --header-bytes; if it holds no records, skip it with "
-        "--exclude";
-    if (index < causes.size() && !causes[index].ok()) {
-      cause = get_message(causes[index]).substr(fmt::formatted_size("input={}: ", file.url()));
-    }
-    refusals.add_refusal(
-        file.url(), "size_bytes={}{} is not a multiple of record_size={} (remainder {}): {}",
-        file.size_bytes(),
-        file.header_bytes() == 0 ? "" : fmt::format(" after header_bytes={}", file.header_bytes()),
-        format.record_size, file.size_bytes() % format.record_size, cause);
+    refusals.add_refusal(files[index]->url(), "{}",
+                         describe_uneven_size(*files[index], format,
+                                              index < causes.size() ? causes[index] : Status()));
   }
 }
 
@@ -78,8 +76,8 @@ void check_files(const std::vector<ListedFile>& files, const RecordFormat& forma
   std::vector<const proto::InputFile*> uneven_files;
   std::vector<const proto::InputFile*> record_files;
   for (const auto& [file, identity] : files) {
-    if (!file.sorted_output_url().empty() || !check_name(file.url(), refusals)) continue;
-    if (file.size_bytes() == 0) continue;
+    if (!file.sorted_output_url().empty() || !check_name(file, refusals)) continue;
+    if (proto::is_empty_file(file)) continue;
     (file.size_bytes() % format.record_size == 0 ? record_files : uneven_files).push_back(&file);
   }
   refuse_sizes(uneven_files, format, refusals);
@@ -103,7 +101,8 @@ void check_distinct_files(const std::vector<ListedFile>& files, RefusalList& ref
       refusals.add_refusal(file.url(), "is named twice");
     } else if (identity != storage::FileIdentity()) {
       const auto [entry, is_new] = url_by_identity.try_emplace(
-          {file.size_bytes(), get_version_time_or_etag(file.version()), identity}, file.url());
+          {proto::get_stored_bytes(file), get_version_time_or_etag(file.version()), identity},
+          file.url());
       if (is_new) continue;
       refusals.add_refusal(file.url(), "is named twice: it is the same file as {}", entry->second);
     }

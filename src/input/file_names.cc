@@ -130,6 +130,16 @@ bool is_excluded(const proto::InputOptions& options, const std::string& url) {
   });
 }
 
+void mark_compression(proto::InputFile& file) {
+  const std::string_view extension = std::string_view(file.url()).substr(file.url().rfind('.') + 1);
+  const bool is_gzip = is_equal_ignoring_case(extension, "gz");
+  if (!is_gzip && !is_equal_ignoring_case(extension, "zst")) return;
+  file.set_compression(is_gzip ? proto::COMPRESSION_GZIP : proto::COMPRESSION_ZSTD);
+  file.set_compressed_bytes(file.size_bytes());
+  file.set_size_bytes(0);
+  file.set_size_state(proto::SIZE_UNKNOWN);
+}
+
 std::optional<std::string> find_compression_suffix(std::string_view name) {
   return find_suffix(name.substr(std::min(name.rfind('.'), name.size())), {}, kCompressionWords);
 }

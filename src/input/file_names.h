@@ -36,8 +36,12 @@ Result<std::string> normalize_exclude_pattern(std::string pattern);
 // Returns whether an exclude pattern matches the last components of `url`.
 bool is_excluded(const proto::InputOptions& options, const std::string& url);
 
-// Each returns the part of `name` that indicates a compressed file, an unfinished upload or a
-// backup copy.
+// Makes `file`, as a listing gave it, a compressed file of unknown size if it is named *.gz or
+// *.zst.
+void mark_compression(proto::InputFile& file);
+
+// Each returns the part of `name` that indicates a compressed file of any format, an unfinished
+// upload or a backup copy.
 std::optional<std::string> find_compression_suffix(std::string_view name);
 std::optional<std::string> find_upload_suffix(std::string_view name);
 std::optional<std::string> find_backup_suffix(std::string_view name);

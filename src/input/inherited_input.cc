@@ -7,6 +7,7 @@
 #include "input/input_selection.h"
 #include "input/source_matching.h"
 #include "output/sources.h"
+#include "proto/input_file.h"
 #include "storage/extents.h"
 
 namespace rangesort::input {
@@ -40,7 +41,7 @@ Result<std::vector<proto::InputFile>> find_inherited_late_files(
     if (!expansion.ok()) continue;
     for (ListedFile& listed : expansion->files) {
       storage::try_skip_header(listed.file, origin.header_bytes());
-      if (listed.file.sorted_output_url().empty() && listed.file.size_bytes() > 0 &&
+      if (listed.file.sorted_output_url().empty() && !proto::is_empty_file(listed.file) &&
           known_urls.insert(listed.file.url()).second) {
         listed_files.push_back(std::move(listed));
       }
@@ -54,7 +55,8 @@ Result<std::vector<proto::InputFile>> find_inherited_late_files(
     const bool has_source = std::ranges::any_of(
         std::span(matches).subspan(begin_index, end_index - begin_index), is_identical);
     for (size_t index = begin_index; has_source && index < end_index; ++index) {
-      if (!is_identical(matches[index])) late_files.push_back(listed_files[index].file);
+      if (!is_identical(matches[index]) && !matches[index].is_empty)
+        late_files.push_back(listed_files[index].file);
     }
     begin_index = end_index;
   }
@@ -76,7 +78,7 @@ Result<std::optional<std::vector<proto::InputFile>>> find_corrected_input(
   absl::flat_hash_set<const proto::SourceFile*> found_sources;
   for (size_t index = 0; index < files.size(); ++index) {
     if (is_identical(matches[index])) found_sources.insert(matches[index].source);
-    if (is_identical(matches[index]) || files[index].size_bytes() == 0) {
+    if (is_identical(matches[index]) || matches[index].is_empty) {
       held_files.push_back(files[index]);
     }
   }

@@ -15,6 +15,7 @@
 #include "input/inherited_input.h"
 #include "input/input_selection.h"
 #include "input/source_matching.h"
+#include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
 
 namespace rangesort::input {
@@ -44,7 +45,7 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
       match_sources(files, all_sources, request.record_size(), ReorderedFiles::kDetect));
   listing.notices = output::format_unknown_sources(all_sources);
   for (size_t index = 0; index < files.size(); ++index) {
-    const auto& [relation, source, output] = matches[index];
+    const auto& [relation, source, output, is_empty] = matches[index];
     if (relation == SourceMatch::Relation::kSimilar &&
         listing.notices.size() < RefusalList::kMaxShownCount) {
       listing.notices.push_back(fmt::format(
@@ -187,8 +188,8 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request) {
   RS_RETURN_IF_ERROR(check_list_size(listing));
   RefusalList refusals = selection.omissions;
   refusals.add_list(selection.refusals);
-  // Any other refusal changes the count.
-  if (refusals.get_count() == 0) {
+  // Any other refusal changes the count. The job counts the records of compressed files.
+  if (refusals.get_count() == 0 && std::ranges::none_of(listing.files, proto::is_compressed)) {
     check_record_count(request, listing, selection.sorted_file_count, refusals);
   }
   listing.refusal = refusals.get_status();
@@ -213,7 +214,7 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
     const auto current = unpinned_files.extract(pinned.url());
     if (!current) {
       changes.removed_urls.push_back(pinned.url());
-    } else if (current.mapped()->size_bytes() != pinned.size_bytes() ||
+    } else if (proto::get_stored_bytes(*current.mapped()) != proto::get_stored_bytes(pinned) ||
                !is_same_version(pinned.version(), current.mapped()->version())) {
       changes.modified_files.push_back(*current.mapped());
     }

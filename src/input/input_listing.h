@@ -14,7 +14,7 @@ struct InputListing {
   // In input order: order of the URLs, then bytewise path order (manifest order for the output of
   // a job). Includes empty files.
   std::vector<proto::InputFile> files;
-  uint64_t total_bytes = 0;
+  uint64_t total_bytes = 0;          // Of the raw files: the sizes of compressed ones are unknown.
   std::vector<std::string> notices;  // Such as skipped names, for standard error.
   proto::Provenance provenance;
   // Why no new job may read `files`: kInvalidArgument, with each offending file and its cause.

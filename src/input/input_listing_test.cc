@@ -59,9 +59,9 @@ TEST_F(InputListingTest, SkipsAndReportsHiddenNames) {
 }
 
 TEST_F(InputListingTest, RefusesInvalidFiles) {
-  write_files({"1/a.GZ", "2/a.tmp", "3/a._COPYING_", "5/_SUCCESS"});
+  write_files({"1/a.XZ", "2/a.tmp", "3/a._COPYING_", "5/_SUCCESS"});
   write_file("4/a", "12345678901");
-  expect_refusal(make_request({"1"}), "1/a.GZ", "compressed");
+  expect_refusal(make_request({"1"}), "1/a.XZ", "compressed");
   expect_refusal(make_request({"2"}), "2/a.tmp", "unfinished upload");
   expect_refusal(make_request({"3"}), "3/a._COPYING_", "unfinished upload");
   expect_refusal(make_request({"4"}), "4/a", "size_bytes=11 is not a multiple of record_size=10");

@@ -9,6 +9,7 @@
 #include "input/file_names.h"
 #include "input/named_ranges.h"
 #include "input/sorted_exclusion.h"
+#include "proto/input_file.h"
 #include "storage/extents.h"
 #include "storage/url.h"
 
@@ -104,7 +105,7 @@ void skip_headers(uint64_t header_bytes, InputSelection& selection) {
   absl::flat_hash_set<std::string_view> output_urls;
   for (const ListedOutput& output : selection.outputs) output_urls.insert(output.url);
   for (auto& [file, identity] : selection.files) {
-    if (file.size_bytes() == 0 || !file.sorted_output_url().empty() ||
+    if (proto::get_stored_bytes(file) == 0 || !file.sorted_output_url().empty() ||
         output_urls.contains(output::get_range_output_url(file.url()).value_or("")) ||
         storage::try_skip_header(file, header_bytes)) {
       continue;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "input/file_names.h"
+#include "proto/input_file.h"
 #include "storage/extents.h"
 #include "storage/url.h"
 
@@ -61,7 +62,8 @@ Status identify_range_files(const proto::InputOptions& options, const std::strin
   std::vector<proto::InputFile*> range_files;
   for (proto::InputFile* const file : files) {
     const auto range = unnamed_ranges.find(file->url());
-    if (range != unnamed_ranges.end() && range->second->size_bytes == file->size_bytes()) {
+    if (range != unnamed_ranges.end() &&
+        range->second->size_bytes == proto::get_stored_bytes(*file)) {
       file->set_checksum(range->second->checksum);
       range_files.push_back(file);
       unnamed_ranges.erase(range);

@@ -1,74 +1,60 @@
 #include "input/record_framing.h"
 
-#include <absl/strings/cord.h>
-
 #include <algorithm>
 #include <string>
 
 #include "base/sizes.h"
-#include "input/file_signature.h"
+#include "input/content_stream.h"
 #include "input/text_lines.h"
 #include "output/input_list.h"
+#include "proto/input_file.h"
 #include "storage/extents.h"
 
 namespace rangesort::input {
 namespace {
 
-constexpr char kMalformedPayload[] = "rangesort/malformed_input";
-
 // A block stays in the L2 cache from its checksum to its check, and holds hundreds of lines.
 constexpr uint64_t kTargetBlockBytes = 64 * kKiB;
 constexpr uint64_t kMinBlockRecordCount = 4;
 
-Status make_malformed_error(const proto::InputFile& file, uint64_t offset_bytes,
-                            std::string_view message) {
-  Status status = make_error(StatusCode::kInvalidArgument, "input={}: offset_bytes={}: {}",
-                             file.url(), file.header_bytes() + offset_bytes, message);
-  status.SetPayload(kMalformedPayload, absl::Cord());
-  return attach_path(std::move(status), file.url());
-}
-
-// Returns fewer than `size_bytes` at the end of the file.
-Result<std::string> read_bytes(const proto::InputFile& file, uint64_t offset_bytes,
-                               uint64_t size_bytes) {
-  std::string bytes(std::min(size_bytes, file.size_bytes() - offset_bytes), '\0');
-  RS_RETURN_IF_ERROR(
-      storage::read_file_range(file, offset_bytes, std::as_writable_bytes(std::span(bytes))));
-  return bytes;
+Status make_framing_error(const proto::InputFile& file, uint64_t offset_bytes,
+                          std::string_view message) {
+  return make_malformed_error(
+      file, fmt::format("offset_bytes={}: {}", file.header_bytes() + offset_bytes, message));
 }
 
 // Requires: `file` has no header.
 Status check_signature(const proto::InputFile& file, std::string_view head) {
-  if (!has_signature(head)) return absl::OkStatus();
-  RS_ASSIGN_OR_RETURN(const std::string long_head, read_bytes(file, 0, kFormatSampleBytes));
+  if (proto::is_compressed(file) || !has_signature(head)) return absl::OkStatus();
+  RS_ASSIGN_OR_RETURN(const std::string long_head, read_content(file, 0, kFormatSampleBytes));
   std::string tail = long_head;
   if (long_head.size() < file.size_bytes()) {
     RS_ASSIGN_OR_RETURN(
-        tail, read_bytes(file, file.size_bytes() - kFormatSampleBytes, kFormatSampleBytes));
+        tail, read_content(file, file.size_bytes() - kFormatSampleBytes, kFormatSampleBytes));
   }
-  const std::optional<std::string_view> format =
-      identify_format({long_head, tail, file.size_bytes()});
-  if (!format) return absl::OkStatus();
-  return make_malformed_error(
-      file, 0,
-      fmt::format("the file is {}, not fixed-width records; decompress or convert it, or skip it "
-                  "with --exclude",
-                  *format));
-}
-
-// Reads the last byte of the file only if that decides.
-Result<bool> has_text_lines(const proto::InputFile& file, std::string_view head,
-                            uint32_t record_size) {
-  if (!is_text_with_lines(head, record_size, /*ends_with_line_feed=*/true)) return false;
-  if (is_text_with_lines(head, record_size)) return true;
-  RS_ASSIGN_OR_RETURN(const std::string last_byte, read_bytes(file, file.size_bytes() - 1, 1));
-  return last_byte == "\n";
+  return check_file_sample(file, {long_head, tail, file.size_bytes()});
 }
 
 }  // namespace
 
-bool is_malformed_input(const Status& status) {
-  return status.GetPayload(kMalformedPayload).has_value();
+Status check_file_sample(const proto::InputFile& file, const FileSample& sample) {
+  const std::optional<std::string_view> format = identify_format(sample);
+  if (!format) return absl::OkStatus();
+  return make_malformed_error(
+      file,
+      fmt::format("offset_bytes=0: the {} is {}, not fixed-width records; {}decompress or "
+                  "convert it, or skip it with --exclude",
+                  proto::is_compressed(file) ? "decompressed content" : "file", *format,
+                  proto::is_compressed(file) ? "" : "name gzip data *.gz and zstd data *.zst, "));
+}
+
+// Reads the last byte of a raw file only if that decides.
+Result<bool> FramingChecker::has_text_lines(std::string_view head) const {
+  if (!is_text_with_lines(head, format_.record_size, /*ends_with_line_feed=*/true)) return false;
+  if (is_text_with_lines(head, format_.record_size)) return true;
+  if (proto::is_compressed(file_)) return has_seen_final_line_feed_;
+  RS_ASSIGN_OR_RETURN(const std::string last_byte, read_content(file_, file_.size_bytes() - 1, 1));
+  return last_byte == "\n";
 }
 
 uint64_t FramingChecker::get_block_bytes(uint32_t record_size) {
@@ -80,12 +66,13 @@ FramingChecker::FramingChecker(const proto::InputFile& file, uint64_t offset_byt
     : file_(file),
       begin_offset_bytes_(offset_bytes),
       offset_bytes_(offset_bytes),
-      format_(format) {}
+      format_(format),
+      is_automatic_(format.terminator == proto::TERMINATOR_AUTO) {}
 
 Status FramingChecker::check_records(std::string_view records) {
   if (offset_bytes_ == begin_offset_bytes_) RS_RETURN_IF_ERROR(inspect_first_block(records));
   const uint64_t block_offset_bytes = std::exchange(offset_bytes_, offset_bytes_ + records.size());
-  if (format_.terminator == proto::TERMINATOR_NONE) return absl::OkStatus();
+  if (format_.terminator == proto::TERMINATOR_NONE) return inspect_last_block(records);
   const std::optional<size_t> offset =
       find_misframed_record(records, format_.record_size, format_.terminator);
   if (!offset) return absl::OkStatus();
@@ -93,10 +80,9 @@ Status FramingChecker::check_records(std::string_view records) {
 }
 
 Status FramingChecker::inspect_first_block(std::string_view records) {
-  const bool is_automatic = format_.terminator == proto::TERMINATOR_AUTO;
   // The records of an output were framed by its own job, and any of them may come first.
   if (!file_.sorted_output_url().empty()) {
-    if (is_automatic) format_.terminator = proto::TERMINATOR_NONE;
+    if (is_automatic_) format_.terminator = proto::TERMINATOR_NONE;
     return absl::OkStatus();
   }
   const uint64_t head_bytes = std::min(file_.size_bytes(), get_block_bytes(format_.record_size));
@@ -110,37 +96,56 @@ Status FramingChecker::inspect_first_block(std::string_view records) {
            (count_text_bytes(records.substr(0, line_feed_offset)) == line_feed_offset ||
             records.ends_with('\n'));
   };
-  const bool has_head = is_head || offset_bytes_ == 0 || (is_automatic && resembles_lines());
+  const bool has_head = is_head || offset_bytes_ == 0 || (is_automatic_ && resembles_lines());
   if (has_head && !is_head) {
-    RS_ASSIGN_OR_RETURN(read_head, read_bytes(file_, 0, head_bytes));
+    RS_ASSIGN_OR_RETURN(read_head, read_content(file_, 0, head_bytes));
     head = read_head;
   }
   if (offset_bytes_ == 0 && file_.header_bytes() == 0)
     RS_RETURN_IF_ERROR(check_signature(file_, head));
-  if (!is_automatic) return absl::OkStatus();
+  if (!is_automatic_) return absl::OkStatus();
   // A small file that is framed correctly needs no classification.
   bool needs_check =
       has_head && (head.size() < file_.size_bytes() ||
                    find_misframed_record(head, format_.record_size, format_.terminator));
   if (needs_check) {
-    RS_ASSIGN_OR_RETURN(needs_check, has_text_lines(file_, head, format_.record_size));
+    RS_ASSIGN_OR_RETURN(needs_check, has_text_lines(head));
   }
   if (!needs_check) format_.terminator = proto::TERMINATOR_NONE;
   return absl::OkStatus();
+}
+
+Status FramingChecker::inspect_last_block(std::string_view records) {
+  if (offset_bytes_ != file_.size_bytes() || !is_automatic_ || !proto::is_compressed(file_) ||
+      !file_.sorted_output_url().empty() || !records.ends_with('\n')) {
+    return absl::OkStatus();
+  }
+  std::string head(records);
+  if (records.size() < file_.size_bytes()) {
+    RS_ASSIGN_OR_RETURN(head, read_content(file_, 0, get_block_bytes(format_.record_size)));
+  }
+  has_seen_final_line_feed_ = true;
+  const auto offset = find_misframed_record(head, format_.record_size, proto::TERMINATOR_AUTO);
+  if (!offset || !has_text_lines(head).value()) return absl::OkStatus();
+  format_.terminator = proto::TERMINATOR_AUTO;
+  return report_misframed_record(*offset, std::string_view(head).substr(*offset));
 }
 
 Status FramingChecker::report_misframed_record(uint64_t offset_bytes,
                                                std::string_view following_bytes) {
   const std::string_view terminator = get_terminator_bytes(format_.terminator);
   const uint32_t record_size = format_.record_size;
-  // If the previous record is misframed too, the fault lies earlier: find its start.
+  // If the previous record is misframed too, the fault lies earlier: find its start. In a
+  // compressed file, each step would cost a pass.
+  const bool may_be_earlier = offset_bytes == begin_offset_bytes_ && offset_bytes > 0;
   uint64_t begin_index = 0;
   uint64_t end_index = offset_bytes / record_size;
   std::string earlier_bytes;
   for (uint64_t index = end_index - 1;
-       offset_bytes == begin_offset_bytes_ && begin_index < end_index;
+       may_be_earlier && !proto::is_compressed(file_) && begin_index < end_index;
        index = begin_index + (end_index - begin_index) / 2) {
-    RS_ASSIGN_OR_RETURN(std::string bytes, read_bytes(file_, index * record_size, 2 * record_size));
+    RS_ASSIGN_OR_RETURN(std::string bytes,
+                        read_content(file_, index * record_size, 2 * record_size));
     if (find_misframed_record(std::string_view(bytes).substr(0, record_size), record_size,
                               format_.terminator)) {
       end_index = index;
@@ -151,13 +156,14 @@ Status FramingChecker::report_misframed_record(uint64_t offset_bytes,
     }
   }
   offset_bytes = end_index * record_size;
-  RS_ASSIGN_OR_RETURN(const std::string head, read_bytes(file_, 0, get_block_bytes(record_size)));
-  RS_ASSIGN_OR_RETURN(const bool has_lines, has_text_lines(file_, head, record_size));
-  const std::string cause =
+  RS_ASSIGN_OR_RETURN(const std::string head, read_content(file_, 0, get_block_bytes(record_size)));
+  RS_ASSIGN_OR_RETURN(const bool has_lines, has_text_lines(head));
+  std::string cause =
       has_lines ? describe_line_format(head, record_size)
                 : "check --record-size, and whether the file is damaged or has another format";
+  if (may_be_earlier && proto::is_compressed(file_)) cause += "; earlier records may be wrong too";
   if (format_.terminator != proto::TERMINATOR_AUTO) {
-    return make_malformed_error(
+    return make_framing_error(
         file_, offset_bytes,
         fmt::format("the record of record_size={} does not end with {}, as --record-terminator {} "
                     "requires: {}",
@@ -165,7 +171,7 @@ Status FramingChecker::report_misframed_record(uint64_t offset_bytes,
                     output::get_terminator_name(format_.terminator), cause));
   }
   const size_t line_feed_offset = following_bytes.find('\n');
-  return make_malformed_error(
+  return make_framing_error(
       file_, offset_bytes,
       fmt::format("line {}{} has {} bytes with its terminator, not record_size={}: {}. If the "
                   "records are not lines, pass --record-terminator none",
@@ -177,18 +183,36 @@ Status FramingChecker::report_misframed_record(uint64_t offset_bytes,
 }
 
 Status check_header_signature(const proto::InputFile& file) {
-  if (file.header_bytes() == 0) return absl::OkStatus();
+  if (file.header_bytes() == 0 || proto::is_compressed(file)) return absl::OkStatus();
   const proto::InputFile whole_file = storage::make_input_file(storage::make_file_info(file));
-  RS_ASSIGN_OR_RETURN(const std::string head, read_bytes(whole_file, 0, kSignatureBytes));
+  RS_ASSIGN_OR_RETURN(const std::string head, read_content(whole_file, 0, kSignatureBytes));
   return check_signature(whole_file, head);
 }
 
 Status check_file_head(const proto::InputFile& file, const RecordFormat& format) {
   RS_RETURN_IF_ERROR(check_header_signature(file));
-  if (file.size_bytes() == 0) return absl::OkStatus();
+  if (proto::is_empty_file(file)) return absl::OkStatus();
   RS_ASSIGN_OR_RETURN(const std::string head,
-                      read_bytes(file, 0, FramingChecker::get_block_bytes(format.record_size)));
-  return FramingChecker(file, 0, format).check_records(head);
+                      read_content(file, 0, FramingChecker::get_block_bytes(format.record_size)));
+  proto::InputFile sized_file = file;
+  if (!proto::is_size_known(file.size_state())) {
+    const bool is_whole = head.size() < FramingChecker::get_block_bytes(format.record_size);
+    sized_file.set_size_bytes(is_whole ? head.size() : UINT64_MAX);
+  }
+  return FramingChecker(sized_file, 0, format).check_records(head);
+}
+
+std::string describe_uneven_size(const proto::InputFile& file, const RecordFormat& format,
+                                 const Status& head_status) {
+  return fmt::format(
+      "{}size_bytes={}{} is not a multiple of record_size={} (remainder {}): {}",
+      proto::is_compressed(file) ? "decompressed " : "", file.size_bytes(),
+      file.header_bytes() == 0 ? "" : fmt::format(" after header_bytes={}", file.header_bytes()),
+      format.record_size, file.size_bytes() % format.record_size,
+      is_malformed_input(head_status)
+          ? get_input_error_cause(head_status, file)
+          : "it may be truncated, or need another --header-bytes; if it holds no records, skip it "
+            "with --exclude");
 }
 
 }  // namespace rangesort::input

@@ -3,9 +3,12 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "base/status.h"
+#include "input/file_signature.h"
+#include "input/input_errors.h"
 #include "proto/job.pb.h"
 
 namespace rangesort::input {
@@ -14,9 +17,6 @@ struct RecordFormat {
   uint32_t record_size = 0;
   proto::RecordTerminator terminator = proto::TERMINATOR_AUTO;
 };
-
-// Returns whether `status` says that a file's content is not records, which no retry can change.
-bool is_malformed_input(const Status& status);
 
 // Checks consecutive records of one file. Errors are kInvalidArgument with the path, the offset and
 // the likely cause, or those of the occasional read of the file's start or end.
@@ -34,18 +34,30 @@ class FramingChecker {
  private:
   // Checks the signature, and decides whether TERMINATOR_AUTO applies.
   Status inspect_first_block(std::string_view records);
+  // Completes that decision for a compressed file, whose last byte cannot be read ahead.
+  Status inspect_last_block(std::string_view records);
+  Result<bool> has_text_lines(std::string_view head) const;
   Status report_misframed_record(uint64_t offset_bytes, std::string_view following_bytes);
 
   const proto::InputFile& file_;
   const uint64_t begin_offset_bytes_;
   uint64_t offset_bytes_;
   RecordFormat format_;
+  const bool is_automatic_;
+  bool has_seen_final_line_feed_ = false;
 };
 
-// Reads the header of `file`, if it has one: FramingChecker does not see a signature there.
+// Refuses content that identify_format knows. A measurement calls it for a compressed file.
+Status check_file_sample(const proto::InputFile& file, const FileSample& sample);
+
+// Reads the header of a raw `file`, if it has one: FramingChecker does not see a signature there.
 Status check_header_signature(const proto::InputFile& file);
 
-// Reads the start of `file` and checks it as a map would. Its size may be any.
+// Reads the start of `file` and checks it as a map would. Its size may be any, or unknown.
 Status check_file_head(const proto::InputFile& file, const RecordFormat& format);
+
+// Returns why the size of `file` is not whole records. `head_status` is from check_file_head.
+std::string describe_uneven_size(const proto::InputFile& file, const RecordFormat& format,
+                                 const Status& head_status);
 
 }  // namespace rangesort::input

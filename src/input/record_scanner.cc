@@ -4,13 +4,15 @@
 #include <vector>
 
 #include "base/parallel.h"
+#include "proto/input_file.h"
 
 namespace rangesort::input {
 
 Status RecordScanner::check_headers() const {
   std::vector<const proto::InputFile*> files;
   for (const proto::Extent& extent : extents_) {
-    if (extent.offset_bytes() == 0 && extent.file().header_bytes() > 0) {
+    if (extent.offset_bytes() == 0 && extent.file().header_bytes() > 0 &&
+        !proto::is_compressed(extent.file())) {
       files.push_back(&extent.file());
     }
   }

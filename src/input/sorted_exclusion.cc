@@ -7,6 +7,7 @@
 
 #include "base/file_version.h"
 #include "input/source_matching.h"
+#include "proto/input_file.h"
 
 namespace rangesort::input {
 namespace {
@@ -105,7 +106,7 @@ Result<absl::flat_hash_set<const proto::InputFile*>> find_held_files(
     const proto::InputFile& file = *files[index];
     const SourceMatch& match = matches[index];
     if (match.relation == Relation::kUnrelated) {
-      if (file.size_bytes() == 0) held_files.insert(&file);
+      if (match.is_empty) held_files.insert(&file);
     } else if (match.relation == Relation::kIdentical) {
       held_files.insert(&file);
       if (match.source->url() == file.url()) continue;
@@ -118,8 +119,9 @@ Result<absl::flat_hash_set<const proto::InputFile*>> find_held_files(
           "has changed since output={} read it{}: size_bytes={} version={}, was size_bytes={} "
           "version={}; {}sort the whole input into a new output",
           match.output->output_url,
-          match.source->url() == file.url() ? "" : " as " + match.source->url(), file.size_bytes(),
-          file.version(), match.source->size_bytes(), match.source->version(),
+          match.source->url() == file.url() ? "" : " as " + match.source->url(),
+          proto::get_stored_bytes(file), file.version(), proto::get_stored_bytes(*match.source),
+          match.source->version(),
           match.relation == Relation::kReplaced ? "rename it if all its records are new, or " : "");
     }
   }

@@ -12,6 +12,11 @@
 #include "base/s3_url.h"
 #include "base/sizes.h"
 #include "input/content_digests.h"
+#include "input/content_stream.h"
+#include "input/file_measurement.h"
+#include "input/input_errors.h"
+#include "proto/input_file.h"
+#include "sort/checksum.h"
 #include "storage/extents.h"
 
 namespace rangesort::input {
@@ -48,30 +53,17 @@ class SourceMatcher {
   Result<SourceMatch> match_file(const proto::InputFile& file) {
     const Sources named = find_sources(by_url_, file.url());
     for (const SourceMatch& match : named) {
-      if (match.source->header_bytes() + match.source->size_bytes() ==
-              file.header_bytes() + file.size_bytes() &&
+      if (proto::get_stored_bytes(*match.source) == proto::get_stored_bytes(file) &&
           is_same_version(match.source->version(), file.version())) {
         return relate(match, Relation::kIdentical);
       }
     }
-    if (file.size_bytes() < record_size_) {
-      return named.empty() ? SourceMatch() : relate(named.front(), Relation::kReplaced);
-    }
+    if (proto::is_compressed(file)) return match_compressed_file(file, named);
+    if (file.size_bytes() < record_size_) return match_short_file(file, named);
     if (named.empty() && by_first_record_.empty()) return match_version(file);
     RS_ASSIGN_OR_RETURN(const proto::ContentDigest first,
                         compute_prefix_digest(file, record_size_));
-    const uint64_t first_checksum = first.checksum();
-    RS_ASSIGN_OR_RETURN(SourceMatch match, match_content(file, first_checksum));
-    if (match.relation != Relation::kUnrelated) return match;
-    for (const SourceMatch& source : named) {
-      if (!source.source->has_digest() || source.source->header_bytes() != file.header_bytes() ||
-          source.source->digest().first_record_checksum() == first_checksum) {
-        return relate(source, Relation::kOverlapping);
-      }
-    }
-    RS_ASSIGN_OR_RETURN(match, match_start(file, first_checksum));
-    if (match.relation != Relation::kUnrelated) return match;
-    return named.empty() ? match_version(file) : match_reordered(file, named);
+    return match_records(file, named, first.checksum());
   }
 
  private:
@@ -90,17 +82,77 @@ class SourceMatcher {
     return match;
   }
 
+  static SourceMatch match_short_file(const proto::InputFile& file, Sources named) {
+    SourceMatch match = named.empty() ? SourceMatch() : relate(named.front(), Relation::kReplaced);
+    match.is_empty = proto::is_empty_file(file);
+    return match;
+  }
+
+  // Decompresses all of `file` only if it may be a source. The job refuses a malformed one.
+  Result<SourceMatch> match_compressed_file(const proto::InputFile& file, Sources named) {
+    const Result<std::string> record = read_content(file, 0, record_size_);
+    if (is_malformed_input(record.status())) return match_short_file(file, named);
+    RS_RETURN_IF_ERROR(record.status());
+    if (record->size() < record_size_) {
+      return match_short_file(measure_file(file, kMaxComparedBytes).value_or(file), named);
+    }
+    const uint64_t first_checksum =
+        sort::compute_record_checksum(std::as_bytes(std::span(*record)), record_size_);
+    const Sources candidates = find_sources(by_first_record_, first_checksum);
+    if (candidates.empty() && (named.empty() || reordered_files_ == ReorderedFiles::kIgnore)) {
+      return match_records(file, named, first_checksum);
+    }
+    const uint64_t max_bytes =
+        kMaxComparedBytes - std::min(kMaxComparedBytes, measured_bytes_.load());
+    const Result<proto::InputFile> measured = measure_file(file, max_bytes);
+    measured_bytes_ += measured.ok() ? measured->size_bytes() : 0;
+    if (measured.ok()) return match_records(*measured, named, first_checksum);
+    if (absl::IsOutOfRange(measured.status())) {
+      measured_bytes_ += max_bytes;
+      // A first record that several sources share is a header, unless the stored size agrees too.
+      std::vector<SourceMatch> likely_sources;
+      std::ranges::copy_if(candidates, std::back_inserter(likely_sources), [&](const auto& match) {
+        return candidates.size() == 1 ||
+               match.source->compressed_bytes() == file.compressed_bytes();
+      });
+      if (!likely_sources.empty()) return match_unread_file(file, likely_sources);
+    } else if (!is_malformed_input(measured.status())) {
+      return measured.status();
+    }
+    return match_records(file, named, first_checksum);
+  }
+
+  // A file of unknown size counts as having no source's size.
+  Result<SourceMatch> match_records(const proto::InputFile& file, Sources named,
+                                    uint64_t first_checksum) {
+    RS_ASSIGN_OR_RETURN(SourceMatch match, match_content(file, first_checksum));
+    if (match.relation != Relation::kUnrelated) return match;
+    for (const SourceMatch& source : named) {
+      if (!source.source->has_digest() || source.source->header_bytes() != file.header_bytes() ||
+          source.source->digest().first_record_checksum() == first_checksum) {
+        return relate(source, Relation::kOverlapping);
+      }
+    }
+    RS_ASSIGN_OR_RETURN(match, match_start(file, first_checksum));
+    if (match.relation != Relation::kUnrelated) return match;
+    return named.empty() ? match_version(file) : match_reordered(file, named);
+  }
+
+  // A rename or a chmod keeps the inode and the modification time, or the ETag.
+  static SourceMatch match_unread_file(const proto::InputFile& file, Sources candidates) {
+    for (const SourceMatch& match : candidates) {
+      if (is_same_version(remove_change_time(match.source->version()), file.version())) {
+        return relate(match, Relation::kIdentical);
+      }
+    }
+    return relate(candidates.front(), Relation::kOverlapping);
+  }
+
   Result<SourceMatch> match_content(const proto::InputFile& file, uint64_t first_checksum) {
     const Sources candidates = find_sources(by_start_, {file.size_bytes(), first_checksum});
     if (candidates.empty()) return SourceMatch();
     if ((compared_bytes_ += file.size_bytes()) > kMaxComparedBytes) {
-      // A rename or a chmod keeps the inode and the modification time, or the ETag.
-      for (const SourceMatch& match : candidates) {
-        if (is_same_version(remove_change_time(match.source->version()), file.version())) {
-          return relate(match, Relation::kIdentical);
-        }
-      }
-      return relate(candidates.front(), Relation::kOverlapping);
+      return match_unread_file(file, candidates);
     }
     RS_ASSIGN_OR_RETURN(const proto::ContentDigest digest,
                         compute_prefix_digest(file, file.size_bytes()));
@@ -174,6 +226,7 @@ class SourceMatcher {
   SourceMap<uint64_t> by_first_record_;
   std::atomic<uint64_t> compared_bytes_ = 0;
   std::atomic<uint64_t> prefix_bytes_ = 0;
+  std::atomic<uint64_t> measured_bytes_ = 0;
 };
 
 }  // namespace
@@ -183,7 +236,12 @@ Result<std::vector<SourceMatch>> match_sources(std::span<const proto::InputFile*
                                                uint32_t record_size,
                                                ReorderedFiles reordered_files) {
   std::vector<SourceMatch> matches(files.size());
-  if (outputs.empty()) return matches;
+  if (outputs.empty()) {
+    for (size_t index = 0; index < files.size(); ++index) {
+      matches[index].is_empty = proto::is_empty_file(*files[index]);
+    }
+    return matches;
+  }
   SourceMatcher matcher(outputs, record_size, reordered_files);
   RS_RETURN_IF_ERROR(
       run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {

@@ -24,6 +24,7 @@ struct SourceMatch {
   Relation relation = Relation::kUnrelated;
   const proto::SourceFile* source = nullptr;
   const output::OutputSources* output = nullptr;
+  bool is_empty = false;  // The file has no bytes after its header.
 };
 
 // Whether a file with a source's URL and size is read although it starts with another record.

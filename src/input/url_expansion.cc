@@ -242,6 +242,7 @@ class UrlExpander {
   Status add_entry(const Entry& entry) {
     if (entry.type == Type::kFile) {
       expansion_.files.push_back({storage::make_input_file(entry.file), entry.identity});
+      mark_compression(expansion_.files.back().file);
       return absl::OkStatus();
     }
     if (entry.type != Type::kDirectory) return add_omission(entry.error);
@@ -290,6 +291,7 @@ class UrlExpander {
       listed_names.insert(std::string_view(range.path).substr(0, range.path.find('/')));
       files[index].set_sorted_output_url(url);
       files[index].set_checksum(range.checksum);
+      mark_compression(files[index]);
       const storage::FileIdentity identity =
           is_s3_url(url) ? storage::FileIdentity()
                          : storage::inspect_path(files[index].url()).identity;

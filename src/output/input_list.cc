@@ -6,6 +6,7 @@
 #include <array>
 
 #include "output/json_document.h"
+#include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
 #include "sort/extent_digester.h"
 #include "storage/url.h"
@@ -61,8 +62,11 @@ std::vector<OptionalDigest> sum_extent_digests(const proto::JobRecord& job) {
 template <typename File>
 OutputJson encode_file(const File& file, const proto::ContentDigest* digest) {
   OutputJson element = {{"url", encode_bytes(file.url())},
-                        {"size_bytes", file.header_bytes() + file.size_bytes()},
+                        {"size_bytes", proto::get_stored_bytes(file)},
                         {"version", encode_bytes(file.version())}};
+  if (file.compressed_bytes() > 0) {
+    element["decompressed_bytes"] = file.header_bytes() + file.size_bytes();
+  }
   if (file.header_bytes() > 0) element["header_bytes"] = file.header_bytes();
   if (digest != nullptr) {
     element["checksum"] = format_checksum(digest->checksum());
@@ -79,7 +83,11 @@ uint64_t decode_header_bytes(const JsonField& object, uint64_t max_bytes = INT64
 template <typename File>
 OptionalDigest decode_file(const JsonField& element, File& file) {
   file.set_url(element["url"].get_bytes());
-  const uint64_t size_bytes = element["size_bytes"].get_unsigned();
+  uint64_t size_bytes = element["size_bytes"].get_unsigned();
+  if (element.has_member("decompressed_bytes")) {
+    file.set_compressed_bytes(size_bytes);
+    size_bytes = element["decompressed_bytes"].get_unsigned();
+  }
   file.set_header_bytes(decode_header_bytes(element, size_bytes));
   file.set_size_bytes(size_bytes - file.header_bytes());
   file.set_version(element["version"].get_bytes());
@@ -158,6 +166,9 @@ std::string serialize_files(const auto& files, const std::vector<OptionalDigest>
     const proto::InputFile& file = *(files.begin() + static_cast<std::ptrdiff_t>(index));
     const OptionalDigest& digest = digests.at(index);
     OutputJson element = encode_file(file, digest ? &*digest : nullptr);
+    if (proto::is_compressed(file)) {
+      element["compression"] = file.compression() == proto::COMPRESSION_GZIP ? "gzip" : "zstd";
+    }
     if (!file.sorted_output_url().empty()) {
       element["output"] = encode_bytes(file.sorted_output_url());
     }
@@ -199,6 +210,10 @@ Result<InputList> parse_input_list(std::string_view content) {
   const auto add_file = [&](const JsonField& element) {
     proto::InputFile& file = list.files.emplace_back();
     list.digests.push_back(decode_file(element, file));
+    if (file.compressed_bytes() > 0) {
+      file.set_compression(element["compression"].get_string() == "gzip" ? proto::COMPRESSION_GZIP
+                                                                         : proto::COMPRESSION_ZSTD);
+    }
     if (element.has_member("output")) file.set_sorted_output_url(element["output"].get_bytes());
   };
   const auto add_source = [&](const JsonField& element) {

@@ -117,6 +117,7 @@ class SourceReader {
     source.set_url(file.url());
     source.set_size_bytes(file.size_bytes());
     source.set_header_bytes(file.header_bytes());
+    source.set_compressed_bytes(file.compressed_bytes());
     source.set_version(file.version());
     if (digest) *source.mutable_digest() = *digest;
     return add_source(std::move(source));

@@ -8,9 +8,11 @@
 #include "base/memory_layout.h"
 #include "base/s3_limits.h"
 #include "base/s3_url.h"
+#include "partition/compressed_splits.h"
 #include "partition/input_checksums.h"
 #include "partition/rebalancer.h"
 #include "partition/split_placement.h"
+#include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
 
 namespace rangesort::partition {
@@ -52,20 +54,27 @@ struct Parallelism {
 
 struct ClusterCapacity {
   uint64_t slot_bytes = kMaxSegmentBytes;  // A batch is written as one segment.
+  uint64_t sort_bytes = 0;                 // What decompression leaves of it for a map.
   uint64_t output_buffer_bytes = UINT64_MAX;
   uint64_t min_memory_bytes = UINT64_MAX;
   Parallelism maps;
   Parallelism reduces;
 };
 
-ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers) {
+ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
+                             const CompressedInput& compressed) {
   // If hosts have more workers than CPUs, one worker's I/O overlaps another's computation, and each
   // needs only one slot for each thread. Fewer, larger tasks make fewer requests.
   const bool has_spare_workers =
       2 * std::ranges::count(workers, true, &WorkerCapacity::takes_maps) <= std::ssize(workers);
   const auto count_slots = [&](const WorkerCapacity& worker) {
-    const uint32_t count =
-        compute_memory_layout(worker.memory_bytes, worker.thread_count).slot_count;
+    const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
+    uint32_t count = layout.slot_count;
+    while (count > 1 &&
+           !proto::has_room_for_decoder(compute_equal_share(layout.arena_bytes, count).memory_bytes,
+                                        compressed.max_decoder_bytes)) {
+      --count;
+    }
     return has_spare_workers ? std::min(count, worker.thread_count) : count;
   };
   const auto compute_slot = [&](const WorkerCapacity& worker) {
@@ -91,6 +100,12 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers) {
       parallelism->slot_count += count_slots(worker);
       parallelism->thread_count += std::min(worker.thread_count, count_slots(worker));
     }
+  }
+  total.sort_bytes = total.slot_bytes;
+  if (!compressed.segments.empty()) {
+    total.sort_bytes -=
+        std::min(proto::get_decompression_bytes(total.slot_bytes, compressed.max_decoder_bytes),
+                 total.slot_bytes);
   }
   return total;
 }
@@ -142,7 +157,7 @@ uint64_t choose_split_count(uint64_t record_count, const sort::RecordLayout& lay
   const uint32_t record_size = layout.get_record_size();
   const uint64_t input_bytes = record_count * record_size;
   const uint64_t chunk_count =
-      divide_rounding_up(record_count, get_chunk_capacity(cluster.slot_bytes, record_size));
+      divide_rounding_up(record_count, get_chunk_capacity(cluster.sort_bytes, record_size));
   const uint64_t window_count = choose_window_count(
       record_count, get_window_capacity(cluster.slot_bytes, record_size, layout.get_key_size(), 0),
       layout);
@@ -152,7 +167,7 @@ uint64_t choose_split_count(uint64_t record_count, const sort::RecordLayout& lay
   uint64_t fan_in = divide_rounding_up(chunk_count, max_run_count);
   if (slice_bytes < kMinSliceBytes) fan_in = std::max(fan_in, kPreferredSliceBytes / slice_bytes);
   if (force_map_merge) fan_in = chunk_count;
-  fan_in = std::min(fan_in, get_max_merge_fan_in(cluster.slot_bytes));
+  fan_in = std::min(fan_in, get_max_merge_fan_in(cluster.sort_bytes));
   const uint64_t required_count = std::max(divide_rounding_up(chunk_count, fan_in),
                                            get_min_task_count(input_bytes, cluster.maps));
   return std::min(record_count, choose_task_count(required_count, input_bytes, cluster.maps));
@@ -201,20 +216,26 @@ uint64_t find_max_split_size(const proto::Plan& plan) {
 }
 
 std::set<uint64_t> place_splits(const proto::JobRecord& job, const sort::RecordLayout& layout,
-                                const ClusterCapacity& cluster, bool force_map_merge) {
+                                const CompressedInput& compressed, const ClusterCapacity& cluster,
+                                bool force_map_merge) {
   const uint64_t record_count = job.input_bytes() / layout.get_record_size();
   const uint64_t split_count = choose_split_count(record_count, layout, cluster, force_map_merge);
-  const uint64_t chunk_capacity = get_chunk_capacity(cluster.slot_bytes, layout.get_record_size());
+  const uint64_t chunk_capacity = get_chunk_capacity(cluster.sort_bytes, layout.get_record_size());
   const uint64_t fan_in =
       divide_rounding_up(divide_rounding_up(record_count, split_count), chunk_capacity);
   const InputIndex input(job);
   // On an object store, each piece of a file costs a request, as much as megabytes of data.
   const bool ends_at_files =
-      input.is_on_s3() && job.input_bytes() / split_count >= kMinEfficientTaskBytes / 2;
+      (input.is_on_s3() && job.input_bytes() / split_count >= kMinEfficientTaskBytes / 2) ||
+      !compressed.segments.empty();
+  // A split that starts within a segment decompresses the records before it too.
+  std::vector<uint64_t> preferred_ends = input.get_file_ends();
+  for (const auto& segment : compressed.segments) preferred_ends.push_back(segment.end_index);
+  std::ranges::sort(preferred_ends);
   std::set<uint64_t> split_ends =
-      ends_at_files
-          ? place_splits_at_files(input.get_file_ends(), split_count, fan_in * chunk_capacity)
-          : place_equal_splits(record_count, split_count);
+      ends_at_files ? place_splits_at_files(preferred_ends, split_count, fan_in * chunk_capacity)
+                    : place_equal_splits(record_count, split_count);
+  limit_splits_per_segment(compressed, split_ends);
   split_ends.merge(find_required_split_ends(job));
   limit_files_per_split(input.get_file_ends(), kMaxFilesPerSplit, split_ends);
   return split_ends;
@@ -254,8 +275,19 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
   const uint64_t record_count = job.input_bytes() / record_size;
   if (record_count == 0) return plan;
 
-  const ClusterCapacity cluster = sum_capacity(workers);
-  const std::set<uint64_t> split_ends = place_splits(job, layout, cluster, force_map_merge);
+  const CompressedInput compressed = describe_compressed_input(job);
+  const ClusterCapacity cluster = sum_capacity(workers, compressed);
+  if (!proto::has_room_for_decoder(cluster.slot_bytes, compressed.max_decoder_bytes)) {
+    return attach_path(
+        make_error(StatusCode::kInvalidArgument,
+                   "input={}: its zstd window needs decoder_bytes={}, more than half of a task at "
+                   "worker memory={}; raise --memory, or compress with a smaller window",
+                   compressed.max_decoder_url, compressed.max_decoder_bytes,
+                   cluster.min_memory_bytes),
+        compressed.max_decoder_url);
+  }
+  const std::set<uint64_t> split_ends =
+      place_splits(job, layout, compressed, cluster, force_map_merge);
   uint64_t window_capacity = get_window_capacity(cluster.slot_bytes, record_size,
                                                  layout.get_key_size(), split_ends.size());
   if (window_capacity * record_size < cluster.slot_bytes / 2) {
@@ -281,7 +313,7 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
   plan.set_partitions_per_range(divide_rounding_up(window_count, range_count));
   plan.set_window_capacity(window_capacity);
   plan.set_merge_fan_in(divide_rounding_up(find_max_split_size(plan),
-                                           get_chunk_capacity(cluster.slot_bytes, record_size)));
+                                           get_chunk_capacity(cluster.sort_bytes, record_size)));
   plan_sample(record_count, layout, cluster, plan);
   return plan;
 }
@@ -320,7 +352,9 @@ uint64_t InputIndex::get_sample_count(uint32_t split_index) const {
 }
 
 void InputIndex::append_split_extents(uint32_t split_index, Extents& extents) const {
-  append_extents(get_split_start(split_index), get_split_record_count(split_index), extents);
+  std::vector<Piece> pieces;
+  append_pieces(get_split_start(split_index), get_split_record_count(split_index), pieces);
+  append_extents(pieces, extents);
 }
 
 void InputIndex::append_sample_extents(uint32_t split_index, Extents& extents) const {
@@ -332,29 +366,68 @@ void InputIndex::append_sample_extents(uint32_t split_index, Extents& extents) c
   std::minstd_rand random(split_index + 1);
   const uint64_t skipped_count = record_count - sample_count;
   uint64_t stratum_start = get_split_start(split_index);
+  std::vector<Piece> pieces;
   for (uint64_t index = 0; index < extent_count; ++index) {
     const uint64_t read_count = (sample_count + index) / extent_count;
     const uint64_t gap_count = (skipped_count + index) / extent_count;
     random.discard(2);
-    append_extents(stratum_start + random() % (gap_count + 1), read_count, extents);
+    append_pieces(stratum_start + random() % (gap_count + 1), read_count, pieces);
     stratum_start += read_count + gap_count;
   }
+  append_extents(gather_compressed_pieces(pieces, static_cast<double>(sample_count) / record_count),
+                 extents);
 }
 
-void InputIndex::append_extents(uint64_t first_record, uint64_t record_count,
-                                Extents& extents) const {
+const proto::EntryPoints& InputIndex::get_entry_points(uint32_t file_index) const {
+  const auto points = job_.entry_points().find(file_index);
+  return points == job_.entry_points().end() ? proto::EntryPoints::default_instance()
+                                             : points->second;
+}
+
+void InputIndex::append_pieces(uint64_t first_record, uint64_t record_count,
+                               std::vector<Piece>& pieces) const {
   const uint64_t record_size = job_.request().record_size();
   while (record_count > 0) {
     const auto file_end = std::ranges::upper_bound(file_ends_, first_record);
-    const proto::InputFile& file = files_.get_file(file_end - file_ends_.begin());
-    const uint64_t remaining_count = *file_end - first_record;
-    const uint64_t extent_count = std::min(record_count, remaining_count);
+    const uint64_t file_start = file_end == file_ends_.begin() ? 0 : *(file_end - 1);
+    const uint64_t piece_count = std::min(record_count, *file_end - first_record);
+    pieces.push_back({static_cast<uint32_t>(file_end - file_ends_.begin()),
+                      (first_record - file_start) * record_size, piece_count * record_size});
+    first_record += piece_count;
+    record_count -= piece_count;
+  }
+}
+
+// Reaching a piece of a compressed file costs the decompression of its segment up to there. So the
+// pieces in one segment are joined, and move towards its start as if the gaps were removed.
+std::vector<InputIndex::Piece> InputIndex::gather_compressed_pieces(
+    const std::vector<Piece>& pieces, double sample_fraction) const {
+  const uint64_t record_size = job_.request().record_size();
+  std::vector<Piece> gathered;
+  for (Piece piece : pieces) {
+    if (proto::is_compressed(files_.get_file(piece.file_index))) {
+      const uint64_t entry_offset =
+          find_entry_offset(get_entry_points(piece.file_index), piece.offset_bytes);
+      if (!gathered.empty() && gathered.back().file_index == piece.file_index &&
+          gathered.back().offset_bytes >= entry_offset) {
+        gathered.back().size_bytes += piece.size_bytes;
+        continue;
+      }
+      const uint64_t distance = (piece.offset_bytes - entry_offset) / record_size;
+      piece.offset_bytes -= static_cast<uint64_t>(distance * (1 - sample_fraction)) * record_size;
+    }
+    gathered.push_back(piece);
+  }
+  return gathered;
+}
+
+void InputIndex::append_extents(const std::vector<Piece>& pieces, Extents& extents) const {
+  for (const Piece& piece : pieces) {
     proto::Extent& extent = *extents.Add();
-    *extent.mutable_file() = file;
-    extent.set_offset_bytes(file.size_bytes() - remaining_count * record_size);
-    extent.set_size_bytes(extent_count * record_size);
-    first_record += extent_count;
-    record_count -= extent_count;
+    *extent.mutable_file() = files_.get_file(piece.file_index);
+    extent.set_offset_bytes(piece.offset_bytes);
+    extent.set_size_bytes(piece.size_bytes);
+    add_entry_points(get_entry_points(piece.file_index), extent);
   }
 }
 

@@ -56,8 +56,20 @@ class InputIndex {
   uint64_t get_sample_count(uint32_t split_index) const;
 
  private:
+  // An extent, without the messages.
+  struct Piece {
+    uint32_t file_index;
+    uint64_t offset_bytes;
+    uint64_t size_bytes;
+  };
+
   uint64_t get_split_start(uint32_t split_index) const;
-  void append_extents(uint64_t first_record, uint64_t record_count, Extents& extents) const;
+  const proto::EntryPoints& get_entry_points(uint32_t file_index) const;
+  void append_pieces(uint64_t first_record, uint64_t record_count,
+                     std::vector<Piece>& pieces) const;
+  std::vector<Piece> gather_compressed_pieces(const std::vector<Piece>& pieces,
+                                              double sample_fraction) const;
+  void append_extents(const std::vector<Piece>& pieces, Extents& extents) const;
 
   const proto::JobRecord& job_;
   proto::PinnedInputs files_;

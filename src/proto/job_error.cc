@@ -23,6 +23,8 @@ const char* get_code_name(ErrorCode code) {
       return "output_unwritable";
     case ErrorCode::kPlanImpossible:
       return "plan_impossible";
+    case ErrorCode::kRecordCountMismatch:
+      return "record_count_mismatch";
     case ErrorCode::kScratchExhausted:
       return "scratch_exhausted";
     case ErrorCode::kScratchFailed:
@@ -42,6 +44,7 @@ ErrorCode get_error_code(TaskFailure::Cause cause) {
     case TaskFailure::STORAGE_UNAVAILABLE:
       return ErrorCode::kStorageUnavailable;
     case TaskFailure::INPUT_CHANGED:
+    case TaskFailure::INPUT_MISSTATED:
       return ErrorCode::kInputChanged;
     case TaskFailure::INPUT_UNREADABLE:
       return ErrorCode::kInputUnreadable;

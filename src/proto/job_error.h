@@ -20,6 +20,7 @@ enum class ErrorCode {
   kOutputLost,
   kOutputUnwritable,
   kPlanImpossible,
+  kRecordCountMismatch,
   kScratchExhausted,
   kScratchFailed,
   kStorageUnavailable,

@@ -255,10 +255,11 @@ void Dispatcher::advance_jobs() {
       end_job(execution_->get_job(), proto::SUCCEEDED);
     } else if (const std::optional<proto::JobError> error = execution_->get_error()) {
       end_job(execution_->get_job(), proto::FAILED, error);
-    } else if (execution_->needs_new_plan()) {
+    } else if (const bool needs_new_plan = execution_->needs_new_plan();
+               needs_new_plan || execution_->has_measured_input()) {
       const proto::JobRecord& job = execution_->get_job();
       execution_.reset();
-      registry_.discard_plan(job);
+      if (needs_new_plan) registry_.discard_plan(job);
       execution_ =
           std::make_unique<JobExecution>(context_, cluster_, job, get_or_add_details(job.job_id()));
     } else {

@@ -233,7 +233,10 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
     job.set_input_bytes(job.input_bytes() + file.size_bytes());
   }
   proto::set_pinned_inputs(job, *submission.inputs);
+  job.mutable_entry_points()->insert(submission.entry_points.begin(),
+                                     submission.entry_points.end());
   proto::DryRunReply reply;
+  reply.set_is_size_estimated(submission.is_size_extrapolated);
   RS_ASSIGN_OR_RETURN(*reply.mutable_plan(), partition::create_plan(job, layout, capacities));
   reply.set_input_file_count(submission.inputs->size());
   reply.set_input_bytes(job.input_bytes());

@@ -8,12 +8,13 @@
 #include "base/file_version.h"
 #include "base/mutex.h"
 #include "base/parallel.h"
+#include "proto/input_file.h"
 #include "storage/storage_errors.h"
 
 namespace rangesort::storage {
 
 FileInfo make_file_info(const proto::InputFile& file) {
-  return {file.url(), file.header_bytes() + file.size_bytes(), file.version()};
+  return {file.url(), proto::get_stored_bytes(file), file.version()};
 }
 
 proto::InputFile make_input_file(const FileInfo& file) {
@@ -25,8 +26,10 @@ proto::InputFile make_input_file(const FileInfo& file) {
 }
 
 bool try_skip_header(proto::InputFile& file, uint64_t header_bytes) {
-  if (file.size_bytes() < header_bytes) return false;
-  file.set_size_bytes(file.size_bytes() - header_bytes);
+  if (proto::is_size_known(file.size_state())) {
+    if (file.size_bytes() < header_bytes) return false;
+    file.set_size_bytes(file.size_bytes() - header_bytes);
+  }
   file.set_header_bytes(header_bytes);
   return true;
 }
@@ -64,8 +67,15 @@ std::vector<proto::InputFile> find_modified_files(const ExtentList& extents) {
   return files;
 }
 
+Status read_stored_range(const proto::InputFile& file, uint64_t offset_bytes,
+                         std::span<std::byte> buffer) {
+  RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(file.url()));
+  return storage->read_range(make_file_info(file), offset_bytes, buffer);
+}
+
 Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
                        std::span<std::byte> buffer, const FillCallback& on_filled) {
+  RS_CHECK(!proto::is_compressed(file));
   RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(file.url()));
   return storage->read_range_in_parts(make_file_info(file), file.header_bytes() + offset_bytes,
                                       buffer, on_filled);

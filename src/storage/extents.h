@@ -20,7 +20,7 @@ FileInfo make_file_info(const proto::InputFile& file);
 proto::InputFile make_input_file(const FileInfo& file);
 
 // Makes the sizes and offsets of `file`, which has no header yet, start after `header_bytes`.
-// Returns false if it is shorter.
+// Returns false if it is known to be shorter.
 bool try_skip_header(proto::InputFile& file, uint64_t header_bytes);
 
 proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes, uint64_t size_bytes);
@@ -33,7 +33,11 @@ Result<proto::InputFile> pin_file(const std::string& url);
 // whose attributes cannot be read.
 std::vector<proto::InputFile> find_modified_files(const ExtentList& extents);
 
-// Storage::read_range_in_parts on the back end of `file`.
+// Storage::read_range on the back end of `file`: its bytes as they are stored.
+Status read_stored_range(const proto::InputFile& file, uint64_t offset_bytes,
+                         std::span<std::byte> buffer);
+
+// Storage::read_range_in_parts, from the end of the header. Requires: `file` is raw.
 Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
                        std::span<std::byte> buffer, const FillCallback& on_filled = {});
 

@@ -67,8 +67,9 @@ void set_crc_sum(sort::CrcSum sum, proto::ScanSummary& summary) {
   summary.set_crc_sum_high(static_cast<uint64_t>(sum >> 64));
 }
 
-Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffer,
-                         proto::TaskResult& result, const ProgressCallback& on_progress) {
+Status execute_scan_task(const proto::ScanTask& task, input::InputReader& reader,
+                         std::span<std::byte> buffer, proto::TaskResult& result,
+                         const ProgressCallback& on_progress) {
   RS_RETURN_IF_ERROR(check_whole_records(task));
   const uint32_t record_size = task.record_size();
   std::optional<sort::RecordLayout> layout;
@@ -79,9 +80,10 @@ Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffe
   const uint64_t read_size =
       storage::get_read_size(std::min(buffer.size(), kMaxReadBytes), record_size);
   uint64_t read_offset = 0;
+  double work_bytes = 0;
   const auto add_read_bytes = [&](uint64_t size_bytes) {
-    read_offset += size_bytes;
-    return on_progress ? on_progress(static_cast<double>(read_offset) / total_bytes) : Status();
+    work_bytes += size_bytes;
+    return on_progress ? on_progress(work_bytes / reader.get_work_bytes()) : Status();
   };
   std::span<std::byte> unscanned;
   for (const proto::Extent& extent : task.extents()) {
@@ -93,8 +95,8 @@ Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffe
     for (uint64_t remaining_bytes = extent.size_bytes(); remaining_bytes > 0;) {
       if (unscanned.empty()) {
         unscanned = buffer.first(std::min(read_size, total_bytes - read_offset));
-        RS_RETURN_IF_ERROR(
-            storage::read_extents(task.extents(), read_offset, unscanned, add_read_bytes));
+        RS_RETURN_IF_ERROR(reader.read_next(unscanned, add_read_bytes));
+        read_offset += unscanned.size();
       }
       const std::span<const std::byte> records = take_prefix(
           unscanned,

@@ -15,6 +15,7 @@
 #include "output/manifest.h"
 #include "output/manifest_warnings.h"
 #include "output/sources.h"
+#include "proto/input_file.h"
 #include "storage/extents.h"
 #include "storage/url.h"
 #include "tools/scan_task.h"
@@ -70,8 +71,12 @@ class ScanPlan {
           task.set_block_bytes(block_bytes);
           free_bytes = task_bytes_;
         }
-        const uint64_t size_bytes = std::min(
-            divide_rounding_up(free_bytes, unit_bytes) * unit_bytes, file->size_bytes() - offset);
+        // A compressed file has one reader.
+        const uint64_t size_bytes =
+            proto::is_compressed(*file)
+                ? file->size_bytes()
+                : std::min(divide_rounding_up(free_bytes, unit_bytes) * unit_bytes,
+                           file->size_bytes() - offset);
         *tasks_.back().mutable_scan()->add_extents() =
             storage::make_extent(*file, offset, size_bytes);
         file_indexes_.push_back(file_count_);
@@ -141,6 +146,7 @@ Result<std::vector<OptionalFile>> pin_files(
     const auto listed = listed_files.find(expected_files[index].url());
     const bool is_listed = listed != listed_files.end() &&
                            expected_files[index].header_bytes() == 0 &&
+                           !proto::is_compressed(expected_files[index]) &&
                            listed->second.size_bytes == expected_files[index].size_bytes();
     results[index] = is_listed ? storage::make_input_file(listed->second) : pin_one_file(index);
     const Status& status = results[index].status();
@@ -165,6 +171,16 @@ Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
     return make_error(StatusCode::kDataLoss,
                       "input file={} is missing; if the input was moved, name it with --input",
                       listed_file.url());
+  }
+  if (file.ok() && proto::is_compressed(listed_file)) {
+    // The scan confirms the decompressed size.
+    proto::InputFile compressed_file = listed_file;
+    compressed_file.set_compressed_bytes(file->size_bytes());
+    compressed_file.set_version(file->version());
+    if (file->size_bytes() == listed_file.compressed_bytes()) return compressed_file;
+    compressed_file.set_size_state(proto::SIZE_UNKNOWN);
+    if (file->size_bytes() > 0) return compressed_file;
+    return make_error(StatusCode::kDataLoss, "input file={} changed: size_bytes=0", file->url());
   }
   if (file.ok() &&
       (!storage::try_skip_header(*file, listed_file.header_bytes()) ||
@@ -205,6 +221,30 @@ Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options,
         return pin_listed_input(listed_files->files[index], manifest.record_size);
       },
       report);
+}
+
+// Decompresses the files whose size is unknown, one task for each.
+Status measure_inputs(std::vector<OptionalFile>& files, uint32_t record_size,
+                      const TaskRunner& run_tasks) {
+  std::vector<proto::InputFile*> unmeasured_files;
+  std::vector<proto::Task> tasks;
+  for (OptionalFile& file : files) {
+    if (!file || proto::is_size_known(file->size_state())) continue;
+    unmeasured_files.push_back(&*file);
+    proto::MeasureTask& task = *tasks.emplace_back().mutable_measure();
+    *task.add_extents()->mutable_file() = *file;
+    task.set_record_size(record_size);
+    task.set_entry_spacing_bytes(UINT64_MAX);
+  }
+  if (tasks.empty()) return absl::OkStatus();
+  RS_ASSIGN_OR_RETURN(const std::vector<proto::TaskResult> results, run_tasks(tasks));
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    if (index >= results.size() || results[index].measurements().files_size() != 1) {
+      return make_error(StatusCode::kInternal, "task_index={} has an incomplete result", index);
+    }
+    proto::apply_measurement(results[index].measurements().files(0), *unmeasured_files[index]);
+  }
+  return absl::OkStatus();
 }
 
 // A reader that concatenates OUTPUT/part-* would get the records of an unlisted file.
@@ -356,13 +396,14 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
     return output::pin_range_file(options.output_url, manifest->ranges[index]);
   };
   RS_ASSIGN_OR_RETURN(const auto range_files, pin_files(expected_files, pin_range, report));
-  RS_ASSIGN_OR_RETURN(const auto input_files, pin_inputs(options, *manifest, report));
+  RS_ASSIGN_OR_RETURN(auto input_files, pin_inputs(options, *manifest, report));
+  RS_RETURN_IF_ERROR(measure_inputs(input_files, manifest->record_size, run_tasks));
   RS_RETURN_IF_ERROR(check_sources(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_unlisted_files(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_checksum_files(options.output_url, *manifest, report));
 
   uint64_t total_bytes = 0;
-  for (const auto* files : {&range_files, &input_files}) {
+  for (const auto* files : {&range_files, &std::as_const(input_files)}) {
     for (const OptionalFile& file : *files) total_bytes += file ? file->size_bytes() : 0;
   }
   ScanPlan plan(manifest->record_size, total_bytes);

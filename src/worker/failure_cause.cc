@@ -1,4 +1,5 @@
 #include "worker/failure_cause.h"
+#include "input/input_errors.h"
 
 #include <absl/strings/cord.h>
 
@@ -13,6 +14,8 @@ Failure::Cause select_cause(const Status& error, ErrorSource source) {
   const bool is_transient = absl::IsUnavailable(error);
   switch (source) {
     case ErrorSource::kInput:
+      if (input::is_malformed_input(error)) return Failure::INPUT_MALFORMED;
+      if (input::is_misstated_input(error)) return Failure::INPUT_MISSTATED;
       if (absl::IsFailedPrecondition(error)) return Failure::INPUT_CHANGED;
       return is_transient ? Failure::STORAGE_UNAVAILABLE : Failure::INPUT_UNREADABLE;
     case ErrorSource::kOutput:

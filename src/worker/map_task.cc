@@ -6,6 +6,7 @@
 
 #include "base/fault_injection.h"
 #include "base/memory_layout.h"
+#include "input/input_reader.h"
 #include "input/record_scanner.h"
 #include "run/run_messages.h"
 #include "run/run_reader.h"
@@ -53,12 +54,14 @@ struct SortedFile {
 class SplitSorter {
  public:
   SplitSorter(const proto::MapTask& task, uint32_t run_id, const ActiveJob& job,
-              ScratchSpace& scratch, std::span<std::byte> memory, TaskContext& context)
+              ScratchSpace& scratch, input::InputReader& reader, std::span<std::byte> memory,
+              TaskContext& context)
       : extents_(task.extents()),
         needs_compression_(task.needs_compression()),
         run_id_(run_id),
         job_(job),
         scratch_(scratch),
+        reader_(reader),
         context_(context),
         record_size_(job.plan->layout.get_record_size()),
         record_count_(storage::get_total_bytes(extents_) / record_size_),
@@ -69,27 +72,41 @@ class SplitSorter {
         scanner_(extents_, {record_size_, task.record_terminator()}) {}
 
   Result<SortedFile> sort_split() {
-    // The passes are read, sort and any merge.
-    context_.set_remaining_bytes(record_count_ * record_size_ * (chunk_count_ > 1 ? 3 : 2));
-    if (chunk_count_ <= 1) return sort_chunk(*job_.plan, 0, record_count_);
+    // The passes are read, sort and any merges.
+    const size_t fan_in = get_max_merge_fan_in(staging_.size() + memory_.size());
+    uint64_t remaining_bytes = reader_.get_work_bytes() + record_count_ * record_size_;
+    for (uint64_t count = chunk_count_; count > 1; count = divide_rounding_up(count, fan_in)) {
+      remaining_bytes += record_count_ * record_size_;
+    }
+    context_.set_remaining_bytes(remaining_bytes);
+    if (chunk_count_ <= 1) return sort_chunk(*job_.plan, record_count_);
     // Chunks are only scanned, so they need no partitions.
     const auto chunk_plan =
         std::make_shared<const run::RunPlan>(run::RunPlan{job_.plan->layout, job_.plan->plan_hash});
     std::vector<SortedFile> chunks;
-    for (uint64_t index = 0, first_record = 0; index < chunk_count_; ++index) {
+    for (uint64_t index = 0; index < chunk_count_; ++index) {
       const uint64_t record_count = (record_count_ + index) / chunk_count_;
-      RS_ASSIGN_OR_RETURN(SortedFile chunk, sort_chunk(*chunk_plan, first_record, record_count));
+      RS_ASSIGN_OR_RETURN(SortedFile chunk, sort_chunk(*chunk_plan, record_count));
       chunks.push_back(std::move(chunk));
-      first_record += record_count;
     }
-    return merge_chunks(chunks, chunk_plan);
+    // Only a split of a large compressed file has more chunks than one merge takes.
+    while (chunks.size() > fan_in) {
+      std::vector<SortedFile> merged_chunks;
+      for (size_t begin = 0; begin < chunks.size(); begin += fan_in) {
+        const auto first = std::make_move_iterator(chunks.begin()) + begin;
+        const std::vector<SortedFile> group(first, first + std::min(fan_in, chunks.size() - begin));
+        RS_ASSIGN_OR_RETURN(SortedFile merged, merge_chunks(group, chunk_plan, *chunk_plan));
+        merged_chunks.push_back(std::move(merged));
+      }
+      chunks = std::move(merged_chunks);
+    }
+    return merge_chunks(chunks, chunk_plan, *job_.plan);
   }
 
  private:
   // Fills `records` from the split and returns their checksum. They are scanned and indexed by
   // `sorter` block by block, so that they are loaded into the cache at most once.
-  Result<uint64_t> read_input(uint64_t offset_bytes, std::span<std::byte> records,
-                              sort::RecordSorter& sorter) {
+  Result<uint64_t> read_input(std::span<std::byte> records, sort::RecordSorter& sorter) {
     const size_t block_bytes = input::FramingChecker::get_block_bytes(record_size_);
     size_t scanned_bytes = 0;
     uint64_t checksum = 0;
@@ -117,21 +134,16 @@ class SplitSorter {
       const auto part = records.subspan(begin, std::min(read_bytes, records.size() - begin));
       // An error of the read comes first: a file that changed meanwhile can seem malformed.
       RS_RETURN_IF_ERROR(attach_failure_cause(
-          storage::read_extents(
-              extents_, offset_bytes + begin, part, add_progress,
-              [&](size_t filled_bytes) { scan_whole_blocks(begin + filled_bytes); }),
+          reader_.read_next(part, add_progress,
+                            [&](size_t filled_bytes) { scan_whole_blocks(begin + filled_bytes); }),
           ErrorSource::kInput));
       scan_whole_blocks(begin + part.size());
-    }
-    if (input::is_malformed_input(scan_status)) {
-      return attach_failure_cause(scan_status, proto::TaskFailure::INPUT_MALFORMED);
     }
     RS_RETURN_IF_ERROR(attach_failure_cause(scan_status, ErrorSource::kInput));
     return checksum;
   }
 
-  Result<SortedFile> sort_chunk(const run::RunPlan& plan, uint64_t first_record,
-                                uint64_t record_count) {
+  Result<SortedFile> sort_chunk(const run::RunPlan& plan, uint64_t record_count) {
     RS_ASSIGN_OR_RETURN(ScratchFile file, reserve_file(plan, record_count));
     std::span<std::byte> memory = memory_;
     const size_t size_bytes = record_count * record_size_;
@@ -139,19 +151,21 @@ class SplitSorter {
         take_prefix(memory, divide_rounding_up(size_bytes, 16) * 16).first(size_bytes);
     const std::unique_ptr<sort::RecordSorter> sorter = sort::make_record_sorter(
         plan.layout, records, take_prefix(memory, record_count * kSortBytesPerRecord));
-    RS_ASSIGN_OR_RETURN(const uint64_t checksum,
-                        read_input(first_record * record_size_, records, *sorter));
+    RS_ASSIGN_OR_RETURN(const uint64_t checksum, read_input(records, *sorter));
     return write_file(std::move(file), plan, *sorter, record_count, checksum);
   }
 
   Result<SortedFile> merge_chunks(const std::vector<SortedFile>& chunks,
-                                  const std::shared_ptr<const run::RunPlan>& chunk_plan) {
+                                  const std::shared_ptr<const run::RunPlan>& chunk_plan,
+                                  const run::RunPlan& plan) {
     struct ChunkScan {
       std::unique_ptr<run::RunReader> reader;
       std::span<std::byte> buffer;
       run::BlockBoundary cursor;
     };
-    RS_ASSIGN_OR_RETURN(ScratchFile file, reserve_file(*job_.plan, record_count_));
+    uint64_t record_count = 0;
+    for (const SortedFile& chunk : chunks) record_count += chunk.summary.record_count;
+    RS_ASSIGN_OR_RETURN(ScratchFile file, reserve_file(plan, record_count));
     std::span<std::byte> memory = memory_;
     const std::span<std::byte> workspace = take_prefix(memory, run::kRunWorkspaceBytes);
     run::RunIndexCache unused_cache(0);
@@ -175,7 +189,7 @@ class SplitSorter {
     };
     const std::unique_ptr<sort::RecordSource> merger =
         sort::make_record_merger(chunk_plan->layout, scans.size(), read_block);
-    return write_file(std::move(file), *job_.plan, *merger, record_count_, checksum);
+    return write_file(std::move(file), plan, *merger, record_count, checksum);
   }
 
   std::string create_annotation() const {
@@ -236,6 +250,7 @@ class SplitSorter {
   const uint32_t run_id_;
   const ActiveJob& job_;
   ScratchSpace& scratch_;
+  input::InputReader& reader_;
   TaskContext& context_;
   const uint32_t record_size_;
   const uint64_t record_count_;
@@ -255,7 +270,9 @@ Status execute_map_task(const proto::MapTask& task, const ActiveJob& job,
       TaskArena::Lease memory,
       resources.arena.acquire_memory(context.get_memory().memory_bytes, TaskArena::Priority::kHigh,
                                      context.get_stop_token()));
-  SplitSorter sorter(task, result.attempt().index(), job, resources.scratch, memory->get_span(),
+  std::span<std::byte> sort_memory = memory->get_span();
+  input::InputReader reader(task.extents(), sort_memory);
+  SplitSorter sorter(task, result.attempt().index(), job, resources.scratch, reader, sort_memory,
                      context);
   RS_ASSIGN_OR_RETURN(SortedFile run, sorter.sort_split());
   memory.reset();

@@ -51,6 +51,8 @@ class TaskArena {
   // Requires: `size_bytes` is a positive multiple of kPageBytes.
   static Result<std::unique_ptr<TaskArena>> create(size_t size_bytes);
 
+  size_t get_size() const { return buffer_.size(); }
+
   // Waits for free memory. A low-priority caller gets only what no high-priority caller waits for.
   // Returns kCancelled once `stop_token` is signalled, and kInvalidArgument if `size_bytes` exceeds
   // the arena.

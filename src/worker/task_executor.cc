@@ -20,6 +20,7 @@ bool needs_job(const proto::Task& task) {
 
 const storage::ExtentList& get_input_extents(const proto::Task& task) {
   if (task.has_sample()) return task.sample().extents();
+  if (task.has_measure()) return task.measure().extents();
   return task.has_digest() ? task.digest().extents() : task.map().extents();
 }
 

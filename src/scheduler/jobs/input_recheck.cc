@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/file_version.h"
+#include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "sort/extent_digester.h"
@@ -76,8 +77,7 @@ bool InputRecheck::try_add_file(const proto::InputFile& current) {
       has_version(queued_versions_, *index, current.version())) {
     return true;
   }
-  if (current.header_bytes() + current.size_bytes() != pinned.header_bytes() + pinned.size_bytes())
-    return false;
+  if (proto::get_stored_bytes(current) != proto::get_stored_bytes(pinned)) return false;
   if (is_same_version(pinned.version(), current.version())) return true;
   if (++version_counts_[*index] > job_.context.get_policy().max_versions_per_file) return false;
   queued_versions_[*index] = current.version();
@@ -160,6 +160,12 @@ bool InputRecheck::try_recover_digest(uint32_t run_id, const proto::TaskFailure&
   if (proto::get_phase(job_.job) != proto::COMMIT) return false;
   for (const uint32_t file_index : get_comparison(run_id).file_indexes) {
     rejected_versions_[file_index] = compared_versions_.at(file_index);
+    // A compressed file that no longer decompresses as it was measured.
+    if (inputs_.get_file(file_index).url() == failure.path() &&
+        (failure.cause() == proto::TaskFailure::INPUT_MALFORMED ||
+         failure.cause() == proto::TaskFailure::INPUT_MISSTATED)) {
+      different_files_.insert(file_index);
+    }
   }
   if (tasks_) tasks_->set_need(run_id, Need::kNone);
   return true;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/file_version.h"
+#include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
@@ -91,12 +92,27 @@ struct InputDifference {
   std::map<uint32_t, std::string> other_versions;  // By file index; the sizes are equal.
 };
 
-InputDifference compare_input(const proto::JobRecord& job, const Submission& submission) {
-  const proto::JobRequest& request = submission.request;
+// Returns why `job` cannot meet the --expect-records of `request`, or an empty string.
+std::string compare_record_count(const proto::JobRecord& job, const proto::JobRequest& request) {
+  if (!request.has_expected_record_count()) return {};
+  const uint64_t expected_count = request.expected_record_count();
+  if (!proto::is_size_known(job.size_state())) {
+    if (job.request().has_expected_record_count() &&
+        job.request().expected_record_count() == expected_count) {
+      return {};
+    }
+    return fmt::format("it has yet to count its records, and lacks expect_records={}",
+                       expected_count);
+  }
   const uint64_t record_count = job.input_bytes() / request.record_size();
-  if (request.has_expected_record_count() && request.expected_record_count() != record_count) {
-    return {fmt::format("it pinned record_count={}, not expect_records={}", record_count,
-                        request.expected_record_count())};
+  if (record_count == expected_count) return {};
+  return fmt::format("it pinned record_count={}, not expect_records={}", record_count,
+                     expected_count);
+}
+
+InputDifference compare_input(const proto::JobRecord& job, const Submission& submission) {
+  if (std::string change = compare_record_count(job, submission.request); !change.empty()) {
+    return {std::move(change)};
   }
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
   if (files == nullptr) return {};
@@ -108,7 +124,7 @@ InputDifference compare_input(const proto::JobRecord& job, const Submission& sub
     const auto current = current_files.find(file.url());
     if (current == current_files.end())
       return {fmt::format("path={} no longer exists", file.url())};
-    if (current->second->size_bytes() != file.size_bytes()) {
+    if (proto::get_stored_bytes(*current->second) != proto::get_stored_bytes(file)) {
       return {fmt::format("path={} has a different size", file.url())};
     }
     if (!is_same_version(file.version(), current->second->version())) {
@@ -204,10 +220,9 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_job(
     const proto::JobRecord& job, const Submission& submission,
     const std::map<uint32_t, std::string>& resubmitted_versions) {
   const proto::JobRequest& request = submission.request;
-  if (request.has_expected_record_count() &&
-      request.expected_record_count() != job.input_bytes() / request.record_size()) {
+  if (const std::string change = compare_record_count(job, request); !change.empty()) {
     return make_error(StatusCode::kInvalidArgument, "job_id={} already writes output={}, and {}",
-                      job.job_id(), request.output_url(), compare_input(job, submission).change);
+                      job.job_id(), request.output_url(), change);
   }
   update_late_files(job, job, submission);
   if (job.state() == proto::FAILED) {
@@ -290,6 +305,9 @@ const proto::JobRecord* JobAdmission::create_job(Submission& submission,
   if (previous != nullptr) record.set_previous_job_id(previous->job_id());
   uint64_t input_bytes = 0;
   for (const proto::InputFile& file : *submission.inputs) input_bytes += file.size_bytes();
+  if (std::ranges::any_of(*submission.inputs, proto::is_compressed)) {
+    record.set_size_state(proto::SIZE_UNKNOWN);
+  }
   proto::set_pinned_inputs(record, *std::move(submission.inputs));
   record.set_input_bytes(input_bytes);
   *record.mutable_provenance() = std::move(submission.provenance);

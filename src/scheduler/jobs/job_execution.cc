@@ -1,6 +1,7 @@
 #include "scheduler/jobs/job_execution.h"
 
 #include "partition/input_checksums.h"
+#include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "scheduler/jobs/status_builder.h"
@@ -26,7 +27,7 @@ JobExecution::JobExecution(Context& context, Cluster& cluster, const proto::JobR
 bool JobExecution::needs_new_plan() const {
   const proto::JobRecord& job = job_.job;
   // A decided commit needs no task, so it is finished under any plan.
-  return recheck_.needs_new_plan() ||
+  return recheck_.needs_new_plan() || (job.has_plan() && !proto::is_size_known(job.size_state())) ||
          (job.has_plan() && job.plan().format_version() < partition::kPlanFormatVersion &&
           !(job.commit_decided() && proto::get_phase(job) == proto::COMMIT));
 }
@@ -35,7 +36,7 @@ void JobExecution::advance_stages() {
   if (!job_.error && !needs_new_plan()) recheck_.advance();
   if (job_.error || needs_new_plan()) return;
   advance_data_stages();
-  if (job_.error) return;
+  if (job_.error || has_measured_input()) return;
   for (const uint32_t range_index : commit_.advance()) {
     if (reduces_) reduces_->rerun_range(range_index);
   }
@@ -58,6 +59,10 @@ void JobExecution::advance_data_stages() {
   const auto is_in_phase = [this](proto::Phase phase) {
     return !job_.error && proto::get_phase(job_.job) == phase;
   };
+  if (!proto::is_size_known(job_.job.size_state())) {
+    if (!measuring_) measuring_.emplace(job_);
+    return measuring_->advance();
+  }
   if (is_in_phase(proto::PLAN)) {
     planning_.advance();
     start_time_ = job_.context.get_now();
@@ -87,6 +92,7 @@ void JobExecution::advance_data_stages() {
 }
 
 void JobExecution::handle_tick() {
+  if (measuring_) measuring_->get_tasks().handle_tick();
   if (sampling_) sampling_->get_tasks().handle_tick();
   if (rebalancing_) rebalancing_->handle_tick();
   if (TaskSet* digests = recheck_.find_tasks()) digests->handle_tick();
@@ -107,6 +113,7 @@ void JobExecution::restart_timeouts() {
 }
 
 TaskSet* JobExecution::find_task_set(proto::TaskKind kind) {
+  if (kind == proto::MEASURE_TASK && measuring_) return &measuring_->get_tasks();
   if (kind == proto::SAMPLE_TASK && sampling_) return &sampling_->get_tasks();
   if (kind == proto::MAP_TASK && maps_) return &maps_->get_tasks();
   if (kind == proto::REDUCE_TASK && reduces_) return &reduces_->get_tasks();
@@ -115,8 +122,8 @@ TaskSet* JobExecution::find_task_set(proto::TaskKind kind) {
 
 std::vector<TaskSet*> JobExecution::list_task_sets() {
   std::vector<TaskSet*> task_sets;
-  for (const proto::TaskKind kind :
-       {proto::SAMPLE_TASK, proto::MAP_TASK, proto::REDUCE_TASK, proto::DIGEST_TASK}) {
+  for (const proto::TaskKind kind : {proto::MEASURE_TASK, proto::SAMPLE_TASK, proto::MAP_TASK,
+                                     proto::REDUCE_TASK, proto::DIGEST_TASK}) {
     if (TaskSet* tasks = find_task_set(kind)) task_sets.push_back(tasks);
   }
   return task_sets;
@@ -179,6 +186,7 @@ void JobExecution::handle_attempt_end(const Attempt& attempt, const proto::TaskR
   }
   if (identity.kind() == proto::MAP_TASK) job_.shortage.clear();
   tasks->handle_success(attempt);
+  if (identity.kind() == proto::MEASURE_TASK && measuring_) measuring_->handle_result(*result);
   if (identity.kind() == proto::SAMPLE_TASK && sampling_) sampling_->handle_result(*result);
   if (identity.kind() == proto::DIGEST_TASK) recheck_.handle_digests(*result);
 }
@@ -190,6 +198,13 @@ void JobExecution::handle_final_failure(const Attempt& attempt, const proto::Tas
   if (attempt.identity.kind() == proto::DIGEST_TASK ? recheck_.try_recover_digest(index, failure)
                                                     : recheck_.try_recover_task(failure, error)) {
     return;
+  }
+  if (needs_new_plan() || try_distrust_sizes(job_, failure)) return;
+  // The logged sizes and entry points may be those of an earlier version.
+  if (failure.cause() == proto::TaskFailure::INPUT_MISSTATED ||
+      (failure.cause() == proto::TaskFailure::INPUT_MALFORMED && !job_.job.entry_points().empty() &&
+       job_.job.has_unverified_version())) {
+    error.set_retryable(false);
   }
   if (attempt.identity.kind() == proto::MAP_TASK && maps_ &&
       failure.cause() != proto::TaskFailure::INPUT_CHANGED &&

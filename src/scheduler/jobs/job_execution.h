@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "scheduler/jobs/map_stage.h"
+#include "scheduler/jobs/measure_stage.h"
 #include "scheduler/jobs/output_commit.h"
 #include "scheduler/jobs/plan_stage.h"
 #include "scheduler/jobs/rebalance_stage.h"
@@ -25,6 +26,8 @@ class JobExecution {
   bool is_published() const { return commit_.get_state() == OutputCommit::State::kPublished; }
   // Whether this execution must be replaced by one that starts from a new plan.
   bool needs_new_plan() const;
+  // Whether it must be replaced by one that knows the sizes of the compressed input files.
+  bool has_measured_input() const { return measuring_ && measuring_->is_finished(); }
   const std::optional<proto::JobError>& get_error() const { return job_.error; }
 
   // Starts all work that the last events made possible.
@@ -64,6 +67,7 @@ class JobExecution {
   JobContext job_;
   InputRecheck recheck_;
   OutputCommit commit_;
+  std::optional<MeasureStage> measuring_;
   PlanStage planning_;
   std::optional<SampleStage> sampling_;
   std::optional<MapStage> maps_;

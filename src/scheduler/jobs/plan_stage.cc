@@ -69,7 +69,7 @@ void PlanStage::advance() {
   if (!plan.ok()) {
     proto::JobError error =
         proto::convert_to_job_error(proto::ErrorCode::kPlanImpossible, plan.status());
-    error.set_path(job.request().output_url());
+    if (error.path().empty()) error.set_path(job.request().output_url());
     return job_.report_shortage(std::move(error));
   }
   job_.shortage.clear();

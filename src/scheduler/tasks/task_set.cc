@@ -274,8 +274,9 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
   if (failure.cause() == Failure::ABORTED) return false;
   const bool has_succeeded =
       cluster_.health.get_history(attempt.worker_index, policy_.kind).has_succeeded;
-  const bool is_input_at_fault =
-      failure.cause() == Failure::INPUT_CHANGED || failure.cause() == Failure::INPUT_MALFORMED;
+  const bool is_input_at_fault = failure.cause() == Failure::INPUT_CHANGED ||
+                                 failure.cause() == Failure::INPUT_MALFORMED ||
+                                 failure.cause() == Failure::INPUT_MISSTATED;
   if (!is_input_at_fault) {
     cluster_.health.record_failure(attempt.worker_index, policy_.kind, failure);
   }

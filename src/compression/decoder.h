@@ -1,0 +1,43 @@
+// Streaming decompression of concatenated gzip members or zstd frames, both called frames here.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/status.h"
+
+namespace rangesort::compression {
+
+class Decoder {
+ public:
+  virtual ~Decoder() = default;
+
+  // Removes what it has read from `input` and what it has written from `output`. Stops when either
+  // is empty, and at the end of a frame, whose checksum it has then verified. Returns kDataLoss for
+  // invalid data, and kResourceExhausted if get_required_bytes() exceeds the workspace.
+  virtual Status decode(std::span<const std::byte>& input, std::span<std::byte>& output) = 0;
+
+  // Whether no frame is unfinished.
+  virtual bool is_at_boundary() const = 0;
+
+  // Returns kDataLoss if the frames so far show that more must follow. Requires: is_at_boundary().
+  virtual Status check_complete() const { return {}; }
+
+  // The workspace that the frames so far have needed.
+  virtual uint64_t get_required_bytes() const { return 0; }
+
+  // The decompressed size in the header of the first frame, once that has been read.
+  virtual std::optional<uint64_t> get_stated_bytes() const { return std::nullopt; }
+};
+
+// zlib takes about 40 KiB from the heap.
+std::unique_ptr<Decoder> make_gzip_decoder();
+
+// `workspace` is aligned to 8 bytes and outlives the result. If it is empty, the window is on the
+// heap, where only as much becomes resident as has been decompressed.
+std::unique_ptr<Decoder> make_zstd_decoder(std::span<std::byte> workspace);
+
+}  // namespace rangesort::compression

@@ -1,0 +1,104 @@
+#define ZSTD_STATIC_LINKING_ONLY
+#include <zstd.h>
+#include <zstd_errors.h>
+
+#include <algorithm>
+#include <string>
+
+#include "compression/decoder.h"
+
+namespace rangesort::compression {
+namespace {
+
+// The context, one block of input, and the window, which need not exceed the content.
+uint64_t compute_required_bytes(const ZSTD_frameHeader& header) {
+  const uint64_t window_bytes =
+      std::max<uint64_t>(header.windowSize, uint64_t{1} << ZSTD_WINDOWLOG_MIN);
+  return ZSTD_estimateDCtxSize() + ZSTD_BLOCKSIZE_MAX +
+         ZSTD_decodingBufferSize_min(window_bytes, header.frameContentSize);
+}
+
+class ZstdDecoder final : public Decoder {
+ public:
+  explicit ZstdDecoder(std::span<std::byte> workspace)
+      : max_bytes_(workspace.empty() ? UINT64_MAX : workspace.size()),
+        heap_stream_(workspace.empty() ? ZSTD_createDStream() : nullptr, ZSTD_freeDStream),
+        stream_(workspace.empty() ? heap_stream_.get()
+                                  : ZSTD_initStaticDStream(workspace.data(), workspace.size())) {
+    RS_CHECK(stream_ != nullptr);
+    // max_bytes_ is the limit. The header's window may be larger than the content.
+    RS_CHECK(ZSTD_isError(ZSTD_DCtx_setMaxWindowSize(stream_, size_t{1} << ZSTD_WINDOWLOG_MAX)) ==
+             0);
+  }
+
+  Status decode(std::span<const std::byte>& input, std::span<std::byte>& output) override {
+    if (state_ == State::kBoundary) {
+      if (input.empty()) return {};
+      state_ = State::kHeader;
+      header_start_.clear();
+    }
+    if (state_ == State::kHeader) RS_RETURN_IF_ERROR(inspect_header(input));
+    ZSTD_inBuffer source = {input.data(), input.size(), 0};
+    ZSTD_outBuffer target = {output.data(), output.size(), 0};
+    const size_t result = ZSTD_decompressStream(stream_, &target, &source);
+    if (ZSTD_getErrorCode(result) == ZSTD_error_memory_allocation) {
+      return make_error(StatusCode::kResourceExhausted, "cannot allocate decoder_bytes={}",
+                        required_bytes_);
+    }
+    if (ZSTD_isError(result) != 0) return absl::DataLossError(ZSTD_getErrorName(result));
+    input = input.subspan(source.pos);
+    output = output.subspan(target.pos);
+    if (result == 0) state_ = State::kBoundary;
+    return {};
+  }
+
+  bool is_at_boundary() const override { return state_ == State::kBoundary; }
+  uint64_t get_required_bytes() const override { return required_bytes_; }
+  std::optional<uint64_t> get_stated_bytes() const override { return stated_bytes_; }
+
+ private:
+  enum class State : uint8_t { kBoundary, kHeader, kBody };
+
+  // The library reads all of an `input` that ends within the header, so no byte is appended twice.
+  Status inspect_header(std::span<const std::byte> input) {
+    header_start_.append(reinterpret_cast<const char*>(input.data()),
+                         std::min<size_t>(input.size(), ZSTD_FRAMEHEADERSIZE_MAX));
+    ZSTD_frameHeader header{};
+    const size_t result = ZSTD_getFrameHeader(&header, header_start_.data(), header_start_.size());
+    if (ZSTD_isError(result) != 0) return absl::DataLossError(ZSTD_getErrorName(result));
+    if (result > 0) return {};
+    state_ = State::kBody;
+    if (header.frameType == ZSTD_skippableFrame) {
+      is_first_frame_ = false;
+      return {};
+    }
+    if (std::exchange(is_first_frame_, false) &&
+        header.frameContentSize != ZSTD_CONTENTSIZE_UNKNOWN) {
+      stated_bytes_ = header.frameContentSize;
+    }
+    required_bytes_ = std::max(required_bytes_, compute_required_bytes(header));
+    if (required_bytes_ <= max_bytes_) return {};
+    return make_error(StatusCode::kResourceExhausted,
+                      "a zstd frame with window_bytes={} needs decoder_bytes={}, but only {} are "
+                      "available",
+                      header.windowSize, required_bytes_, max_bytes_);
+  }
+
+  const uint64_t max_bytes_;
+  const std::unique_ptr<ZSTD_DStream, size_t (*)(ZSTD_DStream*)> heap_stream_;
+  ZSTD_DStream* const stream_;
+  State state_ = State::kBoundary;
+  std::string header_start_;
+  bool is_first_frame_ = true;
+  std::optional<uint64_t> stated_bytes_;
+  // A skippable frame needs the context and a small buffer too.
+  uint64_t required_bytes_ = compute_required_bytes({.frameContentSize = ZSTD_CONTENTSIZE_UNKNOWN});
+};
+
+}  // namespace
+
+std::unique_ptr<Decoder> make_zstd_decoder(std::span<std::byte> workspace) {
+  return std::make_unique<ZstdDecoder>(workspace);
+}
+
+}  // namespace rangesort::compression

@@ -1,0 +1,154 @@
+#include "input/content_stream.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/sizes.h"
+#include "input/input_errors.h"
+#include "proto/input_file.h"
+#include "storage/extents.h"
+
+namespace rangesort::input {
+namespace {
+
+constexpr size_t kMagicBytes = 4;
+// Holds the first zstd block, and so usually all that read_content needs.
+constexpr uint64_t kHeadBufferBytes = 132 * kKiB;
+
+// Returns the format whose signature `start` has, as far as it goes.
+proto::Compression identify_frame(std::string_view start) {
+  const auto matches = [](std::string_view bytes, std::string_view signature) {
+    return signature.starts_with(bytes.substr(0, signature.size()));
+  };
+  if (matches(start, "\x1f\x8b")) return proto::COMPRESSION_GZIP;
+  const bool is_skippable = (start[0] & 0xf0) == 0x50 && matches(start.substr(1), "\x2a\x4d\x18");
+  return is_skippable || matches(start, "\x28\xb5\x2f\xfd") ? proto::COMPRESSION_ZSTD
+                                                            : proto::COMPRESSION_NONE;
+}
+
+std::string_view get_format_name(const proto::InputFile& file) {
+  return file.compression() == proto::COMPRESSION_GZIP ? "gzip" : "zstd";
+}
+
+}  // namespace
+
+ContentStream::ContentStream(const proto::InputFile& file, StreamPosition start,
+                             Prefetcher& prefetcher, size_t request_index,
+                             std::span<std::byte> workspace)
+    : file_(file),
+      prefetcher_(prefetcher),
+      request_index_(request_index),
+      decoder_(file.compression() == proto::COMPRESSION_GZIP
+                   ? compression::make_gzip_decoder()
+                   : compression::make_zstd_decoder(workspace)),
+      position_(start),
+      frame_offset_(start.compressed_offset) {}
+
+Result<size_t> ContentStream::read_content(std::span<std::byte> buffer, uint64_t compressed_end) {
+  if (file_.compressed_bytes() == 0) return report_truncation(0);
+  std::span<std::byte> output = buffer;
+  while (!output.empty()) {
+    const uint64_t remaining_bytes = compressed_end - position_.compressed_offset;
+    if (remaining_bytes == 0 && decoder_->is_at_boundary()) {
+      const Status status = decoder_->check_complete();
+      if (status.ok() || compressed_end < file_.compressed_bytes()) break;
+      return make_malformed_error(file_, fmt::format("the {} stream is truncated: {}",
+                                                     get_format_name(file_), get_message(status)));
+    }
+    if (input_.empty() && remaining_bytes > 0) {
+      RS_ASSIGN_OR_RETURN(input_,
+                          prefetcher_.read_bytes(request_index_, position_.compressed_offset));
+    }
+    std::span<const std::byte> input = input_.first(std::min(input_.size(), remaining_bytes));
+    if (frame_offset_ + frame_start_.size() == position_.compressed_offset) {
+      frame_start_.append(reinterpret_cast<const char*>(input.data()),
+                          std::min(input.size(), kMagicBytes - frame_start_.size()));
+    }
+    const size_t input_bytes = input.size();
+    const size_t output_bytes = output.size();
+    if (const Status status = decoder_->decode(input, output); !status.ok()) {
+      return report_decoder_error(status);
+    }
+    input_ = input_.subspan(input_bytes - input.size());
+    position_.compressed_offset += input_bytes - input.size();
+    position_.content_offset += output_bytes - output.size();
+    if (decoder_->is_at_boundary()) {
+      frame_offset_ = position_.compressed_offset;
+      frame_start_.clear();
+      if (on_frame_end_) on_frame_end_(position_);
+    } else if (input_bytes == 0 && output.size() == output_bytes) {
+      return report_truncation(compressed_end);
+    }
+  }
+  return buffer.size() - output.size();
+}
+
+Status ContentStream::report_decoder_error(const Status& error) const {
+  const std::string_view format = get_format_name(file_);
+  if (absl::IsResourceExhausted(error)) {
+    if (file_.decoder_bytes() > 0) return make_misstated_error(file_, get_message(error));
+    return attach_path(
+        make_error(error.code(), "input={}: {}; raise --memory, or compress with a smaller window",
+                   file_.url(), get_message(error)),
+        file_.url());
+  }
+  const proto::Compression found = identify_frame(frame_start_);
+  if (found == file_.compression()) {
+    return make_malformed_error(
+        file_, fmt::format("the {} stream is corrupt after compressed_offset_bytes={}: {}", format,
+                           frame_offset_, get_message(error)));
+  }
+  if (frame_offset_ > 0) {
+    return make_malformed_error(
+        file_, fmt::format("compressed_offset_bytes={}: the {} stream is corrupt, or is followed "
+                           "by trailing bytes that are not {} data",
+                           frame_offset_, format, format));
+  }
+  std::string_view remedy = "remove the extension if it holds raw records";
+  if (found == proto::COMPRESSION_GZIP) remedy = "it is gzip data, so name it *.gz";
+  if (found == proto::COMPRESSION_ZSTD) remedy = "it is zstd data, so name it *.zst";
+  return make_malformed_error(
+      file_, fmt::format("the extension indicates {} data, but the file does not start with that "
+                         "signature; {}",
+                         format, remedy));
+}
+
+Status ContentStream::report_truncation(uint64_t compressed_end) const {
+  if (compressed_end < file_.compressed_bytes()) {
+    return make_misstated_error(
+        file_, fmt::format("no frame ends at compressed_offset_bytes={}", compressed_end));
+  }
+  if (!frame_start_.empty() && identify_frame(frame_start_) != file_.compression()) {
+    return report_decoder_error(absl::DataLossError(""));
+  }
+  return make_malformed_error(
+      file_, fmt::format("the {} stream is truncated: the file ends after compressed_bytes={}",
+                         get_format_name(file_), compressed_end));
+}
+
+Result<std::string> read_content(const proto::InputFile& file, uint64_t offset_bytes,
+                                 uint64_t size_bytes) {
+  if (!proto::is_compressed(file)) {
+    std::string bytes(std::min(size_bytes, file.size_bytes() - offset_bytes), '\0');
+    RS_RETURN_IF_ERROR(
+        storage::read_file_range(file, offset_bytes, std::as_writable_bytes(std::span(bytes))));
+    return bytes;
+  }
+  std::vector<std::byte> buffer(kHeadBufferBytes);
+  Prefetcher prefetcher({{&file, 0, kHeadBufferBytes}}, buffer);
+  ContentStream stream(file, {}, prefetcher, 0, {});
+  std::vector<std::byte> discarded;
+  for (uint64_t skip_bytes = file.header_bytes() + offset_bytes; skip_bytes > 0;) {
+    discarded.resize(std::min(skip_bytes, kHeadBufferBytes));
+    RS_ASSIGN_OR_RETURN(const size_t read_bytes, stream.read_content(discarded));
+    if (read_bytes < discarded.size()) return std::string();
+    skip_bytes -= read_bytes;
+  }
+  std::string bytes(size_bytes, '\0');
+  RS_ASSIGN_OR_RETURN(const size_t read_bytes,
+                      stream.read_content(std::as_writable_bytes(std::span(bytes))));
+  bytes.resize(read_bytes);
+  return bytes;
+}
+
+}  // namespace rangesort::input

@@ -1,0 +1,202 @@
+"""Files named *.gz and *.zst sort like their raw contents."""
+
+import json
+
+import numpy as np
+import pytest
+
+from support.checker import check_output
+from support.compressors import (COMPRESSORS, compress_gzip, compress_seekable, compress_zstd,
+                                 create_compressed_job, encode_seek_table,
+                                 make_compressible_records, run_compressor, split_content)
+from support.inputs import InputTree, read_input_list
+from support.records import Job, encode_integers, sort_records
+
+MIB = 2**20
+
+
+def run_sort(cluster, job):
+    status = cluster.run_job(job)
+    check_output(job)
+    assert status["input_bytes"] == job.records.size
+    return status
+
+
+def count_stated_files(cluster, status):
+    """Returns one count for each time that the input was measured."""
+    return [int(event["message"].rpartition("stated_file_count=")[2])
+            for event in cluster.list_events(status["job_id"], "measured")]
+
+
+def check_memory(cluster, memory_bytes):
+    for worker in cluster.workers:
+        with open(f"/proc/{worker.pid}/status") as lines:
+            peak_kib = next(int(line.split()[1]) for line in lines if line.startswith("VmHWM"))
+        assert peak_kib * 1024 <= memory_bytes + 32 * MIB
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("header", [b"", b"SCANS v2\n"], ids=["plain", "header"])
+def test_files_of_every_compressor_are_sorted_with_raw_files(cluster, header):
+    cluster.start(3)
+    records = make_compressible_records(400_000)
+    job = create_compressed_job(cluster.storage, records, list(COMPRESSORS), "--ranges", 7,
+                                header=header)
+    cluster.storage.write_file("input/empty.gz", compress_gzip(b""))
+    cluster.storage.write_file("input/header-only.zst", compress_zstd(header))
+    plan = cluster.run_client("submit", "--dry-run", *job.get_options())
+    assert (plan["record_count"], plan["is_size_estimated"]) == (len(records), False)
+    assert len(plan["sample_keys"]) == 5
+
+    job = job.replace(options=(*job.options, "--expect-records", len(records)))
+    status = run_sort(cluster, job)
+    assert count_stated_files(cluster, status) == [2]
+    entry = read_input_list(job)["files"][0]
+    assert entry["size_bytes"] == len(cluster.storage.read_file("input/0000-gzip.gz"))
+    assert (entry["compression"], entry["decompressed_bytes"]) == ("gzip", len(header) + 4_000_000)
+    output_url = cluster.storage.get_url("output")
+    for options in [(), cluster.get_coordinator_option()]:
+        cluster.run_command("verify", output_url, *options)
+        cluster.run_command("verify", output_url, "--input", cluster.storage.get_url("input"),
+                            *options)
+    repeated = cluster.run_job(job)
+    assert (repeated["job_id"], repeated["late_files"]) == (status["job_id"], [])
+
+
+@pytest.mark.all_storages
+def test_many_small_files_are_sorted(cluster):
+    cluster.start(2)
+    run_sort(cluster, create_compressed_job(
+        cluster.storage, make_compressible_records(30_000), ["gzip.gz", "zstd.zst"] * 40))
+
+
+@pytest.mark.parametrize("name", ["gzip.gz", "zstd.zst", "bgzip.gz", "seekable.zst"])
+def test_one_large_file_is_divided_at_its_frames_or_among_four_readers(cluster, name):
+    cluster.start(3, memory="16MiB")
+    # The start of sorted input is the worst sample.
+    records = sort_records(make_compressible_records(400_000), "0:20")
+    job = create_compressed_job(cluster.storage, records, [name], "--ranges", 9)
+    map_count = run_sort(cluster, job)["maps"]["total"]
+    assert map_count == 4 if name in ("gzip.gz", "zstd.zst") else map_count > 6
+
+
+@pytest.mark.parametrize("name", ["gzip.gz", "zstd.zst"])
+def test_a_file_that_expands_a_thousandfold_stays_within_the_memory(cluster, name):
+    """Beside the zstd window, a split also has more chunks than one merge takes."""
+    cluster.start(2, memory="16MiB")
+    records = np.zeros((3500, 65_536), np.uint8)
+    records[:, :8] = encode_integers(np.arange(len(records)) % 97, ">u8")
+    records[:, 8:16] = encode_integers(np.arange(len(records)), ">u8")
+    options = ["pigz", "-p2"] if name == "gzip.gz" else ["zstd"]
+    content = run_compressor(records.tobytes(), *options)
+    assert len(content) < records.size / 700
+    cluster.storage.write_file(f"input/{name}", content)
+    run_sort(cluster, Job(cluster.storage, records, key="0:8"))
+    check_memory(cluster, 16 * MIB)
+
+
+def test_tasks_grow_to_hold_a_large_window(cluster):
+    cluster.start(1, memory="64MiB", threads=4)
+    records = make_compressible_records(200_000)
+    cluster.storage.write_file("input/a.zst", compress_zstd(records.tobytes(), "--long=24"))
+    run_sort(cluster, Job(cluster.storage, records))
+    cluster.run_command("verify", cluster.storage.get_url("output"),
+                        *cluster.get_coordinator_option())
+    check_memory(cluster, 64 * MIB)
+
+
+def append_frame(content):
+    return compress_zstd(content[:-100]) + compress_zstd(content[-100:])
+
+
+def falsify_seek_table(content):
+    parts = split_content(content, 500_000)
+    frames = [compress_zstd(part) for part in parts]
+    sizes = [[len(frame), len(part)] for frame, part in zip(frames, parts)]
+    sizes[3][1] -= 100
+    sizes[4][1] += 100
+    return b"".join(frames) + encode_seek_table(sizes)
+
+
+def enlarge_later_window(content):
+    parts = [content[:500_000], content[500_000:1_000_000], content[1_000_000:]]
+    frames = [compress_zstd(part, "-3") for part in parts]
+    return b"".join(frames) + encode_seek_table(list(zip(map(len, frames), map(len, parts))))
+
+
+@pytest.mark.parametrize("compress, expects_records", [
+    (append_frame, False), (append_frame, True), (falsify_seek_table, False),
+    (enlarge_later_window, False)])
+def test_a_misstated_size_costs_only_a_second_plan(cluster, compress, expects_records):
+    cluster.start(2, memory="16MiB")
+    records = make_compressible_records(150_000)
+    cluster.storage.write_file("input/a.zst", compress(records.tobytes()))
+    options = ("--expect-records", len(records)) if expects_records else ()
+    status = run_sort(cluster, Job(cluster.storage, records, options=options))
+    assert count_stated_files(cluster, status) == [1, 0]
+
+
+def test_concatenated_seekable_files_are_one_file(cluster):
+    cluster.start(2)
+    records = make_compressible_records(60_000)
+    cluster.storage.write_file("input/a.zst", b"".join(
+        compress_seekable(part.tobytes()) for part in np.array_split(records, 2)))
+    assert count_stated_files(cluster, run_sort(cluster, Job(cluster.storage, records))) == [0]
+
+
+def test_a_dry_run_extrapolates_from_some_files(cluster):
+    cluster.start(1)
+    records = make_compressible_records(100_000)
+    job = create_compressed_job(cluster.storage, records, ["gzip.gz"] * 100)
+    plan = cluster.run_client("submit", "--dry-run", *job.get_options())
+    assert plan["is_size_estimated"]
+    assert plan["record_count"] == pytest.approx(len(records), rel=0.02)
+
+
+@pytest.mark.all_storages
+def test_sources_are_recognized_by_their_decompressed_records(cluster):
+    cluster.start(2)
+    tree = InputTree(cluster)
+    storage = tree.storage
+
+    def write_file(path, compress, source=None):
+        if source is None:
+            tree.write_files(path, record_count=3000)
+        storage.write_file(path, compress(tree.records[source or path].tobytes()))
+
+    write_file("in/a.gz", compress_gzip)
+    write_file("in/b.zst", compress_zstd)
+    write_file("in/c.dat", bytes)
+    storage.write_file("in/empty.gz", compress_gzip(b""))
+    paths = ["in/a.gz", "in/b.zst", "in/c.dat"]
+    first = tree.sort(["in"], "first", paths)
+    write_file("in/a.gz", compress_gzip, "in/a.gz")
+    assert json.loads(tree.submit(first, expected_status=0).stdout)["changed_files"] == []
+
+    write_file("moved/x.zst", compress_seekable, "in/a.gz")
+    write_file("moved/y.dat", bytes, "in/b.zst")
+    write_file("moved/z.gz", compress_gzip, "in/c.dat")
+    write_file("in/d.gz", compress_gzip)
+    exclusion = ["--exclude-sorted", tree.get_url("first")]
+    late = tree.sort(["in", "moved"], "late", ["in/d.gz"], exclusion)
+    assert len(read_input_list(late)["files"]) == 1
+    for path in ["in/a.gz", "moved/x.zst", "moved/y.dat", "moved/z.gz"]:
+        tree.check_refusal(["first", path], path, "held twice")
+    write_file("in/e.zst", compress_zstd)
+    tree.sort(["first", "in/d.gz"], "second", [*paths, "in/d.gz"])
+    assert json.loads(tree.last_result.stdout)["late_files"] == [tree.get_url("in/e.zst")]
+
+    storage.write_file("in/a.gz", storage.read_file("in/a.gz") + storage.read_file("in/d.gz"))
+    tree.check_refusal(["in"], "in/a.gz", "has changed", options=exclusion)
+    result = cluster.run_command("verify", tree.get_url("first"), expected_status=1)
+    assert "the input has record_count=12000" in result.stderr
+
+
+@pytest.mark.parametrize("copy_name", ["a.dat", "a (1).dat.gz"])
+def test_a_copy_beside_a_compressed_file_is_refused(cluster, copy_name):
+    cluster.start(1)
+    content = make_compressible_records(100).tobytes()
+    cluster.storage.write_file("in/a.dat.gz", compress_gzip(content))
+    cluster.storage.write_file(
+        f"in/{copy_name}", compress_gzip(content) if copy_name.endswith(".gz") else content)
+    InputTree(cluster).check_refusal(["in"], "indicate a copy")

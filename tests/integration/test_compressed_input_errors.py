@@ -1,0 +1,131 @@
+"""A compressed file that is not whole, valid records is named, and nothing is published."""
+
+import io
+import json
+import tarfile
+import zipfile
+
+import pytest
+
+from support.checker import check_no_output, check_output
+from support.compressors import (COMPRESSORS, compress_gzip, compress_seekable, compress_zstd,
+                                 create_compressed_job, make_compressible_records, run_compressor)
+from support.records import Job
+
+RECORDS = make_compressible_records(30_000)
+CONTENT = RECORDS.tobytes()
+BGZIP_END_MARKER_BYTES = 28
+
+
+def flip_bit(content, offset):
+    damaged = bytearray(content)
+    damaged[offset] ^= 0x10
+    return bytes(damaged)
+
+
+def pad_to_records(content):
+    return content + bytes(-len(content) % 100)
+
+
+def make_archive(is_zip):
+    archive = io.BytesIO()
+    if is_zip:
+        with zipfile.ZipFile(archive, "w") as writer:
+            writer.writestr("a.dat", CONTENT)
+    else:
+        with tarfile.open(fileobj=archive, mode="w") as writer:
+            member = tarfile.TarInfo("a.dat")
+            member.size = len(CONTENT)
+            writer.addfile(member, io.BytesIO(CONTENT))
+    return pad_to_records(archive.getvalue())
+
+
+def list_stream_cases(name):
+    content = COMPRESSORS[name](CONTENT)
+    return [
+        (name, content[:1], "truncated"),
+        (name, content[:len(content) * 9 // 10], "truncated"),
+        (name, content[:-1], "truncated"),
+        (name, flip_bit(content, len(content) * 9 // 10), "corrupt"),
+        (name, content + b"x", "trailing bytes"),
+        (name, content + bytes(512), "trailing bytes"),
+        (name, COMPRESSORS[name](CONTENT[:-1]), "decompressed size_bytes=2999999 is not a multiple"),
+        (name, CONTENT, "remove the extension"),
+        (name, b"", "truncated")]
+
+
+def list_content_cases():
+    line = b"x" * 99 + b"\n"
+    shifted_lines = b"y" * 49 + b"\n" + line * 2000 + b"z" * 49 + b"\n"
+    return [
+        ("a.gz", compress_zstd(CONTENT), "name it *.zst"),
+        ("a.zst", compress_gzip(CONTENT), "name it *.gz"),
+        ("a.dat", pad_to_records(compress_gzip(CONTENT)), "name gzip data *.gz"),
+        ("a.xz", CONTENT, "only *.gz and *.zst"),
+        ("a.gz", flip_bit(compress_gzip(CONTENT), -6), "incorrect data check"),
+        ("a.zst", flip_bit(compress_zstd(CONTENT), -2), "checksum"),
+        ("a.gz", COMPRESSORS["bgzip.gz"](CONTENT)[:-BGZIP_END_MARKER_BYTES], "truncated"),
+        ("a.gz", compress_gzip(pad_to_records(compress_zstd(CONTENT))), "content is zstd data"),
+        ("a.gz", compress_gzip(make_archive(is_zip=False)), "content is a tar archive"),
+        ("a.zst", compress_zstd(make_archive(is_zip=True)), "content is a zip archive"),
+        ("a.gz", compress_gzip(b"a,b,c\n1,2,3\n" * 25_000), "CSV"),
+        ("a.gz", compress_gzip(line * 5000 + b"\n" + line[1:] + line), "line 5001"),
+        ("a.zst", compress_zstd(shifted_lines), "line 1 has 50 bytes"),
+        ("a.zst", run_compressor(CONTENT, "zstd", "--long=27"), "window_bytes=134217728"),
+        ("a.zst", run_compressor(CONTENT, "zstd", "--long=23"), "raise --memory")]
+
+
+def check_failure(cluster, job, *expected_texts):
+    """Returns the error. The file may be refused with the submission or by a task."""
+    result = cluster.run_command("submit", *cluster.get_coordinator_option(), "--json",
+                                 *job.get_options(), expected_status=None)
+    assert result.returncode in (1, 2), expected_texts
+    error = json.loads(result.stdout)["error"]
+    for text in expected_texts:
+        assert text in error["message"]
+    check_no_output(job)
+    return error
+
+
+@pytest.mark.parametrize("group", ["gzip.gz", "zstd.zst", "seekable.zst", "content"])
+def test_bad_file_is_named_with_its_cause(cluster, group):
+    cluster.start(2, memory="16MiB")
+    cases = list_content_cases() if group == "content" else list_stream_cases(group)
+    for index, (name, content, cause) in enumerate(cases):
+        cluster.storage.write_file(f"in-{index}/0.gz", compress_gzip(CONTENT[-1000:]))
+        cluster.storage.write_file(f"in-{index}/{name}", content)
+        job = Job(cluster.storage, RECORDS, (f"in-{index}",), f"out-{index}")
+        url = cluster.storage.get_url(f"in-{index}/{name}")
+        assert check_failure(cluster, job, url, cause)["path"] == url
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("compress", [compress_zstd, compress_seekable])
+def test_the_repeated_command_sorts_a_repaired_file(cluster, compress):
+    cluster.start(2)
+    content = compress(CONTENT)
+    job = Job(cluster.storage, RECORDS)
+    for damaged in [content[:-200], flip_bit(content, len(content) * 9 // 10)]:
+        cluster.storage.write_file("input/a.zst", damaged)
+        assert check_failure(cluster, job, "input/a.zst")["code"] == "input_malformed"
+    cluster.storage.write_file("input/a.zst", content)
+    cluster.run_job(job)
+    check_output(job)
+
+
+def test_record_counts_and_headers_are_checked_after_decompression(cluster):
+    cluster.start(1)
+    job = create_compressed_job(cluster.storage, RECORDS, ["gzip.gz", "zstd.zst"],
+                                "--expect-records", 30_001)
+    cluster.run_command("submit", *cluster.get_coordinator_option(), "--dry-run",
+                        *job.get_options(), expected_status=2)
+    error = check_failure(cluster, job, "record_count=30000", "--expect-records=30001")
+    assert error["code"] == "record_count_mismatch"
+    check_failure(cluster, job.replace(output="header", options=("--header-bytes", 2_000_000)),
+                  "size_bytes=1500000 is less than --header-bytes")
+
+    cluster.storage.write_file("empty/a.gz", compress_gzip(b""))
+    job = Job(cluster.storage, RECORDS[:0], ("empty",), "nothing")
+    check_failure(cluster, job, "--allow-empty")
+    cluster.run_job(job.replace(options=("--allow-empty",)))
+    check_output(job)
