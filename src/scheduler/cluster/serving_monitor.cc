@@ -64,9 +64,12 @@ void ServingMonitor::update_verdicts(const std::vector<WorkerIndex>& holder_inde
     const bool is_behind = holder.is_saturated &&
                            (holder.rate == 0 || holder.rate * policy.slow_rate_factor < *median);
     if (!is_behind || is_load_widespread) holder.last_adequate_time = now;
+    const uint64_t served_bytes = holder.samples.empty() ? 0 : holder.samples.back().served_bytes;
+    const std::chrono::duration<double> behind_time = now - holder.last_adequate_time;
+    if (behind_time <= policy.tick_interval) holder.last_adequate_bytes = served_bytes;
     if (!is_behind) continue;
-    if (now - holder.last_adequate_time > policy.slow_confirmation_time) {
-      holder.slow_rate = holder.rate;
+    if (behind_time > policy.slow_confirmation_time) {
+      holder.slow_rate = (served_bytes - holder.last_adequate_bytes) / behind_time.count();
       holder.slow_until = now + policy.verdict_lifetime;
     }
     if (now - std::max(holder.last_delivery_time, last_widespread_stall_time_) >

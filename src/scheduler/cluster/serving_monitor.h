@@ -25,7 +25,7 @@ class ServingMonitor {
   // Some holder has read its disk.
   void record_delivery() { unconfirmed_stall_time_.reset(); }
 
-  // Returns the bytes per second that the holder served when it was found slow, if it is.
+  // Returns the bytes per second that the holder has served since it fell behind, if it is slow.
   std::optional<double> get_slow_rate(WorkerIndex index) const;
   bool is_stalled(WorkerIndex index) const;
   // Whether its served bytes have grown within serving_window.
@@ -46,6 +46,7 @@ class ServingMonitor {
     Instant last_delivery_time;  // Or the last time at which it had no request to serve.
     Instant last_adequate_time;  // When it was last not far slower than the others.
     Instant last_comparison_time;
+    uint64_t last_adequate_bytes = 0;  // Served until then.
     double slow_rate = 0;
     Instant slow_until;
     Instant stalled_until;

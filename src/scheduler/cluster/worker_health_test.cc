@@ -309,7 +309,7 @@ TEST(ServingTest, LowRateWithoutSaturationIsNotSlow) {
   EXPECT_EQ(scenario.count_map_reruns(), 0);
 }
 
-TEST(ServingTest, NoRerunStartsIfTheSlowHolderWouldFinishFirst) {
+TEST(ServingTest, RerunStartsOnlyOnceTheSlowHolderWouldFinishLater) {
   Scenario scenario(20);
   for (ScenarioWorker& worker : scenario.workers) worker.map_duration = 60s;
   scenario.kill_worker(19);  // Its two reruns show how long a map takes.
@@ -319,6 +319,9 @@ TEST(ServingTest, NoRerunStartsIfTheSlowHolderWouldFinishFirst) {
   scenario.run_for(20s);
   EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("slower"));
   EXPECT_EQ(scenario.count_map_reruns(), 2);
+  scenario.workers[0].serving_rate = 1e3;
+  scenario.run_for(2min);
+  EXPECT_EQ(scenario.count_map_reruns(), 4);
 }
 
 TEST(ServingTest, OneStalledHolderLosesItsRunsAfterTheStallTimeout) {

@@ -106,6 +106,13 @@ void MapStage::update_placement() {
 }
 
 void MapStage::handle_tick() {
+  // A slow holder may have become slower since its verdict.
+  for (const Worker& worker : job_.cluster.workers.get_workers()) {
+    if (job_.cluster.health.get_health(worker.index).state != HealthState::kSlow) continue;
+    for (const uint32_t run_id : runs_.get_runs_on(worker.index)) {
+      if (tasks_.get_need(run_id) == Need::kNone) update_need(run_id);
+    }
+  }
   if (tasks_.has_queued_tasks()) update_placement();
   tasks_.handle_tick();
 }
@@ -188,12 +195,15 @@ bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder) {
   const std::optional<double> rate = job_.cluster.health.get_serving().get_slow_rate(holder);
   if (!rate) return true;  // It does not answer at all.
   const proto::JobRecord& job = job_.job;
-  const double unread_bytes = static_cast<double>(job.shuffle_bytes()) /
-                              std::max(job.runs_size(), 1) * runs_.get_runs_on(holder).size() *
-                              (1 - 1.0 * job.accepted_files_size() / job.plan().range_count());
-  const std::chrono::duration<double> rerun_time =
+  const double remaining_fraction = 1 - 1.0 * job.accepted_files_size() / job.plan().range_count();
+  const double unread_bytes = remaining_fraction * job.shuffle_bytes() /
+                              std::max(job.runs_size(), 1) * runs_.get_runs_on(holder).size();
+  // Reduces take at least as long as maps did, and a holder that keeps that pace delays nothing.
+  const auto map_phase = job.phase_ms().find(proto::MAP);
+  const std::chrono::duration<double> remaining_time =
+      remaining_fraction * Duration(map_phase == job.phase_ms().end() ? 0 : map_phase->second) +
       tasks_.get_stragglers().get_median_duration().value_or(Duration());
-  return unread_bytes > *rate * rerun_time.count();
+  return unread_bytes > *rate * remaining_time.count();
 }
 
 Need MapStage::compute_need(uint32_t run_id) {
