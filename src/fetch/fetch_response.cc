@@ -109,7 +109,6 @@ FetchResponse::FetchResponse(proto::FetchRequest request, RunSource& runs)
 
 Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, bool verify_blocks,
                                                            std::span<std::byte> workspace) {
-  runs_.prepare_runs(request_.plan_hash());
   std::shared_ptr<const run::RunReader> reader;
   const auto locate_slice = [&]() -> Result<OpenSlice> {
     RS_ASSIGN_OR_RETURN(reader, runs_.get_run_reader(request_.plan_hash(), run_id));

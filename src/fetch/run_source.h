@@ -23,9 +23,6 @@ class RunSource {
   virtual Result<std::shared_ptr<const run::RunReader>> get_run_reader(uint64_t plan_hash,
                                                                        uint32_t run_id) = 0;
 
-  // Precedes each slice of a fetch. May take long at the first one of a plan.
-  virtual void prepare_runs(uint64_t /*plan_hash*/) {}
-
   // Reports that a requested run is absent, truncated or corrupt. `reader` is the copy that
   // failed, or null if get_run_reader did: a copy that has replaced it since must be kept. May be
   // called many times for one loss.

@@ -149,26 +149,10 @@ Status RunReader::read_annotation(uint64_t size_bytes) {
   return annotate_error(make_error(StatusCode::kDataLoss, "annotation checksum mismatch"));
 }
 
-bool RunReader::is_cached(FileRange range) const {
-  if (!is_regrouped(range)) return !file_cache_ || file_cache_->is_cached(range);
-  return std::ranges::all_of(regrouped_.translate_range(range), [&](FileRange part) {
-    return regrouped_.file->cache->is_cached(part);
-  });
-}
-
 // Returns the number of bytes that it has read from the disk.
 uint64_t RunReader::load_range(FileRange range) const {
-  if (!is_regrouped(range)) return file_cache_ ? load_range(*file_cache_, load_mutex_, range) : 0;
-  uint64_t loaded_bytes = 0;
-  for (const FileRange part : regrouped_.translate_range(range)) {
-    loaded_bytes += load_range(*regrouped_.file->cache, regrouped_.file->load_mutex, part);
-  }
-  return loaded_bytes;
-}
-
-uint64_t RunReader::load_range(const FileCache& cache, Mutex& mutex, FileRange range) const {
-  if (cache.is_cached(range)) return 0;
-  const MutexLock lock(&mutex);
+  if (is_cached(range)) return 0;
+  const MutexLock lock(&load_mutex_);
   const uint64_t read_bytes = tuner_->get_read_bytes();
   uint64_t loaded_bytes = 0;
   for (uint64_t offset = range.begin_offset; offset < range.end_offset;) {
@@ -176,10 +160,10 @@ uint64_t RunReader::load_range(const FileCache& cache, Mutex& mutex, FileRange r
     const uint64_t end_offset =
         std::min(range.end_offset,
                  (offset / ReadAheadTuner::kMaxReadBytes + 1) * ReadAheadTuner::kMaxReadBytes);
-    if (!cache.is_cached({offset, end_offset})) {
+    if (!is_cached({offset, end_offset})) {
       const FileRange aligned = {offset / read_bytes * read_bytes,
                                  divide_rounding_up(end_offset, read_bytes) * read_bytes};
-      cache.load_range(aligned);
+      file_cache_->load_range(aligned);
       loaded_bytes += aligned.get_size_bytes();
     }
     offset = end_offset;
@@ -209,13 +193,6 @@ Status RunReader::read_bytes(uint64_t file_offset, std::span<std::byte> output) 
 }
 
 Status RunReader::read_stored_bytes(uint64_t file_offset, std::span<std::byte> output) const {
-  if (const FileRange range = {file_offset, file_offset + output.size()}; is_regrouped(range)) {
-    for (const FileRange part : regrouped_.translate_range(range)) {
-      RS_RETURN_IF_ERROR(regrouped_.file->cache->read_range(
-          take_prefix(output, part.get_size_bytes()), part.begin_offset, path_));
-    }
-    return {};
-  }
   if (file_cache_) return file_cache_->read_range(output, file_offset, path_);
   return read_fully(file_.get(), output, file_offset, path_);
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -15,7 +14,6 @@
 #include "base/status.h"
 #include "run/block_codec.h"
 #include "run/read_ahead_tuner.h"
-#include "run/regrouped_file.h"
 #include "run/run_format.h"
 #include "run/run_index_cache.h"
 #include "run/run_plan.h"
@@ -75,24 +73,13 @@ class RunReader {
   int get_file_descriptor() const { return file_.get(); }
 
   // Returns whether sendfile may take the place of read_stored_bytes.
-  bool allows_sendfile() const {
-    return !is_regrouped_ && (!file_cache_ || !file_cache_->has_marked_pages());
-  }
+  bool allows_sendfile() const { return !file_cache_ || !file_cache_->has_marked_pages(); }
 
   // Reads bytes of the file, such as the byte range of a RunSlice, without verifying them.
   Status read_stored_bytes(uint64_t file_offset, std::span<std::byte> output) const;
 
   // Returns whether `range` can be read without waiting for a disk; true if there is no tuner.
-  bool is_cached(FileRange range) const;
-
-  // As read_stored_bytes, with large reads if the bytes are not cached.
-  Status read_bytes(uint64_t file_offset, std::span<std::byte> output) const;
-
-  // Called at most once.
-  void use_regrouped_blocks(RegroupedRun run) const {
-    regrouped_ = std::move(run);
-    is_regrouped_ = true;
-  }
+  bool is_cached(FileRange range) const { return !file_cache_ || file_cache_->is_cached(range); }
 
   // Loads the blocks of a slice, and those around them, into the page cache.
   void load_slice_range(FileRange range) const;
@@ -150,10 +137,7 @@ class RunReader {
   Status read_footer(uint32_t run_id);
   Status read_annotation(uint64_t size_bytes);
   uint64_t load_range(FileRange range) const;
-  bool is_regrouped(FileRange range) const {
-    return is_regrouped_ && range.end_offset <= end_.file_offset;
-  }
-  uint64_t load_range(const FileCache& cache, Mutex& mutex, FileRange range) const;
+  Status read_bytes(uint64_t file_offset, std::span<std::byte> output) const;
   Result<BlockBoundary> read_index_entry(uint64_t entry_index) const;
   Result<RunPosition> find_block(uint64_t ordinal) const;
   Result<DecodedBlock> read_block(const BlockBoundary& begin, uint64_t end_offset,
@@ -175,8 +159,6 @@ class RunReader {
   ReadAheadTuner* const tuner_;
   std::optional<FileCache> file_cache_;  // Present if there is a tuner.
   mutable Mutex load_mutex_;             // A range that another thread is loading looks uncached.
-  mutable RegroupedRun regrouped_;
-  mutable std::atomic<bool> is_regrouped_ = false;
   RunSummary summary_;
   BlockBoundary end_;
   RunFooter footer_;

@@ -181,22 +181,6 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(
   return reader;
 }
 
-void RunStore::prepare_runs(uint64_t plan_hash) {
-  static const bool is_enabled = std::getenv("RANGESORT_REGROUP_RUNS") != nullptr;
-  if (!is_enabled) return;
-  const MutexLock lock(&regroup_mutex_);
-  if (!regrouped_plan_hashes_.insert(plan_hash).second) return;
-  const Clock::time_point start_time = Clock::now();
-  std::vector<std::shared_ptr<const run::RunReader>> readers;
-  for (const run::RunSummary& summary : read_inventory(plan_hash)) {
-    if (auto reader = get_run_reader(plan_hash, summary.run_id); reader.ok())
-      readers.push_back(*reader);
-  }
-  const Status status = run::regroup_runs(readers);
-  log_info("runs_regrouped run_count={} seconds={:.2f} error=\"{}\"", readers.size(),
-           std::chrono::duration<double>(Clock::now() - start_time).count(), get_message(status));
-}
-
 void RunStore::report_lost_run(uint64_t plan_hash, uint32_t run_id, const run::RunReader* reader,
                                const Status& reason) {
   discard_copy(plan_hash, run_id, reader == nullptr ? "" : reader->get_path(), reason);

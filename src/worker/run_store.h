@@ -4,7 +4,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "base/mutex.h"
@@ -52,7 +51,6 @@ class RunStore final : public fetch::RunSource {
 
   Result<std::shared_ptr<const run::RunReader>> get_run_reader(uint64_t plan_hash,
                                                                uint32_t run_id) override;
-  void prepare_runs(uint64_t plan_hash) override;
   void report_lost_run(uint64_t plan_hash, uint32_t run_id, const run::RunReader* reader,
                        const Status& reason) override;
 
@@ -78,9 +76,6 @@ class RunStore final : public fetch::RunSource {
   const Options options_;
   run::RunIndexCache index_cache_;
   run::ReadAheadTuner read_ahead_tuner_;
-
-  Mutex regroup_mutex_;
-  std::set<uint64_t> regrouped_plan_hashes_ ABSL_GUARDED_BY(regroup_mutex_);
 
   mutable Mutex mutex_;
   std::map<uint64_t, StoredPlan> plans_ ABSL_GUARDED_BY(mutex_);
