@@ -9,5 +9,10 @@ foreach(first_seed RANGE 1 150 50)
 endforeach()
 add_test(NAME simulation/scenarios COMMAND simulator --scenario all)
 
-add_executable(projection projection.cc cost_model_worker.cc event_loop.cc fiber.cc)
-target_link_libraries(projection PRIVATE rangesort_scheduler)
+add_executable(projection
+  cost_model_holder.cc cost_model_worker.cc event_loop.cc fiber.cc projection.cc
+  projection_scenarios.cc)
+target_link_libraries(projection PRIVATE rangesort_scheduler rangesort_worker)
+foreach(name small-workers large-workers capped-cache)
+  add_test(NAME projection/${name} COMMAND projection --measured ${name})
+endforeach()

@@ -4,15 +4,18 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/memory_layout.h"
+#include "fetch/fetch_protocol.h"
 #include "sort/extent_digester.h"
+#include "worker/batch_planner.h"
 
 namespace rangesort::simulation {
 namespace {
 
 constexpr uint64_t kScratchBytes = uint64_t{1} << 44;
-constexpr int64_t kRequestLatencyMs = 30;
-// A map or a window first receives and then computes and writes, each in this many steps.
-constexpr int kStepsPerStage = 4;
+constexpr int kStepsPerStage = 8;
+constexpr uint64_t kMaxGetBytes = 64 * kMiB;  // As in src/storage/s3_storage.cc.
+constexpr int kMultipartRequestCount = 2;     // To create and to complete an upload.
+constexpr int64_t kMissingRunPollMs = 200;
 
 std::string create_key(uint64_t position) {
   std::string key(CostModel::kKeySize, '\0');
@@ -22,6 +25,15 @@ std::string create_key(uint64_t position) {
 
 uint64_t get_position(const proto::Cut& cut) {
   return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(cut.key().data()));
+}
+
+double get_key_fraction(const proto::Cut& cut) {
+  return std::ldexp(static_cast<double>(get_position(cut)), -64);
+}
+
+KeyInterval convert_interval(const proto::Interval& interval) {
+  return {interval.has_lower() ? get_key_fraction(interval.lower()) : 0,
+          interval.has_upper() ? get_key_fraction(interval.upper()) : 1};
 }
 
 uint64_t count_left(uint64_t position, uint64_t record_count) {
@@ -34,11 +46,12 @@ void CostModelWorker::start_process() {
   proto::WorkerMessage message;
   proto::Hello& hello = *message.mutable_hello();
   hello.set_worker_id(std::to_string(id_));
-  hello.set_host(hello.worker_id());
+  hello.set_host(std::to_string(get_host_index()));
+  hello.set_host_cpu_count(costs_.cpu_count);
   hello.set_memory_bytes(costs_.memory_bytes);
   hello.set_thread_count(costs_.thread_count);
   const MemoryLayout layout = compute_memory_layout(costs_.memory_bytes, costs_.thread_count);
-  hello.set_arena_bytes(layout.slot_count * (layout.slot_bytes + layout.output_buffer_bytes));
+  hello.set_arena_bytes(layout.arena_bytes);
   hello.set_max_task_count(layout.slot_count);
   hello.set_scratch_free_bytes(kScratchBytes);
   send_message_(message);
@@ -52,8 +65,7 @@ void CostModelWorker::send_heartbeat() {
   for (const auto& [attempt_id, running] : tasks_) {
     proto::Heartbeat::Progress& progress = *message.mutable_heartbeat()->add_progress();
     progress.set_attempt_id(attempt_id);
-    progress.set_fraction(static_cast<float>(running.step) /
-                          static_cast<float>(running.step_count + 1));
+    progress.set_fraction(running->finished_bytes / (running->total_bytes + 1));
   }
   send_message_(message);
 }
@@ -65,65 +77,205 @@ void CostModelWorker::handle_message(const MessagePointer& message) {
   if (message->has_abort_attempt_id())
     finish_task(message->abort_attempt_id(), /*is_aborted=*/true);
   for (const auto& location : message->run_locations().locations()) {
-    missing_runs_.erase(location.run_id());
-    if (location.holder_indexes().empty()) missing_runs_.insert(location.run_id());
+    cluster_.missing_runs.erase(location.run_id());
+    if (location.holder_indexes().empty()) cluster_.missing_runs.insert(location.run_id());
   }
+}
+
+void CostModelWorker::RunningTask::add_steps(Step::Kind kind, double size_bytes,
+                                             double request_count) {
+  steps.insert(steps.end(), kStepsPerStage,
+               {kind, size_bytes / kStepsPerStage, request_count / kStepsPerStage});
 }
 
 void CostModelWorker::start_task(const MessagePointer& message) {
   const proto::Task& task = message->task();
-  RunningTask& running = tasks_[task.attempt().attempt_id()] = {message};
+  const auto running = std::make_shared<RunningTask>(RunningTask{message});
+  tasks_[task.attempt().attempt_id()] = running;
+  if (task.has_map() || task.has_sample()) plan_read_steps(*running);
+  if (task.has_reduce()) plan_reduce_steps(*running);
+  for (const Step& step : running->steps) running->total_bytes += step.size_bytes;
+  schedule_step(running, task.attempt().kind() == proto::QUERY_TASK ? reserve_query(task) : 0);
+}
+
+void CostModelWorker::plan_read_steps(RunningTask& running) {
+  const proto::Task& task = running.message->task();
+  uint64_t request_count = 0;
   for (const proto::Extent& extent :
        task.has_map() ? task.map().extents() : task.sample().extents()) {
     running.record_count += extent.size_bytes() / CostModel::kRecordSize;
+    request_count += divide_rounding_up(extent.size_bytes(), kMaxGetBytes);
   }
-  for (const proto::Window& window : task.reduce().range().windows())
+  cluster_.get_request_count += request_count;
+  const auto size_bytes = static_cast<double>(running.record_count * CostModel::kRecordSize);
+  const uint64_t chunk_count = divide_rounding_up(
+      running.record_count, get_chunk_capacity(task.memory_bytes(), CostModel::kRecordSize));
+  const double chunk_bytes = size_bytes / static_cast<double>(chunk_count);
+  for (uint64_t index = 0; index < chunk_count; ++index) {
+    running.add_steps(Step::Kind::kGet, chunk_bytes,
+                      static_cast<double>(request_count) / static_cast<double>(chunk_count));
+    if (task.has_map()) running.add_steps(Step::Kind::kSort, chunk_bytes);
+  }
+  for (uint64_t index = 0; chunk_count > 1 && index < chunk_count; ++index)
+    running.add_steps(Step::Kind::kMergeChunks, chunk_bytes);
+}
+
+void CostModelWorker::plan_reduce_steps(RunningTask& running) {
+  const proto::Task& task = running.message->task();
+  const auto& windows = task.reduce().range().windows();
+  std::vector<uint64_t> sizes_bytes;
+  for (const proto::Window& window : windows) {
     running.record_count += window.record_count();
-  running.step_count =
-      2 * kStepsPerStage * (task.has_map() ? 1 : task.reduce().range().windows_size());
-  const int64_t latency_ms = kRequestLatencyMs * (1 + task.sample().extents_size());
-  loop_.schedule_action(process_, latency_ms,
-                        [this, id = task.attempt().attempt_id()] { run_step(id); });
+    sizes_bytes.push_back(window.record_count() * CostModel::kRecordSize);
+  }
+  const uint32_t run_count = context_message_->job_context().run_count();
+  const std::vector<size_t> window_counts = worker::plan_batches(
+      sizes_bytes,
+      {.memory_bytes =
+           CostModel::kRecordSize * get_window_capacity(task.memory_bytes(), CostModel::kRecordSize,
+                                                        CostModel::kKeySize, run_count),
+       .run_count = run_count,
+       .max_window_count = fetch::get_max_window_count(CostModel::kKeySize),
+       .stored_fraction = task.reduce().stored_fraction()});
+  int window_index = 0;
+  for (const size_t window_count : window_counts) {
+    const int request_count =
+        1 + (window_index == 0 && window_counts.size() > 1 ? kMultipartRequestCount : 0);
+    Step fetch{Step::Kind::kFetch, 0, 0, convert_interval(windows[window_index].interval())};
+    for (size_t count = 0; count < window_count; ++count, ++window_index) {
+      fetch.size_bytes += static_cast<double>(sizes_bytes[window_index]);
+      fetch.interval.upper = convert_interval(windows[window_index].interval()).upper;
+    }
+    running.steps.push_back(fetch);
+    running.add_steps(Step::Kind::kPut, fetch.size_bytes, request_count);
+    cluster_.put_request_count += request_count;
+  }
 }
 
-void CostModelWorker::run_step(const std::string& attempt_id) {
-  const auto entry = tasks_.find(attempt_id);
-  if (entry == tasks_.end()) return;
-  RunningTask& running = entry->second;
-  if (running.step == running.step_count) return finish_task(attempt_id, /*is_aborted=*/false);
-  const bool starts_merge =
-      running.message->task().has_reduce() && running.step % (2 * kStepsPerStage) == kStepsPerStage;
-  int64_t delay_ms = 200;
-  if (!starts_merge || missing_runs_.empty()) {
-    delay_ms = static_cast<int64_t>(reserve_step(running)) - loop_.get_time();
-    ++running.step;
-  }
-  loop_.schedule_action(process_, delay_ms, [this, attempt_id] { run_step(attempt_id); });
+// The cuts of the partitioning are in the runs' indexes. Any other needs the records around it.
+double CostModelWorker::reserve_query(const proto::Task& task) {
+  std::vector<KeyInterval> intervals;
+  for (const proto::Cut& cut : task.count_query().cuts())
+    intervals.push_back({get_key_fraction(cut), get_key_fraction(cut)});
+  for (const proto::SampleQuery::Item& item : task.sample_query().items())
+    intervals.push_back(convert_interval(item.interval()));
+  return holder_.reserve_query(intervals);
 }
 
-double CostModelWorker::reserve_step(const RunningTask& running) {
-  const int64_t now_ms = loop_.get_time();
-  const bool is_map = running.message->task().has_map();
-  const double variation = static_cast<double>(loop_.draw_integer(80, 120)) / 100;
-  const double gb = 2 * variation * static_cast<double>(running.record_count) *
-                    CostModel::kRecordSize / 1e9 / running.step_count;
-  const double link_seconds = gb / costs_.network_gb_per_second;
-  const double disk_seconds = gb / costs_.compression_ratio / costs_.disk_gb_per_second;
-  if (running.step % (2 * kStepsPerStage) < kStepsPerStage) {
-    if (is_map) return inbound_link_.reserve_time(now_ms, link_seconds);
-    return std::max({inbound_link_.reserve_time(now_ms, link_seconds / costs_.compression_ratio),
-                     outbound_link_.reserve_time(now_ms, link_seconds / costs_.compression_ratio),
-                     disk_.reserve_time(now_ms, disk_seconds)});
+void CostModelWorker::schedule_step(const TaskReference& reference, double start_time_ms) {
+  loop_.schedule_action(process_, compute_delay_ms(loop_, start_time_ms), [this, reference] {
+    if (const std::shared_ptr<RunningTask> running = reference.lock()) run_step(running);
+  });
+}
+
+void CostModelWorker::run_step(const std::shared_ptr<RunningTask>& running) {
+  const proto::Task& task = running->message->task();
+  if (running->step_index == running->steps.size())
+    return finish_task(task.attempt().attempt_id(), /*is_aborted=*/false);
+  const Step& step = running->steps[running->step_index];
+  if (step.kind == Step::Kind::kFetch) return start_fetch(running);
+  const bool follows_fetch =
+      task.has_reduce() && running->steps[running->step_index - 1].kind == Step::Kind::kFetch;
+  if (follows_fetch && !cluster_.missing_runs.empty())
+    return schedule_step(running, static_cast<double>(loop_.get_time() + kMissingRunPollMs));
+  ++running->step_index;
+  running->finished_bytes += step.size_bytes;
+  schedule_step(running, reserve_step(step, task.memory_bytes()));
+}
+
+// `thread_seconds` are those of the task's thread. `transfer_seconds` can use all CPUs.
+double CostModelWorker::reserve_processor(double thread_seconds, double transfer_seconds) {
+  return std::max(SharedResource().reserve_time(loop_, thread_seconds / host_.speed),
+                  host_.processor.reserve_time(
+                      loop_, (thread_seconds + transfer_seconds) / host_.speed / costs_.cpu_count));
+}
+
+// Returns the time at which the step is complete. It uses its resources concurrently.
+double CostModelWorker::reserve_step(const Step& step, uint64_t memory_bytes) {
+  if (step.kind == Step::Kind::kGet || step.kind == Step::Kind::kPut) {
+    const bool is_get = step.kind == Step::Kind::kGet;
+    const double charged_bytes = step.size_bytes + step.request_count * costs_.store_request_bytes;
+    SharedResource& link = is_get ? host_.inbound_link : host_.outbound_link;
+    return std::max(
+        {SharedResource().reserve_time(loop_, step.request_count * costs_.store_latency_seconds),
+         link.reserve_time(loop_, step.size_bytes / costs_.link_rate),
+         host_.store.reserve_time(
+             loop_, charged_bytes / (is_get ? costs_.get_rate : costs_.put_rate) / host_.speed),
+         reserve_processor(is_get ? 0 : step.size_bytes * costs_.merge_cpu_cost,
+                           charged_bytes * (is_get ? costs_.get_cpu_cost : costs_.put_cpu_cost))});
   }
-  const uint64_t memory_bytes = running.message->task().memory_bytes();
-  const bool merges =
-      !is_map || running.record_count > get_chunk_capacity(memory_bytes, CostModel::kRecordSize);
-  const double cpu_seconds = gb * ((is_map ? costs_.map_cpu_seconds_per_gb : 0) +
-                                   (merges ? costs_.reduce_cpu_seconds_per_gb : 0));
-  return std::max({Resource().reserve_time(now_ms, cpu_seconds),  // A task has one thread.
-                   processor_.reserve_time(now_ms, cpu_seconds / costs_.thread_count),
-                   is_map ? disk_.reserve_time(now_ms, disk_seconds * (merges ? 3 : 1))
-                          : outbound_link_.reserve_time(now_ms, link_seconds)});
+  const bool is_merge = step.kind == Step::Kind::kMergeChunks;
+  const double stored_bytes = step.size_bytes * costs_.stored_fraction;
+  // Concurrent maps interleave their writes, each of at least half of the staging memory.
+  const double write_count = stored_bytes / static_cast<double>(get_staging_bytes(memory_bytes) / 2);
+  double disk_seconds = write_count * costs_.seek_seconds + stored_bytes / costs_.disk_rate;
+  if (is_merge) {
+    disk_seconds +=
+        costs_.compute_read_seconds(stored_bytes, static_cast<double>(costs_.max_read_bytes));
+  }
+  return std::max(
+      {SharedResource().reserve_time(loop_, disk_seconds),  // A run is on one disk.
+       host_.disks.reserve_time(loop_, disk_seconds / costs_.disk_count),
+       reserve_processor(
+           step.size_bytes * (is_merge ? costs_.merge_cpu_cost : costs_.sort_cpu_cost), 0)});
+}
+
+void CostModelWorker::start_fetch(const std::shared_ptr<RunningTask>& running) {
+  std::vector<CostModelHolder*>& holders = running->unrequested_holders = cluster_.sampled_holders;
+  std::ranges::shuffle(holders, std::minstd_rand(loop_.draw_bits()));
+  running->fetch_holder_count = running->undelivered_count = holders.size();
+  cluster_.fetch_request_count += cluster_.holder_count;
+  const uint64_t max_request_count =
+      divide_rounding_up(costs_.max_waiting_request_count * holders.size(), cluster_.holder_count);
+  for (uint64_t count = 0; count < max_request_count; ++count) send_fetch_request(running);
+}
+
+void CostModelWorker::send_fetch_request(const std::shared_ptr<RunningTask>& running) {
+  if (running->unrequested_holders.empty()) return;
+  CostModelHolder& holder = *running->unrequested_holders.back();
+  running->unrequested_holders.pop_back();
+  holder.load_interval(running->steps[running->step_index].interval,
+                       [this, reference = TaskReference(running)] {
+                         receive_fetch_response(reference);
+                       });
+}
+
+// Charges for the responses of all the holders that one sampled holder represents.
+void CostModelWorker::receive_fetch_response(const TaskReference& reference) {
+  const std::shared_ptr<RunningTask> running = reference.lock();
+  if (!running) return;
+  const double share = 1.0 / static_cast<double>(running->fetch_holder_count);
+  const double size_bytes = share * running->steps[running->step_index].size_bytes;
+  const double stored_bytes = size_bytes * costs_.stored_fraction;
+  const double cpu_seconds =
+      stored_bytes * costs_.exchange_cpu_cost +
+      share * (cluster_.holder_count * costs_.fetch_request_cpu_seconds +
+               context_message_->job_context().run_count() * costs_.slice_cpu_seconds);
+  const double end_time_ms =
+      std::max({host_.inbound_link.reserve_time(loop_, stored_bytes / costs_.link_rate),
+                host_.outbound_link.reserve_time(loop_, stored_bytes / costs_.link_rate),
+                reserve_processor(0, cpu_seconds)});
+  loop_.schedule_action(process_, compute_delay_ms(loop_, end_time_ms),
+                        [this, reference, size_bytes] {
+                          const std::shared_ptr<RunningTask> running = reference.lock();
+                          if (!running) return;
+                          running->finished_bytes += size_bytes;
+                          if (--running->undelivered_count > 0) return send_fetch_request(running);
+                          ++running->step_index;
+                          run_step(running);
+                        });
+}
+
+void CostModelWorker::add_run(uint32_t run_id, uint64_t record_count) {
+  if (!holder_.has_runs()) {
+    ++cluster_.holder_count;
+    // Hosts are sampled evenly over their speeds, which grow with the index.
+    const uint64_t stride = std::max(1U, costs_.host_count / costs_.sampled_host_count);
+    if (get_host_index() % stride == 0) cluster_.sampled_holders.push_back(&holder_);
+  }
+  run_sizes_[run_id] = record_count;
+  holder_.add_run(static_cast<double>(record_count * CostModel::kRecordSize) *
+                  costs_.stored_fraction);
 }
 
 void CostModelWorker::finish_task(const std::string& attempt_id, bool is_aborted) {
@@ -131,11 +283,11 @@ void CostModelWorker::finish_task(const std::string& attempt_id, bool is_aborted
   if (!entry) return;
   proto::WorkerMessage message;
   proto::TaskResult& result = *message.mutable_result();
-  *result.mutable_attempt() = entry.mapped().message->task().attempt();
+  *result.mutable_attempt() = entry.mapped()->message->task().attempt();
   if (is_aborted) {
     result.mutable_failure()->set_cause(proto::TaskFailure::ABORTED);
   } else {
-    fill_result(entry.mapped(), result);
+    fill_result(*entry.mapped(), result);
   }
   send_message_(message);
 }
@@ -143,11 +295,14 @@ void CostModelWorker::finish_task(const std::string& attempt_id, bool is_aborted
 void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult& result) {
   const proto::Task& task = running.message->task();
   if (task.has_sample()) {
+    result.set_stored_fraction(costs_.stored_fraction);
     for (uint64_t index = 0; index < running.record_count; ++index) {
       result.mutable_sampled_keys()->append(create_key(loop_.draw_bits()));
     }
   } else if (task.has_map()) {
-    run_sizes_[task.attempt().index()] = running.record_count;
+    add_run(task.attempt().index(), running.record_count);
+    result.mutable_run()->set_stored_bytes(std::llround(
+        static_cast<double>(running.record_count * CostModel::kRecordSize) * costs_.stored_fraction));
     result.mutable_run()->set_run_id(task.attempt().index());
     result.mutable_run()->set_record_count(running.record_count);
     result.mutable_run()->set_version_hash(sort::compute_version_hash(task.map().extents()));

@@ -1,84 +1,102 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <set>
 #include <string>
 
-#include "base/sizes.h"
-#include "event_loop.h"
+#include "cost_model_holder.h"
 #include "proto/worker.pb.h"
 
 namespace rangesort::simulation {
 
-// One worker's hardware and unit costs. Durable storage is reached through the worker's network
-// link, and is assumed never to be the limit.
-struct CostModel {
-  static constexpr uint32_t kRecordSize = 100;
-  static constexpr uint32_t kKeySize = 28;
-
-  uint64_t memory_bytes = 24 * kGiB;
-  uint32_t thread_count = 16;
-  double network_gb_per_second = 1.0;
-  double disk_gb_per_second = 2.0;
-  double map_cpu_seconds_per_gb = 4.0;
-  double reduce_cpu_seconds_per_gb = 4.0;
-  double compression_ratio = 3.0;
+// What the workers of a projection share.
+struct CostModelCluster {
+  EventLoop& loop;
+  const CostModel& costs;
+  std::set<uint32_t> missing_runs;  // Those without a holder.
+  uint32_t holder_count = 0;
+  std::vector<CostModelHolder*> sampled_holders;
+  uint64_t fetch_request_count = 0;
+  uint64_t get_request_count = 0;
+  uint64_t put_request_count = 0;
 };
 
-// Answers tasks as if keys were uniformly distributed, after the time that `costs` gives them.
-// The shuffle is symmetric, so a fetch also occupies the reducer's own disk and outgoing link.
+// Answers tasks as if keys were uniformly distributed, after using the resources of its host.
+// Transfers are symmetric, so a task's own host pays the CPU and link time of both ends.
 class CostModelWorker {
  public:
   using Sender = std::function<void(const proto::WorkerMessage&)>;
   using MessagePointer = std::shared_ptr<const proto::CoordinatorMessage>;
 
-  // All workers share `missing_runs`: the runs that have no holder.
-  CostModelWorker(EventLoop& loop, const CostModel& costs, uint64_t id,
-                  std::set<uint32_t>& missing_runs, Sender send_message)
-      : loop_(loop),
-        costs_(costs),
+  // `id` counts from 1, through the workers of one host after another.
+  CostModelWorker(CostModelCluster& cluster, CostModelHost& host, uint64_t id, Sender send_message)
+      : cluster_(cluster),
+        loop_(cluster.loop),
+        costs_(cluster.costs),
+        host_(host),
         id_(id),
-        missing_runs_(missing_runs),
-        send_message_(std::move(send_message)) {}
+        send_message_(std::move(send_message)),
+        holder_(loop_, costs_, host, id) {}
 
   void start_process();
   void kill_process() { process_->is_alive = false; }
   void handle_message(const MessagePointer& message);
+  const CostModelHolder& get_holder() const { return holder_; }
 
  private:
-  // Serves requests in arrival order.
-  struct Resource {
-    // Returns the time at which the request is complete.
-    double reserve_time(int64_t now_ms, double seconds) {
-      return free_ms = std::max(free_ms, static_cast<double>(now_ms)) + 1000 * seconds;
-    }
-    double free_ms = 0;
+  struct Step {
+    enum class Kind { kGet, kSort, kMergeChunks, kFetch, kPut };
+    Kind kind;
+    double size_bytes;         // Of the records.
+    double request_count = 0;  // To the store.
+    KeyInterval interval;      // Of a fetch.
   };
   struct RunningTask {
     MessagePointer message;
     uint64_t record_count = 0;
-    int step_count = 0;
-    int step = 0;
-  };
+    std::vector<Step> steps;
+    size_t step_index = 0;
+    double total_bytes = 0;  // Summed over the steps.
+    double finished_bytes = 0;
+    // Of the current fetch.
+    std::vector<CostModelHolder*> unrequested_holders;
+    size_t undelivered_count = 0;
+    size_t fetch_holder_count = 0;
 
+    // Adds several steps, so that tasks interleave and report progress.
+    void add_steps(Step::Kind kind, double size_bytes, double request_count = 0);
+  };
+  // Expires when the task is aborted.
+  using TaskReference = std::weak_ptr<RunningTask>;
+
+  uint64_t get_host_index() const { return (id_ - 1) / costs_.workers_per_host; }
   void send_heartbeat();
   void start_task(const MessagePointer& message);
-  void run_step(const std::string& attempt_id);
-  double reserve_step(const RunningTask& running);
+  void plan_read_steps(RunningTask& running);
+  void plan_reduce_steps(RunningTask& running);
+  double reserve_query(const proto::Task& task);
+  void schedule_step(const TaskReference& reference, double start_time_ms);
+  void run_step(const std::shared_ptr<RunningTask>& running);
+  double reserve_step(const Step& step, uint64_t memory_bytes);
+  double reserve_processor(double thread_seconds, double transfer_seconds);
+  void start_fetch(const std::shared_ptr<RunningTask>& running);
+  void send_fetch_request(const std::shared_ptr<RunningTask>& running);
+  void receive_fetch_response(const TaskReference& reference);
   void finish_task(const std::string& attempt_id, bool is_aborted);
+  void add_run(uint32_t run_id, uint64_t record_count);
   void fill_result(const RunningTask& running, proto::TaskResult& result);
 
+  CostModelCluster& cluster_;
   EventLoop& loop_;
   const CostModel& costs_;
+  CostModelHost& host_;
   uint64_t id_;
-  std::set<uint32_t>& missing_runs_;
   Sender send_message_;
   ProcessPointer process_ = std::make_shared<Process>();
   MessagePointer context_message_;
-  std::map<std::string, RunningTask> tasks_;
+  std::map<std::string, std::shared_ptr<RunningTask>> tasks_;
   std::map<uint32_t, uint64_t> run_sizes_;
-  Resource inbound_link_, outbound_link_, disk_, processor_;
+  CostModelHolder holder_;
 };
 
 }  // namespace rangesort::simulation

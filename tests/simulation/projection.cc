@@ -10,27 +10,29 @@
 #include <nlohmann/json.hpp>
 
 #include "cost_model_worker.h"
+#include "projection_scenarios.h"
 #include "proto/persistent_state.h"
 #include "scheduler/scheduler.h"
 
 namespace rangesort::simulation {
 namespace {
 
-struct Scenario {
-  double input_bytes = 40e12;
-  uint32_t input_file_count = 40'000;
-  uint32_t range_count = 0;
-  uint32_t worker_count = 250;
-  std::vector<double> death_progress;  // A worker dies with its disk at each of these fractions.
-  CostModel costs;
-};
+// Of the wall time of a measured job. Repeated measurements differ by about half as much.
+constexpr double kMaxRelativeError = 0.15;
 
 class Projection {
  public:
   explicit Projection(const Scenario& scenario) : scenario_(scenario) {
-    for (scheduler::SessionId id = 1; id <= scenario.worker_count; ++id) {
+    const CostModel& costs = scenario.costs;
+    // Speeds are evenly spaced, with a mean of 1.
+    const double speed_spread = 2 * (costs.host_speed_ratio - 1) / (costs.host_speed_ratio + 1);
+    for (uint32_t index = 0; index < costs.host_count; ++index) {
+      hosts_.push_back({1 + speed_spread * ((index + 0.5) / costs.host_count - 0.5),
+                        StripeCache(costs.page_cache_bytes)});
+    }
+    for (scheduler::SessionId id = 1; id <= hosts_.size() * costs.workers_per_host; ++id) {
       workers_
-          .emplace_back(loop_, scenario.costs, id, missing_runs_,
+          .emplace_back(cluster_, hosts_[(id - 1) / costs.workers_per_host], id,
                         [this, id](const proto::WorkerMessage& message) {
                           deliver_event([&] { scheduler_.handle_worker_message(id, message); });
                         })
@@ -50,30 +52,57 @@ class Projection {
       if (tick % 20 == 0) deliver_event([&] { status = scheduler_.get_job_statuses().at(0); });
       if (death_count < scenario_.death_progress.size() &&
           status.progress() >= scenario_.death_progress[death_count]) {
-        workers_[death_count++].kill_process();
-        deliver_event([&] { scheduler_.handle_session_closed(death_count); });
+        const scheduler::SessionId id = 1 + ++death_count * scenario_.costs.workers_per_host;
+        workers_.at(id - 1).kill_process();
+        deliver_event([&] { scheduler_.handle_session_closed(id); });
       }
     }
+    return create_report(status);
+  }
+
+ private:
+  double get_list_seconds(uint64_t file_count) const {
+    return scenario_.costs.list_seconds_per_file * static_cast<double>(file_count);
+  }
+
+  nlohmann::ordered_json create_report(const proto::JobStatus& status) const {
+    ReadTotals sweep;
+    double query_read_bytes = 0;
+    for (const CostModelWorker& worker : workers_) {
+      sweep.read_count += worker.get_holder().get_sweep_totals().read_count;
+      sweep.read_bytes += worker.get_holder().get_sweep_totals().read_bytes;
+      sweep.served_bytes += worker.get_holder().get_sweep_totals().served_bytes;
+      query_read_bytes += worker.get_holder().get_query_read_bytes();
+    }
+    std::map<std::string, double> phase_seconds(status.phase_seconds().begin(),
+                                                status.phase_seconds().end());
+    phase_seconds["list"] = get_list_seconds(scenario_.input_file_count);
     rusage usage{};
     getrusage(RUSAGE_SELF, &usage);
     return {{"state", proto::JobState_Name(status.state())},
             {"error", status.error().message()},
-            {"projected_seconds", status.elapsed_seconds()},
-            {"phase_seconds", std::map<std::string, double>(status.phase_seconds().begin(),
-                                                            status.phase_seconds().end())},
+            {"projected_seconds", phase_seconds["list"] + status.elapsed_seconds()},
+            {"phase_seconds", phase_seconds},
             {"maps", status.maps().total()},
             {"map_attempts", status.maps().attempts()},
             {"map_reruns", status.maps().reruns()},
             {"reduces", status.reduces().total()},
             {"reduce_attempts", status.reduces().attempts()},
             {"lost_workers", status.workers().lost()},
+            {"get_requests", cluster_.get_request_count},
+            {"put_requests", cluster_.put_request_count},
+            {"fetch_requests", cluster_.fetch_request_count},
+            // Bytes read from the disks for each byte of the runs.
+            {"sweep_amplification", sweep.read_bytes / sweep.served_bytes},
+            {"query_amplification",
+             query_read_bytes / scenario_.input_bytes / scenario_.costs.stored_fraction},
+            {"mean_sweep_read_bytes", sweep.read_bytes / std::max(sweep.read_count, 1.0)},
             {"scheduler_cpu_seconds", scheduler_seconds_},
             {"longest_event_seconds", longest_event_seconds_},
             {"log_bytes", log_bytes_},
             {"peak_rss_bytes", usage.ru_maxrss * 1024}};
   }
 
- private:
   scheduler::Submission create_submission() const {
     scheduler::Submission submission{.job_id = "job",
                                      .staging_url = "s3://bucket/output/_data/job"};
@@ -118,7 +147,14 @@ class Projection {
       scheduler::OutputResult result;
       if (operation->kind == scheduler::OutputOperation::Kind::kPublish)
         result.manifest = scheduler::OutputResult::Manifest::kPublished;
-      loop_.schedule_action(10 * kStorageLatencyMs, [this, result] {
+      // kCheck lists the input and the staged files concurrently.
+      const uint64_t listed_count =
+          operation->kind == scheduler::OutputOperation::Kind::kCheck
+              ? std::max<uint64_t>(scenario_.input_file_count, operation->job.ranges_size())
+              : 0;
+      const int64_t delay_ms =
+          kStorageLatencyMs + std::llround(1000 * get_list_seconds(listed_count));
+      loop_.schedule_action(delay_ms, [this, result] {
         deliver_event([&] { scheduler_.handle_output_result("job", result); });
       });
     }
@@ -128,7 +164,8 @@ class Projection {
   EventLoop loop_{1};
   scheduler::Scheduler scheduler_{{.epoch_id = "0123456789abcdef"}, {}, loop_.get_time()};
   proto::PersistentState logged_state_;  // The state log's copy, which counts toward memory.
-  std::set<uint32_t> missing_runs_;
+  CostModelCluster cluster_{loop_, scenario_.costs};
+  std::deque<CostModelHost> hosts_;
   std::deque<CostModelWorker> workers_;
   double scheduler_seconds_ = 0;
   double longest_event_seconds_ = 0;
@@ -139,24 +176,46 @@ class Projection {
 }  // namespace rangesort::simulation
 
 int main(int argc, char** argv) {
-  rangesort::simulation::Scenario scenario;
-  rangesort::simulation::CostModel& costs = scenario.costs;
+  using namespace rangesort::simulation;
+  const std::map<std::string, Scenario> measured_scenarios = create_measured_scenarios();
+  Scenario scenario;
+  CostModel& costs = scenario.costs;
   CLI::App app("Projects the wall time of a large job, and measures the scheduler on it");
   app.option_defaults()->always_capture_default();
+  // CLI11 applies options in the order of their definitions, so the others override this one.
+  app.add_option_function<std::string>(
+         "--measured", [&](const std::string& name) { scenario = measured_scenarios.at(name); },
+         "Starts from a measured job, and fails if the projection is more than 15% off")
+      ->check(CLI::IsMember(measured_scenarios));
   app.add_option("--input-bytes", scenario.input_bytes);
   app.add_option("--input-files", scenario.input_file_count);
   app.add_option("--ranges", scenario.range_count);
-  app.add_option("--workers", scenario.worker_count);
   app.add_option("--death-at", scenario.death_progress, "Increasing fractions of the job");
-  app.add_option("--memory-bytes", costs.memory_bytes);
-  app.add_option("--threads", costs.thread_count);
-  app.add_option("--network-gb-per-second", costs.network_gb_per_second, "In each direction");
-  app.add_option("--disk-gb-per-second", costs.disk_gb_per_second);
-  app.add_option("--map-cpu-seconds-per-gb", costs.map_cpu_seconds_per_gb);
-  app.add_option("--reduce-cpu-seconds-per-gb", costs.reduce_cpu_seconds_per_gb);
-  app.add_option("--compression-ratio", costs.compression_ratio);
+  app.add_option("--stored-fraction", costs.stored_fraction, "Size of the runs over the input's");
+  app.add_option("--hosts", costs.host_count);
+  app.add_option("--workers-per-host", costs.workers_per_host);
+  app.add_option("--memory-bytes", costs.memory_bytes, "Of one worker");
+  app.add_option("--threads", costs.thread_count, "Of one worker");
+  app.add_option("--cpus", costs.cpu_count);
+  app.add_option("--page-cache-bytes", costs.page_cache_bytes);
+  app.add_option("--link-rate", costs.link_rate, "Bytes per second in each direction");
+  app.add_option("--disks", costs.disk_count);
+  app.add_option("--disk-rate", costs.disk_rate, "Bytes per second of one disk");
+  app.add_option("--seek-seconds", costs.seek_seconds);
+  app.add_option("--max-read-bytes", costs.max_read_bytes);
+  app.add_option("--sweep-threads", costs.sweep_thread_count);
+  app.add_option("--max-load-bytes", costs.max_load_bytes);
+  app.add_option("--max-load-ranges", costs.max_load_range_count);
+  app.add_option("--max-waiting-requests", costs.max_waiting_request_count);
+  app.add_option("--sampled-hosts", costs.sampled_host_count);
   CLI11_PARSE(app, argc, argv);
-  const nlohmann::ordered_json result = rangesort::simulation::Projection(scenario).run_job();
+  const nlohmann::ordered_json result = Projection(scenario).run_job();
   fmt::print("{}\n", result.dump());
+  if (scenario.measured_seconds) {
+    const double error = result["projected_seconds"].get<double>() / *scenario.measured_seconds - 1;
+    fmt::print(stderr, "measured_seconds={} relative_error={:.3f}\n", *scenario.measured_seconds,
+               error);
+    if (std::abs(error) > kMaxRelativeError) return 1;
+  }
   return result["state"] == "SUCCEEDED" ? 0 : 1;
 }

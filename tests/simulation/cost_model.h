@@ -1,0 +1,85 @@
+// The hardware and the unit costs of a projection. Sources of the values: journal/projection.md.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+
+#include "base/sizes.h"
+#include "event_loop.h"
+
+namespace rangesort::simulation {
+
+// The defaults describe a server with hard disks, and incompressible records. Rates are in bytes
+// per second, for one host of mean speed.
+struct CostModel {
+  static constexpr uint32_t kRecordSize = 100;
+  static constexpr uint32_t kKeySize = 28;
+
+  uint32_t host_count = 250;
+  uint32_t workers_per_host = 1;
+  uint64_t memory_bytes = 24 * kGiB;  // Of one worker.
+  uint32_t thread_count = 16;         // Of one worker.
+  uint32_t cpu_count = 16;
+  double host_speed_ratio = 1;    // The fastest host's speed, divided by the slowest's.
+  double page_cache_bytes = 5e9;  // What 32 GB leave after the worker and the kernel.
+  double link_rate = 1e9;         // In each direction.
+  double stored_fraction = 1;     // The size of runs, divided by that of their records.
+
+  uint32_t disk_count = 4;
+  double disk_rate = 150e6;  // Of one disk.
+  double seek_seconds = 0.008;
+  double max_reads_per_second = INFINITY;
+
+  double get_rate = INFINITY;  // The store's limits, without the cost of requests.
+  double put_rate = INFINITY;
+  double store_request_bytes = 6e6;  // A request costs as much CPU and store time as this data.
+  double store_latency_seconds = 0.03;
+  double list_seconds_per_file = 0.25e-3;
+
+  // CPU seconds per byte. Sorting and merging each use one thread.
+  double sort_cpu_cost = 1.95e-9;
+  double merge_cpu_cost = 1.95e-9;
+  double get_cpu_cost = 0.6e-9;
+  double put_cpu_cost = 0.6e-9;
+  double exchange_cpu_cost = 1.2e-9;  // Per stored byte, at both ends together.
+  double fetch_request_cpu_seconds = 0.35e-3;
+  double slice_cpu_seconds = 10e-6;
+
+  // Constants of src/fetch and src/run. They vary only to evaluate a change to those.
+  uint64_t max_read_bytes = 2 * kMiB;
+  uint32_t sweep_thread_count = 4;
+  uint64_t max_load_bytes = 8 * kMiB;
+  uint32_t max_load_range_count = 128;
+  uint32_t max_waiting_request_count = 256;
+
+  // Fetches are simulated in detail at the holders of this many hosts, which represent all.
+  uint32_t sampled_host_count = 32;
+
+  // Returns the time of one disk for reading `size_bytes` in pieces of `read_bytes`.
+  double compute_read_seconds(double size_bytes, double read_bytes) const {
+    return size_bytes / read_bytes *
+           std::max(seek_seconds + read_bytes / disk_rate, disk_count / max_reads_per_second);
+  }
+};
+
+// Serves requests in arrival order.
+class SharedResource {
+ public:
+  // Returns the time at which the request is complete, in milliseconds.
+  double reserve_time(const EventLoop& loop, double seconds) {
+    busy_seconds_ += seconds;
+    return free_ms_ = std::max(free_ms_, static_cast<double>(loop.get_time())) + 1000 * seconds;
+  }
+  double get_busy_seconds() const { return busy_seconds_; }
+
+ private:
+  double free_ms_ = 0;
+  double busy_seconds_ = 0;
+};
+
+inline int64_t compute_delay_ms(const EventLoop& loop, double end_time_ms) {
+  return std::max<int64_t>(0, std::llround(end_time_ms) - loop.get_time());
+}
+
+}  // namespace rangesort::simulation
