@@ -28,6 +28,9 @@ RECORD_SIZE = 100
 LATE_RECORD_COUNT = 100_000
 LOOKUP_COUNT = 40
 CORE_COUNT = 8
+# A binary search in a range file of about 1,000 blocks.
+BLOCK_READS_PER_LOOKUP = 10
+BLOCK_BYTES = 64 * 1024
 
 
 def run_command(*arguments: object) -> None:
@@ -45,13 +48,19 @@ def create_outputs(directory: Path, size: str) -> None:
     run_command("generate", "--output", directory / "input", "--size", size)
     run_command("sort", "--input", directory / "input", "--output", directory / "sorted",
                 "--key", KEY)
-    shutil.rmtree(directory / "input")
     output = rangesort.SortedOutput(directory / "sorted")
     step = max(output.manifest.record_count // LATE_RECORD_COUNT, 1)
-    (directory / "late.dat").write_bytes(b"".join(
+    (directory / "input/late.dat").write_bytes(b"".join(
         array[::step].tobytes() for array in output.read_arrays(dtype=f"V{RECORD_SIZE}")))
-    run_command("sort", "--input", directory / "late.dat", "--output", directory / "late",
-                "--key", KEY)
+
+
+def report_late_job(directory: Path) -> None:
+    shutil.rmtree(directory / "late", ignore_errors=True)
+    seconds = measure_seconds(lambda: run_command(
+        "sort", "--input", directory / "input", "--exclude-sorted", directory / "sorted",
+        "--output", directory / "late", "--key", KEY))
+    assert rangesort.SortedOutput(directory / "late").manifest.record_count < 2 * LATE_RECORD_COUNT
+    print(f"late_job seconds={seconds:.2f}")
 
 
 def evict_files(directory: Path) -> None:
@@ -60,19 +69,29 @@ def evict_files(directory: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def read_random_blocks(directory: Path) -> None:
+    """Gives the disk about the work of one lookup, without rangesort."""
+    path = random.choice(list(directory.glob("part-*")))
+    with open(path, "rb", buffering=0) as file:
+        for _ in range(BLOCK_READS_PER_LOOKUP):
+            os.pread(file.fileno(), BLOCK_BYTES, random.randrange(path.stat().st_size))
+
+
 def report_lookups(directory: Path) -> None:
     url = directory / "sorted"
     records = list(rangesort.SortedOutput(directory / "late").read_records())
     lookups: dict[str, Callable[[str], object]] = {
         "command": lambda key: run_command("read", url, "--key", key),
-        "python": lambda key: list(rangesort.SortedOutput(url).read_records(key=key))}
+        "python": lambda key: list(rangesort.SortedOutput(url).read_records(key=key)),
+        "disk_alone": lambda _: read_random_blocks(url)}
     for name, look_up in lookups.items():
-        seconds = []
+        seconds, cached_seconds = [], []
         for record in random.sample(records, LOOKUP_COUNT):
             evict_files(url)
             seconds.append(measure_seconds(lambda: look_up(record[:20].decode())))
+            cached_seconds.append(measure_seconds(lambda: look_up(record[:20].decode())))
         print(f"uncached_lookup_{name} median_ms={statistics.median(seconds) * 1000:.1f} "
-              f"max_ms={max(seconds) * 1000:.1f}")
+              f"max_ms={max(seconds) * 1000:.1f} repeated_max_ms={max(cached_seconds) * 1000:.1f}")
 
 
 def report_throughput(directory: Path) -> None:
@@ -110,8 +129,9 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--size", default="20GB", help="of the large output; default 20GB")
     arguments = parser.parse_args()
-    if not (arguments.directory / "late").exists():
+    if not (arguments.directory / "input/late.dat").exists():
         create_outputs(arguments.directory, arguments.size)
+    report_late_job(arguments.directory)
     report_lookups(arguments.directory)
     report_throughput(arguments.directory)
 

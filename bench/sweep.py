@@ -33,7 +33,8 @@ def main() -> None:
     if process.returncode != 0:
         raise SystemExit(f"the benchmark exited with status {process.returncode}")
     read_count, read_bytes = final_count - initial_count, final_bytes - initial_bytes
-    print(f"{result} {read_count=} {read_bytes=} mean_read_bytes={read_bytes // max(read_count, 1)}")
+    mean_read_bytes = read_bytes // max(read_count, 1)
+    print(f"{result} {read_count=} {read_bytes=} {mean_read_bytes=}")
 
 
 if __name__ == "__main__":
