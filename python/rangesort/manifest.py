@@ -6,7 +6,9 @@ from typing import Any
 from rangesort.documents import decode_url, open_document
 from rangesort.storage import Directory
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+# By format_version.
+COMPRESSIONS = {1: "none", 2: "zstd"}
 MANIFEST_NAME = "_manifest.json"
 CHECKSUM_MODULUS = 2**64
 BLOCK_CHECKSUM_BYTES = 8
@@ -22,7 +24,7 @@ class OutputWarning(UserWarning):
 class Range:
     path: str
     record_count: int
-    size_bytes: int
+    size_bytes: int  # As stored.
     checksum: int
     first_key: bytes
     last_key: bytes
@@ -58,6 +60,11 @@ class Manifest:
     input_warning: str = ""  # Why those lists may be incomplete. Empty if they are not.
     block_record_count: int = 0  # 0 if there are no block checksums.
     checksum_files: tuple[ChecksumFile, ...] = ()
+    compression: str = "none"
+
+    @property
+    def is_compressed(self) -> bool:
+        return self.compression != "none"
 
 
 def read_manifest(directory: Directory) -> Manifest:
@@ -70,7 +77,7 @@ def read_manifest(directory: Directory) -> Manifest:
         manifest = Manifest(
             document["job_id"], document["record_size"], document["key"], document["stable"],
             document["record_count"], int(document["checksum"], 16),
-            tuple(_parse_range(entry, document["record_size"]) for entry in document["ranges"]),
+            tuple(map(_parse_range, document["ranges"])),
             columns=document.get("columns", ""),
             submit_time=document["submit_time"], commit_time=document["commit_time"],
             input_list=_parse_path(document["input_list"]),
@@ -80,7 +87,10 @@ def read_manifest(directory: Directory) -> Manifest:
             block_record_count=document.get("block_record_count", 0),
             checksum_files=tuple(
                 ChecksumFile(_parse_path(entry["path"]), entry["size_bytes"], entry["range_count"])
-                for entry in document.get("checksum_files", ())))
+                for entry in document.get("checksum_files", ())),
+            compression=document.get("compression", "none"))
+        if manifest.compression != COMPRESSIONS.get(document["format_version"]):
+            raise ValueError(f"compression={manifest.compression} contradicts format_version")
         _check_ranges(manifest)
         if len(locate_block_checksums(manifest)) != (manifest.block_record_count
                                                      and len(manifest.ranges)):
@@ -125,16 +135,23 @@ def _parse_path(path: str) -> str:
     return path
 
 
-def _parse_range(entry: dict[str, Any], record_size: int) -> Range:
+def _parse_range(entry: dict[str, Any]) -> Range:
     path = _parse_path(entry["path"])
-    if not 0 < entry["size_bytes"] == entry["record_count"] * record_size:
-        raise ValueError(f"path={path}: size_bytes must equal record_count times record_size")
+    if min(entry["size_bytes"], entry["record_count"]) <= 0:
+        raise ValueError(f"path={path}: size_bytes and record_count must be positive")
     return Range(path, entry["record_count"], entry["size_bytes"], int(entry["checksum"], 16),
                  bytes.fromhex(entry["first_key"]), bytes.fromhex(entry["last_key"]),
                  entry["continues_previous"], int(entry.get("block_digest", "0"), 16))
 
 
 def _check_ranges(manifest: Manifest) -> None:
+    for entry in manifest.ranges:
+        if manifest.is_compressed:
+            if not manifest.block_record_count:
+                raise ValueError("block_record_count must be positive in a compressed output")
+        elif entry.size_bytes != entry.record_count * manifest.record_size:
+            raise ValueError(
+                f"path={entry.path}: size_bytes must equal record_count times record_size")
     keys = [key for entry in manifest.ranges for key in (entry.first_key, entry.last_key)]
     if keys != sorted(keys):
         raise ValueError("the ranges are not in key order")

@@ -6,9 +6,9 @@ import itertools
 from collections.abc import Callable, Iterator
 
 from rangesort.layout import RecordLayout
+from rangesort.listed_file import ListedFile
 from rangesort.manifest import CHECKSUM_MODULUS, locate_block_checksums, read_manifest
-from rangesort.range_reader import (ChecksumFileReader, ListedFile, RangeReader, RawRangeReader,
-                                    Records, compute_record_checksum)
+from rangesort.range_reader import ChecksumFileReader, RangeReader, Records, compute_record_checksum
 from rangesort.storage import open_directory
 
 # The blocks of several searches in the largest file.
@@ -84,8 +84,8 @@ class OutputFiles:
         if self.manifest.block_record_count:
             file_index, first_checksum_index = self._checksum_locations[range_index]
             checksums = self._get_checksum_reader(file_index)
-        return RawRangeReader(self.manifest, entry, ListedFile(self.directory, entry), checksums,
-                              first_checksum_index)
+        return RangeReader(self.manifest, entry, ListedFile(self.directory, entry), checksums,
+                           first_checksum_index)
 
     def _read_block(self, range_index: int, block: range) -> Records:
         return self._get_reader(range_index).read_blocks(block)

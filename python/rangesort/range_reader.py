@@ -1,15 +1,14 @@
 """Checked access to the records of one range file. See docs/formats.md."""
 
 import functools
-from typing import Protocol
 
 import numpy as np
 import numpy.typing
 import xxhash
 
-from rangesort.documents import DataLossError
-from rangesort.manifest import BLOCK_CHECKSUM_BYTES, CHECKSUM_MODULUS, ChecksumFile, Manifest, Range
-from rangesort.storage import Directory
+from rangesort.frame_reader import FrameReader
+from rangesort.listed_file import ListedFile
+from rangesort.manifest import BLOCK_CHECKSUM_BYTES, CHECKSUM_MODULUS, Manifest, Range
 
 # One row of bytes for each record.
 Records = numpy.typing.NDArray[np.uint8]
@@ -20,35 +19,6 @@ UNCHECKED_BLOCK_BYTES = 2**16
 PAGE_CHECKSUM_COUNT = 4096
 # More than the probes of one key lookup.
 MAX_CACHED_PAGE_COUNT = 32
-
-
-class ListedFile:
-    """A file that a manifest lists. Raises DataLossError if it is absent or has another size."""
-
-    def __init__(self, directory: Directory, entry: Range | ChecksumFile) -> None:
-        self._directory = directory
-        self._path = entry.path
-        self.url = f"{directory.url}/{entry.path}"
-        self.size_bytes = entry.size_bytes
-        try:
-            size_bytes = directory.get_size(entry.path)
-        except FileNotFoundError as error:
-            raise self.make_error("it is in the manifest but is missing") from error
-        if size_bytes != entry.size_bytes:
-            raise self.make_error(f"size_bytes={size_bytes} differs from the manifest's "
-                                  f"size_bytes={entry.size_bytes}")
-
-    def read_range(self, offset_bytes: int, size_bytes: int) -> bytes:
-        try:
-            content = self._directory.read_range(self._path, offset_bytes, size_bytes)
-        except FileNotFoundError as error:
-            raise self.make_error("it was deleted during the read") from error
-        if len(content) != size_bytes:
-            raise self.make_error("it was truncated during the read")
-        return content
-
-    def make_error(self, cause: str) -> DataLossError:
-        return DataLossError(f"file={self.url}: {cause}")
 
 
 class ChecksumFileReader:
@@ -69,20 +39,11 @@ class ChecksumFileReader:
         return np.frombuffer(self.file.read_range(offset_bytes, size_bytes), "<u8")
 
 
-class RangeReader(Protocol):
-    """Reads one stored form of a range. A block is the smallest part that can be checked."""
+class RangeReader:
+    """Reads a raw or compressed range. A block is the smallest part that can be checked.
 
-    file: ListedFile
-
-    def find_block(self, record_index: int) -> range:
-        """Returns the record indexes of the block that holds the record."""
-
-    def read_blocks(self, record_indexes: range) -> Records:
-        """Returns one or more whole blocks. Raises DataLossError if one is corrupt."""
-
-
-class RawRangeReader:
-    """`checksums` is None, so that nothing is checked, only if the manifest has none."""
+    `checksums` is None, so that nothing is checked, only if the manifest has none.
+    """
 
     def __init__(self, manifest: Manifest, entry: Range, file: ListedFile,
                  checksums: ChecksumFileReader | None, first_checksum_index: int) -> None:
@@ -93,14 +54,19 @@ class RawRangeReader:
                                     or UNCHECKED_BLOCK_BYTES // manifest.record_size)
         self._checksums = checksums
         self._first_checksum_index = first_checksum_index
+        self._content = file if not manifest.is_compressed else FrameReader(
+            file, entry.record_count * self._record_size,
+            self._block_record_count * self._record_size)
 
     def find_block(self, record_index: int) -> range:
+        """Returns the record indexes of the block that holds the record."""
         begin = record_index - record_index % self._block_record_count
         return range(begin, min(begin + self._block_record_count, self._entry.record_count))
 
     def read_blocks(self, record_indexes: range) -> Records:
-        content = self.file.read_range(record_indexes.start * self._record_size,
-                                       len(record_indexes) * self._record_size)
+        """Returns one or more whole blocks. Raises DataLossError if one is corrupt."""
+        content = self._content.read_range(record_indexes.start * self._record_size,
+                                           len(record_indexes) * self._record_size)
         if self._checksums:
             self._check_blocks(self._checksums, record_indexes.start // self._block_record_count,
                                memoryview(content))

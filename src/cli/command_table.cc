@@ -6,6 +6,7 @@
 #include "base/memory_layout.h"
 #include "net/address.h"
 #include "output/input_list.h"
+#include "proto/output_file.h"
 
 namespace rangesort::cli {
 namespace {
@@ -103,10 +104,13 @@ void declare_job(OptionSet& set, CommandOptions& options) {
   set.add_integer({"--record-size", "N", "Bytes in a record (default 100)"}, job.record_size, 1,
                   sort::kMaxRecordSize);
   set.add_flag("--stable", "Keep records with equal keys in input order", job.stable);
+  set.add_value({"--compression", "none|zstd", "Compression of the output files (default none)"},
+                job.compression, proto::parse_output_compression);
   CLI::Option* ranges = set.add_integer(
       {"--ranges", "N", "Number of output files (default: by cluster and data size)"},
       job.range_count, 1, UINT32_MAX);
-  set.add_size({"--range-size", "SIZE", "Target size of an output file"}, job.range_size_bytes, 1)
+  set.add_size({"--range-size", "SIZE", "Target size of an output file, before compression"},
+               job.range_size_bytes, 1)
       ->excludes(ranges);
   set.add_value(
       {"--deadline", "DURATION|TIMESTAMP", "Warn if the job will end later; never cancels"},
@@ -295,8 +299,8 @@ void declare_read(OptionSet& set, CommandOptions& options) {
 void declare_generate(OptionSet& set, CommandOptions& options) {
   tools::GenerateOptions& generate = options.generate;
   set.add_url({"--output", "URL", "Directory to create"}, generate.output_url)->required();
-  set.add_size({"--size", "SIZE", "Total size, rounded down to whole records"}, generate.size_bytes,
-               0)
+  set.add_size({"--size", "SIZE", "Total size before compression, rounded down to whole records"},
+               generate.size_bytes, 0)
       ->required();
   std::string help = fmt::format("One of these (default {}):", tools::kDefaultDistribution);
   for (const tools::Distribution& distribution : tools::get_distributions()) {
@@ -307,6 +311,8 @@ void declare_generate(OptionSet& set, CommandOptions& options) {
                   UINT64_MAX);
   set.add_integer({"--record-size", "N", "Bytes in a record (default: by distribution)"},
                   generate.record_size, 1, sort::kMaxRecordSize);
+  set.add_value({"--compression", "none|zstd", "Compression of the files (default none)"},
+                generate.compression, proto::parse_output_compression);
   declare_client(set, options);
 }
 

@@ -10,6 +10,7 @@
 #include "monitoring/status_json.h"
 #include "output/columns.h"
 #include "output/row_writer.h"
+#include "proto/output_file.h"
 #include "sort/key_text.h"
 #include "storage/url.h"
 
@@ -54,6 +55,7 @@ void print_ranges_json(const output::OutputReader& reader) {
                        {"record_size", manifest.record_size},
                        {"key", manifest.key},
                        {"columns", manifest.columns},
+                       {"compression", proto::get_output_compression_name(manifest.compression)},
                        {"record_count", manifest.record_count},
                        {"late_files", manifest.late_files},
                        {"changed_files", manifest.changed_files},

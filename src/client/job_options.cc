@@ -79,6 +79,7 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
                       output::normalize_columns(options.columns, layout));
   request.set_record_size(options.record_size);
   request.set_stable(options.stable);
+  request.set_compression(options.compression);
   request.set_range_count(options.range_count);
   request.set_range_size_bytes(options.range_size_bytes);
   request.set_deadline_unix_ms(options.deadline_unix_ms);

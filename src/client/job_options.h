@@ -24,6 +24,7 @@ struct JobOptions {
   std::string columns;
   uint32_t record_size = 100;
   bool stable = false;
+  proto::Compression compression = proto::COMPRESSION_NONE;
   uint32_t range_count = 0;
   uint64_t range_size_bytes = 0;
   int64_t deadline_unix_ms = 0;

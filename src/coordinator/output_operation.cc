@@ -13,6 +13,7 @@
 #include "output/checksum_staging.h"
 #include "output/manifest.h"
 #include "output/publication.h"
+#include "proto/output_file.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
 #include "storage/url.h"
@@ -64,7 +65,7 @@ bool is_intact(const proto::JobRecord& job, const proto::RangeFile& accepted,
   // A publication links the file, which updates its change time.
   const std::string version =
       job.has_commit_decided() ? remove_change_time(accepted.version()) : accepted.version();
-  return file.size_bytes == accepted.record_count() * job.request().record_size() &&
+  return file.size_bytes == proto::get_range_file_bytes(job.request(), accepted) &&
          is_same_version(version, file.version);
 }
 

@@ -21,6 +21,7 @@ class DecodedBatch final : public Batch {
   DecodedBatch(Shape shape, std::span<std::byte> memory)
       : Batch(std::move(shape)),
         free_space_(take_prefix(memory, get_record_count() * shape_.record_size)),
+        unused_memory_(memory),
         slices_(shape_.run_count),
         is_allocated_(shape_.run_count) {}
 
@@ -44,6 +45,8 @@ class DecodedBatch final : public Batch {
     return SliceList(slices_.begin(), slices_.end());
   }
 
+  std::span<std::byte> get_unused_memory() const override { return unused_memory_; }
+
  private:
   Status store_block(std::span<const std::byte> block, const run::BlockAddress& address,
                      uint64_t record_offset, std::span<std::byte> workspace) override {
@@ -59,6 +62,7 @@ class DecodedBatch final : public Batch {
   }
 
   std::span<std::byte> free_space_;
+  const std::span<std::byte> unused_memory_;
   std::vector<std::span<std::byte>> slices_;
   std::vector<bool> is_allocated_;
 };
@@ -107,6 +111,8 @@ class StoredBatch final : public Batch {
     }
     return result;
   }
+
+  std::span<std::byte> get_unused_memory() const override { return free_space_; }
 
  private:
   // The bytes of the block follow.

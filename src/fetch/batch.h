@@ -64,6 +64,9 @@ class Batch {
   // kCodecWorkspaceBytes + kMaxBlockRecordBytes.
   virtual Result<SliceList> read_window(size_t window_index, std::span<std::byte> workspace) = 0;
 
+  // Returns memory that the batch does not need. Requires: check_record_counts has succeeded.
+  virtual std::span<std::byte> get_unused_memory() const = 0;
+
  protected:
   explicit Batch(Shape shape);
 

@@ -3,14 +3,11 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/sizes.h"
 #include "sort/record_layout.h"
 
 namespace rangesort::output {
 namespace {
 
-// A key lookup reads about 20 blocks, and 40 TB of records have 1.2 GB of checksums.
-constexpr uint32_t kMaxBlockBytes = 256 * kKiB;
 static_assert(kMaxBlockBytes >= sort::kMaxRecordSize);
 
 uint64_t get_position_term(uint64_t block_index, uint64_t block_digest) {

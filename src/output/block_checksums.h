@@ -1,4 +1,4 @@
-// Checksums of the blocks of a raw range file. See docs/formats.md and journal/block-checksums.md.
+// Checksums of the blocks of a range file. See docs/formats.md and journal/block-checksums.md.
 //
 // A block is a fixed number of whole records; the last one of a file may be shorter. A file's
 // block digest depends on the content and the index of each block. A block's checksum includes its
@@ -12,11 +12,14 @@
 #include <string_view>
 #include <vector>
 
+#include "base/sizes.h"
 #include "sort/byte_hash.h"
 
 namespace rangesort::output {
 
 inline constexpr uint64_t kBlockChecksumBytes = sizeof(uint64_t);
+// A key lookup reads about 20 blocks, and 40 TB of records have 1.2 GB of checksums.
+inline constexpr uint32_t kMaxBlockBytes = 256 * kKiB;
 
 // Returns the number of records in a block of the files that this version writes.
 uint32_t get_block_record_count(uint32_t record_size);

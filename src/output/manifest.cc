@@ -9,6 +9,7 @@
 #include "output/block_checksums.h"
 #include "output/columns.h"
 #include "output/json_document.h"
+#include "proto/output_file.h"
 #include "storage/extents.h"
 #include "storage/storage.h"
 #include "storage/url.h"
@@ -34,15 +35,24 @@ Status validate_path(const std::string& path) {
   return absl::OkStatus();
 }
 
+Status validate_range_size(const Manifest& manifest, const ManifestRange& range) {
+  if (manifest.is_compressed()) {
+    if (range.record_count > 0 && range.size_bytes > 0) return absl::OkStatus();
+    return make_data_loss_error("range {}: size_bytes={} and record_count={} must be positive",
+                                range.path, range.size_bytes, range.record_count);
+  }
+  if (range.record_count == 0 || range.size_bytes % manifest.record_size != 0 ||
+      range.size_bytes / manifest.record_size != range.record_count) {
+    return make_data_loss_error(
+        "range {}: size_bytes={} must be positive and equal record_count={} times record_size={}",
+        range.path, range.size_bytes, range.record_count, manifest.record_size);
+  }
+  return absl::OkStatus();
+}
+
 Status validate_range(const sort::RecordLayout& layout, const ManifestRange* previous,
                       const ManifestRange& range) {
   RS_RETURN_IF_ERROR(validate_path(range.path));
-  if (range.record_count == 0 || range.size_bytes % layout.get_record_size() != 0 ||
-      range.size_bytes / layout.get_record_size() != range.record_count) {
-    return make_data_loss_error(
-        "range {}: size_bytes={} must be positive and equal record_count={} times record_size={}",
-        range.path, range.size_bytes, range.record_count, layout.get_record_size());
-  }
   if (range.first_key.size() != layout.get_key_size() ||
       range.last_key.size() != layout.get_key_size()) {
     return make_data_loss_error("range {}: first_key and last_key must have key_size={} bytes",
@@ -62,9 +72,14 @@ Status validate_range(const sort::RecordLayout& layout, const ManifestRange* pre
 }
 
 Status validate_checksum_files(const Manifest& manifest) {
-  if (uint64_t{manifest.block_record_count} * manifest.record_size > kMaxReadableBlockBytes) {
+  if (manifest.is_compressed() && !manifest.has_block_checksums() && !manifest.ranges.empty()) {
+    return make_data_loss_error("block_record_count must be positive in a compressed output");
+  }
+  const uint64_t max_block_bytes =
+      manifest.is_compressed() ? kMaxBlockBytes : kMaxReadableBlockBytes;
+  if (uint64_t{manifest.block_record_count} * manifest.record_size > max_block_bytes) {
     return make_data_loss_error("block_record_count={} exceeds max_block_bytes={}",
-                                manifest.block_record_count, kMaxReadableBlockBytes);
+                                manifest.block_record_count, max_block_bytes);
   }
   uint64_t range_count = 0;
   for (const ChecksumFile& file : manifest.checksum_files) {
@@ -113,9 +128,11 @@ std::vector<ChecksumLocation> locate_block_checksums(const Manifest& manifest) {
   return locations;
 }
 
-std::string format_range_name(size_t range_index, size_t range_count) {
+std::string format_range_name(size_t range_index, size_t range_count,
+                              proto::Compression compression) {
   const size_t digit_count = std::max<size_t>(5, fmt::formatted_size("{}", range_count - 1));
-  return fmt::format("part-{:0{}}.dat", range_index, digit_count);
+  return fmt::format("part-{:0{}}{}", range_index, digit_count,
+                     proto::get_output_extension(compression));
 }
 
 bool continues_first_field(const sort::RecordLayout& layout, std::string_view previous_key,
@@ -141,6 +158,14 @@ Result<proto::InputFile> pin_listed_file(const std::string& output_url, const st
 
 Result<proto::InputFile> pin_range_file(const std::string& output_url, const ManifestRange& range) {
   return pin_listed_file(output_url, range.path, range.size_bytes);
+}
+
+void describe_range_content(const Manifest& manifest, const ManifestRange& range,
+                            proto::InputFile& file) {
+  if (!manifest.is_compressed()) return;
+  file.set_compression(manifest.compression);
+  file.set_compressed_bytes(range.size_bytes);
+  file.set_size_bytes(range.record_count * manifest.record_size);
 }
 
 Status pin_range_files(const std::string& output_url, std::span<const ManifestRange> ranges,
@@ -170,25 +195,26 @@ Status validate_manifest(const Manifest& manifest) {
   }
   RS_RETURN_IF_ERROR(validate_path(manifest.input_list_path));
   absl::flat_hash_set<std::string_view> paths;
-  uint64_t size_bytes = 0;
+  uint64_t record_count = 0;
   uint64_t checksum = 0;
   const ManifestRange* previous = nullptr;
   for (const ManifestRange& range : manifest.ranges) {
+    RS_RETURN_IF_ERROR(validate_range_size(manifest, range));
     RS_RETURN_IF_ERROR(validate_range(*layout, previous, range));
     if (!paths.insert(range.path).second) {
       return make_data_loss_error("range {} is listed twice", range.path);
     }
-    if (range.size_bytes > INT64_MAX - size_bytes) {
+    if (range.record_count > INT64_MAX / manifest.record_size - record_count) {
       return make_data_loss_error("range {}: the total size exceeds 2^63 bytes", range.path);
     }
-    size_bytes += range.size_bytes;
+    record_count += range.record_count;
     checksum += range.checksum;
     previous = &range;
   }
-  if (size_bytes / manifest.record_size != manifest.record_count || checksum != manifest.checksum) {
+  if (record_count != manifest.record_count || checksum != manifest.checksum) {
     return make_data_loss_error(
         "record_count={} and checksum={:016x} differ from the sums over the ranges, {} and {:016x}",
-        manifest.record_count, manifest.checksum, size_bytes / manifest.record_size, checksum);
+        manifest.record_count, manifest.checksum, record_count, checksum);
   }
   return validate_checksum_files(manifest);
 }

@@ -14,13 +14,15 @@
 
 namespace rangesort::output {
 
-inline constexpr uint32_t kManifestFormatVersion = 1;
+// Readers of version 1 would take a compressed file for records, so it has another.
+inline constexpr uint32_t kRawManifestFormatVersion = 1;
+inline constexpr uint32_t kCompressedManifestFormatVersion = 2;
 inline constexpr std::string_view kManifestName = "_manifest.json";
 
 struct ManifestRange {
   std::string path;  // Relative to the output URL.
   uint64_t record_count = 0;
-  uint64_t size_bytes = 0;
+  uint64_t size_bytes = 0;  // As stored.
   uint64_t checksum = 0;
   std::string first_key;  // Normalized bytes; hex in the file.
   std::string last_key;
@@ -59,7 +61,9 @@ struct Manifest {
   std::string input_warning;        // Why those lists may be incomplete. Empty if they are not.
   uint32_t block_record_count = 0;  // 0 if there are no block checksums.
   std::vector<ChecksumFile> checksum_files;
+  proto::Compression compression = proto::COMPRESSION_NONE;
 
+  bool is_compressed() const { return compression != proto::COMPRESSION_NONE; }
   bool has_block_checksums() const { return block_record_count != 0; }
   bool operator==(const Manifest&) const = default;
 };
@@ -75,7 +79,8 @@ struct ChecksumLocation {
 std::vector<ChecksumLocation> locate_block_checksums(const Manifest& manifest);
 
 // Returns the name of a range file on POSIX. Name order is range order.
-std::string format_range_name(size_t range_index, size_t range_count);
+std::string format_range_name(size_t range_index, size_t range_count,
+                              proto::Compression compression = proto::COMPRESSION_NONE);
 
 // Returns whether `next_key` has the value of the first key field that `previous_key` has.
 bool continues_first_field(const sort::RecordLayout& layout, std::string_view previous_key,
@@ -86,6 +91,10 @@ bool continues_first_field(const sort::RecordLayout& layout, std::string_view pr
 Result<proto::InputFile> pin_listed_file(const std::string& output_url, const std::string& path,
                                          uint64_t size_bytes);
 Result<proto::InputFile> pin_range_file(const std::string& output_url, const ManifestRange& range);
+
+// Gives `file`, the pinned file of `range`, its compression and its decompressed size.
+void describe_range_content(const Manifest& manifest, const ManifestRange& range,
+                            proto::InputFile& file);
 
 // Sets each element of `files` that has no URL yet to pin_range_file of its range, concurrently.
 Status pin_range_files(const std::string& output_url, std::span<const ManifestRange> ranges,

@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "output/json_document.h"
 #include "output/manifest.h"
+#include "proto/output_file.h"
 
 namespace rangesort::output {
 namespace {
@@ -77,6 +78,18 @@ void decode_scalars(const JsonField& root, Manifest& manifest) {
   }
 }
 
+Result<proto::Compression> decode_compression(const JsonField& root) {
+  const uint64_t version = root["format_version"].get_unsigned();
+  const std::string name = root.has_member("compression") ? root["compression"].get_string() : "";
+  if (version != kCompressedManifestFormatVersion && name.empty()) return proto::COMPRESSION_NONE;
+  if (version == kCompressedManifestFormatVersion &&
+      name == proto::get_output_compression_name(proto::COMPRESSION_ZSTD)) {
+    return proto::COMPRESSION_ZSTD;
+  }
+  return make_error(StatusCode::kDataLoss, "compression=\"{}\" is invalid in format_version={}",
+                    name, version);
+}
+
 Status check_manifest_checksum(std::string_view content, const JsonField& root,
                                const Manifest& manifest) {
   if (has_valid_checksum(content)) return absl::OkStatus();
@@ -94,12 +107,16 @@ Status check_manifest_checksum(std::string_view content, const JsonField& root,
 
 std::string serialize_manifest(const Manifest& manifest) {
   DocumentWriter writer;
-  writer.add_member("format_version", kManifestFormatVersion);
+  writer.add_member("format_version", manifest.is_compressed() ? kCompressedManifestFormatVersion
+                                                               : kRawManifestFormatVersion);
   writer.add_member("job_id", manifest.job_id);
   writer.add_member("record_size", manifest.record_size);
   writer.add_member("key", manifest.key);
   if (!manifest.columns.empty()) writer.add_member("columns", manifest.columns);
   writer.add_member("stable", manifest.stable);
+  if (manifest.is_compressed()) {
+    writer.add_member("compression", proto::get_output_compression_name(manifest.compression));
+  }
   writer.add_member("record_count", manifest.record_count);
   writer.add_member("checksum", format_checksum(manifest.checksum));
   writer.add_member("program_version", manifest.program_version);
@@ -137,9 +154,10 @@ Result<Manifest> parse_manifest(std::string_view content) {
   if (!document.contains("ranges") && !document.contains("job_id")) {
     return make_error(StatusCode::kNotFound, "not a rangesort manifest");
   }
-  RS_RETURN_IF_ERROR(check_format_version(document, kManifestFormatVersion));
+  RS_RETURN_IF_ERROR(check_format_version(document, kCompressedManifestFormatVersion));
   const JsonField root(document, "", error);
   decode_scalars(root, manifest);
+  RS_ASSIGN_OR_RETURN(manifest.compression, decode_compression(root));
   for (const char* name : {"ranges", "input_urls"}) root[name].require_array();
   RS_RETURN_IF_ERROR(error);
   RS_RETURN_IF_ERROR(validate_manifest(manifest));

@@ -49,8 +49,9 @@ Status OutputFiles::open_ranges(RecordInterval positions) {
       checksums = checksum_readers_[checksum_locations_[index].file_index].get();
       first_checksum_index = checksum_locations_[index].offset_bytes / kBlockChecksumBytes;
     }
-    readers_[index] = std::make_unique<RawRangeReader>(manifest_, range, std::move(file), checksums,
-                                                       first_checksum_index);
+    describe_range_content(manifest_, range, file);
+    readers_[index] = std::make_unique<RangeReader>(manifest_, range, std::move(file), checksums,
+                                                    first_checksum_index);
     return absl::OkStatus();
   });
 }

@@ -11,7 +11,6 @@
 #include "base/status.h"
 #include "output/manifest.h"
 #include "output/range_reader.h"
-#include "output/raw_range_reader.h"
 
 namespace rangesort::output {
 

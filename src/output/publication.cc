@@ -5,6 +5,7 @@
 #include "output/input_list.h"
 #include "output/json_document.h"
 #include "output/manifest.h"
+#include "proto/output_file.h"
 #include "proto/pinned_inputs.h"
 #include "storage/url.h"
 
@@ -36,7 +37,8 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
                     .input_urls = {request.input_urls().begin(), request.input_urls().end()},
                     .input_list_path = storage.get_published_path(
                         request.output_url(), storage::join_url(job.staging_url(), kInputListName),
-                        kInputListName)};
+                        kInputListName),
+                    .compression = request.compression()};
 
   const size_t range_count = job.accepted_files().size();
   for (uint32_t index = 0; index < range_count; ++index) {
@@ -44,13 +46,14 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
       return make_error(StatusCode::kDataLoss, "range_index={} has no accepted file", index);
     }
     const proto::RangeFile& file = job.accepted_files().at(index);
-    const std::string path = storage.get_published_path(request.output_url(), file.url(),
-                                                        format_range_name(index, range_count));
+    const std::string path =
+        storage.get_published_path(request.output_url(), file.url(),
+                                   format_range_name(index, range_count, request.compression()));
     const bool continues_previous =
         index > 0 &&
         continues_first_field(layout, manifest.ranges.back().last_key, file.first_key());
     manifest.ranges.push_back({path, file.record_count(),
-                               file.record_count() * request.record_size(), file.checksum(),
+                               proto::get_range_file_bytes(request, file), file.checksum(),
                                file.first_key(), file.last_key(), continues_previous});
     manifest.record_count += file.record_count();
     manifest.checksum += file.checksum();
@@ -102,11 +105,13 @@ Result<std::optional<PublishedJob>> read_published_job(storage::Storage& storage
   request.set_record_size(manifest->record_size);
   request.set_columns(manifest->columns);
   request.set_stable(manifest->stable);
+  request.set_compression(manifest->compression);
   for (uint32_t index = 0; index < manifest->ranges.size(); ++index) {
     const ManifestRange& range = manifest->ranges[index];
     proto::RangeFile& file = (*job.mutable_accepted_files())[index];
     file.set_url(storage::join_url(output_url, range.path));
     file.set_record_count(range.record_count);
+    file.set_stored_bytes(range.size_bytes);
     file.set_checksum(range.checksum);
     file.set_first_key(range.first_key);
     file.set_last_key(range.last_key);

@@ -1,12 +1,18 @@
-// Reads the records of one range file. Each stored form of a range implements this interface.
+// Reads and checks the records of one range file, raw or compressed.
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
-#include <span>
-#include <string>
+#include <absl/container/flat_hash_map.h>
 
-#include "base/status.h"
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/mutex.h"
+#include "output/frame_reader.h"
+#include "output/manifest.h"
+#include "proto/job.pb.h"
 
 namespace rangesort::output {
 
@@ -18,18 +24,45 @@ struct RecordInterval {
   uint64_t get_count() const { return end - begin; }
 };
 
+// Reads a checksum file in pages, and caches a few. Thread-safe.
+class ChecksumFileReader {
+ public:
+  explicit ChecksumFileReader(proto::InputFile file) : file_(std::move(file)) {}
+
+  const std::string& get_url() const { return file_.url(); }
+  Result<uint64_t> read_checksum(uint64_t checksum_index);
+
+ private:
+  const proto::InputFile file_;
+  Mutex mutex_;
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> pages_ ABSL_GUARDED_BY(mutex_);
+};
+
 // A block is the smallest part of the file that can be read and checked. Thread-safe.
 class RangeReader {
  public:
-  virtual ~RangeReader() = default;
+  // The range's checksums start at `first_checksum_index` of `checksums`, which is null, so that
+  // nothing is checked, only if the manifest has no block checksums. The referenced arguments must
+  // outlive the reader.
+  RangeReader(const Manifest& manifest, const ManifestRange& range, proto::InputFile file,
+              ChecksumFileReader* checksums, uint64_t first_checksum_index);
 
-  virtual const std::string& get_url() const = 0;
+  const std::string& get_url() const { return file_.url(); }
 
   // Returns the block that holds the record.
-  virtual RecordInterval find_block(uint64_t record_index) const = 0;
+  RecordInterval find_block(uint64_t record_index) const;
 
   // Fills `records` with `blocks`, one or more whole blocks. Returns kDataLoss if one is corrupt.
-  virtual Status read_blocks(RecordInterval blocks, std::span<std::byte> records) const = 0;
+  Status read_blocks(RecordInterval blocks, std::span<std::byte> records) const;
+
+ private:
+  const ManifestRange& range_;
+  proto::InputFile file_;
+  uint32_t record_size_;
+  uint32_t block_record_count_;
+  ChecksumFileReader* checksums_;
+  uint64_t first_checksum_index_;
+  std::unique_ptr<FrameReader> frames_;  // Null for a raw file.
 };
 
 }  // namespace rangesort::output

@@ -8,6 +8,7 @@
 #include "base/memory_layout.h"
 #include "base/s3_limits.h"
 #include "base/s3_url.h"
+#include "base/zstd_limits.h"
 #include "partition/compressed_splits.h"
 #include "partition/input_checksums.h"
 #include "partition/rebalancer.h"
@@ -62,7 +63,15 @@ struct ClusterCapacity {
 };
 
 ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
-                             const CompressedInput& compressed) {
+                             const CompressedInput& compressed,
+                             proto::Compression output_compression) {
+  const uint64_t encoder_bytes =
+      output_compression == proto::COMPRESSION_NONE ? 0 : kEncoderWorkspaceBytes;
+  const auto compute_share = [&](uint64_t arena_bytes, uint32_t task_count) {
+    const TaskMemory share = compute_equal_share(arena_bytes, task_count);
+    return TaskMemory{share.memory_bytes - encoder_bytes,
+                      share.output_buffer_bytes + encoder_bytes};
+  };
   // If hosts have more workers than CPUs, one worker's I/O overlaps another's computation, and each
   // needs only one slot for each thread. Fewer, larger tasks make fewer requests.
   const bool has_spare_workers =
@@ -71,15 +80,15 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
     const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
     uint32_t count = layout.slot_count;
     while (count > 1 &&
-           !proto::has_room_for_decoder(compute_equal_share(layout.arena_bytes, count).memory_bytes,
+           !proto::has_room_for_decoder(compute_share(layout.arena_bytes, count).memory_bytes,
                                         compressed.max_decoder_bytes)) {
       --count;
     }
     return has_spare_workers ? std::min(count, worker.thread_count) : count;
   };
   const auto compute_slot = [&](const WorkerCapacity& worker) {
-    return compute_equal_share(compute_memory_layout(worker.memory_bytes, 1).arena_bytes,
-                               count_slots(worker));
+    return compute_share(compute_memory_layout(worker.memory_bytes, 1).arena_bytes,
+                         count_slots(worker));
   };
   std::vector<uint64_t> slot_sizes;
   slot_sizes.reserve(workers.size());
@@ -182,7 +191,11 @@ Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window
   }
   uint64_t min_count = 1;
   if (is_s3_url(request.output_url())) {
-    const uint64_t max_file_bytes = get_max_upload_size(cluster.output_buffer_bytes);
+    const uint64_t max_file_bytes =
+        request.compression() == proto::COMPRESSION_NONE
+            ? get_max_upload_size(cluster.output_buffer_bytes)
+            : get_max_content_bytes(
+                  get_max_upload_size(cluster.output_buffer_bytes - kEncoderWorkspaceBytes));
     // Ranges of few records may have twice the mean size.
     if (job.input_bytes() > max_file_bytes) min_count = 2 * job.input_bytes() / max_file_bytes + 1;
     if (requested_count != 0 && requested_count < min_count) {
@@ -276,7 +289,7 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
   if (record_count == 0) return plan;
 
   const CompressedInput compressed = describe_compressed_input(job);
-  const ClusterCapacity cluster = sum_capacity(workers, compressed);
+  const ClusterCapacity cluster = sum_capacity(workers, compressed, job.request().compression());
   if (!proto::has_room_for_decoder(cluster.slot_bytes, compressed.max_decoder_bytes)) {
     return attach_path(
         make_error(StatusCode::kInvalidArgument,

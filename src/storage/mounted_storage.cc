@@ -27,7 +27,7 @@ class MountedStorage final : public PosixStorage {
     return classify_result(PosixStorage::read_file(url, max_size_bytes));
   }
   Result<std::unique_ptr<PendingFile>> create_pending_file(const std::string& url,
-                                                           uint64_t size_bytes,
+                                                           std::optional<uint64_t> size_bytes,
                                                            std::span<std::byte> buffer) override {
     RS_ASSIGN_OR_RETURN(
         std::unique_ptr<PendingFile> file,

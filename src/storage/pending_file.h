@@ -19,6 +19,8 @@ struct FileSegment {
   // count. `space` has at least 64 KiB. `offset_bytes` is 0, or continues the previous call.
   std::function<Result<size_t>(uint64_t offset_bytes, std::span<std::byte> space)> produce_bytes;
   std::stop_token stop_token;
+  // Lets S3 send a file of unknown size in one PUT. No segment may follow.
+  bool is_last = false;
 };
 
 // A file that appears under its URL only when it is complete. Destroying it earlier removes what
@@ -28,6 +30,9 @@ class PendingFile {
   virtual ~PendingFile() = default;
 
   virtual Status append_segment(const FileSegment& segment) = 0;
+
+  // Returns false if a segment of `size_bytes` would cause a request to an object store.
+  virtual bool can_buffer(uint64_t /*size_bytes*/) const { return true; }
 
   // Makes content and name durable.
   virtual Status finish() = 0;

@@ -47,7 +47,7 @@ Result<FileInfo> get_open_file_info(const FileDescriptor& file, const std::strin
 
 class PosixPendingFile final : public BufferedPendingFile {
  public:
-  PosixPendingFile(std::string path, std::string temporary_path, uint64_t size_bytes,
+  PosixPendingFile(std::string path, std::string temporary_path, std::optional<uint64_t> size_bytes,
                    std::unique_ptr<FileWriter> writer)
       : path_(std::move(path)),
         temporary_path_(std::move(temporary_path)),
@@ -86,7 +86,7 @@ class PosixPendingFile final : public BufferedPendingFile {
  private:
   std::string path_;
   std::string temporary_path_;
-  uint64_t size_bytes_;
+  std::optional<uint64_t> size_bytes_;
   std::unique_ptr<FileWriter> writer_;
   FileInfo finished_file_;
 };
@@ -143,13 +143,13 @@ Result<std::string> PosixStorage::read_file(const std::string& url, uint64_t max
 }
 
 Result<std::unique_ptr<PendingFile>> PosixStorage::create_pending_file(
-    const std::string& url, uint64_t size_bytes, std::span<std::byte> buffer) {
+    const std::string& url, std::optional<uint64_t> size_bytes, std::span<std::byte> buffer) {
   RS_RETURN_IF_ERROR(inject_fault("output.create", url));
   const std::string temporary_path = make_temporary_path(url);
-  RS_ASSIGN_OR_RETURN(
-      std::unique_ptr<FileWriter> writer,
-      FileWriter::create_file(temporary_path, buffer,
-                              {.expected_size_bytes = size_bytes, .fault_point = "output.write"}));
+  RS_ASSIGN_OR_RETURN(std::unique_ptr<FileWriter> writer,
+                      FileWriter::create_file(temporary_path, buffer,
+                                              {.expected_size_bytes = size_bytes.value_or(0),
+                                               .fault_point = "output.write"}));
   return std::make_unique<PosixPendingFile>(url, temporary_path, size_bytes, std::move(writer));
 }
 

@@ -212,9 +212,8 @@ Result<std::vector<std::string>> S3Storage::read_files(const std::vector<std::st
   return contents;
 }
 
-Result<std::unique_ptr<PendingFile>> S3Storage::create_pending_file(const std::string& url,
-                                                                    uint64_t size_bytes,
-                                                                    std::span<std::byte> buffer) {
+Result<std::unique_ptr<PendingFile>> S3Storage::create_pending_file(
+    const std::string& url, std::optional<uint64_t> size_bytes, std::span<std::byte> buffer) {
   RS_RETURN_IF_ERROR(inject_fault("output.create", url));
   return start_upload(*client_, url, size_bytes, buffer, is_staging_url(get_parent_url(url)));
 }

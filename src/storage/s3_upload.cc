@@ -26,8 +26,8 @@ S3Request make_abort_request(const std::string& url, const std::string& upload_i
 // fit; the buffered bytes and that segment are then one part, or the whole object.
 class Upload final : public BufferedPendingFile {
  public:
-  Upload(S3Client& client, std::string url, uint64_t size_bytes, std::span<std::byte> buffer,
-         bool creates_marker)
+  Upload(S3Client& client, std::string url, std::optional<uint64_t> size_bytes,
+         std::span<std::byte> buffer, bool creates_marker)
       : client_(client),
         url_(std::move(url)),
         size_bytes_(size_bytes),
@@ -49,15 +49,21 @@ class Upload final : public BufferedPendingFile {
 
   Status append_segment(const FileSegment& segment) override {
     written_bytes_ += segment.size_bytes;
-    if (written_bytes_ > size_bytes_) return check_written_size(url_, written_bytes_, size_bytes_);
-    const bool fits_buffer =
-        buffered_bytes_ + segment.size_bytes <= get_upload_capacity(buffer_.size());
-    return fits_buffer ? BufferedPendingFile::append_segment(segment) : send_part(segment);
+    if (size_bytes_ && written_bytes_ > *size_bytes_)
+      return check_written_size(url_, written_bytes_, size_bytes_);
+    if (segment.is_last && !size_bytes_) size_bytes_ = written_bytes_;
+    return can_buffer(segment.size_bytes) ? BufferedPendingFile::append_segment(segment)
+                                          : send_part(segment);
+  }
+
+  bool can_buffer(uint64_t size_bytes) const override {
+    return buffered_bytes_ + size_bytes <= get_upload_capacity(buffer_.size());
   }
 
   Status finish() override {
     RS_RETURN_IF_ERROR(check_written_size(url_, written_bytes_, size_bytes_));
-    if (buffered_bytes_ > 0 || size_bytes_ == 0) RS_RETURN_IF_ERROR(send_part({}));
+    size_bytes_ = written_bytes_;
+    if (buffered_bytes_ > 0 || written_bytes_ == 0) RS_RETURN_IF_ERROR(send_part({}));
     return upload_id_.empty() ? Status() : complete_upload();
   }
 
@@ -79,7 +85,7 @@ class Upload final : public BufferedPendingFile {
   }
 
   Status send_part(const FileSegment& segment) {
-    if (upload_id_.empty() && written_bytes_ < size_bytes_) RS_RETURN_IF_ERROR(create_upload());
+    if (upload_id_.empty() && written_bytes_ != size_bytes_) RS_RETURN_IF_ERROR(create_upload());
     RS_RETURN_IF_ERROR(inject_fault("output.write", url_));
     StreamedBody body(buffer_.first(buffered_bytes_), segment, buffer_.subspan(buffered_bytes_));
     S3Request request = body.make_put_request(url_);
@@ -153,7 +159,7 @@ class Upload final : public BufferedPendingFile {
 
   S3Client& client_;
   std::string url_;
-  uint64_t size_bytes_;
+  std::optional<uint64_t> size_bytes_;
   std::span<std::byte> buffer_;
   bool creates_marker_;
   uint64_t written_bytes_ = 0;
@@ -168,12 +174,13 @@ class Upload final : public BufferedPendingFile {
 }  // namespace
 
 Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::string& url,
-                                                  uint64_t size_bytes, std::span<std::byte> buffer,
+                                                  std::optional<uint64_t> size_bytes,
+                                                  std::span<std::byte> buffer,
                                                   bool creates_marker) {
-  if (size_bytes > get_max_upload_size(buffer.size())) {
+  if (size_bytes && *size_bytes > get_max_upload_size(buffer.size())) {
     return make_storage_error(StatusCode::kInvalidArgument, url,
                               "size_bytes={} exceeds max_size_bytes={} for buffer_bytes={}",
-                              size_bytes, get_max_upload_size(buffer.size()), buffer.size());
+                              *size_bytes, get_max_upload_size(buffer.size()), buffer.size());
   }
   return std::make_unique<Upload>(client, url, size_bytes, buffer, creates_marker);
 }

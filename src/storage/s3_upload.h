@@ -12,8 +12,8 @@ inline constexpr std::string_view kUploadMarkerSuffix = ".upload";
 
 // See Storage::create_pending_file. `client` outlives the result.
 Result<std::unique_ptr<PendingFile>> start_upload(S3Client& client, const std::string& url,
-                                                  uint64_t size_bytes, std::span<std::byte> buffer,
-                                                  bool creates_marker);
+                                                  std::optional<uint64_t> size_bytes,
+                                                  std::span<std::byte> buffer, bool creates_marker);
 
 // Aborts every unfinished multipart upload of `url`.
 Status abort_uploads(S3Client& client, const std::string& url);

@@ -99,12 +99,11 @@ class Storage {
   virtual Result<std::vector<std::string>> read_files(const std::vector<std::string>& urls,
                                                       uint64_t max_size_bytes);
 
-  // Starts a file of exactly `size_bytes` in an existing directory. `url` must be private to the
-  // caller. `buffer` is page-aligned, at least 512 KiB, and outlives the result; it is the only
-  // data buffer used.
-  virtual Result<std::unique_ptr<PendingFile>> create_pending_file(const std::string& url,
-                                                                   uint64_t size_bytes,
-                                                                   std::span<std::byte> buffer) = 0;
+  // Starts a file, of exactly `size_bytes` if that is known, in an existing directory. `url` must
+  // be private to the caller. `buffer` is page-aligned, at least 512 KiB, and outlives the result;
+  // it is the only data buffer used.
+  virtual Result<std::unique_ptr<PendingFile>> create_pending_file(
+      const std::string& url, std::optional<uint64_t> size_bytes, std::span<std::byte> buffer) = 0;
 
   // Atomically and durably creates `url` in an existing directory. Returns kAlreadyExists if it
   // exists, which may be the effect of this call's own retry; it is then durable too.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <utility>
 
@@ -50,10 +51,10 @@ inline Status check_size_limit(std::string_view url, uint64_t size_bytes, uint64
 }
 
 inline Status check_written_size(std::string_view url, uint64_t written_bytes,
-                                 uint64_t size_bytes) {
-  if (written_bytes == size_bytes) return {};
+                                 std::optional<uint64_t> size_bytes) {
+  if (!size_bytes || written_bytes == *size_bytes) return {};
   return make_storage_error(StatusCode::kDataLoss, url, "written_bytes={}, expected size_bytes={}",
-                            written_bytes, size_bytes);
+                            written_bytes, *size_bytes);
 }
 
 }  // namespace rangesort::storage

@@ -4,6 +4,8 @@
 #include <memory>
 
 #include "base/sizes.h"
+#include "output/range_writer.h"
+#include "proto/output_file.h"
 #include "sort/record_layout.h"
 #include "storage/storage.h"
 #include "storage/url.h"
@@ -108,7 +110,10 @@ Result<std::vector<proto::Task>> plan_generate_tasks(const GenerateOptions& opti
   uint64_t first_record_index = 0;
   for (size_t index = 0; index < tasks.size(); ++index) {
     proto::GenerateTask& task = *tasks[index].mutable_generate();
-    task.set_url(storage::join_url(options.output_url, fmt::format("events-{:06}.dat", index)));
+    task.set_url(storage::join_url(
+        options.output_url,
+        fmt::format("events-{:06}{}", index, proto::get_output_extension(options.compression))));
+    task.set_compression(options.compression);
     task.set_distribution(options.distribution);
     task.set_seed(options.seed);
     task.set_record_size(record_size);
@@ -131,14 +136,17 @@ Status execute_generate_task(const proto::GenerateTask& task, std::span<std::byt
   const uint64_t size_bytes = task.record_count() * record_size;
   const auto is_written = [&] {
     const Result<storage::FileInfo> file = storage->get_file_info(task.url());
-    return file.ok() && file->size_bytes == size_bytes;
+    return file.ok() &&
+           (task.compression() != proto::COMPRESSION_NONE || file->size_bytes == size_bytes);
   };
   if (is_written()) return absl::OkStatus();
 
   const DatasetParameters dataset = {task.seed(), record_size, task.total_record_count(),
                                      task.file_index()};
-  RS_ASSIGN_OR_RETURN(const std::unique_ptr<storage::PendingFile> file,
-                      storage->create_pending_file(task.url(), size_bytes, buffer));
+  RS_ASSIGN_OR_RETURN(
+      const std::unique_ptr<output::RangeWriter> writer,
+      output::RangeWriter::create(
+          *storage, {task.url(), task.compression(), record_size, task.record_count()}, buffer));
   const uint64_t max_segment_bytes = kMaxFileBytes / record_size * record_size + record_size;
   for (uint64_t start_bytes = 0; start_bytes < size_bytes; start_bytes += max_segment_bytes) {
     const uint64_t segment_bytes = std::min(max_segment_bytes, size_bytes - start_bytes);
@@ -153,9 +161,9 @@ Status execute_generate_task(const proto::GenerateTask& task, std::span<std::byt
       distribution->fill_records(dataset, task.first_record_index() + record_index, space);
       return space.size();
     };
-    RS_RETURN_IF_ERROR(file->append_segment({segment_bytes, produce_records}));
+    RS_RETURN_IF_ERROR(writer->append_records({segment_bytes, produce_records}, {}));
   }
-  Status status = file->finish();
+  Status status = writer->finish();
   // Another attempt of this task may have finished first.
   return absl::IsAlreadyExists(status) && is_written() ? absl::OkStatus() : status;
 }

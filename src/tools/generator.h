@@ -20,6 +20,7 @@ struct GenerateOptions {
   std::string distribution{kDefaultDistribution};
   uint64_t seed = 0;
   uint32_t record_size = 0;  // 0: the distribution's default.
+  proto::Compression compression = proto::COMPRESSION_NONE;
 };
 
 struct GenerateSummary {
@@ -33,7 +34,7 @@ struct GenerateSummary {
 // Returns one GenerateTask for each file, without I/O, or kInvalidArgument.
 Result<std::vector<proto::Task>> plan_generate_tasks(const GenerateOptions& options);
 
-// Writes one file. `buffer` is page-aligned, at least 512 KiB, and the only data buffer used.
+// Writes one file. `buffer` is as for RangeWriter::create, and the only data buffer used.
 Status execute_generate_task(const proto::GenerateTask& task, std::span<std::byte> buffer,
                              const ProgressCallback& on_progress = {});
 

@@ -8,6 +8,7 @@
 #include "base/aligned_buffer.h"
 #include "base/sizes.h"
 #include "output/block_checksums.h"
+#include "output/frame_reader.h"
 #include "sort/record_layout.h"
 #include "storage/extents.h"
 
@@ -41,6 +42,19 @@ void check_order(const sort::RecordLayout& layout, const proto::Extent& extent,
     std::swap(key, previous_key);
   }
   summary.set_last_key(previous_key, key_size);
+}
+
+// Reads a compressed range as `read` does, so that its seek table is checked too. Returns as many
+// of the extent's last `remaining_bytes` as fit in half of `buffer`.
+Result<std::span<std::byte>> read_next_blocks(output::FrameReader& frames,
+                                              const proto::Extent& extent, uint64_t remaining_bytes,
+                                              uint64_t block_bytes, std::span<std::byte> buffer) {
+  const uint64_t max_bytes = std::min(buffer.size() / 2, kMaxReadBytes) / block_bytes * block_bytes;
+  RS_CHECK(max_bytes > 0);
+  const std::span<std::byte> records = take_prefix(buffer, std::min(remaining_bytes, max_bytes));
+  RS_RETURN_IF_ERROR(frames.read_blocks(
+      extent.offset_bytes() + extent.size_bytes() - remaining_bytes, records, buffer));
+  return records;
 }
 
 Status check_whole_records(const proto::ScanTask& task) {
@@ -92,7 +106,24 @@ Status execute_scan_task(const proto::ScanTask& task, input::InputReader& reader
     if (task.block_bytes() != 0) {
       block_hasher.emplace(task.block_bytes(), extent.offset_bytes() / task.block_bytes());
     }
+    std::optional<output::FrameReader> frames;
+    if (block_hasher && extent.file().compression() != proto::COMPRESSION_NONE) {
+      frames.emplace(extent.file(), task.block_bytes());
+    }
     for (uint64_t remaining_bytes = extent.size_bytes(); remaining_bytes > 0;) {
+      if (unscanned.empty() && frames) {
+        const Result<std::span<std::byte>> blocks =
+            read_next_blocks(*frames, extent, remaining_bytes, task.block_bytes(), buffer);
+        if (absl::IsDataLoss(blocks.status())) {
+          summary.set_corruption(get_message(blocks.status()));
+          break;
+        }
+        RS_ASSIGN_OR_RETURN(unscanned, blocks);
+        read_offset += unscanned.size();
+        if (on_progress) {
+          RS_RETURN_IF_ERROR(on_progress(static_cast<double>(read_offset) / total_bytes));
+        }
+      }
       if (unscanned.empty()) {
         unscanned = buffer.first(std::min(read_size, total_bytes - read_offset));
         RS_RETURN_IF_ERROR(reader.read_next(unscanned, add_read_bytes));

@@ -20,7 +20,9 @@ namespace {
 size_t get_buffer_size(const proto::Task& task) {
   const std::string& url =
       task.has_generate() ? task.generate().url() : task.scan().extents(0).file().url();
-  return is_s3_url(url) ? 16 * kMiB : 2 * kMiB;
+  if (!is_s3_url(url)) return 2 * kMiB;
+  // A compressed file is sent in parts of the buffer's size.
+  return task.generate().compression() == proto::COMPRESSION_NONE ? 16 * kMiB : 48 * kMiB;
 }
 
 Status execute_task(const proto::Task& task, AlignedBuffer& buffer, proto::TaskResult& result) {

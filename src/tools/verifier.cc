@@ -34,6 +34,7 @@ using OptionalFile = std::optional<proto::InputFile>;
 // Adds the summary of the next extent of a file to that of its earlier extents.
 void append_summary(const proto::Extent& extent, const proto::ScanSummary& next,
                     proto::ScanSummary& total) {
+  if (total.corruption().empty()) total.set_corruption(next.corruption());
   if (total.record_count() == 0) total.set_first_key(next.first_key());
   if (!total.has_first_inversion_offset_bytes()) {
     if (total.last_key() > next.first_key()) {
@@ -342,6 +343,10 @@ void check_output(const output::Manifest& manifest, const std::vector<OptionalFi
     const OptionalFile& file = files[index];
     if (!file) continue;
     const proto::ScanSummary& summary = summaries[index];
+    if (!summary.corruption().empty()) {
+      report.problems.push_back(summary.corruption());
+      continue;
+    }
     check_range(manifest.ranges[index], file->url(), summary, report);
     report.record_count += summary.record_count();
     report.checksum += summary.checksum();
@@ -395,7 +400,12 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   const auto pin_range = [&](size_t index) {
     return output::pin_range_file(options.output_url, manifest->ranges[index]);
   };
-  RS_ASSIGN_OR_RETURN(const auto range_files, pin_files(expected_files, pin_range, report));
+  RS_ASSIGN_OR_RETURN(auto range_files, pin_files(expected_files, pin_range, report));
+  for (size_t index = 0; index < range_files.size(); ++index) {
+    if (OptionalFile& file = range_files[index]) {
+      output::describe_range_content(*manifest, manifest->ranges[index], *file);
+    }
+  }
   RS_ASSIGN_OR_RETURN(auto input_files, pin_inputs(options, *manifest, report));
   RS_RETURN_IF_ERROR(measure_inputs(input_files, manifest->record_size, run_tasks));
   RS_RETURN_IF_ERROR(check_sources(options.output_url, *manifest, report));

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "base/memory_layout.h"
 #include "fetch/fetch_protocol.h"
+#include "output/range_writer.h"
 #include "proto/fetch.pb.h"
 #include "sort/record_merger.h"
 #include "storage/storage.h"
@@ -22,12 +23,12 @@ constexpr size_t kMergeStepBytes = 128 * kKiB;
 class RangeMerger {
  public:
   RangeMerger(const proto::ReduceTask& task, const ActiveJob& job, const WorkerResources& resources,
-              TaskContext& context, storage::PendingFile& file)
+              TaskContext& context, output::RangeWriter& writer)
       : task_(task),
         job_(job),
         resources_(resources),
         context_(context),
-        file_(file),
+        writer_(writer),
         record_size_(job.plan->layout.get_record_size()),
         checker_(job.plan->layout) {
     const uint32_t key_size = job.plan->layout.get_key_size();
@@ -169,8 +170,8 @@ class RangeMerger {
       merge_status = size.status();
       return size;
     };
-    const Status write_status =
-        file_.append_segment({size_bytes, produce_bytes, context_.get_stop_token()});
+    const Status write_status = writer_.append_records(
+        {size_bytes, produce_bytes, context_.get_stop_token()}, batch.get_unused_memory());
     RS_RETURN_IF_ERROR(merge_status);
     unwritten_bytes_ -= size_bytes;
     return attach_failure_cause(write_status, ErrorSource::kOutput);
@@ -180,7 +181,7 @@ class RangeMerger {
   const ActiveJob& job_;
   const WorkerResources& resources_;
   TaskContext& context_;
-  storage::PendingFile& file_;
+  output::RangeWriter& writer_;
   const uint32_t record_size_;
   std::vector<uint64_t> window_sizes_bytes_;
   BatchLimits limits_;
@@ -204,21 +205,23 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage,
                       attach_failure_cause(storage::get_storage(url), ErrorSource::kOutput));
   RS_ASSIGN_OR_RETURN(
-      const std::unique_ptr<storage::PendingFile> file,
+      const std::unique_ptr<output::RangeWriter> writer,
       attach_failure_cause(
-          storage->create_pending_file(url, record_count * job.plan->layout.get_record_size(),
-                                       output_buffer->get_span()),
+          output::RangeWriter::create(
+              *storage, {url, task.compression(), job.plan->layout.get_record_size(), record_count},
+              output_buffer->get_span()),
           ErrorSource::kOutput));
 
-  RangeMerger merger(task, job, resources, context, *file);
+  RangeMerger merger(task, job, resources, context, *writer);
   RS_RETURN_IF_ERROR(merger.write_windows(result.attempt().index()));
   context.set_activity(Activity::kOutputWrite);
-  RS_RETURN_IF_ERROR(attach_failure_cause(file->finish(), ErrorSource::kOutput));
+  RS_RETURN_IF_ERROR(attach_failure_cause(writer->finish(), ErrorSource::kOutput));
   RS_ASSIGN_OR_RETURN(
       *result.mutable_range_file(),
       attach_failure_cause(merger.get_checker().finish(*storage, url, job.range_count),
                            ErrorSource::kOutput));
-  result.mutable_range_file()->set_version(file->get_version());
+  result.mutable_range_file()->set_version(writer->get_version());
+  result.mutable_range_file()->set_stored_bytes(writer->get_stored_bytes());
   return inject_fault("reduce.done", url);
 }
 

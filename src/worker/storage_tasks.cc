@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/fault_injection.h"
+#include "base/s3_url.h"
 #include "input/content_digests.h"
 #include "input/file_measurement.h"
 #include "input/input_reader.h"
@@ -93,6 +94,12 @@ Status execute_measure_task(const proto::MeasureTask& task, std::span<std::byte>
   return absl::OkStatus();
 }
 
+// Such a file is sent in parts of the buffer's size, which S3 requires to be at least 5 MiB.
+bool uploads_compressed_file(const proto::Task& task) {
+  return task.generate().compression() != proto::COMPRESSION_NONE &&
+         is_s3_url(task.generate().url());
+}
+
 Status execute_with_memory(const proto::Task& task, size_t memory_bytes, TaskArena& arena,
                            TaskContext& context, proto::TaskResult& result) {
   RS_ASSIGN_OR_RETURN(
@@ -107,7 +114,9 @@ Status execute_with_memory(const proto::Task& task, size_t memory_bytes, TaskAre
                                   ErrorSource::kInput);
     case proto::Task::kGenerate:
       return attach_failure_cause(
-          tools::execute_generate_task(task.generate(), get_stream_buffer(memory), set_progress),
+          tools::execute_generate_task(
+              task.generate(), uploads_compressed_file(task) ? memory : get_stream_buffer(memory),
+              set_progress),
           ErrorSource::kOutput);
     case proto::Task::kScan:
       return attach_failure_cause(execute_scan_task(task.scan(), memory, set_progress, result),
@@ -129,15 +138,17 @@ Status execute_with_memory(const proto::Task& task, size_t memory_bytes, TaskAre
 Status execute_storage_task(const proto::Task& task, TaskArena& arena, TaskContext& context,
                             proto::TaskResult& result) {
   if (task.has_probe()) return execute_probe_task(task.probe());
-  Status status =
-      execute_with_memory(task, context.get_memory().memory_bytes, arena, context, result);
+  const TaskMemory& share = context.get_memory();
+  Status status = execute_with_memory(
+      task, share.memory_bytes + (uploads_compressed_file(task) ? share.output_buffer_bytes : 0),
+      arena, context, result);
   // No plan sizes these two, so a zstd window may exceed their share.
   if (!absl::IsResourceExhausted(status) || !(task.has_measure() || task.has_scan())) return status;
   const uint64_t max_task_bytes = compute_equal_share(arena.get_size(), 1).memory_bytes;
   // A measurement refuses at once what no map of this worker could decompress.
   const uint64_t memory_bytes =
       task.has_scan() ? max_task_bytes : proto::get_max_decompression_bytes(max_task_bytes);
-  if (memory_bytes <= context.get_memory().memory_bytes) return status;
+  if (memory_bytes <= share.memory_bytes) return status;
   return execute_with_memory(task, memory_bytes, arena, context, result);
 }
 

@@ -100,7 +100,7 @@ Result<std::string> ModelStorage::read_file(const std::string& url, uint64_t max
 }
 
 Result<std::unique_ptr<storage::PendingFile>> ModelStorage::create_pending_file(
-    const std::string& url, uint64_t size_bytes, std::span<std::byte> buffer) {
+    const std::string& url, std::optional<uint64_t> size_bytes, std::span<std::byte> buffer) {
   return world_.storage.create_pending_file(url, size_bytes, buffer);
 }
 

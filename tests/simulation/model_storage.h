@@ -23,7 +23,8 @@ class ModelStorage final : public storage::ObjectStorage {
                     std::span<std::byte> buffer) override;
   Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override;
   Result<std::unique_ptr<storage::PendingFile>> create_pending_file(
-      const std::string& url, uint64_t size_bytes, std::span<std::byte> buffer) override;
+      const std::string& url, std::optional<uint64_t> size_bytes,
+      std::span<std::byte> buffer) override;
   Status create_if_absent(const std::string& url, std::string_view content) override;
   Status prepare_directory(const std::string& directory_url) override;
   Status delete_file(const std::string& url) override;

@@ -71,7 +71,7 @@ bool is_same_job(const proto::JobRecord& job, const Submission& submission) {
   const proto::JobRequest& left = job.request();
   const proto::JobRequest& right = submission.request;
   return std::ranges::equal(left.input_urls(), right.input_urls()) && left.key() == right.key() &&
-         left.record_size() == right.record_size() &&
+         left.record_size() == right.record_size() && left.compression() == right.compression() &&
          left.input_options().record_terminator() == right.input_options().record_terminator() &&
          left.input_options().header_bytes() == right.input_options().header_bytes() &&
          has_same_selection(job, submission);
@@ -178,11 +178,11 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
   // Other options are the usual fix for malformed input.
   if (!is_same &&
       !(is_restartable && proto::has_code(latest->error(), proto::ErrorCode::kInputMalformed))) {
-    return make_error(
-        StatusCode::kInvalidArgument,
-        "output={} is in use by job_id={}, which has other inputs, key or record "
-        "size, or other exclusions, header or terminator: cancel that job or choose another output",
-        request.output_url(), latest->job_id());
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} is in use by job_id={}, which has other inputs, key or record "
+                      "size, or other exclusions, header, terminator or compression: cancel that "
+                      "job or choose another output",
+                      request.output_url(), latest->job_id());
   }
   InputDifference difference;
   if (is_restartable) {
@@ -252,11 +252,12 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
   const proto::JobRecord& published = *submission.published_job;
   const std::string& output_url = submission.request.output_url();
   if (!is_same_job(published, submission)) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "output={} is not empty: it holds the result of job_id={}, which had other "
-                      "inputs, key or record size, or other exclusions, header or terminator; "
-                      "nothing is overwritten",
-                      output_url, published.job_id());
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "output={} is not empty: it holds the result of job_id={}, which had other "
+        "inputs, key or record size, or other exclusions, header, terminator or compression; "
+        "nothing is overwritten",
+        output_url, published.job_id());
   }
   if (get_listed_files(submission) == nullptr || !submission.is_listing_complete) {
     return submission.inputs.status();

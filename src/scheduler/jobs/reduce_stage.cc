@@ -1,6 +1,7 @@
 #include "scheduler/jobs/reduce_stage.h"
 
 #include "partition/key_sample.h"
+#include "proto/output_file.h"
 #include "scheduler/jobs/plan_stage.h"
 
 namespace rangesort::scheduler {
@@ -48,7 +49,9 @@ TaskSet::Policy ReduceStage::create_policy() {
                 task.mutable_reduce()->set_stored_fraction(
                     static_cast<double>(job.shuffle_bytes()) / job.input_bytes());
                 task.mutable_reduce()->set_output_url(fmt::format(
-                    "{}/part-{:05}-{}.dat", job.staging_url(), index, task.attempt().attempt_id()));
+                    "{}/part-{:05}-{}{}", job.staging_url(), index, task.attempt().attempt_id(),
+                    proto::get_output_extension(job.request().compression())));
+                task.mutable_reduce()->set_compression(job.request().compression());
               },
           .rate_worker =
               [this](const Worker& worker, uint32_t) {

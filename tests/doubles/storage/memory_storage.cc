@@ -14,7 +14,7 @@ FileInfo make_file_info(const std::string& url, const MemoryStorage::File& file)
 
 class MemoryStorage::MemoryPendingFile final : public BufferedPendingFile {
  public:
-  MemoryPendingFile(MemoryStorage& storage, std::string url, uint64_t size_bytes,
+  MemoryPendingFile(MemoryStorage& storage, std::string url, std::optional<uint64_t> size_bytes,
                     std::span<std::byte> buffer)
       : storage_(storage), url_(std::move(url)), size_bytes_(size_bytes), buffer_(buffer) {}
 
@@ -39,7 +39,7 @@ class MemoryStorage::MemoryPendingFile final : public BufferedPendingFile {
  private:
   MemoryStorage& storage_;
   std::string url_;
-  uint64_t size_bytes_;
+  std::optional<uint64_t> size_bytes_;
   std::span<std::byte> buffer_;
   std::string content_;
   std::string version_;
@@ -94,7 +94,7 @@ Result<std::string> MemoryStorage::read_file(const std::string& url, uint64_t ma
 }
 
 Result<std::unique_ptr<PendingFile>> MemoryStorage::create_pending_file(
-    const std::string& url, uint64_t size_bytes, std::span<std::byte> buffer) {
+    const std::string& url, std::optional<uint64_t> size_bytes, std::span<std::byte> buffer) {
   return std::make_unique<MemoryPendingFile>(*this, url, size_bytes, buffer);
 }
 

@@ -36,7 +36,7 @@ class MemoryStorage final : public ObjectStorage {
   Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) override;
   Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override;
   Result<std::unique_ptr<PendingFile>> create_pending_file(const std::string& url,
-                                                           uint64_t size_bytes,
+                                                           std::optional<uint64_t> size_bytes,
                                                            std::span<std::byte> buffer) override;
   Status create_if_absent(const std::string& url, std::string_view content) override;
   Status prepare_directory(const std::string& directory_url) override;

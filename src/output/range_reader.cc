@@ -1,4 +1,4 @@
-#include "output/raw_range_reader.h"
+#include "output/range_reader.h"
 
 #include <algorithm>
 
@@ -30,24 +30,30 @@ Result<uint64_t> ChecksumFileReader::read_checksum(uint64_t checksum_index) {
   return pages_[first_index][checksum_index - first_index];
 }
 
-RawRangeReader::RawRangeReader(const Manifest& manifest, const ManifestRange& range,
-                               proto::InputFile file, ChecksumFileReader* checksums,
-                               uint64_t first_checksum_index)
+RangeReader::RangeReader(const Manifest& manifest, const ManifestRange& range,
+                         proto::InputFile file, ChecksumFileReader* checksums,
+                         uint64_t first_checksum_index)
     : range_(range),
       file_(std::move(file)),
       record_size_(manifest.record_size),
       block_record_count_(manifest.has_block_checksums() ? manifest.block_record_count
                                                          : get_block_record_count(record_size_)),
       checksums_(checksums),
-      first_checksum_index_(first_checksum_index) {}
+      first_checksum_index_(first_checksum_index) {
+  if (manifest.is_compressed()) {
+    frames_ = std::make_unique<FrameReader>(file_, uint64_t{block_record_count_} * record_size_);
+  }
+}
 
-RecordInterval RawRangeReader::find_block(uint64_t record_index) const {
+RecordInterval RangeReader::find_block(uint64_t record_index) const {
   const uint64_t begin = record_index - record_index % block_record_count_;
   return {begin, std::min(begin + block_record_count_, range_.record_count)};
 }
 
-Status RawRangeReader::read_blocks(RecordInterval blocks, std::span<std::byte> records) const {
-  RS_RETURN_IF_ERROR(storage::read_file_range(file_, blocks.begin * record_size_, records));
+Status RangeReader::read_blocks(RecordInterval blocks, std::span<std::byte> records) const {
+  const uint64_t offset_bytes = blocks.begin * record_size_;
+  RS_RETURN_IF_ERROR(frames_ ? frames_->read_blocks(offset_bytes, records)
+                             : storage::read_file_range(file_, offset_bytes, records));
   if (checksums_ == nullptr) return absl::OkStatus();
   for (uint64_t begin = blocks.begin; begin < blocks.end; begin += block_record_count_) {
     const uint64_t block_index = begin / block_record_count_;

@@ -1,0 +1,97 @@
+#include "output/frame_reader.h"
+
+#include <algorithm>
+
+#include "base/aligned_buffer.h"
+#include "base/sizes.h"
+#include "compression/frame_codec.h"
+#include "compression/seek_table.h"
+#include "storage/storage.h"
+
+namespace rangesort::output {
+
+Status FrameReader::read_blocks(uint64_t offset_bytes, std::span<std::byte> records,
+                                std::span<std::byte> workspace) {
+  const uint64_t end_bytes = offset_bytes + records.size();
+  RS_ASSIGN_OR_RETURN(const FrameOffsets frame_offsets,
+                      get_frame_offsets(/*is_last_read=*/end_bytes == file_.size_bytes()));
+  const std::vector<uint64_t>& offsets = *frame_offsets;
+  const size_t end_index = divide_rounding_up(end_bytes, block_bytes_);
+  size_t index = offset_bytes / block_bytes_;
+  std::unique_ptr<std::byte[]> heap_workspace;
+  if (workspace.empty()) {
+    const size_t size_bytes = offsets[end_index] - offsets[index];
+    heap_workspace = std::make_unique_for_overwrite<std::byte[]>(size_bytes);
+    workspace = {heap_workspace.get(), size_bytes};
+  }
+  compression::FrameDecoder decoder;
+  std::span<std::byte> frames;
+  for (; index < end_index; ++index) {
+    if (frames.empty()) {
+      const uint64_t max_offset = std::min(offsets[index] + workspace.size(), offsets[end_index]);
+      frames = workspace.first(*std::prev(std::ranges::upper_bound(offsets, max_offset)) -
+                               offsets[index]);
+      RS_RETURN_IF_ERROR(read_stored_bytes(offsets[index], frames));
+    }
+    const std::span<std::byte> frame = take_prefix(frames, offsets[index + 1] - offsets[index]);
+    const Status status =
+        decoder.decode_frame(frame, take_prefix(records, std::min(records.size(), block_bytes_)));
+    if (!status.ok()) {
+      return attach_path(make_error(StatusCode::kDataLoss,
+                                    "file={}: the zstd frame at offset_bytes={} is corrupt: {}",
+                                    file_.url(), offsets[index], get_message(status)),
+                         file_.url());
+    }
+  }
+  return {};
+}
+
+Result<FrameReader::FrameOffsets> FrameReader::get_frame_offsets(bool is_last_read) {
+  const MutexLock lock(&mutex_);
+  if (frame_offsets_ == nullptr) {
+    RS_ASSIGN_OR_RETURN(frame_offsets_, read_seek_table());
+  }
+  // A read of a whole output would otherwise keep 30 MB of offsets for each terabyte.
+  return is_last_read ? std::exchange(frame_offsets_, nullptr) : frame_offsets_;
+}
+
+// The manifest determines the table's size, and the content size of each frame.
+Result<FrameReader::FrameOffsets> FrameReader::read_seek_table() const {
+  const auto make_table_error = [&] {
+    return attach_path(make_error(StatusCode::kDataLoss,
+                                  "file={}: its zstd seek table is corrupt, or is not that of "
+                                  "content_bytes={} in frames of block_bytes={}",
+                                  file_.url(), file_.size_bytes(), block_bytes_),
+                       file_.url());
+  };
+  const uint64_t frame_count = divide_rounding_up(file_.size_bytes(), block_bytes_);
+  const uint64_t table_bytes = compression::get_seek_table_bytes(frame_count);
+  if (table_bytes > std::min<uint64_t>(file_.compressed_bytes(), UINT32_MAX)) {
+    return make_table_error();
+  }
+  const uint64_t table_offset = file_.compressed_bytes() - table_bytes;
+  std::vector<std::byte> table(table_bytes);
+  RS_RETURN_IF_ERROR(read_stored_bytes(table_offset, table));
+  const Result<std::vector<compression::FrameSize>> frames = compression::parse_seek_table(table);
+  if (!frames.ok() || frames->size() != frame_count) return make_table_error();
+  auto offsets = std::make_shared<std::vector<uint64_t>>(1);
+  uint64_t remaining_bytes = file_.size_bytes();
+  for (const auto [stored_bytes, content_bytes] : *frames) {
+    if (content_bytes != std::min(remaining_bytes, block_bytes_) || stored_bytes == 0 ||
+        stored_bytes > compression::get_max_frame_bytes(content_bytes)) {
+      return make_table_error();
+    }
+    remaining_bytes -= content_bytes;
+    offsets->push_back(offsets->back() + stored_bytes);
+  }
+  if (offsets->back() != table_offset) return make_table_error();
+  return offsets;
+}
+
+Status FrameReader::read_stored_bytes(uint64_t offset_bytes, std::span<std::byte> buffer) const {
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(file_.url()));
+  return storage->read_range({file_.url(), file_.compressed_bytes(), file_.version()}, offset_bytes,
+                             buffer);
+}
+
+}  // namespace rangesort::output

@@ -1,0 +1,46 @@
+// Writes a file of records, raw or compressed. See "Range files" in docs/formats.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/status.h"
+#include "proto/job.pb.h"
+#include "storage/storage.h"
+
+namespace rangesort::output {
+
+// The file appears under its URL only when it is complete. Not thread-safe.
+class RangeWriter {
+ public:
+  struct Options {
+    std::string url;
+    proto::Compression compression = proto::COMPRESSION_NONE;
+    uint32_t record_size = 0;
+    uint64_t record_count = 0;
+  };
+
+  // `buffer` is as for Storage::create_pending_file. Compression needs kEncoderWorkspaceBytes more.
+  static Result<std::unique_ptr<RangeWriter>> create(storage::Storage& storage,
+                                                     const Options& options,
+                                                     std::span<std::byte> buffer);
+
+  virtual ~RangeWriter() = default;
+
+  // `records` produces whole records, into a space that may hold as few as one. `spare_memory`,
+  // which may be empty, extends the buffer during this call, so that S3 gets fewer requests.
+  virtual Status append_records(const storage::FileSegment& records,
+                                std::span<std::byte> spare_memory) = 0;
+
+  // Makes content and name durable. Returns kDataLoss if records are missing.
+  virtual Status finish() = 0;
+
+  // Require: finish() has succeeded.
+  virtual std::string get_version() const = 0;
+  virtual uint64_t get_stored_bytes() const = 0;
+};
+
+}  // namespace rangesort::output

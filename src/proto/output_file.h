@@ -1,0 +1,39 @@
+// The stored forms of the files that jobs and the generator write.
+#pragma once
+
+#include <absl/strings/match.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::proto {
+
+// Requires, like the next function: `compression` is from parse_output_compression.
+inline std::string_view get_output_compression_name(Compression compression) {
+  return compression == COMPRESSION_ZSTD ? "zstd" : "none";
+}
+
+inline std::string_view get_output_extension(Compression compression) {
+  return compression == COMPRESSION_ZSTD ? ".dat.zst" : ".dat";
+}
+
+inline uint64_t get_range_file_bytes(const JobRequest& request, const RangeFile& file) {
+  return request.compression() == COMPRESSION_NONE ? file.record_count() * request.record_size()
+                                                   : file.stored_bytes();
+}
+
+inline Result<Compression> parse_output_compression(std::string_view name) {
+  for (const Compression compression : {COMPRESSION_NONE, COMPRESSION_ZSTD}) {
+    if (absl::EqualsIgnoreCase(std::string(name),
+                               std::string(get_output_compression_name(compression)))) {
+      return compression;
+    }
+  }
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not none or zstd", name);
+}
+
+}  // namespace rangesort::proto
