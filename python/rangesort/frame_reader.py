@@ -50,7 +50,7 @@ class FrameReader:
                 # The library allocates the size that the frame's header states.
                 if zstandard.frame_content_size(frame) != expected_bytes:
                     raise zstandard.ZstdError(f"its content size is not {expected_bytes}")
-                blocks.append(decompressor.decompress(frame))
+                blocks.append(decompressor.decompress(frame, allow_extra_data=False))
             except zstandard.ZstdError as error:
                 raise self._file.make_error(
                     f"the zstd frame at offset_bytes={start} is corrupt: {error}") from error

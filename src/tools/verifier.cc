@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "base/parallel.h"
 #include "base/s3_url.h"
@@ -413,7 +414,7 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   RS_RETURN_IF_ERROR(check_checksum_files(options.output_url, *manifest, report));
 
   uint64_t total_bytes = 0;
-  for (const auto* files : {&range_files, &std::as_const(input_files)}) {
+  for (const auto* files : {&range_files, &input_files}) {
     for (const OptionalFile& file : *files) total_bytes += file ? file->size_bytes() : 0;
   }
   ScanPlan plan(manifest->record_size, total_bytes);

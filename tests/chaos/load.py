@@ -1,7 +1,7 @@
 """Runs clients and a reader against a running cluster, records their history, and checks it.
 
-Needs only the standard library and the rangesort binary. RANGESORT_SECRET_FILE and the AWS_
-variables come from the environment. All files are written below a new directory in --storage.
+Needs only the standard library and the rangesort and zstd binaries. RANGESORT_SECRET_FILE and the
+AWS_ variables come from the environment. All files are written below a new directory in --storage.
 """
 
 import argparse
@@ -90,7 +90,8 @@ class Load:
         return self.run_job_command(
             job, "submit", "--input", f"{url}/inputs/{job.dataset.name}",
             "--input", f"{url}/{job.last_file_path}", "--output", f"{url}/{job.output}",
-            "--key", job.key, "--stable", "--ranges", str(job.range_count), *options)
+            "--key", job.key, "--stable", "--ranges", str(job.range_count),
+            "--compression", job.compression, *options)
 
     def wait_for_job(self, job, status):
         if "job_id" in status:
@@ -133,7 +134,8 @@ class Load:
             scenario = generator.choice(SCENARIOS)
             job = Job(f"{client_index}-{job_count}", scenario.__name__,
                       generator.choice(self._datasets), generator.choice(list(KEYS)),
-                      generator.choice((1, 3, 5, 8, 16)))
+                      generator.choice((1, 3, 5, 8, 16)),
+                      "zstd" if (client_index + job_count) % 3 == 0 else "none")
             job_count += 1
             self.retry_storage(self.storage.write_file, job.last_file_path, job.dataset.last_file)
             scenario(self, job, generator)

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import subprocess
 
 MANIFEST_NAME = "_manifest.json"
 
@@ -32,7 +33,11 @@ def observe_output(storage, output):
     digest = hashlib.sha256()
     for entry in manifest["ranges"]:
         content = storage.read_file(f"{output}/{entry['path']}") or b""
-        if not content or len(content) != entry["record_count"] * manifest["record_size"]:
+        is_intact = len(content) == entry["size_bytes"]
+        if manifest.get("compression") == "zstd":
+            result = subprocess.run(["zstd", "-d"], input=content, capture_output=True)
+            content, is_intact = result.stdout, is_intact and result.returncode == 0
+        if not is_intact or not 0 < len(content) == entry["record_count"] * manifest["record_size"]:
             observation["problems"].append(f"path={entry['path']} has size_bytes={len(content)}")
         digest.update(content)
     return {**observation, "manifest": manifest, "digest": digest.hexdigest()}

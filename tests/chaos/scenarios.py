@@ -14,6 +14,7 @@ class Job:
     dataset: Dataset
     key: str
     range_count: int
+    compression: str
     part: str = "all"  # Of the dataset.
 
     @property

@@ -13,6 +13,7 @@ from support.outputs import (get_output_url, make_skewed_records, publish_record
                              remove_added_members, serialize_manifest)
 from support.process import USES_SANITIZER
 from support.records import make_records, sort_records
+from support.zstd_files import exchange_frames, split_frames
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 
@@ -108,11 +109,15 @@ def corrupt_member(generator, content):
     return content[:offset] + bytes([digit]) + content[offset + 1:]
 
 
-@pytest.mark.parametrize(("storage", "seed", "round_count"),
-                         [("posix", 1, 24), ("posix", 2, 24), ("s3", 3, 4)], indirect=["storage"])
-def test_random_corruption_gives_right_records_or_an_error(cluster, storage, seed, round_count):
+@pytest.mark.parametrize(
+    ("storage", "seed", "round_count", "compression"),
+    [("posix", 1, 24, "none"), ("posix", 2, 24, "none"), ("s3", 3, 4, "none"),
+     ("posix", 4, 24, "zstd"), ("s3", 5, 4, "zstd")], indirect=["storage"])
+def test_random_corruption_gives_right_records_or_an_error(cluster, storage, seed, round_count,
+                                                           compression):
     generator = random.Random(seed)
-    job = publish_records(cluster, make_skewed_records(hot_fraction=0.2), range_count=3)
+    job = publish_records(cluster, make_skewed_records(hot_fraction=0.2), range_count=3,
+                          compression=compression)
     manifest = read_manifest(job)
     reads = Reads(cluster, job)
     for round_index in range(round_count):
@@ -127,7 +132,7 @@ def test_random_corruption_gives_right_records_or_an_error(cluster, storage, see
         assert reads.count_failures() == 2, f"round_index={round_index}"
         reads.count_failures(prefix=first_id)
         # A random key is rarely in the damaged block.
-        if "part-" in name:
+        if "part-" in name and compression == "none":
             offset = len(os.path.commonprefix([content, storage.read_file(path)]))
             reads.count_failures(prefix=content[min(offset, len(content) - 1) // 100 * 100:][:20])
         reads.count_failures(from_key=first_id, to_key=last_id)
@@ -136,6 +141,44 @@ def test_random_corruption_gives_right_records_or_an_error(cluster, storage, see
                                    expected_status=None).returncode in (1, 2)
         storage.write_file(path, content)
     assert reads.count_failures() == 0
+
+
+def list_frame_corruptions(generator, content, other_content):
+    """Yields a block index, and content in which that block cannot be read."""
+    frames, _, table = split_frames(content)
+    first, second = generator.sample(range(len(frames) - 1), 2)
+    start = sum(map(len, frames[:first]))
+    # The magic number, the descriptor, the content size, a block header, data and the checksum.
+    for offset in (0, 4, 5, 9, len(frames[first]) // 2, len(frames[first]) - 1):
+        yield first, flip_bit(content, start + offset, 2)
+    table_start = len(content) - len(table)
+    for offset in (0, 4, 8 + 8 * second, 12 + 8 * second, *(len(table) - end for end in (9, 5, 1))):
+        yield first, flip_bit(content, table_start + offset, 7)
+    yield first, exchange_frames(content, first, second)
+    if len(frames[first]) != len(frames[second]):
+        yield first, exchange_parts(content, 8, table_start + 8 + 8 * first,
+                                    table_start + 8 + 8 * second)
+    yield first, other_content
+
+
+@pytest.mark.parametrize("random_bytes", [4, 72])
+def test_corrupt_frame_or_seek_table_is_detected(cluster, storage, random_bytes):
+    records = make_records(40_000)
+    records[:, 28 + random_bytes:] = 0
+    job = publish_records(cluster, records, range_count=1, compression="zstd")
+    publish_records(cluster, records, range_count=1, compression="zstd", output="other",
+                    key="0:20:desc")
+    reads = Reads(cluster, job)
+    content, other_content = (storage.read_file(f"{output}/part-00000.dat.zst")
+                              for output in ("output", "other"))
+    for block_index, changed_content in list_frame_corruptions(random.Random(random_bytes), content,
+                                                               other_content):
+        storage.write_file("output/part-00000.dat.zst", changed_content)
+        parcel_id = reads.get_parcel_id(block_index * BLOCK_BYTES // 100 + 1000)
+        assert reads.count_failures() == reads.count_failures(prefix=parcel_id) == 2
+        report = json.loads(cluster.run_command("verify", reads.url, "--output-only", "--json",
+                                                expected_status=1).stdout)
+        assert "part-00000.dat.zst" in report["problems"][0]
 
 
 @pytest.fixture

@@ -8,6 +8,7 @@ import pytest
 from support.checker import MIN_BALANCED_RECORD_COUNT, check_output
 from support.gated_job import GatedJob
 from support.records import Job, create_job, make_records, read_records
+from support.zstd_files import ZSTD_OPTIONS
 
 DISTRIBUTIONS = [
     "scan-events", "uniform", "zipf", "hot-parcel", "hot-key", "single-key", "sorted", "reversed",
@@ -35,8 +36,7 @@ def count_continuations(manifest):
     return sum(entry["continues_previous"] for entry in manifest["ranges"])
 
 
-@pytest.mark.parametrize("distribution", DISTRIBUTIONS)
-def test_generated_distribution_is_balanced(cluster, coordinator, distribution):
+def check_generated_distribution(cluster, distribution, *options):
     storage = cluster.storage
     size = {"tiny-records": "6MB", "large-records": "128MiB"}.get(distribution, "30MB")
     summary = json.loads(cluster.run_command(
@@ -45,11 +45,21 @@ def test_generated_distribution_is_balanced(cluster, coordinator, distribution):
     paths = [path for path in storage.list_files("input") if "/_" not in path]
     records = read_records(storage, paths, summary["record_size"])
     range_count = min(len(records) // MIN_BALANCED_RECORD_COUNT, 17)
-    job = Job(storage, records, key=summary["key"], options=("--ranges", range_count))
+    job = Job(storage, records, key=summary["key"], options=("--ranges", range_count, *options))
     workers = cluster.start(3)
     cluster.run_job(job)
     assert len(check_output(job)["ranges"]) == range_count > 1
     assert max(worker.get_peak_rss_bytes() for worker in workers) <= RSS_LIMIT_BYTES
+
+
+@pytest.mark.parametrize("distribution", DISTRIBUTIONS)
+def test_generated_distribution_is_balanced(cluster, coordinator, distribution):
+    check_generated_distribution(cluster, distribution)
+
+
+@pytest.mark.parametrize("distribution", DISTRIBUTIONS)
+def test_compressed_output_is_balanced(cluster, distribution):
+    check_generated_distribution(cluster, distribution, *ZSTD_OPTIONS)
 
 
 def test_three_parcels_fill_64_ranges(cluster, coordinator):

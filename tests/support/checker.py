@@ -6,6 +6,7 @@ import numpy as np
 import xxhash
 
 from support.records import normalize_field, normalize_keys, sort_records, view_as_strings
+from support.zstd_files import decompress
 
 BALANCE_LIMIT = 1.1
 MIN_BALANCED_RECORD_COUNT = 10_000
@@ -40,7 +41,7 @@ def check_output(job, is_cleaned_up=True):
     manifest = read_manifest(job)
     expected_records = sort_records(job.records, job.key)
     record_counts = [entry["record_count"] for entry in manifest["ranges"]]
-    assert manifest["format_version"] == 1
+    assert manifest["format_version"] == (2 if job.is_compressed else 1)
     assert manifest["record_size"] == job.records.shape[1]
     assert manifest["record_count"] == sum(record_counts) == len(expected_records)
     boundaries = np.cumsum([0, *record_counts])
@@ -52,7 +53,8 @@ def check_output(job, is_cleaned_up=True):
                          view_as_strings(normalize_field(expected_records, job.key.split(",")[0])))
     if job.storage.name == "posix":
         paths = [entry["path"] for entry in manifest["ranges"]]
-        assert paths == [f"part-{index:05}.dat" for index in range(len(paths))]
+        extension = ".dat.zst" if job.is_compressed else ".dat"
+        assert paths == [f"part-{index:05}{extension}" for index in range(len(paths))]
     if is_cleaned_up:
         assert list_leftovers(job) == []
     return manifest
@@ -61,7 +63,10 @@ def check_output(job, is_cleaned_up=True):
 def check_range(job, entry, expected_records):
     """Checks one manifest entry and its file, and returns the file's checksum."""
     content = job.storage.read_file(f"{job.output}/{entry['path']}")
-    assert len(content) == entry["size_bytes"] == expected_records.size > 0, entry
+    assert len(content) == entry["size_bytes"], entry
+    if job.is_compressed:
+        content = decompress(content)
+    assert len(content) == expected_records.size > 0, entry
     records = np.frombuffer(content, np.uint8).reshape(expected_records.shape)
     wrong_indexes = np.flatnonzero((records != expected_records).any(axis=1))
     assert wrong_indexes.size == 0, f"path={entry['path']}: wrong records at {wrong_indexes[:5]}"

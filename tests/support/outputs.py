@@ -15,10 +15,11 @@ RELEASE_1_0_SCHEMA = json.loads(
     (Path(__file__).parents[1] / "formats/release-1.0.schema.json").read_text())
 
 
-def publish_records(cluster, records, range_count=6, columns=None, **fields):
+def publish_records(cluster, records, range_count=6, columns=None, compression=None, **fields):
     """Sorts `records` with the `sort` command, and returns the job."""
     job = create_job(cluster.storage, records, "--ranges", range_count, "--allow-empty",
-                     *(["--columns", columns] if columns else []), **fields)
+                     *(["--columns", columns] if columns else []),
+                     *(["--compression", compression] if compression else []), **fields)
     cluster.run_command("sort", *job.get_options(), "--workers", 2,
                         "--memory", cluster.storage.worker_memory,
                         "--scratch", cluster.directory / "scratch")

@@ -82,6 +82,10 @@ class Job:
         return [*input_options, "--output", self.storage.get_url(self.output), "--key", self.key,
                 "--record-size", self.records.shape[1], "--stable", *self.options]
 
+    @property
+    def is_compressed(self):
+        return ("--compression", "zstd") in zip(self.options, self.options[1:])
+
     def replace(self, **changes):
         return dataclasses.replace(self, **changes)
 
