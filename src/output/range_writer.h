@@ -1,4 +1,4 @@
-// Writes a file of records, raw or compressed. See "Range files" in docs/formats.md.
+// Writes a file of records, raw or compressed. See "Compressed range files" in docs/formats.md.
 #pragma once
 
 #include <cstddef>

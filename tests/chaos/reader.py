@@ -33,11 +33,13 @@ def observe_output(storage, output):
     digest = hashlib.sha256()
     for entry in manifest["ranges"]:
         content = storage.read_file(f"{output}/{entry['path']}") or b""
-        is_intact = len(content) == entry["size_bytes"]
         if manifest.get("compression") == "zstd":
             result = subprocess.run(["zstd", "-d"], input=content, capture_output=True)
-            content, is_intact = result.stdout, is_intact and result.returncode == 0
-        if not is_intact or not 0 < len(content) == entry["record_count"] * manifest["record_size"]:
+            if result.returncode != 0 or len(content) != entry["size_bytes"]:
+                observation["problems"].append(
+                    f"path={entry['path']} has stored_bytes={len(content)}: {result.stderr}")
+            content = result.stdout
+        if not content or len(content) != entry["record_count"] * manifest["record_size"]:
             observation["problems"].append(f"path={entry['path']} has size_bytes={len(content)}")
         digest.update(content)
     return {**observation, "manifest": manifest, "digest": digest.hexdigest()}

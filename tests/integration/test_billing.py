@@ -37,14 +37,16 @@ def test_schema_describes_every_member_and_rejects_invalid_ranges(cluster):
     schema = json.loads((REPOSITORY / "docs/manifest.schema.json").read_text())
     validator = jsonschema.Draft202012Validator(schema)
     manifest = read_manifest(publish_records(cluster, make_skewed_records(1000),
-                                             columns="depot=28:8:text"))
+                                             columns="depot=28:8:text", compression="zstd"))
     validator.validate(manifest)
     entry = manifest["ranges"][0]
     assert set(manifest) == set(schema["properties"]) == {*schema["required"], "columns",
+                                                          "compression",
                                                           *schema["else"]["required"]}
     range_schema = schema["$defs"]["range"]
     assert set(entry) == set(range_schema["properties"]) == {*range_schema["required"],
                                                              "block_digest"}
+    assert not validator.is_valid({**manifest, "format_version": 1})
     for change in [{"path": "../a"}, {"path": "/a"}, {"checksum": "12"}, {"record_count": 0}]:
         assert not validator.is_valid({**manifest, "ranges": [{**entry, **change}]}), change
 
