@@ -54,7 +54,7 @@ class RangeReader:
                                     or UNCHECKED_BLOCK_BYTES // manifest.record_size)
         self._checksums = checksums
         self._first_checksum_index = first_checksum_index
-        self._content = file if not manifest.is_compressed else FrameReader(
+        self._content: ListedFile | FrameReader = file if not manifest.is_compressed else FrameReader(
             file, entry.record_count * self._record_size,
             self._block_record_count * self._record_size)
 
