@@ -41,7 +41,7 @@ bench/sweep.py --page-cache 64 --reads 75 build/bench/micro/sweep_benchmark 2000
 | No sweep, the kernel's read-ahead, unlimited | 38.3 | 4,916 to 5,090 | 63 KiB | 1.0 |
 | The same, limited | Stopped at 60, three times | | | |
 
-1.0 disabled the kernel's read-ahead, so it would make 28,000 reads here: 373 s at that limit.
+With one read for each slice, as in 1.0, these batches would need 28,000 reads: 373 s at that limit.
 
 Cached runs take the earlier path, plus one `mincore` for each slice. Alternating the commits before
 and after the sweep on the idle machine, `sort` of 10 GB in tmpfs took a median of 2.40 and 2.30 s
