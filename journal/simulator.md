@@ -24,14 +24,15 @@ cost is a rule: coordinator code may start threads and wait only through `base/r
 A disk, processor, link or store is a FIFO queue with a work clock that runs slower or stops, so a
 slowdown also delays the requests already queued. A rerun takes the store, the link, the processor and
 the disk from the tasks around it, which is all that a cascade needs. Records are nominally 64 KiB, so
-the real planner makes hundreds of runs from a few thousand keys.
+the real planner makes hundreds of runs from a few thousand keys. Reducers use the real division into
+batches; runs are not compressed, and a holder reads in arrival order instead of in a sweep.
 
 A wrong guess: with writes that wait for a stalled disk, 1.0 reran only 18 of 32 maps in
 `stalled-disks`, because the reruns stalled too. Real writes go to the page cache. With that it reran 48.
 
 ## 1.0 and the new failure handling
 
-Seed 1 of each scenario, in simulated seconds. "1.0" is this model on the last commit with 1.0's
+Seed 1 of each scenario, in simulated seconds, before reducers fetched batches. "1.0" is this model on the last commit with 1.0's
 scheduler and fetch schedule, with 1.0's worker behavior: a holder is silent until its disk delivers,
 and progress advances only after a read or a fetch is complete. That variant was not committed.
 
@@ -88,6 +89,11 @@ These were in the new scheduler; each now has a unit test or a scenario.
 | A leader whose log was blocked spent the budget, and its successor spent it again. | The log reserves half of the budget at a time, before it is spent. That delays the first optional attempt by one log write. |
 | A coordinator that resumed from a pause wrote off a suspect worker before reading its messages. | The pause restarts that timeout too. |
 | A worker that had held no run during a stall was slow as soon as it stored one. | Its timeouts start when it is first compared. |
+| The same for lagging queries: the replacement of a slow holder lagged too, and lost all its runs. | No further verdict until some query is answered. |
+| A file was sent twice more. Late failures of tasks that had met the second version pinned it again after the third, in turn, until the limit on versions failed the job. | The report of an attempt that started before the last pin only repeats its task. |
+
+One violation of I1 was the model's: it looked up a range file's version after the write, found the file
+deleted, and reported none, so a later overwrite went unnoticed. Real workers take it from the write.
 
 Left as it is: a coordinator does not know the memory of an attempt from an earlier session that it
 aborts, and may assign a task that waits briefly for the arena.

@@ -155,6 +155,19 @@ void pause_workers_across_takeover(World& world) {
   wait_for_event(world, "repeated_without_loss");
 }
 
+// The reports of the second version arrive one by one after the third is pinned.
+void resend_input_twice(World& world) {
+  wait_for_event(world, "MAP_TASK");
+  world.has_replaced_input = true;
+  world.input.replace_file(world.loop, /*keeps_content=*/true);
+  for (Node node = 1; node < world.workers.size(); ++node) {
+    cut_link(world, node, world.coordinators[0]->get_node(),
+             1000 + 400 * static_cast<int64_t>(node));
+  }
+  world.loop.sleep_for(800);
+  world.input.replace_file(world.loop, /*keeps_content=*/true);
+}
+
 }  // namespace
 
 std::span<const Scenario> get_scenarios() {
@@ -272,6 +285,11 @@ std::span<const Scenario> get_scenarios() {
        .max_seconds = 26,
        .max_map_rerun_count = 10,
        .range_count = 40},
+      {.name = "input-resent-twice",
+       .description = "The input is sent twice more, and workers report the versions out of order",
+       .shape = make_shape(12, 240),
+       .inject_faults = resend_input_twice,
+       .max_seconds = 30},
   };
   return scenarios;
 }

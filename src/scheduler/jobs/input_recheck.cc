@@ -84,7 +84,10 @@ bool InputRecheck::try_add_file(const proto::InputFile& current) {
   return true;
 }
 
-bool InputRecheck::try_recover_task(const proto::TaskFailure& failure, proto::JobError& error) {
+bool InputRecheck::try_recover_task(const Attempt& attempt, const proto::TaskFailure& failure,
+                                    proto::JobError& error) {
+  // It may have met a version that is older than the pinned one. The next attempt will tell.
+  if (attempt.start_time < last_pin_time_) return !failure.modified_files().empty();
   for (const proto::InputFile& file : failure.modified_files()) {
     if (try_add_file(file)) continue;
     const std::optional<uint32_t> index = find_file_index(file.url());
@@ -218,6 +221,7 @@ void InputRecheck::finish_comparisons() {
   }
   if (const size_t file_count = record.pinned_versions().size(); file_count > 0) {
     job_.context.append_record(std::move(record));
+    last_pin_time_ = job_.context.get_now();
     job_.context.record_event(
         job, "input_repinned",
         fmt::format("file_count={} compared_run_count={}", file_count, compared_run_ids_.size()));

@@ -38,7 +38,8 @@ class InputRecheck {
   // Takes the final failure of a task. Returns true if it only met other versions of its files, and
   // may be repeated. Otherwise the job must fail with `error`, to which this adds what the
   // comparison found.
-  bool try_recover_task(const proto::TaskFailure& failure, proto::JobError& error);
+  bool try_recover_task(const Attempt& attempt, const proto::TaskFailure& failure,
+                        proto::JobError& error);
 
   void handle_digests(const proto::TaskResult& result);
   // Takes the final failure of a digest task. Returns false if the job must fail with its cause.
@@ -75,6 +76,7 @@ class InputRecheck {
   VersionsByFile rejected_versions_;    // Different or unreadable.
   std::set<uint32_t> different_files_;  // Those of them that have another digest.
   absl::flat_hash_map<uint32_t, uint32_t> version_counts_;  // By file.
+  Instant last_pin_time_;
   bool needs_new_plan_ = false;
 };
 

@@ -195,8 +195,9 @@ void JobExecution::handle_final_failure(const Attempt& attempt, const proto::Tas
   const uint32_t index = attempt.identity.index();
   proto::JobError error = proto::convert_to_job_error(
       failure, job_.cluster.workers.get_worker(attempt.worker_index).get_id());
-  if (attempt.identity.kind() == proto::DIGEST_TASK ? recheck_.try_recover_digest(index, failure)
-                                                    : recheck_.try_recover_task(failure, error)) {
+  if (attempt.identity.kind() == proto::DIGEST_TASK
+          ? recheck_.try_recover_digest(index, failure)
+          : recheck_.try_recover_task(attempt, failure, error)) {
     return;
   }
   if (needs_new_plan() || try_distrust_sizes(job_, failure)) return;
