@@ -119,7 +119,8 @@ void CostModelHolder::advance_sweep() {
   is_sweeping_ = false;
 }
 
-double CostModelHolder::reserve_query(std::span<const KeyInterval> intervals) {
+double CostModelHolder::reserve_query(std::span<const KeyInterval> intervals,
+ double max_read_count) {
   if (is_fully_cached()) return 0;
   uint64_t stripe_count = 0;
   uint64_t unread_index = 0;
@@ -128,8 +129,10 @@ double CostModelHolder::reserve_query(std::span<const KeyInterval> intervals) {
     unread_index = std::max(unread_index, get_stripe_index(interval.upper) + 1);
     stripe_count += unread_index - begin_index;
   }
+  const double read_count =
+      std::min(max_read_count, static_cast<double>(stripe_count * run_count_));
   const double size_bytes =
-      std::min(stored_bytes_, static_cast<double>(stripe_count * get_read_bytes() * run_count_));
+      std::min(stored_bytes_, read_count * static_cast<double>(get_read_bytes()));
   query_read_bytes_ += size_bytes;
   // A query has one thread, so it uses one disk at a time.
   return host_.disks.reserve_time(

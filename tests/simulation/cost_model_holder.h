@@ -68,7 +68,7 @@ class CostModelHolder {
   // Calls `on_loaded` once the page cache has had `interval` of every run, possibly at once.
   void load_interval(KeyInterval interval, Action on_loaded);
   // Returns the time at which a query has read the increasing `intervals` of one run after another.
-  double reserve_query(std::span<const KeyInterval> intervals);
+  double reserve_query(std::span<const KeyInterval> intervals, double max_read_count);
 
   const ReadTotals& get_sweep_totals() const { return sweep_totals_; }
   double get_query_read_bytes() const { return query_read_bytes_; }

@@ -157,9 +157,21 @@ double CostModelWorker::reserve_query(const proto::Task& task) {
   std::vector<KeyInterval> intervals;
   for (const proto::Cut& cut : task.count_query().cuts())
     intervals.push_back({get_key_fraction(cut), get_key_fraction(cut)});
-  for (const proto::SampleQuery::Item& item : task.sample_query().items())
-    intervals.push_back(convert_interval(item.interval()));
-  return holder_.reserve_query(intervals);
+  if (task.has_count_query()) return holder_.reserve_query(intervals, /*max_read_count=*/INFINITY);
+  double sample_count = 0;
+  const auto record_count = static_cast<double>(count_sampled_records(task.sample_query()));
+  for (const proto::SampleQuery::Item& item : task.sample_query().items()) {
+    const KeyInterval interval = intervals.emplace_back(convert_interval(item.interval()));
+    sample_count +=
+        (interval.upper - interval.lower) * record_count / static_cast<double>(item.stride());
+  }
+  return holder_.reserve_query(intervals, sample_count);
+}
+
+uint64_t CostModelWorker::count_sampled_records(const proto::SampleQuery& query) const {
+  uint64_t record_count = 0;
+  for (const uint32_t run_id : query.run_ids()) record_count += run_sizes_.at(run_id);
+  return record_count;
 }
 
 void CostModelWorker::schedule_step(const TaskReference& reference, double start_time_ms) {
@@ -324,8 +336,7 @@ void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult&
       result.add_counts(count);
     }
   }
-  uint64_t record_count = 0;
-  for (const uint32_t run_id : task.sample_query().run_ids()) record_count += run_sizes_.at(run_id);
+  const uint64_t record_count = count_sampled_records(task.sample_query());
   for (const proto::SampleQuery::Item& item : task.sample_query().items()) {
     const proto::Interval& interval = item.interval();
     const uint64_t lower = interval.has_lower() ? get_position(interval.lower()) : 0;

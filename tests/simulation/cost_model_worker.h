@@ -75,6 +75,7 @@ class CostModelWorker {
   void plan_read_steps(RunningTask& running);
   void plan_reduce_steps(RunningTask& running);
   double reserve_query(const proto::Task& task);
+  uint64_t count_sampled_records(const proto::SampleQuery& query) const;
   void schedule_step(const TaskReference& reference, double start_time_ms);
   void run_step(const std::shared_ptr<RunningTask>& running);
   double reserve_step(const Step& step, uint64_t memory_bytes);
