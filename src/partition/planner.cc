@@ -33,6 +33,22 @@ constexpr uint64_t kMaxDefaultRangeCount = 2000;
 constexpr uint64_t kWaveCount = 4;
 constexpr uint64_t kMinEfficientTaskBytes = 128'000'000;
 
+// A *large job* exceeds kMaxDefaultRangeCount of the largest batches, and reads its runs from
+// disks. It reads them again for each further batch of a range, and for each rebalancing round that
+// needs new cuts. The following avoid both. Projections: journal/projection.md.
+constexpr uint64_t kMinLargeJobBytes = kMaxDefaultRangeCount * kMaxSegmentBytes;
+// Slots grow toward the largest batch, as long as this many remain to overlap I/O and computation,
+constexpr uint32_t kMinLargeJobSlotCount = 4;
+// and one for every this many threads. Each sorts 0.5 GB/s, as much as several hard disks write.
+constexpr uint32_t kMaxThreadsPerSlot = 4;
+// With slots of this size, a range is one batch. Smaller ones would give too many files.
+constexpr uint64_t kMinSingleBatchSlotBytes = kGiB;
+// A range boundary may be 3 to 5% of a range off its target, so one of these cuts nearly always
+// fits.
+constexpr uint64_t kLargeJobPartitionsPerRange = 16;
+// Keeps the cut indexes of about 100 runs in the index cache of a worker of 24 GiB.
+constexpr uint64_t kMaxLargeJobPartitionCount = 250'000;
+
 // Workers may join after the plan, so a job has this many maps and ranges whatever the cluster's
 // size, as long as each is large enough to amortize its requests.
 constexpr uint64_t kMinTaskCount = 64;
@@ -64,7 +80,7 @@ struct ClusterCapacity {
 
 ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
                              const CompressedInput& compressed,
-                             proto::Compression output_compression) {
+                             proto::Compression output_compression, bool is_large_job) {
   const uint64_t encoder_bytes =
       output_compression == proto::COMPRESSION_NONE ? 0 : kEncoderWorkspaceBytes;
   const auto compute_share = [&](uint64_t arena_bytes, uint32_t task_count) {
@@ -79,6 +95,11 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
   const auto count_slots = [&](const WorkerCapacity& worker) {
     const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
     uint32_t count = layout.slot_count;
+    if (is_large_job) {
+      count = std::min(count,
+                       std::max({static_cast<uint32_t>(layout.arena_bytes / kMaxSegmentBytes),
+                                 worker.thread_count / kMaxThreadsPerSlot, kMinLargeJobSlotCount}));
+    }
     while (count > 1 &&
            !proto::has_room_for_decoder(compute_share(layout.arena_bytes, count).memory_bytes,
                                         compressed.max_decoder_bytes)) {
@@ -183,7 +204,7 @@ uint64_t choose_split_count(uint64_t record_count, const sort::RecordLayout& lay
 }
 
 Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window_count,
-                                    const ClusterCapacity& cluster) {
+                                    uint64_t window_capacity, const ClusterCapacity& cluster) {
   const proto::JobRequest& request = job.request();
   uint64_t requested_count = request.range_count();
   if (request.range_size_bytes() != 0) {
@@ -206,6 +227,12 @@ Result<uint64_t> choose_range_count(const proto::JobRecord& job, uint64_t window
     }
   }
   const uint64_t record_count = job.input_bytes() / request.record_size();
+  if (job.input_bytes() > kMinLargeJobBytes && cluster.slot_bytes >= kMinSingleBatchSlotBytes) {
+    // The balance limit is 1.1 times the mean.
+    min_count = std::max(
+        min_count,
+        std::min(divide_rounding_up(record_count * 11 / 10, window_capacity), kMaxRangeCount / 2));
+  }
   const uint64_t default_count =
       std::min({std::max(window_count, get_min_task_count(job.input_bytes(), cluster.reduces)),
                 std::max(kMaxDefaultRangeCount, kWaveCount * cluster.reduces.slot_count),
@@ -289,7 +316,9 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
   if (record_count == 0) return plan;
 
   const CompressedInput compressed = describe_compressed_input(job);
-  const ClusterCapacity cluster = sum_capacity(workers, compressed, job.request().compression());
+  const bool is_large_job = job.input_bytes() > kMinLargeJobBytes;
+  const ClusterCapacity cluster =
+      sum_capacity(workers, compressed, job.request().compression(), is_large_job);
   if (!proto::has_room_for_decoder(cluster.slot_bytes, compressed.max_decoder_bytes)) {
     return attach_path(
         make_error(StatusCode::kInvalidArgument,
@@ -310,7 +339,8 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
                       job.input_bytes(), split_ends.size(), cluster.min_memory_bytes);
   }
   uint64_t window_count = choose_window_count(record_count, window_capacity, layout);
-  RS_ASSIGN_OR_RETURN(const uint64_t range_count, choose_range_count(job, window_count, cluster));
+  RS_ASSIGN_OR_RETURN(const uint64_t range_count,
+                      choose_range_count(job, window_count, window_capacity, cluster));
   if (range_count < window_count) {
     // The other half of a reducer's memory holds further windows of the range, as stored.
     window_capacity = divide_rounding_up(window_capacity, 2);
@@ -323,7 +353,11 @@ Result<proto::Plan> create_plan(const proto::JobRecord& job, const sort::RecordL
   plan.set_min_worker_memory_bytes(
       find_min_worker_memory(cluster.slot_bytes + cluster.output_buffer_bytes));
   plan.set_range_count(range_count);
-  plan.set_partitions_per_range(divide_rounding_up(window_count, range_count));
+  const uint64_t min_partitions_per_range =
+      is_large_job ? std::min(kLargeJobPartitionsPerRange, kMaxLargeJobPartitionCount / range_count)
+                   : 1;
+  plan.set_partitions_per_range(
+      std::max(divide_rounding_up(window_count, range_count), min_partitions_per_range));
   plan.set_window_capacity(window_capacity);
   plan.set_merge_fan_in(divide_rounding_up(find_max_split_size(plan),
                                            get_chunk_capacity(cluster.sort_bytes, record_size)));

@@ -51,9 +51,12 @@ TEST(PlannerTest, EveryTaskFitsInASlot) {
     const Result<proto::Plan> plan = partition::create_plan(
         make_job({record_count}, record_size), layout, {size_t{1} << random() % 11, worker});
     ASSERT_TRUE(plan.ok()) << plan.status();
-    ASSERT_NO_FATAL_FAILURE(check_plan_fits(
-        *plan, record_count, layout,
-        compute_memory_layout(worker.memory_bytes, worker.thread_count).slot_bytes));
+    const MemoryLayout memory = compute_memory_layout(worker.memory_bytes, worker.thread_count);
+    const bool may_have_larger_slots = record_count * record_size > 8e12;
+    ASSERT_LE(plan->slot_bytes(), may_have_larger_slots
+                                      ? memory.arena_bytes - plan->output_buffer_bytes()
+                                      : memory.slot_bytes);
+    ASSERT_NO_FATAL_FAILURE(check_plan_fits(*plan, record_count, layout, plan->slot_bytes()));
     three_pass_count += plan->merge_fan_in() > 1 ? 1 : 0;
     above_32_bit_count += record_count > UINT32_MAX ? 1 : 0;
   }
@@ -115,6 +118,19 @@ TEST(PlannerTest, HostsWithSpareWorkersGetWholeArenasAndRangesOfSeveralWindows) 
   EXPECT_EQ(plan.partitions_per_range(), 4);
   EXPECT_LE(2 * plan.window_capacity() * 100, plan.slot_bytes());
   EXPECT_EQ(plan.merge_fan_in(), 1);
+}
+
+TEST(PlannerTest, LargeJobGetsRangesOfOneBatchAndManyCuts) {
+  constexpr uint64_t kRecordCount = 400'000'000'000;
+  const proto::Plan plan =
+      partition::create_plan(make_job({kRecordCount}), make_layout(), {250, {24 * kGiB, 16}})
+          .value();
+  EXPECT_EQ(plan.slot_bytes(), 4 * kGiB);
+  EXPECT_LE(partition::get_balance_limit(kRecordCount, plan.range_count()),
+            get_window_capacity(plan.slot_bytes(), kRecordSize, make_layout().get_key_size(),
+                                plan.split_ends_size()));
+  EXPECT_LE(plan.range_count(), 12'500);
+  EXPECT_EQ(plan.partitions_per_range(), 16);
 }
 
 TEST(PlannerTest, RefusesJobsBeyondALimit) {

@@ -120,7 +120,7 @@ void CostModelHolder::advance_sweep() {
 }
 
 double CostModelHolder::reserve_query(std::span<const KeyInterval> intervals,
- double max_read_count) {
+                                      double max_read_count) {
   if (is_fully_cached()) return 0;
   uint64_t stripe_count = 0;
   uint64_t unread_index = 0;

@@ -130,13 +130,12 @@ void CostModelWorker::plan_reduce_steps(RunningTask& running) {
   }
   const uint32_t run_count = context_message_->job_context().run_count();
   const std::vector<size_t> window_counts = worker::plan_batches(
-      sizes_bytes,
-      {.memory_bytes =
-           CostModel::kRecordSize * get_window_capacity(task.memory_bytes(), CostModel::kRecordSize,
+      sizes_bytes, {.memory_bytes = CostModel::kRecordSize *
+                                    get_window_capacity(task.memory_bytes(), CostModel::kRecordSize,
                                                         CostModel::kKeySize, run_count),
-       .run_count = run_count,
-       .max_window_count = fetch::get_max_window_count(CostModel::kKeySize),
-       .stored_fraction = task.reduce().stored_fraction()});
+                    .run_count = run_count,
+                    .max_window_count = fetch::get_max_window_count(CostModel::kKeySize),
+                    .stored_fraction = task.reduce().stored_fraction()});
   int window_index = 0;
   for (const size_t window_count : window_counts) {
     const int request_count =
@@ -219,7 +218,8 @@ double CostModelWorker::reserve_step(const Step& step, uint64_t memory_bytes) {
   const bool is_merge = step.kind == Step::Kind::kMergeChunks;
   const double stored_bytes = step.size_bytes * costs_.stored_fraction;
   // Concurrent maps interleave their writes, each of at least half of the staging memory.
-  const double write_count = stored_bytes / static_cast<double>(get_staging_bytes(memory_bytes) / 2);
+  const double write_count =
+      stored_bytes / static_cast<double>(get_staging_bytes(memory_bytes) / 2);
   double disk_seconds = write_count * costs_.seek_seconds + stored_bytes / costs_.disk_rate;
   if (is_merge) {
     disk_seconds +=
@@ -246,10 +246,9 @@ void CostModelWorker::send_fetch_request(const std::shared_ptr<RunningTask>& run
   if (running->unrequested_holders.empty()) return;
   CostModelHolder& holder = *running->unrequested_holders.back();
   running->unrequested_holders.pop_back();
-  holder.load_interval(running->steps[running->step_index].interval,
-                       [this, reference = TaskReference(running)] {
-                         receive_fetch_response(reference);
-                       });
+  holder.load_interval(
+      running->steps[running->step_index].interval,
+      [this, reference = TaskReference(running)] { receive_fetch_response(reference); });
 }
 
 // Charges for the responses of all the holders that one sampled holder represents.
@@ -313,8 +312,9 @@ void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult&
     }
   } else if (task.has_map()) {
     add_run(task.attempt().index(), running.record_count);
-    result.mutable_run()->set_stored_bytes(std::llround(
-        static_cast<double>(running.record_count * CostModel::kRecordSize) * costs_.stored_fraction));
+    result.mutable_run()->set_stored_bytes(
+        std::llround(static_cast<double>(running.record_count * CostModel::kRecordSize) *
+                     costs_.stored_fraction));
     result.mutable_run()->set_run_id(task.attempt().index());
     result.mutable_run()->set_record_count(running.record_count);
     result.mutable_run()->set_version_hash(sort::compute_version_hash(task.map().extents()));
