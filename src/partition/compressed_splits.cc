@@ -10,6 +10,9 @@ namespace rangesort::partition {
 namespace {
 
 constexpr int kMaxSplitsPerSegment = 4;
+// The range count stays, so ranges grow as the input does. More growth than a sixteenth comes from
+// many files or large ones, and is found while few maps have finished.
+constexpr uint64_t kMaxGrowthDivisor = 16;
 
 }  // namespace
 
@@ -51,6 +54,36 @@ void limit_splits_per_segment(const CompressedInput& input, std::set<uint64_t>& 
       split_ends.insert(begin_index + (end_index - begin_index) * index / kMaxSplitsPerSegment);
     }
   }
+}
+
+std::optional<std::vector<uint64_t>> extend_splits(const proto::JobRecord& job,
+                                                   const std::vector<proto::InputFile>& files) {
+  const uint32_t record_size = job.request().record_size();
+  const proto::PinnedInputs inputs(job);
+  const auto& old_ends = job.plan().split_ends();
+  std::vector<uint64_t> added_counts(old_ends.size());
+  uint64_t file_end = 0;
+  for (uint32_t index = 0; index < inputs.get_count(); ++index) {
+    const uint64_t old_bytes = inputs.get_file(index).size_bytes();
+    const proto::InputFile& file = files[index];
+    file_end += old_bytes / record_size;
+    if (file.size_bytes() < old_bytes ||
+        !proto::has_room_for_decoder(job.plan().slot_bytes(), file.decoder_bytes())) {
+      return std::nullopt;
+    }
+    if (file.size_bytes() == old_bytes) continue;
+    const uint32_t run_id = std::ranges::lower_bound(old_ends, file_end) - old_ends.begin();
+    if (old_bytes == 0 || job.runs().contains(run_id)) return std::nullopt;
+    added_counts[run_id] += (file.size_bytes() - old_bytes) / record_size;
+  }
+  std::vector<uint64_t> split_ends(old_ends.begin(), old_ends.end());
+  uint64_t added_count = 0;
+  for (size_t run_id = 0; run_id < split_ends.size(); ++run_id) {
+    added_count += added_counts[run_id];
+    split_ends[run_id] += added_count;
+  }
+  if (added_count > file_end / kMaxGrowthDivisor) return std::nullopt;
+  return split_ends;
 }
 
 uint64_t find_entry_offset(const proto::EntryPoints& points, uint64_t offset_bytes) {

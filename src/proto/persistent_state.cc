@@ -34,6 +34,7 @@ void compact_released_job(JobRecord& job) {
 void discard_plan(JobRecord& job) {
   if (job.has_partitioning()) job.add_discarded_plan_hashes(job.partitioning().plan_hash());
   job.clear_plan();
+  job.clear_measurements();
   job.clear_partitioning();
   job.clear_ranges();
   job.clear_runs();
@@ -58,8 +59,10 @@ void apply_job_update(const LogRecord& record, PersistentState& state) {
   }
   if (record.clears_committed_urls()) job->clear_committed_url_hashes();
   if (record.discards_plan()) discard_plan(*job);
+  if (record.replaces_split_ends()) job->mutable_plan()->clear_split_ends();
   if (record.replaces_inputs()) {
     job->clear_packed_inputs();
+    job->clear_repinned_versions();
     job->clear_measurements();
   }
   for (const auto& [file_index, version] : record.pinned_versions()) {

@@ -256,7 +256,7 @@ void Dispatcher::advance_jobs() {
     } else if (const std::optional<proto::JobError> error = execution_->get_error()) {
       end_job(execution_->get_job(), proto::FAILED, error);
     } else if (const bool needs_new_plan = execution_->needs_new_plan();
-               needs_new_plan || execution_->has_measured_input()) {
+               needs_new_plan || execution_->needs_restart()) {
       const proto::JobRecord& job = execution_->get_job();
       execution_.reset();
       if (needs_new_plan) registry_.discard_plan(job);

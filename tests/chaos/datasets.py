@@ -1,7 +1,9 @@
 """Seeded scan events with many equal keys, and the digests of their stable sort."""
 
+import gzip
 import hashlib
 import operator
+import subprocess
 
 # Each key's fields are in memcmp order within the slice.
 KEYS = {"parcel_id=0:20,scan_time=20:8:uint-be": slice(0, 28),
@@ -17,6 +19,32 @@ DISTRIBUTIONS = {
 }
 FILE_COUNT = 5
 LAST_FILE_RECORD_COUNT = 100
+
+
+def compress_zstd(content):
+    return subprocess.run(["zstd", "-1", f"--stream-size={len(content)}"], input=content,
+                          capture_output=True, check=True).stdout
+
+
+def compress_in_frames(content, frame_bytes):
+    return b"".join(compress_zstd(content[offset:offset + frame_bytes])
+                    for offset in range(0, len(content) + 1, frame_bytes))
+
+
+# One for each file of a compressed dataset. The last one's header states too small a size.
+FILE_FORMATS = [
+    (".dat.gz", lambda content: gzip.compress(content, compresslevel=1)),
+    (".dat.zst", compress_zstd),
+    (".dat", bytes),
+    (".dat.zst", lambda content: compress_in_frames(content, 300_007)),
+    (".dat.zst", lambda content: compress_in_frames(content, max(len(content) - 100, 1)))]
+
+
+def encode_files(contents, is_compressed):
+    """Returns the name and the stored bytes of each file."""
+    formats = FILE_FORMATS if is_compressed else [(".dat", bytes)] * FILE_COUNT
+    return [(f"{index}{extension}", encode(content))
+            for index, (content, (extension, encode)) in enumerate(zip(contents, formats))]
 
 
 def compute_digests(records):

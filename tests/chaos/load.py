@@ -18,7 +18,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from chaos.checker import report_history
-from chaos.datasets import DISTRIBUTIONS, KEYS, Dataset
+from chaos.datasets import DISTRIBUTIONS, KEYS, Dataset, encode_files
 from chaos.history import History
 from chaos.reader import list_manifest_paths, observe_output
 from chaos.scenarios import SCENARIOS, Job
@@ -50,8 +50,9 @@ class Load:
         for distribution in generator.sample(list(DISTRIBUTIONS), DATASET_COUNT):
             record_count = generator.randint(max_record_count // 3, max_record_count)
             dataset = Dataset(distribution, record_count, generator)
-            for index, content in enumerate(dataset.files):
-                self.storage.write_file(f"inputs/{dataset.name}/{index}.dat", content)
+            is_compressed = len(self._datasets) % 2 == 1
+            for name, content in encode_files(dataset.files, is_compressed):
+                self.storage.write_file(f"inputs/{dataset.name}/{name}", content)
             for part, digests in dataset.digests_by_part.items():
                 self._history.record_event("dataset", name=f"{dataset.name}/{part}",
                                            digests=digests)

@@ -95,6 +95,13 @@ def test_a_file_that_expands_a_thousandfold_stays_within_the_memory(cluster, nam
     check_memory(cluster, 16 * MIB)
 
 
+def test_one_key_is_balanced_and_stable(cluster):
+    cluster.start(2)
+    records = make_compressible_records(240_000, parcel_count=1, time_count=1)
+    run_sort(cluster, create_compressed_job(cluster.storage, records, ["gzip.gz", "seekable.zst"],
+                                            "--ranges", 24))
+
+
 def test_tasks_grow_to_hold_a_large_window(cluster):
     cluster.start(1, memory="64MiB", threads=4)
     records = make_compressible_records(200_000)
@@ -124,16 +131,21 @@ def enlarge_later_window(content):
     return b"".join(frames) + encode_seek_table(list(zip(map(len, frames), map(len, parts))))
 
 
-@pytest.mark.parametrize("compress, expects_records", [
-    (append_frame, False), (append_frame, True), (falsify_seek_table, False),
-    (enlarge_later_window, False)])
-def test_a_misstated_size_costs_only_a_second_plan(cluster, compress, expects_records):
+def append_large_frame(content):
+    return compress_zstd(content[:-1_500_000]) + compress_zstd(content[-1_500_000:])
+
+
+@pytest.mark.parametrize("compress, expects_records, plan_count", [
+    (append_frame, False, 1), (append_frame, True, 1), (append_large_frame, False, 2),
+    (falsify_seek_table, False, 2), (enlarge_later_window, False, 2)])
+def test_a_misstated_size_is_measured_again(cluster, compress, expects_records, plan_count):
     cluster.start(2, memory="16MiB")
     records = make_compressible_records(150_000)
     cluster.storage.write_file("input/a.zst", compress(records.tobytes()))
     options = ("--expect-records", len(records)) if expects_records else ()
     status = run_sort(cluster, Job(cluster.storage, records, options=options))
     assert count_stated_files(cluster, status) == [1, 0]
+    assert len(cluster.list_events(status["job_id"], "planned")) == plan_count
 
 
 def test_concatenated_seekable_files_are_one_file(cluster):

@@ -9,6 +9,7 @@ import sys
 import pytest
 
 from support.cluster import REPOSITORY
+from support.compressors import compress_gzip, compress_zstd
 from support.nightly import run_nightly
 from support.records import Job, make_records
 
@@ -17,6 +18,7 @@ pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 DAYS = [f"2027-03-{day:02}" for day in range(1, 8)]
 HEADER = b"SCANS v2" + bytes(8)
 INPUT_OPTIONS = ("--header-bytes", len(HEADER), "--exclude", "*.md5")
+COMPRESSORS_BY_EXTENSION = {"dat": bytes, "gz": compress_gzip, "zst": compress_zstd}
 PARCEL_COUNT = 500
 SHARD_COUNT = 3
 
@@ -36,7 +38,8 @@ class Week:
                                seed=2 * len(self.deliveries))
         self.deliveries.append(records)
         path = f"scans/{day}/{name}"
-        self.storage.write_file(path, HEADER + records.tobytes())
+        compress = COMPRESSORS_BY_EXTENSION[name.rpartition(".")[2]]
+        self.storage.write_file(path, compress(HEADER + records.tobytes()))
         self.storage.write_file(f"{path}.md5", b"d41d8cd98f00b204e9800998ecf8427e\n")
         return self.storage.get_url(path)
 
@@ -75,10 +78,10 @@ def test_billing_counts_each_scan_of_a_week_once(cluster, storage, tmp_path):
     last_jobs = {}
     for day in DAYS:
         week.deliver_file(day, "depot-a.dat")
-        week.deliver_file(day, "depot-b.dat")
+        week.deliver_file(day, "depot-b.dat.gz")
         last_jobs[day] = week.sort_day(day)
 
-    for day, name in [(DAYS[1], "depot-c.dat"), (DAYS[4], "depot-c.dat"),
+    for day, name in [(DAYS[1], "depot-c.dat.gz"), (DAYS[4], "depot-c.dat.zst"),
                       (DAYS[1], "depot-d.dat")]:
         late_url = week.deliver_file(day, name)
         result = run_nightly(cluster, last_jobs[day], expected_status=4)

@@ -11,6 +11,8 @@ namespace {
 
 constexpr int kKeyShift = 32;
 constexpr Record kKeyIncrement = Record{1} << kKeyShift;
+// The start of a zstd frame: three blocks of 128 KiB of zeros, more than a coordinator reads.
+constexpr char kZstdHead[] = "\x28\xb5\x2f\xfd\0\x38\2\0\x10\0\2\0\x10\0\2\0\x10\0";
 
 }  // namespace
 
@@ -57,7 +59,8 @@ std::span<const Record> ModelRun::find_slice(const ModelInterval& interval) cons
 }
 
 ModelInput::ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
-                       const std::vector<int64_t>& file_record_counts, bool is_skewed)
+                       const std::vector<int64_t>& file_record_counts, bool is_skewed,
+                       bool has_compressed_files)
     : storage_(storage),
       record_count_(std::reduce(file_record_counts.begin(), file_record_counts.end())) {
   const int64_t hot_percent = is_skewed ? loop.draw_choice({0, 0, 5, 50, 100}) : 0;
@@ -76,14 +79,21 @@ ModelInput::ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
 
   size_t start = 0;
   for (const int64_t count : file_record_counts) {
-    write_file(fmt::format("{}/{:04}.dat", kInputUrl, current_versions_.size()),
-               {records.data() + start, records.data() + start + count});
+    std::string url = fmt::format("{}/{:04}.dat", kInputUrl, current_versions_.size());
+    if (has_compressed_files && loop.draw_percent(70)) {
+      compressed_files_[url += ".zst"] = {
+          .states_size = count > 1 && loop.draw_percent(60),
+          .size_error = loop.draw_choice({0, 0, 0, -1, 1}),
+          .frame_record_count = static_cast<uint64_t>(loop.draw_choice({3, 50, 1'000'000}))};
+    }
+    write_file(url, {records.data() + start, records.data() + start + count});
     start += count;
   }
 }
 
 void ModelInput::write_file(const std::string& url, std::vector<Record> records) {
-  storage_.put_file(url, encode_records(records));
+  const std::string head(kZstdHead, compressed_files_.contains(url) ? sizeof kZstdHead - 1 : 0);
+  storage_.put_file(url, head + encode_records(records));
   current_versions_[url] = storage_.get_file_info(url).value().version;
   contents_[current_versions_[url]] = std::move(records);
 }
@@ -107,6 +117,33 @@ std::vector<proto::InputFile> ModelInput::find_modified_files(const Extents& ext
     if (version != extent.file().version()) files.emplace_back(extent.file()).set_version(version);
   }
   return files;
+}
+
+proto::Measurements ModelInput::measure_files(const proto::MeasureTask& task) const {
+  proto::Measurements measurements;
+  for (const proto::Extent& extent : task.extents()) {
+    const CompressedFile& file = compressed_files_.at(extent.file().url());
+    const bool is_stated = file.states_size && task.uses_stated_sizes();
+    const uint64_t record_count =
+        contents_.at(extent.file().version()).size() + (is_stated ? file.size_error : 0);
+    proto::Measurements::File& measurement = *measurements.add_files();
+    measurement.set_size_bytes(record_count * kRecordSize);
+    measurement.set_size_state(is_stated ? proto::SIZE_STATED : proto::SIZE_EXACT);
+    for (uint64_t index = file.frame_record_count; index < record_count;
+         index += file.frame_record_count) {
+      measurement.mutable_entry_points()->add_compressed_offsets(index);
+      measurement.mutable_entry_points()->add_offsets(index * kRecordSize - 1);
+    }
+  }
+  return measurements;
+}
+
+bool ModelInput::has_misstated_size(const Extents& extents) const {
+  return std::ranges::any_of(extents, [&](const proto::Extent& extent) {
+    const uint64_t size_bytes = extent.file().size_bytes();
+    return extent.offset_bytes() + extent.size_bytes() == size_bytes &&
+           size_bytes != contents_.at(extent.file().version()).size() * kRecordSize;
+  });
 }
 
 std::span<const Record> ModelInput::get_records(const proto::Extent& extent) const {

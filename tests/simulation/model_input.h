@@ -62,7 +62,8 @@ class ModelInput {
 
   // Writes files with these record counts to `storage`. Draws the key distribution if `is_skewed`.
   ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
-             const std::vector<int64_t>& file_record_counts, bool is_skewed);
+             const std::vector<int64_t>& file_record_counts, bool is_skewed,
+             bool has_compressed_files);
 
   size_t get_record_count() const { return record_count_; }
   // Gives a random file a new version, with its keys in reverse order unless `keeps_content`.
@@ -71,6 +72,9 @@ class ModelInput {
   std::vector<proto::InputFile> find_modified_files(const Extents& extents) const;
 
   // These use the versions that `extents` name.
+  proto::Measurements measure_files(const proto::MeasureTask& task) const;
+  // Whether one of `extents` ends where its file is said to end, but does not.
+  bool has_misstated_size(const Extents& extents) const;
   std::vector<Record> read_records(const Extents& extents) const;
   sort::ContentDigests compute_digests(const Extents& extents) const;
   // With `is_modified`, one record has content that the input never had.
@@ -79,13 +83,20 @@ class ModelInput {
   std::vector<Record> compute_expected_output(const std::vector<proto::InputFile>& files) const;
 
  private:
+  struct CompressedFile {
+    bool states_size;
+    int64_t size_error;  // Stated minus true records.
+    uint64_t frame_record_count;
+  };
+
   void write_file(const std::string& url, std::vector<Record> records);
   std::span<const Record> get_records(const proto::Extent& extent) const;
 
   storage::MemoryStorage& storage_;
   size_t record_count_ = 0;
-  std::map<std::string, std::string> current_versions_;  // By URL.
-  std::map<std::string, std::vector<Record>> contents_;  // By version, which no two files share.
+  std::map<std::string, std::string> current_versions_;     // By URL.
+  std::map<std::string, CompressedFile> compressed_files_;  // By URL.
+  std::map<std::string, std::vector<Record>> contents_;     // By version, which no two files share.
 };
 
 uint64_t sum_bytes(const ModelInput::Extents& extents);

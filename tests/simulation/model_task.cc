@@ -14,6 +14,8 @@ constexpr int64_t kPollIntervalMs = 250;
 constexpr int64_t kMemoryPollIntervalMs = 50;
 // Transfers of one task interleave with those of others in this many pieces.
 constexpr int kPieceCount = 3;
+// That of scan events.
+constexpr uint64_t kCompressionRatio = 6;
 // The product retries a storage call for this long.
 constexpr int64_t kStorageRetryMs = 30'000;
 // A store may apply a PUT this long after its client has gone.
@@ -31,10 +33,13 @@ double ModelTask::get_progress() const {
 
 proto::TaskResult ModelTask::run_task() {
   *result_.mutable_attempt() = task_.attempt();
-  world_.checker.check_condition(task_.has_sample() || task_.has_digest() || job_ != nullptr,
-                                 "a task has no job context:", task_.attempt().attempt_id());
+  world_.checker.check_condition(
+      task_.has_measure() || task_.has_sample() || task_.has_digest() || job_ != nullptr,
+      "a task has no job context:", task_.attempt().attempt_id());
   Status status;
-  if (task_.has_sample()) {
+  if (task_.has_measure()) {
+    status = run_measure();
+  } else if (task_.has_sample()) {
     status = run_sample();
   } else if (task_.has_digest()) {
     status = run_digest();
@@ -50,13 +55,26 @@ void ModelTask::handle_process_killed() const {
   if (is_upload_sent_) world_.checker.exempt_file(task_.reduce().output_url());
 }
 
+Status ModelTask::run_measure() {
+  proto::Measurements measurements = world_.input.measure_files(task_.measure());
+  uint64_t size_bytes = 0;
+  for (const auto& file : measurements.files()) size_bytes += file.size_bytes();
+  RS_RETURN_IF_ERROR(acquire_memory());
+  RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
+                                         size_bytes / kCompressionRatio, 1, 1));
+  RS_RETURN_IF_ERROR(draw_failure());
+  RS_RETURN_IF_ERROR(check_versions(task_.measure().extents()));
+  *result_.mutable_measurements() = std::move(measurements);
+  return {};
+}
+
 Status ModelTask::run_sample() {
   RS_RETURN_IF_ERROR(acquire_memory());
   // The reads of a sample are concurrent.
   RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
                                          sum_bytes(task_.sample().extents()), 1, 1));
   RS_RETURN_IF_ERROR(draw_failure());
-  RS_RETURN_IF_ERROR(check_versions(task_.sample().extents()));
+  RS_RETURN_IF_ERROR(check_extents(task_.sample().extents()));
   for (const Record record : world_.input.read_records(task_.sample().extents())) {
     result_.mutable_sampled_keys()->append(get_key(record));
   }
@@ -68,7 +86,7 @@ Status ModelTask::run_digest() {
   RS_RETURN_IF_ERROR(acquire_memory());
   RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
                                          sum_bytes(extents), extents.size(), 1));
-  RS_RETURN_IF_ERROR(check_versions(extents));
+  RS_RETURN_IF_ERROR(check_extents(extents));
   RS_RETURN_IF_ERROR(draw_failure());
   *result_.mutable_digests() = world_.input.compute_digests(extents);
   return {};
@@ -81,7 +99,7 @@ Status ModelTask::run_map() {
   RS_RETURN_IF_ERROR(acquire_memory());
   RS_RETURN_IF_ERROR(
       transfer_with_store(hardware.host.inbound_link, size_bytes, extents.size(), 0.5));
-  RS_RETURN_IF_ERROR(check_versions(extents));
+  RS_RETURN_IF_ERROR(check_extents(extents));
   RS_RETURN_IF_ERROR(draw_failure());
   RS_RETURN_IF_ERROR(check_scratch_space(size_bytes));
   const uint64_t sort_bytes = size_bytes * world_.loop.draw_integer(80, 120) / 100;
@@ -254,6 +272,13 @@ Status ModelTask::check_versions(const ModelInput::Extents& extents) {
   if (files.empty()) return {};
   result_.mutable_failure()->mutable_modified_files()->Add(files.begin(), files.end());
   return fail_task(proto::TaskFailure::INPUT_CHANGED, "a file has another version");
+}
+
+Status ModelTask::check_extents(const ModelInput::Extents& extents) {
+  RS_RETURN_IF_ERROR(check_versions(extents));
+  if (!world_.input.has_misstated_size(extents)) return {};
+  world_.record_event("size_misstated");
+  return fail_task(proto::TaskFailure::INPUT_MISSTATED, "a file has another size");
 }
 
 Status ModelTask::check_scratch_space(uint64_t size_bytes) {

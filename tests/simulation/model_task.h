@@ -34,6 +34,7 @@ class ModelTask {
   using Reservations = absl::InlinedVector<Reservation, 2>;
 
   // After an error, result_ has its failure.
+  Status run_measure();
   Status run_sample();
   Status run_map();
   Status run_digest();
@@ -46,6 +47,8 @@ class ModelTask {
   Result<std::string> finish_upload(const std::vector<Record>& output);
 
   Status check_versions(const ModelInput::Extents& extents);
+  // Also checks the versions.
+  Status check_extents(const ModelInput::Extents& extents);
   Status check_scratch_space(uint64_t size_bytes);
   Status acquire_memory();
   void release_memory();

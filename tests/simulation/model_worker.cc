@@ -290,7 +290,7 @@ void ModelWorker::set_context(const std::shared_ptr<const proto::JobContext>& co
 
 void ModelWorker::end_job() {
   for (ModelTask& task : memory_.tasks) {
-    if (!task.get_task().has_sample()) task.request_abort();
+    if (!task.get_task().has_sample() && !task.get_task().has_measure()) task.request_abort();
   }
   memory_.job.reset();
 }

@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kLargeSeedPeriod = 19;
 constexpr uint64_t kMediumSeedPeriod = 7;
 constexpr uint64_t kLargeInputSeedPeriod = 199;
+constexpr uint64_t kCompressedSeedPeriod = 11;
 constexpr int64_t kMinLargeWorkerCount = 64;
 
 constexpr int64_t kCompletionTimeoutMs = 1'800'000;
@@ -58,6 +59,7 @@ WorldShape draw_shape(uint64_t seed, EventLoop& loop) {
                    .large_worker_percent = 20,
                    .coordinator_count = loop.draw_integer(1, 3),
                    .is_skewed = true,
+                   .has_compressed_input = seed % kCompressedSeedPeriod == 0,
                    .has_write_cache = loop.draw_percent(50)};
   int64_t record_count = loop.draw_integer(0, loop.draw_percent(10) ? 20 : 2000);
   if (seed % kLargeSeedPeriod == 0) {

@@ -109,6 +109,9 @@ void WasteChecker::check_failure(const proto::JobError& error) {
 
 void WasteChecker::handle_record(const proto::LogRecord& record) {
   const std::string& job_id = record.job().job_id();
+  // Running maps are aborted, and another plan may follow.
+  if (record.job().size_state() == proto::SIZE_MISSTATED || record.discards_plan())
+    jobs_[job_id].tasks.clear();
   for (const proto::Range& range : record.job().ranges()) {
     uint64_t& largest_bytes = jobs_[job_id].largest_task_bytes;
     largest_bytes = std::max(largest_bytes, get_range_bytes(range));

@@ -34,6 +34,7 @@ struct WorldShape {
   int64_t coordinator_count = 1;
   std::vector<int64_t> file_record_counts;
   bool is_skewed = false;
+  bool has_compressed_input = false;
   bool has_write_cache = true;  // A write to scratch loads the disk, but does not wait for it.
 };
 
@@ -64,7 +65,8 @@ struct World {
   ModelStorage coordinator_storage{*this};
   ModelResource store{loop, kStoreBytesPerMs* static_cast<double>(shape.worker_count)};
   int64_t store_latency_ms = 10;  // Of a worker's request, before the store's slowdown.
-  ModelInput input{loop, storage, shape.file_record_counts, shape.is_skewed};
+  ModelInput input{loop, storage, shape.file_record_counts, shape.is_skewed,
+                   shape.has_compressed_input};
   InvariantChecker checker{storage, input};
   WasteChecker waste{*this};
   LossMonitor losses{*this};

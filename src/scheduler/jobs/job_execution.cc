@@ -27,7 +27,8 @@ JobExecution::JobExecution(Context& context, Cluster& cluster, const proto::JobR
 bool JobExecution::needs_new_plan() const {
   const proto::JobRecord& job = job_.job;
   // A decided commit needs no task, so it is finished under any plan.
-  return recheck_.needs_new_plan() || (job.has_plan() && !proto::is_size_known(job.size_state())) ||
+  return recheck_.needs_new_plan() || remeasurement_ == Remeasurement::kWithoutPlan ||
+         (measuring_ && measuring_->needs_new_plan()) ||
          (job.has_plan() && job.plan().format_version() < partition::kPlanFormatVersion &&
           !(job.commit_decided() && proto::get_phase(job) == proto::COMMIT));
 }
@@ -35,8 +36,8 @@ bool JobExecution::needs_new_plan() const {
 void JobExecution::advance_stages() {
   if (!job_.error && !needs_new_plan()) recheck_.advance();
   if (job_.error || needs_new_plan()) return;
-  advance_data_stages();
-  if (job_.error || has_measured_input()) return;
+  if (!needs_restart()) advance_data_stages();
+  if (job_.error || needs_restart()) return;
   for (const uint32_t range_index : commit_.advance()) {
     if (reduces_) reduces_->rerun_range(range_index);
   }
@@ -144,7 +145,9 @@ bool JobExecution::try_adopt_attempt(Attempt& attempt) {
           ? identity.task_hash() == partition::compute_range_hash(job, identity.index())
           : identity.kind() == proto::MAP_TASK &&
                 identity.task_hash() == job.partitioning().plan_hash();
-  if (!is_current) return false;
+  if (identity.kind() == proto::MEASURE_TASK ? !measuring_->is_current(identity) : !is_current) {
+    return false;
+  }
   tasks->adopt_attempt(attempt);
   job_.statistics.record_adoption(attempt);
   return true;
@@ -200,13 +203,10 @@ void JobExecution::handle_final_failure(const Attempt& attempt, const proto::Tas
           : recheck_.try_recover_task(attempt, failure, error)) {
     return;
   }
-  if (needs_new_plan() || try_distrust_sizes(job_, failure)) return;
-  // The logged sizes and entry points may be those of an earlier version.
-  if (failure.cause() == proto::TaskFailure::INPUT_MISSTATED ||
-      (failure.cause() == proto::TaskFailure::INPUT_MALFORMED && !job_.job.entry_points().empty() &&
-       job_.job.has_unverified_version())) {
-    error.set_retryable(false);
-  }
+  if (!needs_restart()) remeasurement_ = request_remeasurement(job_, failure);
+  if (needs_restart()) return;
+  // The logged measurement is of no use to a resumed job.
+  if (failure.cause() == proto::TaskFailure::INPUT_MISSTATED) error.set_retryable(false);
   if (attempt.identity.kind() == proto::MAP_TASK && maps_ &&
       failure.cause() != proto::TaskFailure::INPUT_CHANGED &&
       !maps_->get_runs().get_holders(index).empty()) {

@@ -26,8 +26,10 @@ class JobExecution {
   bool is_published() const { return commit_.get_state() == OutputCommit::State::kPublished; }
   // Whether this execution must be replaced by one that starts from a new plan.
   bool needs_new_plan() const;
-  // Whether it must be replaced by one that knows the sizes of the compressed input files.
-  bool has_measured_input() const { return measuring_ && measuring_->is_finished(); }
+  // Whether it must be replaced because the sizes of compressed input files have changed or will.
+  bool needs_restart() const {
+    return remeasurement_ != Remeasurement::kNone || (measuring_ && measuring_->is_finished());
+  }
   const std::optional<proto::JobError>& get_error() const { return job_.error; }
 
   // Starts all work that the last events made possible.
@@ -68,6 +70,7 @@ class JobExecution {
   InputRecheck recheck_;
   OutputCommit commit_;
   std::optional<MeasureStage> measuring_;
+  Remeasurement remeasurement_ = Remeasurement::kNone;
   PlanStage planning_;
   std::optional<SampleStage> sampling_;
   std::optional<MapStage> maps_;

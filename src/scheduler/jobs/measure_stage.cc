@@ -4,8 +4,10 @@
 #include <optional>
 
 #include "base/sizes.h"
+#include "partition/compressed_splits.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
+#include "sort/extent_digester.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -20,9 +22,10 @@ constexpr uint64_t kMaxBackupBytes = 64 * kMiB;
 constexpr uint64_t kMaxEntryPointCount = 131'072;
 constexpr uint64_t kMinEntrySpacingBytes = 16 * kKiB;
 
-// A stated size is measured again after one statement has proved wrong.
-bool needs_measurement(const proto::InputFile& file) {
-  return file.size_state() != proto::SIZE_EXACT;
+// Whether all maps read the file from its start, so that their runs do not depend on its size.
+bool has_only_stated_end(const proto::JobRecord& job, uint32_t file_index,
+                         const proto::InputFile& file) {
+  return file.size_state() == proto::SIZE_STATED && !job.entry_points().contains(file_index);
 }
 
 }  // namespace
@@ -45,7 +48,10 @@ std::vector<MeasureStage::FileGroup> MeasureStage::group_files() {
   std::vector<FileGroup> groups;
   for (uint32_t index = 0; index < inputs_.get_count(); ++index) {
     const proto::InputFile& file = inputs_.get_file(index);
-    if (!needs_measurement(file)) continue;
+    if (job_.job.has_plan() ? !has_only_stated_end(job_.job, index, file)
+                            : !proto::is_compressed(file)) {
+      continue;
+    }
     if (groups.empty() || groups.back().file_indexes.size() == kMaxFilesPerTask ||
         groups.back().compressed_bytes + file.compressed_bytes() > task_bytes) {
       groups.emplace_back();
@@ -83,6 +89,15 @@ void MeasureStage::fill_task(proto::Task& task) const {
     file = inputs_.get_file(file_index);
     file.clear_decoder_bytes();
   }
+  task.mutable_attempt()->set_task_hash(sort::compute_version_hash(body.extents()) +
+                                        job_.job.size_state());
+}
+
+bool MeasureStage::is_current(const proto::Attempt& attempt) const {
+  proto::Task task;
+  *task.mutable_attempt() = attempt;
+  fill_task(task);
+  return task.attempt().task_hash() == attempt.task_hash();
 }
 
 void MeasureStage::handle_result(const proto::TaskResult& result) {
@@ -96,7 +111,7 @@ void MeasureStage::handle_result(const proto::TaskResult& result) {
 
 void MeasureStage::advance() {
   tasks_.assign_tasks();
-  if (tasks_.get_required_count() == 0 && !is_finished_) log_sizes();
+  if (tasks_.get_required_count() == 0 && !is_finished_ && !needs_new_plan_) log_sizes();
 }
 
 void MeasureStage::log_sizes() {
@@ -108,12 +123,10 @@ void MeasureStage::log_sizes() {
   for (uint32_t index = 0; index < inputs_.get_count(); ++index) {
     files.push_back(inputs_.get_file(index));
   }
-  size_t stated_count = 0;
   for (uint32_t task_index = 0; task_index < groups_.size(); ++task_index) {
     auto measurement = job.measurements().at(task_index).files().begin();
     for (const uint32_t file_index : groups_[task_index].file_indexes) {
       proto::apply_measurement(*measurement, files[file_index]);
-      stated_count += measurement->size_state() == proto::SIZE_STATED ? 1 : 0;
       if (measurement->has_entry_points() || job.entry_points().contains(file_index)) {
         (*update.mutable_entry_points())[file_index] = measurement->entry_points();
       }
@@ -122,6 +135,8 @@ void MeasureStage::log_sizes() {
   }
   uint64_t input_bytes = 0;
   for (const proto::InputFile& file : files) input_bytes += file.size_bytes();
+  const auto stated_count =
+      std::ranges::count(files, proto::SIZE_STATED, &proto::InputFile::size_state);
   update.set_size_state(stated_count > 0 ? proto::SIZE_STATED : proto::SIZE_EXACT);
   if (const std::optional<std::string> message =
           proto::check_measured_count(job.request(), input_bytes / job.request().record_size())) {
@@ -131,6 +146,13 @@ void MeasureStage::log_sizes() {
       return;
     }
     update.set_size_state(proto::SIZE_MISSTATED);
+  }
+  if (job.has_plan()) {
+    const auto split_ends = partition::extend_splits(job, files);
+    needs_new_plan_ = !split_ends || !proto::is_size_known(update.size_state());
+    if (needs_new_plan_) return;
+    record.set_replaces_split_ends(true);
+    update.mutable_plan()->mutable_split_ends()->Add(split_ends->begin(), split_ends->end());
   }
   record.set_replaces_inputs(true);
   update.set_job_id(job.job_id());
@@ -143,18 +165,33 @@ void MeasureStage::log_sizes() {
   is_finished_ = true;
 }
 
-bool try_distrust_sizes(JobContext& job, const proto::TaskFailure& failure) {
-  // The maps have confirmed every statement once all runs are recorded.
-  if (failure.cause() != proto::TaskFailure::INPUT_MISSTATED ||
-      job.job.size_state() != proto::SIZE_STATED ||
-      job.job.runs_size() == job.job.plan().split_ends_size()) {
-    return false;
+Remeasurement request_remeasurement(JobContext& job, const proto::TaskFailure& failure) {
+  const proto::JobRecord& record = job.job;
+  const bool is_misstated = failure.cause() == proto::TaskFailure::INPUT_MISSTATED;
+  // Once all runs are recorded, the maps have confirmed every measurement. Before the plan, both
+  // counts are 0.
+  if (!(is_misstated || failure.cause() == proto::TaskFailure::INPUT_MALFORMED) ||
+      !proto::is_size_known(record.size_state()) ||
+      record.runs_size() == record.plan().split_ends_size()) {
+    return Remeasurement::kNone;
   }
+  const proto::PinnedInputs inputs(record);
+  uint32_t index = 0;
+  while (index < inputs.get_count() && inputs.get_file(index).url() != failure.path()) ++index;
+  if (index == inputs.get_count()) return Remeasurement::kNone;
+  const proto::InputFile& file = inputs.get_file(index);
+  // The size and the entry points of a file that was pinned again may be those of other content.
+  const bool may_be_stale = record.repinned_versions().contains(index);
+  if (is_misstated ? !may_be_stale && file.size_state() != proto::SIZE_STATED
+                   : !may_be_stale || !record.entry_points().contains(index)) {
+    return Remeasurement::kNone;
+  }
+  const bool keeps_plan = has_only_stated_end(record, index, file);
   proto::JobRecord update;
   update.set_size_state(proto::SIZE_MISSTATED);
-  job.context.update_job(job.job, std::move(update));
-  job.context.record_event(job.job, "size_misstated", failure.message());
-  return true;
+  job.context.update_job(record, std::move(update));
+  job.context.record_event(record, "size_misstated", failure.message());
+  return keeps_plan ? Remeasurement::kWithPlan : Remeasurement::kWithoutPlan;
 }
 
 }  // namespace rangesort::scheduler

@@ -10,13 +10,19 @@ namespace rangesort::scheduler {
 
 // Has workers find the decompressed sizes of the compressed input files, and logs the input with
 // those sizes. The execution must then be replaced. See journal/compressed-input.md.
-// Requires: the job has no plan, and its size is not known.
+// If the job has a plan, a map has found more frames than a file's first header covers. The stage
+// then measures only such files, and extends the plan, so that all runs are kept.
+// Requires: the job's size is not known.
 class MeasureStage {
  public:
   explicit MeasureStage(JobContext& job);
 
   TaskSet& get_tasks() { return tasks_; }
   bool is_finished() const { return is_finished_; }
+  // Whether the sizes do not suit the plan. Nothing is logged then.
+  bool needs_new_plan() const { return needs_new_plan_; }
+  // Whether an attempt from an earlier session does the work of the task with its index.
+  bool is_current(const proto::Attempt& attempt) const;
   void handle_result(const proto::TaskResult& result);
   void advance();
 
@@ -37,10 +43,13 @@ class MeasureStage {
   const std::vector<FileGroup> groups_;  // One for each task. They depend only on the job's record.
   TaskSet tasks_;
   bool is_finished_ = false;
+  bool needs_new_plan_ = false;
 };
 
-// Takes the failure of a task that found a compressed file to differ from its measurement. Returns
-// true if it has logged that the job must be measured and planned again.
-bool try_distrust_sizes(JobContext& job, const proto::TaskFailure& failure);
+enum class Remeasurement : uint8_t { kNone, kWithPlan, kWithoutPlan };
+
+// Takes the final failure of a task. If a wrong measurement may explain it, logs that the job must
+// be measured again.
+Remeasurement request_remeasurement(JobContext& job, const proto::TaskFailure& failure);
 
 }  // namespace rangesort::scheduler
