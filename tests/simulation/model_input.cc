@@ -138,12 +138,15 @@ proto::Measurements ModelInput::measure_files(const proto::MeasureTask& task) co
   return measurements;
 }
 
-bool ModelInput::has_misstated_size(const Extents& extents) const {
-  return std::ranges::any_of(extents, [&](const proto::Extent& extent) {
-    const uint64_t size_bytes = extent.file().size_bytes();
-    return extent.offset_bytes() + extent.size_bytes() == size_bytes &&
-           size_bytes != contents_.at(extent.file().version()).size() * kRecordSize;
-  });
+std::optional<std::string> ModelInput::find_misstated_file(const Extents& extents) const {
+  for (const proto::Extent& extent : extents) {
+    const proto::InputFile& file = extent.file();
+    if (extent.offset_bytes() + extent.size_bytes() == file.size_bytes() &&
+        file.size_bytes() != contents_.at(file.version()).size() * kRecordSize) {
+      return file.url();
+    }
+  }
+  return std::nullopt;
 }
 
 std::span<const Record> ModelInput::get_records(const proto::Extent& extent) const {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -73,8 +74,8 @@ class ModelInput {
 
   // These use the versions that `extents` name.
   proto::Measurements measure_files(const proto::MeasureTask& task) const;
-  // Whether one of `extents` ends where its file is said to end, but does not.
-  bool has_misstated_size(const Extents& extents) const;
+  // Returns the URL of a file that does not end where it is said to, if `extents` reach that end.
+  std::optional<std::string> find_misstated_file(const Extents& extents) const;
   std::vector<Record> read_records(const Extents& extents) const;
   sort::ContentDigests compute_digests(const Extents& extents) const;
   // With `is_modified`, one record has content that the input never had.

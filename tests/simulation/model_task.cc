@@ -276,8 +276,9 @@ Status ModelTask::check_versions(const ModelInput::Extents& extents) {
 
 Status ModelTask::check_extents(const ModelInput::Extents& extents) {
   RS_RETURN_IF_ERROR(check_versions(extents));
-  if (!world_.input.has_misstated_size(extents)) return {};
-  world_.record_event("size_misstated");
+  const std::optional<std::string> url = world_.input.find_misstated_file(extents);
+  if (!url) return {};
+  result_.mutable_failure()->set_path(*url);
   return fail_task(proto::TaskFailure::INPUT_MISSTATED, "a file has another size");
 }
 
