@@ -118,7 +118,21 @@ half; this is not measured.
 
 ## The rival: regrouping on the holder
 
-Commit d2eaa95 makes a holder copy its runs' blocks into one file in partition order, at its first
+Commit 6313f24 (reverted by its successor) makes a holder copy its runs' blocks into one file in partition order, at its first
 fetch, if `RANGESORT_REGROUP_RUNS` is set. A request then reads one contiguous range whatever the
 order of the requests, for one more read and write of every stored byte while all reducers wait. It
 gives the same output.
+
+128 VMs, 500 GB of scan events, one unverified run each on one cluster:
+
+| Scratch | Design | Reduce phase | Scratch read | Map reruns |
+|---|---|---|---|---|
+| Unlimited | Sweep | 41.6 s | 47 GB | 0 |
+| | Regrouping | 44.7 s | 59 GB | 19 |
+| 128 MiB of cache, 150 reads/s | Sweep | 51.7 s | 394 GB | 0 |
+| | Regrouping | 55.0 s | 330 GB | 49 |
+
+The sweep stays. Its lead of 3 s is about the noise, but regrouping needs twice the scratch, and a
+holder that is copying looks slow, which caused the reruns. Both read each byte about four times
+with the small cache, so that is not the sweep's order but the distance between concurrent ranges,
+or the benchmark's way of capping the cache. We did not find out which.

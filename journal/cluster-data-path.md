@@ -40,6 +40,10 @@ about 90 MB/s, and limit a process to two such GETs per CPU instead of adapting 
 | 1,500 | 3 | 375,000 | 72 | 44.8 s |
 | 1,500, on one worker of 2 GiB per VM | 3 | 187,500 | 7 | 39.1 s |
 
+A later build, with the CPU changes, took 41.6 s for 2,000 ranges, 43.3 s with overdue attempts
+ignored, and 45.3 s for 1,500 ranges on 3 reducers per VM. So neither variation is a gain beyond the
+noise, and backups and four reducers per VM stay.
+
 A range is as large as a batch, so a task stays one range, and no task needs to return several
 results. The price is that the last wave lasts about 10 s.
 

@@ -49,5 +49,11 @@ About 60 thresholds in 30 files had four separate notions of a bad worker. Retun
   Attempts that waited are now left out of the median, and the timeout is capped.
 - A map on a holder whose runs are lost was first rated "unable". That also made the task count as
   failed on that worker, so a pause plus full disks elsewhere would have failed the job.
+- On 16 VMs with slow disks, the first version reran 10 of 896 maps. Two reducers had waited 5 s for
+  the handshake of a holder that was serving all others. A holder that delivers is now blamed only
+  for a connection that outlasts its replacement.
+- On 128 VMs with 150 reads a second, it reran 44 of 3,905. Three holders with many runs fell behind
+  the median, and any slow holder counted as worth replacing if it needed longer than one map. The
+  comparison is now with the time that the job has left, which gave no rerun.
 
 `simulator.md` has the figures of 1.0 and of this design under the same modelled load.

@@ -28,7 +28,7 @@ TEST(PinnedInputsTest, ReturnsEveryFileInAnyOrder) {
       const uint32_t index = step * 131 % file_count;
       EXPECT_EQ(inputs.get_file(index).SerializeAsString(), files[index].SerializeAsString());
     }
-    EXPECT_LT(job.SpaceUsedLong(), 2000 + 30 * file_count);
+    EXPECT_LT(job.ByteSizeLong(), 2000 + 30 * file_count);
   }
 }
 
