@@ -14,8 +14,6 @@ from pathlib import Path
 from compressed_output import BINARY, CORE_COUNT, KEYS, time_command
 from machine import limit_cores
 
-FILE_SIZE_BYTES = 128_000_000
-
 # Shell commands that write the files of each format, run in its directory.
 FORMATS = {
     "zstd": "zstd -q -1 -T0 --output-dir-flat . ../raw/*",
@@ -27,10 +25,10 @@ FORMATS = {
 }
 
 
-def create_inputs(directory: Path, file_count: int) -> None:
-    generate = (BINARY, "generate", "--size", file_count * FILE_SIZE_BYTES, "--files")
-    time_command(*generate, file_count, "--output", directory / "raw")
-    time_command(*generate, 1, "--output", directory / "one-seekable", "--compression", "zstd")
+def create_inputs(directory: Path, size: str) -> None:
+    generate = (BINARY, "generate", "--size", size, "--output")
+    time_command(*generate, directory / "raw")
+    time_command(*generate, directory / "seekable", "--compression", "zstd")
     for name, command in FORMATS.items():
         (directory / name).mkdir()
         subprocess.run(command, shell=True, check=True, cwd=directory / name)
@@ -52,12 +50,12 @@ def report_format(directory: Path, name: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--files", type=int, default=32, help="of 128 MB each; default 32")
+    parser.add_argument("--size", default="4GB", help="of the records; default 4GB")
     arguments = parser.parse_args()
     if not (arguments.directory / "raw").exists():
-        create_inputs(arguments.directory, arguments.files)
+        create_inputs(arguments.directory, arguments.size)
     with limit_cores(CORE_COUNT):
-        for name in ("raw", *FORMATS, "one-seekable"):
+        for name in ("raw", "seekable", *FORMATS):
             report_format(arguments.directory, name)
 
 
