@@ -11,7 +11,6 @@
 #include "base/file_io.h"
 #include "base/page_cache.h"
 #include "base/sizes.h"
-#include "base/tmpfs.h"
 
 namespace rangesort {
 namespace {
@@ -38,7 +37,7 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& p
   const int descriptor = writer->file_.get();
   const bool is_in_memory = is_on_tmpfs(descriptor);
   if (is_in_memory && buffer.size() >= kMinBufferBytesForHugePages) {
-    writer->huge_page_limit_bytes_ = options.expected_size_bytes;
+    writer->huge_pages_.emplace(descriptor, options.expected_size_bytes);
   }
   // A file system without O_DIRECT refuses the flag. On tmpfs it would still be a copy.
   writer->is_direct_ =
@@ -67,11 +66,7 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& p
 
 Status FileWriter::write_chunk(uint64_t offset, std::span<std::byte> chunk) {
   RS_RETURN_IF_ERROR(inject_fault(fault_point_, path_));
-  if (huge_page_end_ < std::min(offset + chunk.size(), huge_page_limit_bytes_)) {
-    allocate_huge_pages(file_.get(), huge_page_end_,
-                        std::min(kHugePageBatchBytes, huge_page_limit_bytes_ - huge_page_end_));
-    huge_page_end_ += kHugePageBatchBytes;
-  }
+  if (huge_pages_) huge_pages_->prepare_write(offset + chunk.size());
   const size_t padded_bytes = is_direct_ ? align_up(chunk.size()) : chunk.size();
   std::memset(chunk.data() + chunk.size(), 0, padded_bytes - chunk.size());
   return write_fully(file_.get(), {chunk.data(), padded_bytes}, offset, path_);
@@ -79,8 +74,9 @@ Status FileWriter::write_chunk(uint64_t offset, std::span<std::byte> chunk) {
 
 Status FileWriter::close_file(bool make_durable) {
   RS_RETURN_IF_ERROR(stream_->flush_chunks());
-  if ((is_direct_ || huge_page_end_ > 0) &&
-      ::ftruncate(file_.get(), stream_->get_size_bytes()) != 0) {
+  const bool is_preallocated = is_direct_ || huge_pages_;
+  huge_pages_.reset();
+  if (is_preallocated && ::ftruncate(file_.get(), stream_->get_size_bytes()) != 0) {
     return make_errno_error(errno, "ftruncate", path_);
   }
   return close_written_file(std::move(file_), make_durable, path_);

@@ -2,12 +2,14 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
 #include "base/background_writer.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
+#include "base/tmpfs.h"
 
 namespace rangesort {
 
@@ -47,9 +49,7 @@ class FileWriter {
   std::string fault_point_;
   FileDescriptor file_;
   bool is_direct_ = false;
-  // On tmpfs, huge pages are allocated ahead of the writes, up to the limit. It is 0 elsewhere.
-  uint64_t huge_page_limit_bytes_ = 0;
-  uint64_t huge_page_end_ = 0;
+  std::optional<HugePageAllocator> huge_pages_;
   std::unique_ptr<BackgroundWriter> stream_;
 };
 
