@@ -1,0 +1,81 @@
+# One machine with all cores busy
+
+## Problem
+
+1.0 took 3.6 CPU s/GB on four cores and 6.2 on 32, with 20 GB of scan events in tmpfs. Its profile was flat. The cause could be memory traffic or shared hyperthreads, and the virtual machine has no hardware counters to tell them apart.
+
+## Roofline
+
+`build/bench/micro/scaling_benchmark` runs each elementary step on more and more threads. Nanoseconds per record of 100 bytes and thread, one run on an otherwise idle 32-vCPU AMD EPYC machine:
+
+| Threads | Serial multiplies | Hash in L1 | Store | Load | Random gather | tmpfs write | First read | Second read | Delete |
+|---|---|---|---|---|---|---|---|---|---|
+| 4 | 21 | 7.9 | 9.2 | 6.4 | 19 | 47 | 24 | 16 | 18 |
+| 32 | 24 | 16 | 54 | 30 | 61 | 123 | 173 | 34 | 87 |
+
+It is both, and a third cause that nobody had guessed:
+
+- **Hyperthreads.** The serial chain hardly slows, so the clock stays. The cached hash takes twice as long, so two vCPUs share a core.
+- **Memory** delivers about 107 GB/s, or 0.3 ns per byte and thread. A store costs twice a load, because the line is loaded first.
+- **The kernel's LRU lock.** Each 4 KiB page takes it when it is allocated, read for the first time and deleted. It had 10% of the samples on scan events and 26% on uniform records.
+
+Bytes of memory traffic for one scan event, estimated from the passes:
+
+| Pass | 1.0 | Now |
+|---|---|---|
+| Read into the map's buffer | 300 | 300 |
+| Hash; key prefixes | 100; 75 | 0 |
+| Sort entries | 130 | 110 |
+| Gather | 164 to 240 | 164 to 240 |
+| Compressed run, written and read | 60 | 80 |
+| Store the window; merge it | 200; 100 | 100; 100 |
+| Output ring, and the kernel's load of it | 300 | 0 |
+| Output pages | 200 | 300 |
+| Total | 1,650, or 5.0 s/GB | 1,200, or 3.6 s/GB |
+
+So 1.0 was within a quarter of the memory's limit, and fewer instructions alone would have gained little.
+
+## Changes
+
+`188d208` against `cf90d87`, and against itself with one change disabled. `bench/run.py all-cores` with a new seed; ratios to 1.0 as geometric means of three alternating runs. The host had other load: standard errors are 0.01 to 0.05 for wall time and up to 0.04 for CPU time, so the small differences give only a direction.
+
+| Variant | Scan events: wall | CPU | Uniform: wall | CPU |
+|---|---|---|---|---|
+| All changes | 0.84 | 0.75 | 0.81 | 0.66 |
+| Without huge pages | 0.82 | 0.81 | 0.94 | 0.93 |
+| and with 1.0's direct writes of 2 MiB from other threads | 0.88 | 0.89 | 0.93 | 0.95 |
+| Without non-temporal stores into the window | 0.90 | 0.78 | 0.84 | 0.69 |
+| Without reading in parts of 256 KiB | 0.90 | 0.78 | 0.83 | 0.69 |
+| Merging 256 slices in batches, not by the tree (not kept) | 0.91 | 0.79 | 0.87 | 0.73 |
+
+[local-io.md](local-io.md) had rejected buffered output, small reads and non-temporal stores. It measured on four cores, where memory is not the limit.
+
+- **Huge pages.** tmpfs has none by default, but `MADV_COLLAPSE` gives them to one file. Each call waits for every CPU to drain its page lists. Batches of 2 MiB spent most of their time in that wait. With 12 MiB, allocated by the writer, a fifth of the CPU time was still idle, which is why the first row gains less wall time than CPU time. `b926d86` allocates in the background. The mapped batch counts as resident memory, which limits its size.
+- **Their cost.** On a virtual machine that returns free memory to its host, a huge page is usually one that the host must map again. There, beside other load, 8 GB of scan events took 2.3 and 3.0 s with them, 1.9 and 2.0 s without, and 2.3 and 2.9 s on 1.0.
+- **Prefixes during the read.** The first part cannot predict which key bits vary in time-ordered input. Entries use the bits that have varied so far. A later bit only displaces lower ones, so earlier entries are converted with `pext` and `pdep`, without their records.
+
+The remaining changes are attributed by profiles of the same workload, in ns per scan event:
+
+| Change | 1.0 | After |
+|---|---|---|
+| First-level prefixes: cached, and masks transformed instead of values | 18 | 4 |
+| Order check in the hash loop, without a branch; with the hash | 25 | 13 |
+| Gather and sampling: locals in registers, smaller samples of small groups | 58 | 49 |
+
+## Failed
+
+Measured on a loaded machine, in ns per record.
+
+| Attempt | Before | After |
+|---|---|---|
+| Dictionary in one pass with a branch; blocks of 4, 20 and 65 KB | 62, 48, 52 | 100, 54, 43 |
+| The same without a branch | | 94, 68, 67 |
+| Either, chosen every 32 rows | | 90, 49, 42 |
+| Branch-free key comparison in the loser tree, 100 slices (the next match can no longer start speculatively) | 41 | 50 |
+| Merge prefetch of 512 bytes into L2, not 256 into L1 | 38 | 38 |
+| Insertion sort with its last 2, 4 or 6 entries in registers; a run | 14.8 | 12.3, 12.2, 13.8 |
+| The same; a window of 3,400 slices | 10.8 | 11.4, 13.3, 15.1 |
+
+Large jobs have blocks of 20 KB and thousands of slices, where none of these wins. For that shape, decoding four indexes for each load took 22 to 17 ns, and the cheaper prefixes took the batch merger from 56 to 52 ns (single runs). The encoder, at about 48 ns, is unchanged and is now the largest item.
+
+Not built: sharing one index array between the columns of a wide field (an estimated 13% of the encoder), and partitioning records while they are read, which would replace the random gather.
