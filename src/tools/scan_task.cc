@@ -7,6 +7,7 @@
 
 #include "base/aligned_buffer.h"
 #include "base/sizes.h"
+#include "input/input_errors.h"
 #include "output/block_checksums.h"
 #include "output/frame_reader.h"
 #include "sort/record_layout.h"
@@ -126,7 +127,14 @@ Status execute_scan_task(const proto::ScanTask& task, input::InputReader& reader
       }
       if (unscanned.empty()) {
         unscanned = buffer.first(std::min(read_size, total_bytes - read_offset));
-        RS_RETURN_IF_ERROR(reader.read_next(unscanned, add_read_bytes));
+        const Status status = reader.read_next(unscanned, add_read_bytes);
+        if (input::is_malformed_input(status) || input::is_misstated_input(status)) {
+          // The message names the file, which may be that of a later extent.
+          summary.set_corruption(get_message(status));
+          while (result.scans_size() < task.extents_size()) result.add_scans();
+          return absl::OkStatus();
+        }
+        RS_RETURN_IF_ERROR(status);
         read_offset += unscanned.size();
       }
       const std::span<const std::byte> records = take_prefix(

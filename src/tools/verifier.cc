@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "base/s3_url.h"
 #include "base/sizes.h"
+#include "input/input_errors.h"
 #include "input/input_listing.h"
 #include "input/url_expansion.h"
 #include "output/block_checksums.h"
@@ -364,6 +365,7 @@ void check_input(std::span<const proto::ScanSummary> summaries, const std::strin
                  VerifyReport& report) {
   report.input_file_count = summaries.size();
   for (const proto::ScanSummary& summary : summaries) {
+    if (!summary.corruption().empty()) report.problems.push_back(summary.corruption());
     report.input_record_count += summary.record_count();
     report.input_checksum += summary.checksum();
   }
@@ -408,7 +410,12 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
     }
   }
   RS_ASSIGN_OR_RETURN(auto input_files, pin_inputs(options, *manifest, report));
-  RS_RETURN_IF_ERROR(measure_inputs(input_files, manifest->record_size, run_tasks));
+  const Status measure_status = measure_inputs(input_files, manifest->record_size, run_tasks);
+  if (input::is_malformed_input(measure_status)) {
+    report.problems.push_back(get_message(measure_status));
+    return report;
+  }
+  RS_RETURN_IF_ERROR(measure_status);
   RS_RETURN_IF_ERROR(check_sources(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_unlisted_files(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_checksum_files(options.output_url, *manifest, report));

@@ -49,7 +49,7 @@ def list_stream_cases(name):
         (name, flip_bit(content, len(content) * 9 // 10), "corrupt"),
         (name, content + b"x", "trailing bytes"),
         (name, content + bytes(512), "trailing bytes"),
-        (name, COMPRESSORS[name](CONTENT[:-1]), "decompressed size_bytes=2999999 is not a multiple"),
+        (name, COMPRESSORS[name](CONTENT[:-1]), "size_bytes=2999999 is not a multiple"),
         (name, CONTENT, "remove the extension"),
         (name, b"", "truncated")]
 
@@ -129,3 +129,17 @@ def test_record_counts_and_headers_are_checked_after_decompression(cluster):
     check_failure(cluster, job, "--allow-empty")
     cluster.run_job(job.replace(options=("--allow-empty",)))
     check_output(job)
+
+
+def test_verify_names_a_damaged_input_file(cluster):
+    cluster.start(1)
+    job = create_compressed_job(cluster.storage, RECORDS, ["zstd.zst", "gzip.gz", "zstd.zst"])
+    cluster.run_job(job)
+    path = "input/0001-gzip.gz"
+    content = cluster.storage.read_file(path)
+    for damaged, cause in [(flip_bit(content, -6), "corrupt"), (content[:-1], "truncated")]:
+        cluster.storage.write_file(path, damaged)
+        for options in [(), cluster.get_coordinator_option()]:
+            result = cluster.run_command("verify", cluster.storage.get_url("output"), *options,
+                                         expected_status=1)
+            assert f"{path}: the gzip stream is {cause}" in result.stderr
