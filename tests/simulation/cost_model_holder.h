@@ -26,7 +26,11 @@ struct Stripe {
   uint64_t read_bytes;
   uint32_t group_index;
   uint64_t index;
-  auto operator<=>(const Stripe&) const = default;
+
+  bool operator<(const Stripe& other) const {
+    return std::tie(worker_id, read_bytes, group_index, index) <
+           std::tie(other.worker_id, other.read_bytes, other.group_index, other.index);
+  }
 };
 
 // Evicts the least recently used stripe.

@@ -219,7 +219,7 @@ double CostModelWorker::reserve_step(const Step& step, uint64_t memory_bytes) {
   const double stored_bytes = step.size_bytes * costs_.stored_fraction;
   // Concurrent maps interleave their writes, each of at least half of the staging memory.
   const double write_count =
-      stored_bytes / static_cast<double>(get_staging_bytes(memory_bytes) / 2);
+      2 * stored_bytes / static_cast<double>(get_staging_bytes(memory_bytes));
   double disk_seconds = write_count * costs_.seek_seconds + stored_bytes / costs_.disk_rate;
   if (is_merge) {
     disk_seconds +=
