@@ -52,6 +52,7 @@ struct CostModel {
   uint64_t max_load_bytes = 8 * kMiB;
   uint32_t max_load_range_count = 128;
   uint32_t max_waiting_request_count = 256;
+  bool has_free_queries = false;  // As if rebalancing needed no reads from the disks.
 
   // Fetches are simulated in detail at the holders of this many hosts, which represent all.
   uint32_t sampled_host_count = 32;

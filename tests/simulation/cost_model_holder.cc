@@ -121,7 +121,7 @@ void CostModelHolder::advance_sweep() {
 
 double CostModelHolder::reserve_query(std::span<const KeyInterval> intervals,
                                       double max_read_count) {
-  if (is_fully_cached()) return 0;
+  if (is_fully_cached() || costs_.has_free_queries) return 0;
   uint64_t stripe_count = 0;
   uint64_t unread_index = 0;
   for (const KeyInterval& interval : intervals) {

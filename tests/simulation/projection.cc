@@ -207,6 +207,7 @@ int main(int argc, char** argv) {
   app.add_option("--max-load-bytes", costs.max_load_bytes);
   app.add_option("--max-load-ranges", costs.max_load_range_count);
   app.add_option("--max-waiting-requests", costs.max_waiting_request_count);
+  app.add_flag("--free-queries", costs.has_free_queries, "Rebalancing reads no disk");
   app.add_option("--sampled-hosts", costs.sampled_host_count);
   CLI11_PARSE(app, argc, argv);
   const nlohmann::ordered_json result = Projection(scenario).run_job();
