@@ -26,6 +26,12 @@ class FetchLimits {
         2 * thread_count);
   }
 
+  // Each thread reads one run, on any disk, so 4 threads keep only 57% of four disks busy and 64
+  // keep 96%. Like the serving threads, they are bounded by memory. See journal/projection.md.
+  uint64_t get_sweep_thread_count(uint64_t thread_count) const {
+    return std::clamp<uint64_t>(2 * get_serving_thread_count(thread_count), 4, 64);
+  }
+
   // Returns the limit on accepted connections that close after one response.
   uint64_t get_transient_connection_count() const {
     return std::clamp<uint64_t>(

@@ -16,9 +16,6 @@ using Clock = std::chrono::steady_clock;
 // Each tick confirms the requests that have had no sign of life since the previous one.
 constexpr auto kTickInterval = proto::kFetchTimeouts.confirmation_interval / 2;
 
-// Keeps the disks of a typical host busy, and a solid-state one at its bandwidth.
-constexpr size_t kSweepThreadCount = 4;
-
 double choose_start_fraction(const std::string& worker_id) {
   std::mt19937_64 random(std::hash<std::string>()(worker_id));
   return std::uniform_real_distribution()(random);
@@ -34,7 +31,8 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
             poller_, secret,
             [this] { return get_free_connection_count() + overload_responder_.get_capacity(); },
             [this](std::unique_ptr<net::Stream> stream) { dispatch_stream(std::move(stream)); }),
-        sweep_(runs, meter_, choose_start_fraction(options.worker_id), kSweepThreadCount) {}
+        sweep_(runs, meter_, choose_start_fraction(options.worker_id),
+               limits_.get_sweep_thread_count(options.thread_count)) {}
 
   ~ThreadedFetchServer() override {
     is_stopping_ = true;

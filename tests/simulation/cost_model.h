@@ -4,9 +4,11 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <optional>
 
-#include "base/sizes.h"
+#include "base/memory_layout.h"
 #include "event_loop.h"
+#include "fetch/fetch_limits.h"
 
 namespace rangesort::simulation {
 
@@ -48,7 +50,7 @@ struct CostModel {
 
   // Constants of src/fetch and src/run. They vary only to evaluate a change to those.
   uint64_t max_read_bytes = 2 * kMiB;
-  uint32_t sweep_thread_count = 4;
+  std::optional<uint64_t> sweep_thread_count;
   uint64_t max_load_bytes = 8 * kMiB;
   uint32_t max_load_range_count = 128;
   uint32_t max_waiting_request_count = 256;
@@ -56,6 +58,16 @@ struct CostModel {
 
   // Fetches are simulated in detail at the holders of this many hosts, which represent all.
   uint32_t sampled_host_count = 32;
+
+  // Returns the mean number of busy servers in a closed network: each thread of the sweep reads
+  // from a random disk.
+  double compute_busy_disk_count() const {
+    const fetch::FetchLimits limits(compute_memory_layout(memory_bytes, thread_count).serving_bytes,
+                                    /*open_file_limit=*/UINT32_MAX);
+    const auto reader_count = static_cast<double>(
+        sweep_thread_count.value_or(limits.get_sweep_thread_count(thread_count)));
+    return disk_count * reader_count / (disk_count + reader_count - 1);
+  }
 
   // Returns the time of one disk for reading `size_bytes` in pieces of `read_bytes`.
   double compute_read_seconds(double size_bytes, double read_bytes) const {

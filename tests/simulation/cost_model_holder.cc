@@ -103,11 +103,9 @@ void CostModelHolder::advance_sweep() {
     sweep_totals_.read_bytes += size_bytes;
     sweep_totals_.read_count += size_bytes / read_bytes;
     tuner_.record_read(std::llround(size_bytes / get_tuner_scale()));
-    // The mean number of busy servers in a closed network: each thread reads from a random disk.
-    const double busy_disk_count = 1.0 * costs_.disk_count * costs_.sweep_thread_count /
-                                   (costs_.disk_count + costs_.sweep_thread_count - 1);
-    const double end_time_ms = host_.disks.reserve_time(
-        loop_, costs_.compute_read_seconds(size_bytes, read_bytes) / busy_disk_count);
+    const double end_time_ms =
+        host_.disks.reserve_time(loop_, costs_.compute_read_seconds(size_bytes, read_bytes) /
+                                            costs_.compute_busy_disk_count());
     return loop_.schedule_action(compute_delay_ms(loop_, end_time_ms),
                                  [this, request = std::move(request), stripes, stripe_bytes] {
                                    for (const Stripe& stripe : stripes)

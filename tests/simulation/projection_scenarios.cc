@@ -9,7 +9,7 @@ constexpr double kFloorPutRate = 97e6;
 constexpr double kFloorExchangeRate = 167e6;
 constexpr double kFloorRequestBytes = 64 * kMiB;
 // The busy share of the CPUs at those rates. Fitted, within the observed 0.75 to 0.98.
-constexpr double kFloorCpuUtilization = 0.85;
+constexpr double kFloorCpuUtilization = 0.8;
 
 // 125 VMs that also run the store, and whose network tunnels use their CPUs.
 Scenario create_vm_scenario() {
@@ -42,7 +42,7 @@ Scenario create_vm_scenario() {
 
 std::map<std::string, Scenario> create_measured_scenarios() {
   Scenario small_workers = create_vm_scenario();
-  small_workers.measured_seconds = 81;
+  small_workers.measured_seconds = 76;
 
   Scenario large_workers = create_vm_scenario();
   large_workers.costs.workers_per_host = 1;
@@ -54,7 +54,7 @@ std::map<std::string, Scenario> create_measured_scenarios() {
   Scenario capped_cache = create_vm_scenario();
   capped_cache.costs.page_cache_bytes = 128 * kMiB;
   capped_cache.costs.max_reads_per_second = 150;
-  capped_cache.measured_seconds = 90.3;
+  capped_cache.measured_seconds = 84.3;
 
   return {{"small-workers", small_workers},
           {"large-workers", large_workers},
