@@ -98,6 +98,18 @@ deleted, and reported none, so a later overwrite went unnoticed. Real workers ta
 Left as it is: a coordinator does not know the memory of an attempt from an earlier session that it
 aborts, and may assign a task that waits briefly for the arena.
 
+## The last long run
+
+100,000 seeds, 5,263 of them with 64 workers or more, took 138 CPU minutes at `-O1`. None had a wrong
+output or hung. In the seeds with only uniform overloads, 272 of 383,727 maps reran, exempt ones
+included. Nine failures were the checker's: an injected failure of a digest task fails a job under
+another message. Two violations of the budget, by 11% and 6% when the run stopped, remain:
+
+| Seed | What happens |
+|---|---|
+| 52583 | A worker is drained just before the commit, which then revokes ranges. Probably the reruns of its maps are aborted for the commit and start again, two attempts for one loss. |
+| 65742 | An unreachable holder is written off, and `LossMonitor` records no loss. Not diagnosed. |
+
 ## Cost
 
 At `-O1`, a seed of up to 7 workers takes about 30 ms, against 9 ms before, and one of 64 to 300 workers
