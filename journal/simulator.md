@@ -108,7 +108,7 @@ another message. Two violations of the budget, by 11% and 6% when the run stoppe
 | Seed | What happens |
 |---|---|
 | 52583 | A worker is drained just before the commit, which then revokes ranges. Probably the reruns of its maps are aborted for the commit and start again, two attempts for one loss. |
-| 65742 | An unreachable holder is written off, and `LossMonitor` records no loss. Not diagnosed. |
+| 65742 | A holder is written off as unreachable while another worker cannot connect to its peers, and `LossMonitor` records no loss. The blame may be wrong; not diagnosed. |
 
 ## Cost
 
