@@ -277,6 +277,12 @@ except that a replaced range, like a deleted one, may be recomputed.
 |---|---|---|---|---|
 | 2a13e27 | 101 to 140 | 869 | 328 | 0 |
 | abc5ac4 | 201 to 240 | 839 | 380 | 0 |
+| 2045d4d, with compressed outputs | 301 to 324 | 520 | 191 | 1 |
+
+In seed 322, a worker was paused between the rename of a range and the `stat` that reads its version,
+and the range was replaced meanwhile. The commit then compared the replacement with itself and
+published it; `read` refused it. The worker now reads the version before the rename too
+(`test_file_replaced_before_its_worker_reads_its_version_is_recomputed`).
 
 ### Tests that changed since 1.0
 
@@ -292,4 +298,5 @@ except that a replaced range, like a deleted one, may be recomputed.
 | `test_one_shard_detects_corruption_of_a_file_that_several_share` | Runs on an output without block checksums | Yes; `test_read_corruption.py` covers the others. |
 | Reversed bounds; the deadline, memory and format messages | Expect the new refusal or text | Yes |
 | Unit tests of degraded holders, slow holders, liveness, backups and the buffer pool | Replaced with the rules that they tested | Yes: `worker_health_test.cc`, `task_set_test.cc`, `fetch_schedule_test.cc`, `task_arena_test.cc` |
+| The planner's random test | Above 8 TB, a slot may take the whole arena. | Looser only there, with the new plans |
 | The nightly script's tests; the fixtures of the network and S3 tests | Moved | Yes: the same assertions |

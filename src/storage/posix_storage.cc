@@ -8,6 +8,7 @@
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
+#include "base/file_version.h"
 #include "base/file_writer.h"
 #include "base/page_cache.h"
 #include "base/random_id.h"
@@ -72,11 +73,18 @@ class PosixPendingFile final : public BufferedPendingFile {
         check_written_size(path_, writer_->get_stream().get_size_bytes(), size_bytes_));
     RS_RETURN_IF_ERROR(inject_fault("output.fsync", path_));
     RS_RETURN_IF_ERROR(writer_->close_file(/*make_durable=*/true));
+    RS_ASSIGN_OR_RETURN(const FileInfo written_file, read_file_info(temporary_path_));
     RS_RETURN_IF_ERROR(inject_fault("output.rename", path_));
     if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
       return make_errno_error(errno, "rename", path_);
     }
+    RS_RETURN_IF_ERROR(inject_fault("output.stat", path_));
     RS_ASSIGN_OR_RETURN(finished_file_, read_file_info(path_));
+    // The rename changes only the change time. If the file was overwritten meanwhile, the version
+    // that was written makes the commit notice that.
+    if (!is_same_version(remove_change_time(written_file.version), finished_file_.version)) {
+      finished_file_ = written_file;
+    }
     RS_RETURN_IF_ERROR(inject_fault("output.sync_directory", path_));
     return sync_directory(get_parent_url(path_));
   }

@@ -147,6 +147,20 @@ def test_accepted_file_overwritten_with_its_modification_time_is_recomputed(clus
     assert gated_job.run_to_success()["reduces"]["reruns"] == 1
 
 
+def test_file_replaced_before_its_worker_reads_its_version_is_recomputed(cluster):
+    gate = cluster.create_gate()
+    [worker] = cluster.start(1, faults=gate.make_rule("output.stat"))
+    job = create_job(cluster.storage, make_records(1000), "--ranges", 1)
+    job_id = cluster.submit_job(job)
+    worker.wait_for_fault("output.stat")
+    [path] = cluster.storage.root.glob(".output.*/part-*.dat")
+    cluster.storage.write_file("replacement", path.read_bytes()[::-1])
+    (cluster.storage.root / "replacement").rename(path)
+    gate.open()
+    assert cluster.wait_for_job(job_id)["reduces"]["reruns"] == 1
+    check_output(job)
+
+
 @pytest.mark.all_storages
 def test_file_overwritten_after_the_commit_decision_is_recomputed(cluster):
     storage = cluster.storage
