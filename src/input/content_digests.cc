@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "base/sizes.h"
+#include "input/file_measurement.h"
+#include "proto/input_file.h"
 #include "storage/extents.h"
 
 namespace rangesort::input {
@@ -48,6 +50,7 @@ Result<proto::ContentDigest> compute_digest(const proto::Extent& extent, uint32_
 
 Result<bool> has_same_content(const proto::InputFile& file, const proto::ContentDigest& digest,
                               uint32_t record_size) {
+  if (proto::is_empty_stream(file)) return is_still_empty(file);
   RS_ASSIGN_OR_RETURN(
       const proto::ContentDigest current,
       compute_digest(storage::make_extent(file, 0, file.size_bytes()), record_size));

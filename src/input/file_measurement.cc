@@ -259,4 +259,11 @@ Result<proto::InputFile> measure_file(proto::InputFile file, uint64_t max_bytes)
   return file;
 }
 
+Result<bool> is_still_empty(proto::InputFile file) {
+  file.set_size_state(proto::SIZE_UNKNOWN);
+  const Result<proto::InputFile> measured = measure_file(file, file.header_bytes());
+  if (absl::IsUnavailable(measured.status())) return measured.status();
+  return measured.ok() && measured->size_bytes() == 0;
+}
+
 }  // namespace rangesort::input

@@ -26,4 +26,8 @@ Result<proto::Measurements> measure_files(const proto::MeasureTask& task,
 // has decompressed more than `max_bytes`. Returns a file whose size is known as it is.
 Result<proto::InputFile> measure_file(proto::InputFile file, uint64_t max_bytes);
 
+// Whether `file`, a compressed file without records at an earlier version, decompresses to nothing
+// but its header. Only an outage is an error.
+Result<bool> is_still_empty(proto::InputFile file);
+
 }  // namespace rangesort::input

@@ -11,6 +11,7 @@
 #include "base/file_version.h"
 #include "input/copied_files.h"
 #include "input/file_checks.h"
+#include "input/file_measurement.h"
 #include "input/file_names.h"
 #include "input/inherited_input.h"
 #include "input/input_selection.h"
@@ -216,6 +217,10 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
       changes.removed_urls.push_back(pinned.url());
     } else if (proto::get_stored_bytes(*current.mapped()) != proto::get_stored_bytes(pinned) ||
                !is_same_version(pinned.version(), current.mapped()->version())) {
+      if (proto::is_empty_stream(pinned)) {
+        RS_ASSIGN_OR_RETURN(const bool is_empty, is_still_empty(*current.mapped()));
+        if (is_empty) continue;
+      }
       changes.modified_files.push_back(*current.mapped());
     }
   }

@@ -21,6 +21,11 @@ inline bool is_empty_file(const InputFile& file) {
   return file.size_bytes() == 0 && is_size_known(file.size_state());
 }
 
+// No task reads such a file, and an equal compressed size does not show that it is still empty.
+inline bool is_empty_stream(const InputFile& file) {
+  return is_compressed(file) && is_empty_file(file);
+}
+
 // Returns the size in storage of an InputFile or a SourceFile. Unlike size_bytes, a listing has it.
 template <typename File>
 uint64_t get_stored_bytes(const File& file) {

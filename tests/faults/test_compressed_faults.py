@@ -115,3 +115,16 @@ def test_a_file_that_changes_after_its_measurement_is_measured_again(cluster, ke
         gated_job.submit()
     gated_job.run_to_success()
     assert len(gated_job.list_events("size_misstated")) == keeps_size
+
+
+@pytest.mark.parametrize("content", [b"", bytes(100)], ids=["resent", "changed"])
+def test_an_empty_file_of_equal_compressed_size_is_read_again(cluster, content):
+    gated_job = create_gated_job(cluster, ["gzip.gz"] * 2)
+    cluster.storage.write_file("input/empty.gz", pad_gzip(b"", 60))
+    gated_job.add_workers(2)
+    gated_job.run_to_gate()
+    cluster.storage.write_file("input/empty.gz", pad_gzip(content, 60))
+    gated_job.run_to_success()
+    assert read_manifest(gated_job.job)["changed_files"] == (
+        [cluster.storage.get_url("input/empty.gz")] if content else [])
+    cluster.run_job(gated_job.job, expected_status=2 if content else 0)

@@ -9,10 +9,13 @@
 namespace rangesort::simulation {
 namespace {
 
+using namespace std::string_view_literals;
+
 constexpr int kKeyShift = 32;
 constexpr Record kKeyIncrement = Record{1} << kKeyShift;
 // The start of a zstd frame: three blocks of 128 KiB of zeros, more than a coordinator reads.
-constexpr char kZstdHead[] = "\x28\xb5\x2f\xfd\0\x38\2\0\x10\0\2\0\x10\0\2\0\x10\0";
+constexpr std::string_view kZstdHead = "\x28\xb5\x2f\xfd\0\x38\2\0\x10\0\2\0\x10\0\2\0\x10\0"sv;
+constexpr std::string_view kEmptyZstdFrame = "\x28\xb5\x2f\xfd\x20\0\1\0\0"sv;
 
 }  // namespace
 
@@ -92,7 +95,8 @@ ModelInput::ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
 }
 
 void ModelInput::write_file(const std::string& url, std::vector<Record> records) {
-  const std::string head(kZstdHead, compressed_files_.contains(url) ? sizeof kZstdHead - 1 : 0);
+  std::string head;
+  if (compressed_files_.contains(url)) head = records.empty() ? kEmptyZstdFrame : kZstdHead;
   storage_.put_file(url, head + encode_records(records));
   current_versions_[url] = storage_.get_file_info(url).value().version;
   contents_[current_versions_[url]] = std::move(records);

@@ -79,8 +79,8 @@ bool InputRecheck::try_add_file(const proto::InputFile& current) {
   }
   if (proto::get_stored_bytes(current) != proto::get_stored_bytes(pinned)) return false;
   if (is_same_version(pinned.version(), current.version())) return true;
-  // No task would read it, and equal compressed sizes do not show that it is still empty.
-  if (proto::is_compressed(pinned) && proto::is_empty_file(pinned)) return false;
+  // The listing has read it.
+  if (proto::is_empty_stream(pinned)) return false;
   if (++version_counts_[*index] > job_.context.get_policy().max_versions_per_file) return false;
   queued_versions_[*index] = current.version();
   return true;

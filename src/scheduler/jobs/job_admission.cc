@@ -128,6 +128,9 @@ InputDifference compare_input(const proto::JobRecord& job, const Submission& sub
       return {fmt::format("path={} has a different size", file.url())};
     }
     if (!is_same_version(file.version(), current->second->version())) {
+      if (proto::is_empty_stream(file)) {
+        return {fmt::format("path={} has a different version", file.url())};
+      }
       difference.other_versions[index] = current->second->version();
     }
   }
