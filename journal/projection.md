@@ -1,0 +1,96 @@
+# The projection
+
+## Problem
+
+The projection gave 6.6 minutes for 40 TB. It charged nothing for a seek, a fetch request or a
+rebalancing query, and had never been compared with a measurement. On VMs, requests and small reads
+were what 1.0 spent its time on.
+
+## The model
+
+The scheduler, planner, rebalancer, `plan_batches` and `ReadAheadTuner` are the real code. A host
+has queues for its CPUs, links, disks and share of the store. The sweep and an LRU page cache are
+simulated request by request at the holders of 32 hosts, which represent the others; all 250
+changed 40 TB by 0.5%. Keys are uniform, so one cache entry stands for the same 2 MiB of each run.
+
+| Parameter | VMs | Servers | Source |
+|---|---|---|---|
+| GET, PUT, exchange | 158, 97, 167 MB/s | The link | `cluster_floor` |
+| Their CPU | 0.8 of both cores at those rates | 0.6, 0.6, 1.2 s/GB | **Fitted**; the copy floor of one machine |
+| Store request | As much as 6 MB | The same, and 30 ms | s3-request-size.md; 30 ms is assumed |
+| Fetch request | 2.8 ms of CPU | 0.35 ms, and 10 us a slice | Phase times of 1.0; holder-count.md; 10 us is assumed |
+| Sort, merge | 1.95 s/GB each | The same | 5.1 s/GB measured, less 1.2 of copies; equal halves are assumed |
+| Listing | 0.25 ms a file | The same | **Fitted** to 1 s for 3,907 files |
+| Host speeds | Evenly over 1 to 2 | Equal | The observed extremes |
+| Busy disks | One | D T / (D + T - 1) of D, for T threads | A closed queueing network |
+
+The three measured jobs share all values. The utilization of 0.8 is the one fit that matters. A hand
+calculation gave 0.85, which met all three at the first attempt (+4, +9 and -5%); it became 0.8 when
+faster builds were measured. 0.75 gives 80, 77 and 81 s, and 0.98 gives 95, 94 and 95 s.
+
+| 500 GB on 125 VMs; single runs | Wall s: measured, model | Map | Reduce |
+|---|---|---|---|
+| 1,000 workers | 76 (an earlier build 81), 82.0 | 28.5, 26.9 | 43, 50.9 |
+| 125 workers of 2 GiB; the earlier build | 74.6, 79.3 | 32.2, 29.6 | 39.1, 46.6 |
+| 1,000 workers, small cache | 84.3 (90.3), 81.9 | (32.4), 27.5 | 51.7, 50.3 |
+
+## Where it is wrong
+
+- The reduce phase is 18% too slow with cached runs, and the map phase 6 to 8% too fast. The totals
+  are better than their parts.
+- **It misses the cost of the small cache.** It reads each byte 1.4 times, where the VMs read it 3.4
+  and 4.3 times and lost 8 to 9 s. The cause of those reads is unknown (batches-and-sweep.md). It
+  does agree with `bench/sweep.py`: 1.2 against 1.4 to 1.6 for scan events, and 5.3 against 4.5 for
+  incompressible ranges of two batches.
+- 3,000 ranges instead of 1,500 cost 2 s in the model and 5.8 s on VMs, where the reducers per host
+  changed too.
+- The VMs are bound by CPU, so they do not test the model of hard disks. None has been measured.
+- Not modelled: reads of run indexes, fragmentation, sweep threads that wait for the same read,
+  uneven or clustered keys, and that a map's chunks may be merged with reads below 2 MiB.
+
+## 40 TB of incompressible records on hard disks
+
+Four disks write 160 GB in 267 s. In reads of 2 MiB they deliver 381 MB/s, so reading it once takes
+420 s. Fifteen minutes therefore allow no second read of anything.
+
+| Plan and sweep | Maps, ranges | Map and rebalancing s | Reduce s | Read / stored | Minutes |
+|---|---|---|---|---|---|
+| Before: 20 slots of 1.1 GB, 4 sweep threads | 60,000, 20,000 | Over 2,000 | Stopped | | |
+| Slots of 4 GiB | 13,334, 5,000 | 478 | 2,382 | 3.1 | 48 |
+| and only 16 cuts per range | 13,334, 5,000 | 353 | 2,536 | 3.2 | 49 |
+| and only ranges of one batch | 13,334, 11,250 | 1,295 | 772 | 1.6 | 35 |
+| and both | The same | 359 | 774 | 1.03 | 19.2 |
+| All three, and reads of 8 MiB | | 382 | 602 | 1.10 | 16.8 |
+| All three, and 16 sweep threads | | 359 | 541 | 1.03 | 15.4 |
+| **All three, and 64 sweep threads** | | 359 | 480 | 1.02 | **14.3** |
+| All three, 16 threads and 8 MiB | | 382 | 422 | 1.09 | 13.8 |
+
+- **Each batch of a range reads the runs again**, because a read of 2 MiB also covers the other
+  batches of the neighboring ranges, and is evicted before they are requested.
+- **Rebalancing was the surprise.** Counting at a cut that is not in the runs' indexes reads a block
+  of every run. Thousands of cuts read everything, on one thread: 28 minutes a round. With 16 indexed
+  cuts per range, nearly every boundary can move to one of them.
+- Ranges of one batch with smaller slots need more cuts than the sample and the index cache allow:
+  25,000 ranges spent 410 to 790 s in rebalancing.
+- Larger reads were not chosen: the page cache has no unit above 2 MiB, and small caches would
+  suffer. Raising the 8 MiB that one response loads at a time changed nothing.
+
+The planner applies the three changes above 8.6 TB only. Their price is 5 concurrent tasks instead
+of 20, which would limit a host that can move more than about 2.5 GB/s.
+
+The margin is 4%, less than the model's error. Each further read of the runs, such as the VMs
+showed, would add 7 minutes, and a rebalancing round for uneven keys up to 28.
+
+## 400 TB on 1,000 workers
+
+Two limits make today's code miss by far; neither is fixed.
+
+- 105,000 ranges have 91 samples and about 3 cuts each, so the rebalancer counts at 120,302 new
+  cuts. A holder then reads its 400 GB in 70 minutes, and the coordinator, to bound its memory, asks
+  18 holders at a time: about 65 hours, by calculation. It needs a sample and cuts that grow with
+  the job, or queries that use all disks and are sent to all holders at once.
+- A reducer waits at no more than 256 holders, so a pass of 1,000 sees a quarter of the requests.
+  At 40 TB, that ratio read each byte 3.3 times.
+
+Without the reads of rebalancing, and with 1,024 waiting requests, it takes 34 minutes
+(`--free-queries --max-waiting-requests 1024`).
