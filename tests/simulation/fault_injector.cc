@@ -300,7 +300,8 @@ void FaultInjector::delete_staged_file() {
   // No protocol can detect a third party's deletion between the last check and the commit.
   if (world_.has_commit_started) return;
   for (const auto& [url, file] : world_.storage.get_files()) {
-    if (url.ends_with(".dat") && !url.starts_with(kInputUrl) && loop_.draw_percent(20)) {
+    if ((url.ends_with(".dat") || url.ends_with(".dat.zst")) && !url.starts_with(kInputUrl) &&
+        loop_.draw_percent(20)) {
       world_.storage.delete_file(url).IgnoreError();
     }
   }

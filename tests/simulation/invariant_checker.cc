@@ -66,9 +66,12 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
   const output::InputList inputs =
       output::parse_input_list(read_listed_file(manifest.input_list_path))
           .value_or(output::InputList());
+  for (const output::ChecksumFile& file : manifest.checksum_files) read_listed_file(file.path);
   std::vector<Record> output;
   for (const output::ManifestRange& range : manifest.ranges) {
     const std::string records = read_listed_file(range.path);
+    check_condition(!manifest.is_compressed() || range.size_bytes == records.size(),
+                    "I1: the manifest lacks the stored size:", range.path);
     const size_t start = output.size();
     const size_t count = records.size() / sizeof(Record);
     output.resize(start + count);

@@ -10,7 +10,8 @@ constexpr int64_t kMaxRequestTimeoutMs = 60'000;
 
 }  // namespace
 
-ModelClient::ModelClient(World& world, const std::string& output_url, uint32_t range_count)
+ModelClient::ModelClient(World& world, const std::string& output_url, uint32_t range_count,
+                         proto::Compression compression)
     : world_(world) {
   request_.add_input_urls(kInputUrl);
   request_.set_output_url(output_url);
@@ -19,6 +20,7 @@ ModelClient::ModelClient(World& world, const std::string& output_url, uint32_t r
   request_.set_stable(true);
   request_.set_allow_empty(true);
   request_.set_range_count(range_count);
+  request_.set_compression(compression);
   world.loop.schedule_action(world.loop.draw_integer(100, 1000), [this] { handle_timer(); });
 }
 

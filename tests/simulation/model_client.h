@@ -12,7 +12,8 @@ namespace rangesort::simulation {
 class ModelClient {
  public:
   // A `range_count` of 0 leaves the choice to the planner.
-  ModelClient(World& world, const std::string& output_url, uint32_t range_count);
+  ModelClient(World& world, const std::string& output_url, uint32_t range_count,
+              proto::Compression compression = proto::COMPRESSION_NONE);
 
   bool has_succeeded() const { return status_.state() == proto::SUCCEEDED; }
   // The last status that a coordinator reported.

@@ -4,6 +4,7 @@
 
 #include "base/s3_url.h"
 #include "fetch/fetch_protocol.h"
+#include "output/checksum_staging.h"
 #include "worker/batch_planner.h"
 
 namespace rangesort::simulation {
@@ -186,7 +187,13 @@ Status ModelTask::run_reduce() {
   file.set_record_count(output.size());
   file.set_first_key(get_key(output.front()));
   file.set_last_key(get_key(output.back()));
-  return {};
+  if (task_.reduce().compression() == proto::COMPRESSION_NONE) return {};
+  // The storage reports the real size of a compressed file, which is far below the nominal one.
+  const auto content = std::as_bytes(std::span(output));
+  file.set_stored_bytes(content.size());
+  output::BlockHasher hasher(output::get_block_record_count(kRecordSize) * sizeof(Record));
+  hasher.add_bytes(content);
+  return output::stage_block_checksums(world_.storage, hasher, /*range_count=*/1, file);
 }
 
 std::vector<size_t> ModelTask::plan_batches() const {

@@ -12,6 +12,7 @@ constexpr uint64_t kLargeSeedPeriod = 19;
 constexpr uint64_t kMediumSeedPeriod = 7;
 constexpr uint64_t kLargeInputSeedPeriod = 199;
 constexpr uint64_t kCompressedSeedPeriod = 11;
+constexpr int64_t kCompressedOutputPeriod = 4;  // Of record counts.
 constexpr int64_t kMinLargeWorkerCount = 64;
 
 constexpr int64_t kCompletionTimeoutMs = 1'800'000;
@@ -33,6 +34,9 @@ void start_clients(World& world) {
   EventLoop& loop = world.loop;
   const std::string root = loop.draw_percent(40) ? "s3://bucket" : "/simulated";
   const auto record_count = static_cast<int64_t>(world.input.get_record_count());
+  const proto::Compression compression = record_count % kCompressedOutputPeriod == 1
+                                             ? proto::COMPRESSION_ZSTD
+                                             : proto::COMPRESSION_NONE;
   const auto add_client = [&](const char* name) {
     // A small worker uploads objects of limited size, so the planner must choose the count for S3.
     int64_t range_count = 0;
@@ -44,7 +48,8 @@ void start_clients(World& world) {
         range_count = record_count / static_cast<int64_t>(partition::kMinBalancedRecordCount);
       }
     }
-    world.clients.push_back(std::make_unique<ModelClient>(world, root + name, range_count));
+    world.clients.push_back(
+        std::make_unique<ModelClient>(world, root + name, range_count, compression));
   };
   add_client("/output");
   if (loop.draw_percent(25)) add_client("/output");
