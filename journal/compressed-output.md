@@ -6,7 +6,24 @@ times. A PUT needs its size in advance, each request costs as much as 6 MB of da
 
 ## Level and frame size
 
-LEVELS
+`zstd -b` 1.5.4 on 60 MB of sorted scan events, on one AMD EPYC core; medians of three runs.
+
+| Level | Frame | Ratio | Compression, s/GB | Decompression, s/GB |
+|---|---|---|---|---|
+| -8 | 256 KiB | 4.78 | 1.00 | 0.40 |
+| -4 | 256 KiB | 7.20 | 1.13 | 0.49 |
+| -2 | 256 KiB | 8.57 | 1.28 | 0.50 |
+| -1 | 256 KiB | 8.89 | 1.27 | 0.49 |
+| **1** | **256 KiB** | **9.66** | **1.34** | **0.52** |
+| 2 | 256 KiB | 9.52 | 1.73 | 0.55 |
+| 3 | 256 KiB | 9.11 | 1.78 | 0.60 |
+| 1 | 64 KiB | 9.10 | 1.43 | 0.57 |
+| 1 | 128 KiB | 9.48 | 1.35 | 0.52 |
+| 1 | 1 MiB | 9.87 | 1.29 | 0.52 |
+
+We expected a negative level to win on a CPU-bound cluster. It does not: -4 saves 0.2 s/GB, or 0.4 s
+there, and stores a third more. Higher levels are both slower and larger. Smaller hash tables and
+longer minimum matches changed nothing beyond noise.
 
 A frame is one block of `block-checksums.md`. The position-dependent checksums, which cover the
 decompressed records, and the search are then those of raw outputs, and the manifest determines the
@@ -46,4 +63,21 @@ the task's memory to the output buffer.
 
 ## Results
 
-RESULTS
+`bench/compressed_output.py` on 8 of those cores and a virtual disk, with a cold cache. Wall seconds
+are the median of three runs and their range, followed by the median CPU seconds.
+
+| Command | Raw | zstd |
+|---|---|---|
+| `read`, 20 GB | 4.96 (4.65 to 4.99); 6.1 | 2.95 (2.82 to 3.25); 16.2 |
+| `read --key` in 20 GB: median; slowest of 60 | 12 ms; 52 ms | 11 ms; 17 ms |
+| `sort`, 5 GB | 10.2 (5.4 to 10.8); 14.2 | 3.2 (3.0 to 3.5); 19.7 |
+| `generate`, 5 GB | 1.44 (1.29 to 1.58); 3.1 | 2.38 (2.31 to 2.39); 17.8 |
+| `verify --output-only`, 5 GB | 1.26 (1.21 to 1.39); 4.0 | 0.78 (0.73 to 0.93); 5.8 |
+| Python `read_arrays`, 5 GB | 1.84 (1.82 to 1.94); 1.5 | 4.82 (4.69 to 4.89); 4.8 |
+| `sort`, 5 GB, incompressible | 6.0 (5.5 to 9.5); 12.7 | 12.0 (5.7 to 12.0); 12.6 |
+| `generate`, 5 GB, incompressible | 1.38 (1.23 to 1.66); 2.1 | 2.98 (1.75 to 3.03); 4.8 |
+
+These are of the first version, and showed two gaps. The Python reader decompressed on one thread and
+then joined the blocks; it now uses four threads and one array. Incompressible records cost no CPU
+in `sort` but twice the time: a file of unknown size was not preallocated, so each direct write
+extended it. Segments of known size are now preallocated.

@@ -1,6 +1,7 @@
 """Decompresses the blocks of a compressed range file, each of which is one zstd frame."""
 
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import numpy.typing
@@ -13,6 +14,8 @@ TABLE_FOOTER = struct.Struct("<IBI")  # Frame count, descriptor and magic number
 TABLE_ENTRY = np.dtype([("stored_bytes", "<u4"), ("content_bytes", "<u4")])
 HEADER_MAGIC = 0x184D2A5E
 FOOTER_MAGIC = 0x8F92EAB1
+# The library releases the GIL. One thread decompresses about half as fast as a raw file is read.
+THREAD_COUNT = 4
 
 
 class FrameReader:
@@ -24,7 +27,7 @@ class FrameReader:
         self._block_bytes = block_bytes
         self._frame_offsets: numpy.typing.NDArray[np.int64] | None = None
 
-    def read_range(self, offset_bytes: int, size_bytes: int) -> bytes:
+    def read_range(self, offset_bytes: int, size_bytes: int) -> memoryview:
         """Returns whole blocks from `offset_bytes` of the decompressed file."""
         try:
             import zstandard
@@ -40,21 +43,32 @@ class FrameReader:
         offsets = all_offsets[offset_bytes // self._block_bytes:
                               -(-end_bytes // self._block_bytes) + 1].tolist()
         frames = memoryview(self._file.read_range(offsets[0], offsets[-1] - offsets[0]))
-        decompressor = zstandard.ZstdDecompressor()
-        blocks = []
-        for start, end, block_start in zip(offsets, offsets[1:],
-                                           range(offset_bytes, end_bytes, self._block_bytes)):
-            frame = frames[start - offsets[0]:end - offsets[0]]
-            expected_bytes = min(self._block_bytes, end_bytes - block_start)
-            try:
-                # The library allocates the size that the frame's header states.
-                if zstandard.frame_content_size(frame) != expected_bytes:
-                    raise zstandard.ZstdError(f"its content size is not {expected_bytes}")
-                blocks.append(decompressor.decompress(frame, allow_extra_data=False))
-            except zstandard.ZstdError as error:
-                raise self._file.make_error(
-                    f"the zstd frame at offset_bytes={start} is corrupt: {error}") from error
-        return b"".join(blocks)
+        content = np.empty(size_bytes, np.uint8)
+
+        def decompress_frames(indexes: range) -> None:
+            decompressor = zstandard.ZstdDecompressor()
+            for index in indexes:
+                frame = frames[offsets[index] - offsets[0]:offsets[index + 1] - offsets[0]]
+                block = content[index * self._block_bytes:][:self._block_bytes]
+                try:
+                    # The library allocates the size that the frame's header states.
+                    if zstandard.frame_content_size(frame) != len(block):
+                        raise zstandard.ZstdError(f"its content size is not {len(block)}")
+                    block[:] = np.frombuffer(
+                        decompressor.decompress(frame, allow_extra_data=False), np.uint8)
+                except zstandard.ZstdError as error:
+                    raise self._file.make_error(f"the zstd frame at offset_bytes={offsets[index]} "
+                                                f"is corrupt: {error}") from error
+
+        indexes = range(len(offsets) - 1)
+        if len(indexes) < 2 * THREAD_COUNT:
+            decompress_frames(indexes)
+        else:
+            # The threads end with the call, so that the caller may fork.
+            with ThreadPoolExecutor(THREAD_COUNT) as executor:
+                list(executor.map(decompress_frames, (indexes[start::THREAD_COUNT]
+                                                      for start in range(THREAD_COUNT))))
+        return content.data.toreadonly()
 
     def _read_seek_table(self) -> numpy.typing.NDArray[np.int64]:
         """Returns the start of each frame, and then that of the table."""

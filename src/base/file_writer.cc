@@ -42,10 +42,7 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& p
   // A file system without O_DIRECT refuses the flag. On tmpfs it would still be a copy.
   writer->is_direct_ =
       options.use_direct_io && !is_in_memory && ::fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
-  if (writer->is_direct_ && options.expected_size_bytes > 0 &&
-      ::fallocate(descriptor, 0, 0, align_up(options.expected_size_bytes)) != 0 &&
-      errno != EOPNOTSUPP) {
-    const Status error = make_errno_error(errno, "fallocate", path);
+  if (const Status error = writer->preallocate_bytes(0, options.expected_size_bytes); !error.ok()) {
     ::unlink(path.c_str());
     return error;
   }
@@ -62,6 +59,15 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& p
         return self->write_chunk(offset, chunk);
       });
   return writer;
+}
+
+Status FileWriter::preallocate_bytes(uint64_t offset, uint64_t size_bytes) {
+  if (!is_direct_ || size_bytes == 0 ||
+      ::fallocate(file_.get(), 0, offset, align_up(offset + size_bytes) - offset) == 0 ||
+      errno == EOPNOTSUPP) {
+    return {};
+  }
+  return make_errno_error(errno, "fallocate", path_);
 }
 
 Status FileWriter::write_chunk(uint64_t offset, std::span<std::byte> chunk) {

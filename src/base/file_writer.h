@@ -38,6 +38,9 @@ class FileWriter {
   // Offers acquire_buffer, append_buffer, append_copy and get_size_bytes.
   BackgroundWriter& get_stream() { return *stream_; }
 
+  // Does for a part of the file what expected_size_bytes does for the whole.
+  Status preallocate_bytes(uint64_t offset, uint64_t size_bytes);
+
   // Writes the remaining bytes, calls fsync if `make_durable`, and closes the file.
   Status close_file(bool make_durable);
 

@@ -89,6 +89,16 @@ class PosixPendingFile final : public BufferedPendingFile {
     return sync_directory(get_parent_url(path_));
   }
 
+  Status append_segment(const FileSegment& segment) override {
+    // A smaller segment is a single direct write, which preallocation cannot speed up.
+    constexpr uint64_t kMinPreallocatedBytes = kMiB;
+    if (!size_bytes_ && segment.size_bytes >= kMinPreallocatedBytes) {
+      RS_RETURN_IF_ERROR(
+          writer_->preallocate_bytes(writer_->get_stream().get_size_bytes(), segment.size_bytes));
+    }
+    return BufferedPendingFile::append_segment(segment);
+  }
+
   std::string get_version() const override { return finished_file_.version; }
 
  private:

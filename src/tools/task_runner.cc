@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "base/resource_limits.h"
 #include "base/sizes.h"
+#include "base/zstd_limits.h"
 #include "input/file_measurement.h"
 #include "storage/url.h"
 #include "tools/generator.h"
@@ -20,9 +21,10 @@ namespace {
 size_t get_buffer_size(const proto::Task& task) {
   const std::string& url =
       task.has_generate() ? task.generate().url() : task.scan().extents(0).file().url();
-  if (!is_s3_url(url)) return 2 * kMiB;
+  const bool compresses = task.generate().compression() != proto::COMPRESSION_NONE;
+  if (!is_s3_url(url)) return 2 * kMiB + (compresses ? kEncoderWorkspaceBytes : 0);
   // A compressed file is sent in parts of the buffer's size.
-  return task.generate().compression() == proto::COMPRESSION_NONE ? 16 * kMiB : 48 * kMiB;
+  return compresses ? 48 * kMiB : 16 * kMiB;
 }
 
 Status execute_task(const proto::Task& task, AlignedBuffer& buffer, proto::TaskResult& result) {
