@@ -73,6 +73,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--size", type=parse_size, required=True)
     add("--distribution", default="scan-events", help="one of `rangesort generate`")
     add("--seed", type=int, default=1)
+    add("--input-compression", choices=("none", "zstd"), default="none")
     add = parser.add_argument_group("workers").add_argument
     add("--worker-hosts", type=int, help="only this many hosts, the last ones, run workers")
     add("--workers", type=int, default=8, help="per host")
@@ -150,17 +151,21 @@ class Benchmark:
 
     def _prepare_dataset(self) -> dict[str, Any]:
         options = self._options
-        name = f"{options.distribution}-{options.size}-{options.seed}"
+        name = f"{options.distribution}-{options.size}-{options.seed}-{options.input_compression}"
         dataset = json.loads(self._dataset_path.read_text()) if self._dataset_path.exists() else {}
         if self._group.share_first_value(dataset.get("name") != name):
             self._dataset_path.unlink(missing_ok=True)
             self._store.delete_prefix(DATASET_PREFIX)
             url = self._store.get_url(f"{DATASET_PREFIX}/{name}-{int(time.time())}")
+            # 1.0 does not know the option.
+            compression_options = ([] if options.input_compression == "none"
+                                   else ["--compression", options.input_compression])
             with self._start_services(options.build[0], "generate") as services:
                 if self._group.index == 0:
                     dataset = {**services.call_client(
                         "generate", "--output", url, "--size", options.size, "--seed", options.seed,
-                        "--distribution", options.distribution), "name": name, "url": url}
+                        "--distribution", options.distribution, *compression_options),
+                        "name": name, "url": url}
                     self._dataset_path.write_text(json.dumps(dataset))
                 self._group.wait_for_all()
         return dict(self._group.share_first_value(dataset))
