@@ -79,5 +79,6 @@ are the median of three runs and their range, followed by the median CPU seconds
 
 These are of the first version, and showed two gaps. The Python reader decompressed on one thread and
 then joined the blocks; it now uses four threads and one array. Incompressible records cost no CPU
-in `sort` but twice the time: a file of unknown size was not preallocated, so each direct write
-extended it. Segments of known size are now preallocated.
+in `sort` but twice the time: the likely cause is that a file of unknown size was not
+preallocated, so each direct write extended it. Segments of known size now are. The effect of these
+two changes has not been timed, and this disk's write times vary twofold.
