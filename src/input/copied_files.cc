@@ -7,10 +7,10 @@
 #include <string>
 #include <string_view>
 
+#include "base/compressed_name.h"
 #include "base/parallel.h"
 #include "base/sizes.h"
 #include "input/content_stream.h"
-#include "input/file_names.h"
 #include "proto/input_file.h"
 
 namespace rangesort::input {
@@ -36,34 +36,34 @@ void visit_original_urls(std::string_view url, size_t begin, size_t end, const a
   };
   if (name.starts_with(kCopyPrefix)) visit_without(0, kCopyPrefix.size());
   const size_t last_dot = name.rfind('.');
-  // As in `b (1).dat.gz`.
-  const size_t inner_dot =
-      find_compression_suffix(name) ? name.rfind('.', last_dot - 1) : std::string_view::npos;
   for (size_t offset = 1; offset < name.size(); ++offset) {
     if (absl::ascii_isalnum(name[offset])) continue;
     visit_without(offset, name.size());
-    for (const size_t dot : {last_dot, inner_dot}) {
-      if (dot != std::string_view::npos && offset < dot) visit_without(offset, dot);
-    }
+    if (last_dot != std::string_view::npos && offset < last_dot) visit_without(offset, last_dot);
   }
 }
 
 std::vector<Candidate> find_candidates(const std::vector<ListedFile>& files) {
+  std::vector<Candidate> candidates;
+  // The keys lack the extension of a compression.
   absl::flat_hash_map<std::string_view, const proto::InputFile*> files_by_url;
   const auto is_source = [](const proto::InputFile& file) {
     return !proto::is_empty_file(file) && file.sorted_output_url().empty();
   };
   for (const auto& [file, identity] : files) {
-    if (is_source(file)) files_by_url[file.url()] = &file;
+    if (!is_source(file)) continue;
+    const auto [entry, is_new] =
+        files_by_url.try_emplace(remove_compression_extension(file.url()), &file);
+    // A URL that is named twice has a refusal of its own.
+    if (!is_new && entry->second->url() != file.url()) candidates.push_back({&file, entry->second});
   }
-  std::vector<Candidate> candidates;
   for (const ListedFile& listed : files) {
     if (!is_source(listed.file)) continue;
     const auto add_candidate = [&](const std::string& original_url) {
-      const auto original = files_by_url.find(original_url);
+      const auto original = files_by_url.find(remove_compression_extension(original_url));
       if (original != files_by_url.end()) candidates.push_back({&listed.file, original->second});
     };
-    const std::string_view url = listed.file.url();
+    const std::string_view url = remove_compression_extension(listed.file.url());
     const size_t slash = url.rfind('/');
     visit_original_urls(url, slash + 1, url.size(), add_candidate);
     if (slash > 0) visit_original_urls(url, url.rfind('/', slash - 1) + 1, slash, add_candidate);

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <tuple>
 
+#include "base/compressed_name.h"
 #include "base/file_version.h"
 #include "base/parallel.h"
 #include "input/file_names.h"
@@ -22,13 +23,14 @@ constexpr size_t kInspectedFileCount = kStorageConcurrency;
 bool check_name(const proto::InputFile& file, RefusalList& refusals) {
   const std::string& url = file.url();
   const std::string_view name = std::string_view(url).substr(url.rfind('/') + 1);
-  if (const auto suffix = find_upload_suffix(name)) {
+  const std::string_view content_name = remove_compression_extension(name);
+  if (const auto suffix = find_upload_suffix(content_name)) {
     refusals.add_refusal(
         url,
         "extension {} indicates an unfinished upload; wait for it, remove it or skip it with "
         "--exclude",
         *suffix);
-  } else if (const auto backup_suffix = find_backup_suffix(name)) {
+  } else if (const auto backup_suffix = find_backup_suffix(content_name)) {
     refusals.add_refusal(
         url, "extension {} indicates a backup copy; remove it or skip it with --exclude",
         *backup_suffix);

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <string_view>
 
+#include "base/compressed_name.h"
 #include "base/file_version.h"
 #include "base/parallel.h"
 #include "base/s3_url.h"
@@ -38,7 +39,7 @@ class SourceMatcher {
     for (const output::OutputSources& output : outputs) {
       for (const proto::SourceFile& file : output.files) {
         const SourceMatch source{.source = &file, .output = &output};
-        by_url_[file.url()].push_back(source);
+        by_url_[remove_compression_extension(file.url())].push_back(source);
         if (file.has_digest()) {
           by_first_record_[file.digest().first_record_checksum()].push_back(source);
           by_start_[{file.size_bytes(), file.digest().first_record_checksum()}].push_back(source);
@@ -51,7 +52,7 @@ class SourceMatcher {
   }
 
   Result<SourceMatch> match_file(const proto::InputFile& file) {
-    const Sources named = find_sources(by_url_, file.url());
+    const Sources named = find_sources(by_url_, remove_compression_extension(file.url()));
     for (const SourceMatch& match : named) {
       if (proto::get_stored_bytes(*match.source) == proto::get_stored_bytes(file) &&
           is_same_version(match.source->version(), file.version())) {
@@ -220,7 +221,7 @@ class SourceMatcher {
 
   const uint32_t record_size_;
   const ReorderedFiles reordered_files_;
-  SourceMap<std::string_view> by_url_;
+  SourceMap<std::string_view> by_url_;                           // Without .gz or .zst.
   SourceMap<std::pair<uint64_t, uint64_t>> by_start_;            // Size and first record.
   SourceMap<std::pair<uint64_t, std::string_view>> by_version_;  // Only those without a digest.
   SourceMap<uint64_t> by_first_record_;

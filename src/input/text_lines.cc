@@ -34,6 +34,23 @@ std::set<size_t> find_columns(std::string_view text, char character, uint32_t re
   return columns;
 }
 
+// Returns whether all records after the first have LF at one offset, in a way that a binary field
+// hardly has: at their start, after CR, or unlike the first record, which then holds a header.
+bool has_shifted_lines(std::string_view text, uint32_t record_size) {
+  if (text.size() < kMinTextRecordCount * record_size) return false;
+  const std::string_view later_records = text.substr(record_size);
+  const std::set<size_t> columns = find_columns(later_records, '\n', record_size);
+  if (columns.size() != 1) return false;
+  const size_t column = *columns.begin();
+  bool is_crlf = true;
+  for (size_t offset = record_size + column; offset < text.size(); offset += record_size) {
+    if (text[offset] != '\n') return false;
+    is_crlf = is_crlf && text[offset - 1] == '\r';
+  }
+  return column == 0 || is_crlf ||
+         find_columns(text.substr(0, record_size), '\n', record_size) != columns;
+}
+
 bool has_line_structure(std::string_view text, uint32_t record_size, bool ends_with_line_feed) {
   const std::set<size_t> columns = find_columns(text, '\n', record_size);
   if (columns.empty()) {
@@ -42,7 +59,8 @@ bool has_line_structure(std::string_view text, uint32_t record_size, bool ends_w
   // A header or one wrong line moves all later line ends to one other column.
   return columns.contains(record_size - 1) || columns.size() >= kMinLineFeedColumnCount ||
          ends_with_line_feed || text.starts_with(kByteOrderMark) ||
-         (text.ends_with('\n') && text.size() % record_size != 0);
+         (text.ends_with('\n') && text.size() % record_size != 0) ||
+         has_shifted_lines(text, record_size);
 }
 
 std::vector<std::string_view> split_first_lines(std::string_view text) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <tuple>
 
+#include "base/compressed_name.h"
 #include "base/file_version.h"
 #include "output/input_list.h"
 #include "storage/extents.h"
@@ -153,13 +154,15 @@ class SourceIndex {
   std::optional<HeldSource> add_source(const HeldSource& source) {
     const proto::SourceFile& file = *source.file;
     std::optional<HeldSource> match;
+    const std::string_view url = remove_compression_extension(file.url());
+    const auto is_repeated = [&](const HeldSource& earlier) {
+      return earlier.output != source.output || earlier.file->url() == file.url();
+    };
     const std::string_view version = get_version_time_or_etag(file.version());
-    const auto [named, is_new] = by_version_.try_emplace(
-        {is_s3_url(file.url()) ? "" : std::string_view(file.url()), file.size_bytes(), version},
-        source);
+    const auto [named, is_new] =
+        by_version_.try_emplace({is_s3_url(url) ? "" : url, file.size_bytes(), version}, source);
     const HeldSource& earlier = named->second;
-    if (!is_new && !(file.has_digest() && earlier.file->has_digest()) &&
-        (earlier.output != source.output || earlier.file->url() == file.url())) {
+    if (!is_new && !(file.has_digest() && earlier.file->has_digest()) && is_repeated(earlier)) {
       match = earlier;
     }
     if (!file.has_digest()) return match;
@@ -169,8 +172,8 @@ class SourceIndex {
             .first->second;
     if (same_content.output != source.output) match = same_content;
     const auto [started, is_new_start] =
-        by_first_record_.try_emplace({file.url(), file.digest().first_record_checksum()}, source);
-    if (!is_new_start) match = started->second;
+        by_first_record_.try_emplace({url, file.digest().first_record_checksum()}, source);
+    if (!is_new_start && is_repeated(started->second)) match = started->second;
     return match;
   }
 

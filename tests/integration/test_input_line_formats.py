@@ -11,6 +11,11 @@ LONG_LINES = TEXT.replace(b"\n", b"x\n")
 MALFORMED_FILES = {
     "header-and-trailer": (b"H" * 49 + b"\n" + TEXT + b"T" * 49 + b"\n", "--header-bytes"),
     "short-first-line": (TEXT[1:-100] + b"x" + LINES[-1], "line 1 has 99 bytes"),
+    "header-and-no-final-terminator": (b"H" * 100 + b"\n" + TEXT[:-1], "--header-bytes"),
+    "blank-line-and-no-final-terminator": (b"\n" + TEXT[:-1], "line 1 has 1 bytes"),
+    "long-header-and-cut-line": (b"H" * 149 + b"\n" + TEXT[:-50], "--header-bytes"),
+    "crlf-header-and-cut-line": (
+        b"H" * 48 + b"\r\n" + TEXT.replace(b"x\n", b"\r\n")[:-50], "--header-bytes"),
     "byte-order-mark": (b"\xef\xbb\xbf" + TEXT[:-3], "byte-order mark"),
     "carriage-returns": (LONG_LINES.replace(b"\n", b"\r"), "CR alone"),
     "form-feed": (b"\f" + LONG_LINES[1:], "--record-size 101"),
