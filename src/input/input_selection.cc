@@ -120,7 +120,7 @@ void refuse_markers(const std::vector<std::string>& marker_urls, InputSelection&
   if (marker_urls.empty()) return;
   absl::flat_hash_set<std::string_view> data_extensions;
   for (const auto& [file, identity] : selection.files) {
-    if (file.size_bytes() > 0) data_extensions.insert(get_extension(file.url()));
+    if (!proto::is_empty_file(file)) data_extensions.insert(get_extension(file.url()));
   }
   for (const std::string& url : marker_urls) {
     const std::string_view extension = get_extension(url);

@@ -1,6 +1,7 @@
 """A file keeps its identity when it gains, loses or changes the extension of a compression."""
 
 import numpy as np
+import pytest
 
 from support.compressors import compress_gzip, compress_zstd, make_compressible_records
 from support.inputs import InputTree, convert_input_list_to_release_1_0
@@ -65,3 +66,13 @@ def test_a_source_that_changed_and_was_compressed_is_not_held_twice(cluster):
     write_file(tree, "in/b.dat.gz", RECORDS)
     convert_input_list_to_release_1_0(first_job)
     tree.check_refusal(["in"], "b.dat.gz: has changed", options=options)
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_an_empty_object_may_hide_a_prefix_of_compressed_files(cluster):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    write_file(tree, "depots/de/a.dat.gz", RECORDS)
+    write_file(tree, "depots/depot.fr/a.dat.gz", OTHER_RECORDS)
+    tree.storage.write_file("depots/depot.fr", b"")
+    tree.check_refusal(["depots"], "depot.fr: this empty object may mark a prefix")
