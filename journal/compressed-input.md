@@ -47,6 +47,22 @@ The zstd context and window are placed in the task's memory. The measurement rep
 
 A window that was too large at first failed only in the planner, after the 30 s that it waits for larger workers. The measurement now applies the limit of its own worker.
 
+## Cost
+
+`bench/compressed_input.py --size 2GB`: the same scan events from the page cache, on 8 cores of an otherwise idle AMD EPYC machine, at commit a3e32df. This is **one run**, on a host with contention: a time limit ended the series before `bgzip` and before the repetitions. All outputs had the same checksum.
+
+| Input | Wall s | CPU s | Before the plan, s | Maps |
+|---|---|---|---|---|
+| Raw files | 2.4 | 11.0 | 0 | 64 |
+| Seekable zstd files | 2.8 | 11.9 | 0.06 | 64 |
+| zstd files that state their size | 2.8 | 12.2 | 0.09 | 64 |
+| zstd files from a pipe | 2.9 | 14.6 | 0.53 | 64 |
+| gzip files | 4.3 | 24.4 | 0.98 | 64 |
+| One zstd frame | 7.3 | 20.2 | 0.01 | 4 |
+| One gzip member | 16.9 | 33.6 | 7.1 | 4 |
+
+zlib decompresses about 0.28 GB/s on a core, so its two passes cost more than the sort itself.
+
 ## Not done
 
 - gzip uses zlib, for both passes. libdeflate has no streaming interface, and Debian has no static ISA-L.
