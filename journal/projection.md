@@ -90,7 +90,8 @@ Two limits make today's code miss by far; neither is fixed.
   18 holders at a time: about 65 hours, by calculation. It needs a sample and cuts that grow with
   the job, or queries that use all disks and are sent to all holders at once.
 - A reducer waits at no more than 256 holders, so a pass of 1,000 sees a quarter of the requests.
-  At 40 TB, that ratio read each byte 3.3 times.
+  It reads each byte 3.6 times, and the tuner shrinks the reads to a mean of 634 KiB.
 
-Without the reads of rebalancing, and with 1,024 waiting requests, it takes 34 minutes
-(`--free-queries --max-waiting-requests 1024`).
+Without the reads of rebalancing (`--free-queries`) it takes 2 h 14 min, and 34 minutes with
+`--max-waiting-requests 1024` as well. With 12,000 or 20,000 ranges, rebalancing needs far fewer new
+cuts (834 with 12,000), but ranges have several batches; those simulations were stopped unfinished.
