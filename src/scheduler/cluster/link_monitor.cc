@@ -11,6 +11,7 @@ void LinkMonitor::add_report(WorkerIndex reducer, WorkerIndex holder, bool is_ho
   if (!is_current(reports)) reports.first_time = context_.get_now();
   reports.last_time = context_.get_now();
   reports.is_holder_silent = is_holder_silent;
+  reports.is_holder_cleared = false;
 }
 
 void LinkMonitor::remove_worker(WorkerIndex index) {
@@ -21,6 +22,14 @@ void LinkMonitor::remove_worker(WorkerIndex index) {
   cut_off_reducers_.erase(index);
   unreachable_since_.erase(index);
   unavailable_holders_.erase(index);
+}
+
+void LinkMonitor::handle_reduce_success(Instant start_time) {
+  for (auto& [ends, reports] : reports_) {
+    const auto [reducer, holder] = ends;
+    reports.is_holder_cleared |= reports.last_time < start_time && is_isolated(reducer) &&
+                                 !is_unreachable(holder) && !is_unavailable(holder);
+  }
 }
 
 bool LinkMonitor::is_current(const Reports& reports) const {
@@ -36,7 +45,10 @@ void LinkMonitor::update_verdicts(size_t worker_count, size_t holder_count) {
     return entry.second.is_retained ? now - entry.second.last_time > policy.verdict_lifetime
                                     : !is_current(entry.second);
   });
-  if (const std::optional<Blame> blame = find_blame(worker_count)) {
+  if (std::optional<Blame> blame = find_blame(worker_count)) {
+    for (const auto& [ends, reports] : reports_) {
+      if (reports.is_holder_cleared) blame->reducers.insert(ends.first);
+    }
     apply_blame(*blame, worker_count, holder_count);
   } else {
     unreachable_since_.clear();
@@ -47,6 +59,7 @@ std::optional<Blame> LinkMonitor::find_blame(size_t worker_count) {
   std::vector<FailedConnection> connections;
   std::map<WorkerIndex, size_t> failure_counts;
   for (const auto& [ends, reports] : reports_) {
+    if (reports.is_holder_cleared) continue;
     connections.push_back({ends.first, ends.second});
     ++failure_counts[ends.first];
     ++failure_counts[ends.second];

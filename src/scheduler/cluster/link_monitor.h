@@ -20,6 +20,9 @@ class LinkMonitor {
   void add_report(WorkerIndex reducer, WorkerIndex holder, bool is_holder_silent);
   // Drops the reports by and about a worker whose silence or departure explains them.
   void remove_worker(WorkerIndex index);
+  // A reduce that began at `start_time` has reached every holder. An isolated reducer's earlier
+  // reports then count against that reducer only.
+  void handle_reduce_success(Instant start_time);
   void update_verdicts(size_t worker_count, size_t holder_count);
 
   // The worker is to blame for connections that it opens.
@@ -40,6 +43,7 @@ class LinkMonitor {
     bool is_holder_silent = false;  // Then the reducer is not at fault.
     // A verdict has moved work away from this connection, so no further report will come.
     bool is_retained = false;
+    bool is_holder_cleared = false;  // Another reducer has reached it since.
   };
 
   bool is_current(const Reports& reports) const;

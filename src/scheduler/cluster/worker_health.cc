@@ -182,8 +182,9 @@ void WorkerHealth::mark_slow(WorkerIndex index, Duration duration) {
   records_[index].slow_until = std::max(records_[index].slow_until, context_.get_now() + duration);
 }
 
-void WorkerHealth::record_success(WorkerIndex index, proto::TaskKind kind) {
+void WorkerHealth::record_success(WorkerIndex index, proto::TaskKind kind, Instant start_time) {
   records_[index].histories[kind] = {.has_succeeded = true};
+  if (kind == proto::REDUCE_TASK) links_.handle_reduce_success(start_time);
 }
 
 void WorkerHealth::record_failure(WorkerIndex index, proto::TaskKind kind,

@@ -81,7 +81,7 @@ class WorkerHealth {
   const TaskHistory& get_history(WorkerIndex index, proto::TaskKind kind) const {
     return records_[index].histories[kind];
   }
-  void record_success(WorkerIndex index, proto::TaskKind kind);
+  void record_success(WorkerIndex index, proto::TaskKind kind, Instant start_time);
   void record_failure(WorkerIndex index, proto::TaskKind kind, const proto::TaskFailure& failure);
   // Failures depend on a job's input and output, so a new or resumed job starts without them.
   void clear_histories(proto::TaskKind kind);

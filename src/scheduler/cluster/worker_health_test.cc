@@ -177,6 +177,16 @@ TEST(LinkTest, IsolatedReducerIsTriedAgainLater) {
   EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), 2);
 }
 
+TEST(LinkTest, ReportsDoNotAddUpAgainstAHolderThatWasReachedBetweenThem) {
+  Scenario scenario(20);
+  scenario.workers[1].unreachable_holders = {0};
+  scenario.run_for(20s);
+  scenario.workers[2].unreachable_holders = {0};
+  scenario.run_for(20s);
+  EXPECT_EQ(scenario.count_events("worker_isolated"), 2);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+}
+
 TEST(LinkTest, HolderThatManyCannotReachLosesItsRuns) {
   Scenario scenario(4, 10);
   cut_off_holder(scenario, 0);

@@ -207,7 +207,10 @@ bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder) {
 }
 
 Need MapStage::compute_need(uint32_t run_id) {
-  if (!are_runs_required_) return Need::kNone;
+  if (!are_runs_required_) {
+    // A running rerun continues, because the commit may revoke a range and need the run again.
+    return tasks_.is_running(run_id) && !has_lasting_copy(run_id) ? Need::kOptional : Need::kNone;
+  }
   if (!has_lasting_copy(run_id)) return Need::kRequired;
   const std::vector<WorkerIndex>& holders = runs_.get_holders(run_id);
   const bool is_optional = holders.size() == 1 &&

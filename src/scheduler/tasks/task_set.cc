@@ -255,7 +255,7 @@ void TaskSet::handle_health_changed(WorkerIndex worker_index) {
 }
 
 void TaskSet::handle_success(const Attempt& attempt) {
-  cluster_.health.record_success(attempt.worker_index, policy_.kind);
+  cluster_.health.record_success(attempt.worker_index, policy_.kind, attempt.start_time);
   outage_message_.clear();
   stragglers_.record_success(attempt);
   update_queues(attempt.identity.index());

@@ -55,6 +55,7 @@ class TaskSet {
   Need get_need(uint32_t task_index) const {
     return task_index < needs_.size() ? needs_[task_index] : Need::kNone;
   }
+  bool is_running(uint32_t task_index) const { return attempts_.contains(task_index); }
   size_t get_required_count() const { return required_count_; }
   proto::TaskKind get_kind() const { return policy_.kind; }
   bool has_queued_tasks() const { return !required_queue_.empty() || !optional_queue_.empty(); }
