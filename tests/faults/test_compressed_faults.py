@@ -117,6 +117,21 @@ def test_a_file_that_changes_after_its_measurement_is_measured_again(cluster, ke
     assert len(gated_job.list_events("size_misstated")) == keeps_size
 
 
+def test_a_replacement_that_does_not_decompress_as_measured_counts_as_changed(cluster):
+    """Other member boundaries give the same failure, unless another task fails first."""
+    gated_job = create_gated_job(cluster, ["gzip.gz"])
+    workers = gated_job.add_workers(2)
+    gated_job.run_to_gate()
+    path = "input/0000-gzip.gz"
+    content = cluster.storage.read_file(path)
+    cluster.storage.write_file(path, bytes(2) + content[2:])
+    workers[0].destroy()
+    assert gated_job.run_to_failure()["code"] == "input_changed"
+    cluster.storage.write_file(path, pad_gzip(gated_job.job.records.tobytes(), 2 * len(content)))
+    gated_job.submit()
+    gated_job.run_to_success()
+
+
 @pytest.mark.parametrize("content", [b"", bytes(100)], ids=["resent", "changed"])
 def test_an_empty_file_of_equal_compressed_size_is_read_again(cluster, content):
     gated_job = create_gated_job(cluster, ["gzip.gz"] * 2)

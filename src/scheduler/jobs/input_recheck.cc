@@ -161,16 +161,24 @@ bool InputRecheck::try_recover_digest(uint32_t run_id, const proto::TaskFailure&
     try_add_file(file);
   }
   if (!failure.modified_files().empty()) return true;
+  // A compressed file that no longer decompresses as it was measured.
+  const std::optional<uint32_t> failed_index = find_file_index(failure.path());
+  const bool is_different = failed_index && compared_versions_.contains(*failed_index) &&
+                            (failure.cause() == proto::TaskFailure::INPUT_MALFORMED ||
+                             failure.cause() == proto::TaskFailure::INPUT_MISSTATED);
+  if (is_different) {
+    rejected_versions_[*failed_index] = compared_versions_.at(*failed_index);
+    different_files_.insert(*failed_index);
+  }
+  if (proto::get_phase(job_.job) != proto::COMMIT) {
+    if (!is_different) return false;
+    needs_new_plan_ |= job_.job.resubmitted_versions().contains(*failed_index);
+    if (!needs_new_plan_) job_.error = create_content_error(*failed_index);
+    return true;
+  }
   // Once no map needs the files, the output is right without them, and reports them as changed.
-  if (proto::get_phase(job_.job) != proto::COMMIT) return false;
   for (const uint32_t file_index : get_comparison(run_id).file_indexes) {
     rejected_versions_[file_index] = compared_versions_.at(file_index);
-    // A compressed file that no longer decompresses as it was measured.
-    if (inputs_.get_file(file_index).url() == failure.path() &&
-        (failure.cause() == proto::TaskFailure::INPUT_MALFORMED ||
-         failure.cause() == proto::TaskFailure::INPUT_MISSTATED)) {
-      different_files_.insert(file_index);
-    }
   }
   if (tasks_) tasks_->set_need(run_id, Need::kNone);
   return true;
