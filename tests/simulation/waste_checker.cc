@@ -66,9 +66,8 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
 }
 
 void WasteChecker::check_budget(const JobHistory& job, const proto::Attempt& attempt) {
-  // A rolled-back log has forgotten work, and maps of a replaced file are neither lost nor
-  // optional.
-  if (world_.checker.has_state_rollback() || world_.has_replaced_input) return;
+  // A rolled-back log has forgotten work.
+  if (world_.checker.has_state_rollback()) return;
   uint64_t optional_bytes = 0;
   for (const auto& [key, task] : job.tasks) optional_bytes += task.get_optional_bytes();
   const uint64_t budget_bytes = std::max(job.input_bytes * kOptionalPercent / 100,
@@ -85,9 +84,7 @@ void WasteChecker::check_budget(const JobHistory& job, const proto::Attempt& att
 void WasteChecker::check_failure(const proto::JobError& error) {
   constexpr std::string_view kPrefix = "attempt_id=";
   const size_t position = error.message().rfind(kPrefix);
-  if (position == std::string::npos || world_.checker.has_state_rollback() ||
-      world_.has_replaced_input)
-    return;
+  if (position == std::string::npos || world_.checker.has_state_rollback()) return;
   const std::string attempt_id = error.message().substr(position + kPrefix.size());
   if (!optional_attempt_ids_.contains(attempt_id)) return;
   const proto::Attempt& failed = attempts_.at(attempt_id);
