@@ -300,3 +300,54 @@ published it; `read` refused it. The worker now reads the version before the ren
 | Unit tests of degraded holders, slow holders, liveness, backups and the buffer pool | Replaced with the rules that they tested | Yes: `worker_health_test.cc`, `task_set_test.cc`, `fetch_schedule_test.cc`, `task_arena_test.cc` |
 | The planner's random test | Above 8 TB, a slot may take the whole arena. | Looser only there, with the new plans |
 | The nightly script's tests; the fixtures of the network and S3 tests | Moved | Yes: the same assertions |
+
+## Fourth audit: compressed files and the simulator's exemptions
+
+Done by someone who wrote neither.
+
+### Defects
+
+| Input | Result | Fix |
+|---|---|---|
+| `b.dat.gz` beside `b.dat.zst`; `b.gz`, `b (1).dat.gz` or `b.dat.old.gz` beside `b.dat` | Doubled, exit 0. `b.dat.gz` beside `b.dat` was refused. | Names are compared without `.gz` and `.zst`. |
+| A sorted `b.dat` returns as `b.dat.gz`, reordered or with another first record, with `--exclude-sorted` | Doubled, exit 0 | So are the URLs of sources, which also covers outputs of 1.0 and merges. |
+| The empty object `depot.fr` above `depot.fr/`, with only compressed input | A depot missing, exit 0 | An unknown size no longer counts as an empty file. |
+| Lines after a header, without a final LF | Garbage, exit 0 | One column of LFs counts as lines at offset 0, after CR, or if the first record differs. |
+| A valid file replaced at equal size with other member boundaries, and a lost worker | `input_malformed`, also for the repeated command | A failed comparison is `input_changed`. |
+
+A header shorter than a record, with a cut last line, still passes. Its bytes are those of text
+records with LF in a timestamp. Random binary records are unaffected, since they are never text.
+
+| Random jobs | Count | Result |
+|---|---|---|
+| Members and frames cut anywhere, empty or skippable; headers up to 500 KB; wrong seek tables; truncation and flipped bits | 1,442 | 1,039 exact outputs, 403 errors with the path. 18 of those had only wrong offsets in a seek table. |
+| A file replaced at a random time, mostly at equal size; half with a killed worker or coordinator | 248 | The last defect above, twice |
+| The same after its fix | 351 | Each output was the sort of the input before or after. In most, the replacement came too late to matter. |
+
+Compressed outputs were only read as code, and left to their corruption tests.
+
+### Exemptions in the simulator
+
+Counted in seeds 1 to 2,000, of which 263 have only uniform overloads.
+
+| Exemption | Seeds | Are the limits of 1% and 5% still tested? |
+|---|---|---|
+| Replaced input: no check of the budget or of optional failures | 509 | **They were not.** Removed: 10 seeds then failed, and none of 6,000 once the attempts that run at a new pin count as lost. |
+| A rolled-back log: the same | 131 | No, and they cannot be: the log has forgotten its budget. |
+| Holders whose reads waited while most disks were idle | 0 of 263 | Yes: none of their 8,576 maps reran. The limit of 1% is not shown for such holders. |
+| Both ends of a failed connection count as lost | 202 holders, 78 reducers | Yes: all 2,000 pass without it. It can hide a wrong blame in those seeds; the isolated-reducer scenarios allow no rerun. |
+| 2 s of isolation loses a reducer's attempts | 433 | Yes, as the policy defines a loss. With 6 s, one seed exceeds the budget, by 3% when it stops. |
+| A stall of 29 s loses a holder's runs | 179, and 47 of 263 | The budget then allows each run one rerun, even if all disks stall. The limit of 1% ignores losses, so it covers these, but for the exempt holders above. |
+| A worker that is connected to a coordinator without power | 0 | Yes: only another check skips it. |
+| Aborted attempts of an earlier session | 48 | Yes: this concerns only the arena. |
+| An injected digest failure may fail the job | 8 | Yes: a comparison is required work. |
+| A new measurement or plan resets the counts | 80 | Only within each plan: discarded maps are not counted. |
+
+### Tests that changed since the third audit
+
+| Test | Change | As strict? |
+|---|---|---|
+| `ReturnsEveryFileInAnyOrder` | Bounds the serialized size, not the size in memory | Slightly looser: unused capacity is not counted. |
+| `test_a_misstated_size_is_measured_again` | Counts plans; one more case | Stricter |
+| `test_bad_file_is_named_with_its_cause` | No longer expects the word "decompressed" | Yes, but for that word |
+| The week, the chaos runs and the seeds | Some input and output is compressed. | Yes |
