@@ -54,9 +54,10 @@ class RangeReader:
                                     or UNCHECKED_BLOCK_BYTES // manifest.record_size)
         self._checksums = checksums
         self._first_checksum_index = first_checksum_index
-        self._content: ListedFile | FrameReader = file if not manifest.is_compressed else FrameReader(
-            file, entry.record_count * self._record_size,
-            self._block_record_count * self._record_size)
+        self._content: ListedFile | FrameReader = file
+        if manifest.is_compressed:
+            self._content = FrameReader(file, entry.record_count * self._record_size,
+                                        self._block_record_count * self._record_size)
 
     def find_block(self, record_index: int) -> range:
         """Returns the record indexes of the block that holds the record."""
