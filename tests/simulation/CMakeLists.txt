@@ -4,8 +4,9 @@ add_executable(simulator
   model_storage.cc model_task.cc model_worker.cc scenarios.cc seeded_run.cc simulated_runtime.cc
   simulator.cc waste_checker.cc world.cc)
 target_link_libraries(simulator PRIVATE rangesort_coordinator rangesort_worker rangesort_test_doubles)
-# 52583: a range is revoked during a drain. 65742: a reducer's refuted reports blame a holder.
-foreach(seed 52583 65742)
+# Each exceeded the budget: a broken link among three workers, the end of a partition, a range
+# revoked during a drain, and a reducer's old reports about a healthy holder.
+foreach(seed 17568 32484 52583 65742)
   add_test(NAME simulation/regression_${seed} COMMAND simulator --seed ${seed})
 endforeach()
 foreach(first_seed RANGE 1 150 50)

@@ -25,8 +25,12 @@ void LinkMonitor::remove_worker(WorkerIndex index) {
 }
 
 void LinkMonitor::handle_reduce_success(Instant start_time) {
+  std::set<WorkerIndex> reported_holders;
+  for (const auto& [ends, reports] : reports_) reported_holders.insert(ends.second);
   for (auto& [ends, reports] : reports_) {
     const auto [reducer, holder] = ends;
+    // Failures in both directions together show the sides of a partition.
+    if (reported_holders.contains(reducer)) continue;
     reports.is_holder_cleared |= reports.last_time < start_time && is_isolated(reducer) &&
                                  !is_unreachable(holder) && !is_unavailable(holder);
   }
@@ -58,13 +62,21 @@ void LinkMonitor::update_verdicts(size_t worker_count, size_t holder_count) {
 std::optional<Blame> LinkMonitor::find_blame(size_t worker_count) {
   std::vector<FailedConnection> connections;
   std::map<WorkerIndex, size_t> failure_counts;
+  Duration longest_duration{};
   for (const auto& [ends, reports] : reports_) {
     if (reports.is_holder_cleared) continue;
+    longest_duration = std::max(longest_duration, reports.last_time - reports.first_time);
     connections.push_back({ends.first, ends.second});
     ++failure_counts[ends.first];
     ++failure_counts[ends.second];
   }
   Blame blame = assign_blame(connections);
+  // One broken link costs no run, unless no third worker takes over the ranges of its two ends.
+  if (failure_counts.size() == 2 && worker_count > 2 &&
+      longest_duration < context_.get_policy().widespread_fault_timeout) {
+    widespread_since_.reset();
+    return blame;
+  }
   if (2 * blame.count_workers() > worker_count && !connections.empty()) {
     // A partition makes both sides look isolated. Keep the side of the best-connected worker.
     const auto best = std::ranges::min_element(failure_counts, {},

@@ -187,6 +187,18 @@ TEST(LinkTest, ReportsDoNotAddUpAgainstAHolderThatWasReachedBetweenThem) {
   EXPECT_EQ(scenario.count_map_reruns(), 0);
 }
 
+TEST(LinkTest, BrokenLinkAmongThreeWorkersCostsRunsOnlyWithoutTheThird) {
+  Scenario scenario(3, 10);
+  scenario.workers[0].unreachable_holders = {1};
+  scenario.workers[1].unreachable_holders = {0};
+  scenario.run_for(25s);
+  EXPECT_EQ(scenario.count_events("worker_isolated"), 2);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  scenario.kill_worker(2);
+  scenario.run_for(30s);
+  EXPECT_GT(scenario.count_events("holder_degraded"), 0);
+}
+
 TEST(LinkTest, HolderThatManyCannotReachLosesItsRuns) {
   Scenario scenario(4, 10);
   cut_off_holder(scenario, 0);
