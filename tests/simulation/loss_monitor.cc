@@ -51,11 +51,8 @@ void LossMonitor::handle_record(const proto::LogRecord& record) {
     drained_incarnations_.insert(incarnation);
     for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
   }
-  // The attempts of a stopped job are aborted, but it may be resumed, or this record may never
-  // become durable. Those that run when an input file is pinned again may have its old version.
-  const bool has_stopped =
-      record.job().state() == proto::FAILED || record.job().state() == proto::CANCELLED;
-  if (!has_stopped && record.pinned_versions().empty()) return;
+  if (record.job().state() != proto::FAILED && record.job().state() != proto::CANCELLED) return;
+  // Its attempts are aborted, but it may be resumed, or this record may never become durable.
   for (Node node = 0; node < workers_.size(); ++node) record_attempt_losses(node);
 }
 
