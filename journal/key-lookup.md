@@ -27,9 +27,13 @@ records and checking only the final block would also be correct and read less, b
 would then need its own error path.
 
 In 20 GB with evicted files, three series of 40 lookups by `read --key` had medians of 11 to 14 ms
-and maxima of 28, 71 and 71 ms. Python had medians of 6 to 9 ms and maxima of 132 to 477 ms. Every
-lookup reads about the same amount, so I attribute the maxima to the virtual disk, but did not
-confirm that.
+and maxima of 28, 71 and 71 ms. Python had medians of 6 to 9 ms and maxima of 132 to 477 ms. I
+attributed the maxima to the virtual disk. A control does not support that. In four later series of
+40, on `1d7a5c1`, random reads without rangesort never took over 2.7 ms. One series of `read --key`
+reached 47 ms, and 42 ms when repeated from the page cache; one of Python reached 412 ms, and 328 ms
+repeated. The other series stayed under 15 ms. The control runs after the lookups, not between
+them, so it can miss a short stall of the whole machine. In `bench/commands.py`, both 1.0 and
+`1d7a5c1` had a lookup of over 150 ms. The cause is not known.
 
 **Measurements** before block checksums. 4 GB of scan events in 4 ranges. One run each, on 32 cores with a load average of
 about 50 from other work, so they show only the order of magnitude.

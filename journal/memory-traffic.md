@@ -50,7 +50,7 @@ So 1.0 was within a quarter of the memory's limit, and fewer instructions alone 
 
 [local-io.md](local-io.md) had rejected buffered output, small reads and non-temporal stores. It measured on four cores, where memory is not the limit.
 
-- **Huge pages.** tmpfs has none by default, but `MADV_COLLAPSE` gives them to one file. Each call waits for every CPU to drain its page lists. Batches of 2 MiB spent most of their time in that wait. With 12 MiB, allocated by the writer, a fifth of the CPU time was still idle, which is why the first row gains less wall time than CPU time. `b926d86` allocates in the background; its gain is not measured yet, and `docs/performance.md` has the figures of `188d208`. The mapped batch counts as resident memory, which limits its size.
+- **Huge pages.** tmpfs has none by default, but `MADV_COLLAPSE` gives them to one file. Each call waits for every CPU to drain its page lists. Batches of 2 MiB spent most of their time in that wait. With 12 MiB, allocated by the writer, a fifth of the CPU time was still idle, which is why the first row gains less wall time than CPU time. `b926d86` allocates in the background. With it, five alternating runs of `1d7a5c1` gave wall ratios of 0.835 ± 0.007 on scan events and 0.839 ± 0.012 on uniform records, and CPU ratios of 0.78 and 0.71. That shows no gain over the first row, but the two were not alternated with each other, and 1.0 itself was 11 to 15% faster in the later run. On uniform records the map phase is no faster than 1.0's (2.0 s): its tasks sort for 45 s instead of 59 s, but spend 58 s instead of 33 s writing to scratch. The mapped batch counts as resident memory, which limits its size.
 - **Their cost.** On a virtual machine that returns free memory to its host, a huge page is usually one that the host must map again. There, beside other load, 8 GB of scan events took 2.3 and 3.0 s with them, 1.9 and 2.0 s without, and 2.3 and 2.9 s on 1.0.
 - **Prefixes during the read.** The first part cannot predict which key bits vary in time-ordered input. Entries use the bits that have varied so far. A later bit only displaces lower ones, so earlier entries are converted with `pext` and `pdep`, without their records.
 
