@@ -47,6 +47,22 @@ noise, and backups and four reducers per VM stay.
 A range is as large as a batch, so a task stays one range, and no task needs to return several
 results. The price is that the last wave lasts about 10 s.
 
+## Verified runs
+
+Commit fa7a6e2 on a second cluster, whose F was 61.8 s: 86.1, 80.7 and 75.1 s, alternating with 110.8,
+107.1 and 125.0 s for 1.0. The job is no faster than on the cluster with an F of 69.7 s, so the ratio
+is 1.31 instead of 1.10. The first job after the dataset was written had a map phase of 35.8 s, against
+29.3 and 27.4 s. The reduce phase took 42 to 46 s against 37 s for exchange and PUT. Backups repeated
+3.6, 11.1 and 0 GB, and the run without them was the fastest.
+
+With zstd input and output the job takes 50.2 s, 0.81 F. Both phases are then bound by CPU, at 75 and
+91% busy, of which the workers have only 22 and 38 points. The map phase gains just 6 s from reading
+compressed input, and measuring the files costs 2 s of that.
+
+Single unverified runs on the first cluster, each with its own F: uniform records 109.7 s (1.24 F), one
+hot parcel 81.2 s (1.20 F), workers of 2 GiB 74.6 s (1.07 F), and a capped cache with 150 reads a second
+84.3 s (10.7% slower, mean read 1.8 MiB, each byte read about four times).
+
 ## Not built
 
 - *Counts with map completions.* The first query round reads only cut indexes, and all three rounds

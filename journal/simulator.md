@@ -98,17 +98,25 @@ deleted, and reported none, so a later overwrite went unnoticed. Real workers ta
 Left as it is: a coordinator does not know the memory of an attempt from an earlier session that it
 aborts, and may assign a task that waits briefly for the arena.
 
-## The last long run
+## Long runs
 
-100,000 seeds, 5,263 of them with 64 workers or more, took 138 CPU minutes at `-O1`. None had a wrong
-output or hung. In the seeds with only uniform overloads, 272 of 383,727 maps reran, exempt ones
-included. Nine failures were the checker's: an injected failure of a digest task fails a job under
-another message. Two violations of the budget, by 11% and 6% when the run stopped, remain:
+Four runs of 100,000 seeds, 5,263 of them with 64 workers or more, had no wrong output and no hang;
+the second was stopped after about 80,000. The first three exceeded the budget in these seeds:
 
-| Seed | What happens |
-|---|---|
-| 52583 | A worker is drained just before the commit, which then revokes ranges. Probably the reruns of its maps are aborted for the commit and start again, two attempts for one loss. |
-| 65742 | A holder is written off as unreachable while another worker cannot connect to its peers, and `LossMonitor` records no loss. The blame may be wrong; not diagnosed. |
+| Seeds | Cause | Fix |
+|---|---|---|
+| 52583 | The commit aborted the reruns of a drained worker's maps, then revoked a range and needed them again. | A running rerun continues during the commit. |
+| 65742 | An isolated reducer's report, 28 s old, and another reducer's new one together blamed a holder that others had read from in between. | A finished reduce clears the holder of older reports. |
+| 32484 | That fix, at the end of a partition: clearing one side's reports moved the blame to the other side. | Reports in both directions are not cleared. |
+| 17568 | Of three workers, two could not reach each other. That counted as a partition, and one lost its runs although the third was idle. | One broken link isolates its two ends for up to 5 minutes. |
+| 12 seeds, such as 63019 and 25388 | The checker's. It had exempted all seeds that replace input, and then counted attempts as lost when the record of a new version was written, which can be long after the pin, or never. | A map counts as lost if its files' pinned versions changed between two of its attempts and its run is not in the log. |
+
+The last rule describes real repeated work: a run that was made from a version whose pin a takeover
+lost is not adopted when that version is pinned again.
+
+The fourth run, on 2b4c8b3, had no violation. In the seeds with only uniform overloads, 250 of 389,959
+maps reran, exempt ones included. The fixes were found with these same seeds, and the new workloads of
+one seed in 11 alone gave two violations, so other seeds will probably find more.
 
 ## Cost
 
