@@ -118,6 +118,9 @@ The fourth run, on 2b4c8b3, had no violation. In the seeds with only uniform ove
 maps reran, exempt ones included. The fixes were found with these same seeds, and the new workloads of
 one seed in 11 alone gave two violations, so other seeds will probably find more.
 
+300 chaos runs on 2b4c8b3 (seeds 4001 to 4300; 6,467 faults, 2,816 jobs) had no violation, and neither
+had 300 on f879784.
+
 ## Cost
 
 At `-O1`, a seed of up to 7 workers takes about 30 ms, against 9 ms before, and one of 64 to 300 workers

@@ -43,7 +43,9 @@ cmake -B build -G Ninja -DRANGESORT_BUILD_TESTS=ON >output.log 2>&1 || exit_with
 
 check_planted_bug accept_stale_attempt 'FAILED seed=[0-9]+: I3' "${simulator[@]}"
 check_planted_bug skip_fencing 'FAILED seed=[0-9]+: I[1-4]' "${simulator[@]}"
-check_planted_bug ignore_lease 'FAILED seed=[0-9]+: a standby replaced' "${simulator[@]}"
+# Coordinators that keep replacing each other make a seed take minutes, so this check has fewer.
+check_planted_bug ignore_lease 'FAILED seed=[0-9]+: a standby replaced' \
+  tests/simulation/run_seeds.sh 200
 check_planted_bug keep_fenced_records 'FAILED seed=[0-9]+: (I[1-4]|.* durable)' "${simulator[@]}"
 check_planted_bug never_spend_budget 'FAILED seed=[0-9]+: I6: re-executed' "${simulator[@]}"
 check_planted_bug fail_job_on_optional_work 'FAILED seed=[0-9]+: I8: optional' "${simulator[@]}"
