@@ -48,7 +48,9 @@ check_planted_bug ignore_lease 'FAILED seed=[0-9]+: a standby replaced' \
   tests/simulation/run_seeds.sh 200
 check_planted_bug keep_fenced_records 'FAILED seed=[0-9]+: (I[1-4]|.* durable)' "${simulator[@]}"
 check_planted_bug never_spend_budget 'FAILED seed=[0-9]+: I6: re-executed' "${simulator[@]}"
-check_planted_bug fail_job_on_optional_work 'FAILED seed=[0-9]+: I8: optional' "${simulator[@]}"
+# Only about one seed in 1,500 shows this bug.
+check_planted_bug fail_job_on_optional_work 'FAILED seed=[0-9]+: I8: optional' \
+  tests/simulation/run_seeds.sh 10000
 # The reducer rejects the incomplete window, so the bug shows as a repeated reduce.
 check_planted_bug treat_missing_run_as_empty '^> .*count_starts..reduce' "${pytest[@]}" \
   'tests/faults/test_shuffle_data.py::test_only_the_damaged_run_is_regenerated[posix-unlink]'
