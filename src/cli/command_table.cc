@@ -313,6 +313,8 @@ void declare_generate(OptionSet& set, CommandOptions& options) {
                   generate.record_size, 1, sort::kMaxRecordSize);
   set.add_value({"--compression", "none|zstd", "Compression of the files (default none)"},
                 generate.compression, proto::parse_output_compression);
+  set.add_value({"--shard", "I/N", "Only part I, from 0, of N parts of the files"}, generate.shard,
+                parse_shard);
   declare_client(set, options);
 }
 

@@ -1,6 +1,7 @@
 #include "tools/distributions.h"
 
 #include <endian.h>
+#include <fmt/compile.h>
 
 #include <algorithm>
 #include <array>
@@ -15,7 +16,7 @@ namespace {
 
 constexpr int64_t kDayStartUnixMs = 1'767'225'600'000;  // 2026-01-01T00:00:00Z
 constexpr uint64_t kHourMs = 3'600'000;
-constexpr uint64_t kDayMs = 24 * kHourMs;
+constexpr uint64_t kDayMs = kHoursPerDay * kHourMs;
 constexpr uint64_t kUploadDelayMs = 120'000;
 
 // Independent random values for one index.
@@ -28,11 +29,18 @@ class ScanModel {
       : dataset_(dataset),
         seed_bits_(mix_bits(dataset.seed)),
         parcel_count_(std::max<uint64_t>(dataset.total_record_count / kStageCount, 1)),
-        index_scale_(UINT64_MAX / std::max<uint64_t>(dataset.total_record_count, 1)) {}
+        index_scale_(UINT64_MAX / std::max<uint64_t>(dataset.total_record_count, 1)),
+        file_index_scale_(UINT64_MAX / std::max<uint64_t>(dataset.file_record_count, 1)) {}
 
   uint64_t get_record_count() const { return dataset_.total_record_count; }
   uint64_t get_parcel_count() const { return parcel_count_; }
   uint32_t get_file_index() const { return dataset_.file_index; }
+  uint32_t get_file_count() const { return dataset_.file_count; }
+
+  // Returns the fraction of its file that precedes record `index`, in units of 2^-64.
+  uint64_t get_file_fraction(uint64_t index) const {
+    return (index - dataset_.file_first_record_index) * file_index_scale_;
+  }
 
   uint64_t get_bits(Stream stream, uint64_t index) const {
     return mix_bits(seed_bits_ + index * 8 + static_cast<uint64_t>(stream));
@@ -62,25 +70,54 @@ class ScanModel {
     uint64_t parcel_number =
         index / kStageCount + parcel_count_ - scale_bits(progress_bits, parcel_count_ / 3);
     if (parcel_number >= parcel_count_) parcel_number -= parcel_count_;
+    complete_scan(index, index * index_scale_, parcel_number, progress_bits, event);
+    return event;
+  }
+
+  // A scan at `day_fraction`, in units of 2^-64, in a file that overlaps others in time. Serial
+  // numbers increase through the day, and a sixth of the parcels are in transit at any time.
+  ScanEvent make_depot_scan(uint64_t index, uint64_t day_fraction) const {
+    ScanEvent event;
+    event.device_bits = get_bits(Stream::kDevice, index);
+    const uint64_t progress_bits = get_bits(Stream::kParcel, index);
+    const uint64_t transit_count = parcel_count_ / 6;
+    const uint64_t parcel_number = scale_bits(day_fraction, parcel_count_ - transit_count) +
+                                   scale_bits(~progress_bits, transit_count);
+    complete_scan(index, day_fraction, parcel_number, progress_bits, event);
+    return event;
+  }
+
+ private:
+  void complete_scan(uint64_t index, uint64_t day_fraction, uint64_t parcel_number,
+                     uint64_t progress_bits, ScanEvent& event) const {
     if (const uint64_t kind = choose_below(400, Stream::kKind, index); kind < 8) {
       parcel_number = std::bit_width(kind);
     }
     set_parcel(parcel_number, event);
     event.stage = scale_bits(progress_bits, kStageCount);
-    event.scan_unix_ms = kDayStartUnixMs + scale_bits(index * index_scale_, kDayMs) -
+    event.scan_unix_ms = kDayStartUnixMs + scale_bits(day_fraction, kDayMs) -
                          choose_below(kUploadDelayMs, Stream::kTime, index);
-    return event;
   }
 
- private:
   DatasetParameters dataset_;
   uint64_t seed_bits_;
   uint64_t parcel_count_;
   uint64_t index_scale_;
+  uint64_t file_index_scale_;
 };
 
 ScanEvent make_ordinary_scan(const ScanModel& model, uint64_t index) {
   return model.make_scan(index);
+}
+
+ScanEvent make_daily_depot_scan(const ScanModel& model, uint64_t index) {
+  return model.make_depot_scan(index, model.get_file_fraction(index));
+}
+
+ScanEvent make_hourly_depot_scan(const ScanModel& model, uint64_t index) {
+  const uint64_t hour = get_file_hour(model.get_file_index(), model.get_file_count());
+  return model.make_depot_scan(
+      index, hour * (UINT64_MAX / kHoursPerDay) + model.get_file_fraction(index) / kHoursPerDay);
 }
 
 // Each doubling of the rank has the same share, which is Zipf's law with exponent 1.
@@ -227,6 +264,45 @@ void fill_uniform(const DatasetParameters& dataset, uint64_t index, std::span<st
   }
 }
 
+// Groups of records have one shipper, one scan time and consecutive ids. The files take the groups
+// of one counter in rotation, so that each file covers the whole key space.
+void fill_counter_ids(const DatasetParameters& dataset, uint64_t index,
+                      std::span<std::byte> records) {
+  // Sets the compression ratio: journal/cluster-benchmark.md.
+  constexpr uint64_t kGroupSize = 10;
+  constexpr uint64_t kHotKeyPercent = 2;
+  // The shipper's number and the counter, which does not repeat below 10^16 records.
+  constexpr auto kIdFormat = FMT_COMPILE("{:04}{:016}");
+  const ScanModel model(dataset);
+  std::array<std::byte, kScanEventSize> record;
+  write_scan_event({}, record.data());
+  if (dataset.record_size > kScanEventSize) std::ranges::fill(records, std::byte{' '});
+  bool is_hot = false;
+  for (size_t offset = 0; offset < records.size(); offset += dataset.record_size, ++index) {
+    const uint64_t index_in_file = index - dataset.file_first_record_index;
+    const uint64_t index_in_group = index_in_file % kGroupSize;
+    if (index_in_group == 0 || offset == 0) {
+      const uint64_t group = index_in_file / kGroupSize * dataset.file_count + dataset.file_index;
+      // Files that start with equal records would look like copies of each other.
+      is_hot = index_in_file >= 10 * kGroupSize && model.is_variant(kHotKeyPercent, group);
+      ScanEvent event;
+      if (!is_hot) model.set_parcel(group, event);
+      fmt::format_to(reinterpret_cast<char*>(record.data()), kIdFormat, event.shipper_index,
+                     event.serial_number * kGroupSize);
+      const uint64_t day_fraction = is_hot ? 0 : model.get_file_fraction(index - index_in_group);
+      const uint64_t scan_time =
+          htobe64(kDayStartUnixMs + scale_bits(day_fraction, kHoursPerDay) * kHourMs);
+      std::memcpy(&record[kParcelIdSize], &scan_time, sizeof scan_time);
+    }
+    if (dataset.record_size >= kScanEventSize) {
+      std::memcpy(&records[offset], record.data(), kScanEventSize);
+    } else {
+      std::memcpy(&records[offset], record.data(), dataset.record_size);
+    }
+    if (!is_hot) records[offset + kParcelIdSize - 1] = static_cast<std::byte>('0' + index_in_group);
+  }
+}
+
 // A smaller record is truncated. A larger one ends in incompressible bytes, such as an image,
 // which are equal in records that are otherwise equal.
 template <RecordWriter write_record>
@@ -255,13 +331,13 @@ constexpr std::string_view kScanKey = "parcel_id=0:20,scan_time=20:8:int-be";
 template <ScanEvent make_event(const ScanModel&, uint64_t)>
 constexpr Distribution describe_scans(std::string_view name, std::string_view description,
                                       uint32_t record_size = kScanEventSize,
-                                      bool has_small_files = false) {
+                                      FileLayout file_layout = FileLayout::kEqual) {
   return {name,
           description,
           kScanKey,
           record_size,
           kScanKeySize,
-          has_small_files,
+          file_layout,
           fill_with<write_event<make_event>>};
 }
 
@@ -269,8 +345,8 @@ constexpr std::array kDistributions = {
     describe_scans<make_ordinary_scan>(
         kDefaultDistribution,
         "a day of parcel scans, roughly in time order, with a few hot parcels"),
-    Distribution{"uniform", "incompressible random bytes", kScanKey, kScanEventSize, 1, false,
-                 fill_uniform},
+    Distribution{"uniform", "incompressible random bytes", kScanKey, kScanEventSize, 1,
+                 FileLayout::kEqual, fill_uniform},
     describe_scans<make_zipf_scan>("zipf", "parcel frequencies follow Zipf's law"),
     describe_scans<make_hot_parcel_scan>("hot-parcel", "one parcel has 50% of the records"),
     describe_scans<make_hot_key_scan<50>>("hot-key", "one full key has 50% of the records"),
@@ -280,28 +356,38 @@ constexpr std::array kDistributions = {
     describe_scans<make_clustered_scan>(
         "clustered", "one shipper per file, in loads of adjacent ids, which misleads a sample"),
     Distribution{"long-prefix", "keys differ only after 40 bytes",
-                 "parcel_id=0:60,scan_time=60:8:int-be", kScanEventSize, 40 + kScanKeySize, false,
-                 fill_with<write_long_prefix>},
+                 "parcel_id=0:60,scan_time=60:8:int-be", kScanEventSize, 40 + kScanKeySize,
+                 FileLayout::kEqual, fill_with<write_long_prefix>},
     describe_scans<make_duplicate_scan>("duplicates",
                                         "about 100 byte-identical copies of each record"),
     describe_scans<make_ordinary_scan>(
         "small-files", "half of the scans in one file, half in small files (100,000 at 10 GB)",
-        kScanEventSize, /*has_small_files=*/true),
+        kScanEventSize, FileLayout::kSmallBesideOneLarge),
     Distribution{"tiny-records", "random records of 8 bytes", "parcel_number=0:4:uint-le", 8, 4,
-                 false, fill_uniform},
+                 FileLayout::kEqual, fill_uniform},
     describe_scans<make_ordinary_scan>("large-records",
                                        "scans of 4 KiB that end in an incompressible image", 4096),
     Distribution{"mixed-keys", "a key with fields of every type, some descending",
                  "zone=0:2:desc,priority=2:1:int-be,weight=3:2:uint-le:desc,surcharge=5:4:int-le,"
                  "route=9:4:uint-be,account=28:8:uint-le,scan_time=20:8:int-be:desc",
-                 kScanEventSize, 36, false, fill_with<write_mixed_key>},
+                 kScanEventSize, 36, FileLayout::kEqual, fill_with<write_mixed_key>},
     Distribution{"failed-reads", "20% of the parcel ids are all spaces, zeros or NUL bytes",
-                 kScanKey, kScanEventSize, kScanKeySize, false, fill_with<write_failed_read>},
+                 kScanKey, kScanEventSize, kScanKeySize, FileLayout::kEqual,
+                 fill_with<write_failed_read>},
     describe_scans<make_replayed_scan>("replayed-batch",
                                        "a batch of 1% of the scans is uploaded 30 more times"),
     describe_scans<make_reset_clock_scan>(
         "reset-clock", "20% of the scan times are within an hour of 1970, half of them negative"),
     describe_scans<make_giant_shipper_scan>("giant-shipper", "one shipper has 85% of the parcels"),
+    describe_scans<make_daily_depot_scan>(
+        "depot-files", "files of 5 MB to 1.2 GB that each cover the day; ids increase with time",
+        kScanEventSize, FileLayout::kUneven),
+    describe_scans<make_hourly_depot_scan>(
+        "hourly-depot-files", "depot files that each cover one hour, in 24 directories",
+        kScanEventSize, FileLayout::kUnevenHourly),
+    Distribution{"counter-ids",
+                 "files of 2.5 GB that compress 50-fold; uneven id prefixes and one hot key",
+                 kScanKey, kScanEventSize, kScanKeySize, FileLayout::kLargeEqual, fill_counter_ids},
 };
 
 }  // namespace

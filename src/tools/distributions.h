@@ -18,7 +18,26 @@ struct DatasetParameters {
   uint32_t record_size = 0;
   uint64_t total_record_count = 0;
   uint32_t file_index = 0;
+  uint32_t file_count = 1;
+  uint64_t file_first_record_index = 0;
+  uint64_t file_record_count = total_record_count;
 };
+
+// How a dataset is divided into files.
+enum class FileLayout {
+  kEqual,
+  kLargeEqual,
+  kSmallBesideOneLarge,
+  kUneven,
+  kUnevenHourly,  // In one directory for each hour.
+};
+
+inline constexpr uint32_t kHoursPerDay = 24;
+
+// Returns the hour of the day that a file of FileLayout::kUnevenHourly covers.
+constexpr uint64_t get_file_hour(uint64_t file_index, uint64_t file_count) {
+  return file_index * kHoursPerDay / file_count;
+}
 
 struct Distribution {
   std::string_view name;
@@ -26,7 +45,7 @@ struct Distribution {
   std::string_view key;          // The recommended key specification.
   uint32_t record_size;          // The default.
   uint32_t min_record_size;      // Any size from this one to 64 KiB is valid.
-  bool has_small_files;
+  FileLayout file_layout;
   // Fills `records`, a whole number of records, starting with record `first_record_index`.
   void (*fill_records)(const DatasetParameters& dataset, uint64_t first_record_index,
                        std::span<std::byte> records);

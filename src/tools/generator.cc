@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <memory>
+#include <numeric>
+#include <set>
 
 #include "base/sizes.h"
 #include "output/range_writer.h"
@@ -9,16 +11,19 @@
 #include "sort/record_layout.h"
 #include "storage/storage.h"
 #include "storage/url.h"
+#include "tools/scan_event.h"
 
 namespace rangesort::tools {
 namespace {
 
 constexpr uint64_t kMaxFileBytes = 128'000'000;
+// 500 GB are 2,000 uneven files, and 40 TB are 16,000 large ones.
+constexpr uint64_t kUnevenFileBytes = 250'000'000;
+constexpr uint64_t kLargeFileBytes = 2'500'000'000;
 // A small dataset still has this many files, of at least kMinFileBytes, to write in parallel.
 constexpr uint64_t kMinFileCount = 32;
 constexpr uint64_t kMinFileBytes = 1'000'000;
-constexpr uint64_t kMaxDatasetBytes = 100'000 * kMaxFileBytes;
-constexpr uint64_t kMaxSmallFileCount = 100'000;
+constexpr uint64_t kMaxFileCount = 100'000;
 constexpr uint64_t kDatasetBytesPerSmallFile = 100'000;
 
 // Returns the record size to use.
@@ -38,27 +43,77 @@ void append_equal_parts(uint64_t total, uint64_t part_count, std::vector<uint64_
   }
 }
 
+// Sizes follow the fourth power of a low-discrepancy sequence, so that most files are small and any
+// interval of files, such as an hour's, has about its share of the records.
+void append_uneven_parts(uint64_t total, uint64_t part_count, std::vector<uint64_t>& parts) {
+  constexpr uint64_t kGoldenRatioFraction = 0x9e3779b97f4a7c15;
+  // Their mean is 244.
+  constexpr uint64_t kMinWeight = 5;
+  constexpr uint64_t kMaxWeight = 1200;
+  // Makes equal sizes rare.
+  constexpr uint64_t kWeightScale = 1'000'000;
+  std::vector<uint64_t> weights(part_count);
+  for (uint64_t index = 0; index < part_count; ++index) {
+    const uint64_t fraction = index * kGoldenRatioFraction;
+    const uint64_t square = scale_bits(fraction, fraction);
+    weights[index] =
+        kMinWeight * kWeightScale +
+        scale_bits(scale_bits(square, square), (kMaxWeight - kMinWeight) * kWeightScale);
+  }
+  uint64_t remaining_weight = std::reduce(weights.begin(), weights.end());
+  total -= part_count;  // Each part has at least one record.
+  for (const uint64_t weight : weights) {
+    const uint64_t share = static_cast<__uint128_t>(total) * weight / remaining_weight;
+    parts.push_back(1 + share);
+    total -= share;
+    remaining_weight -= weight;
+  }
+}
+
+uint64_t get_mean_file_bytes(FileLayout layout) {
+  if (layout == FileLayout::kUneven || layout == FileLayout::kUnevenHourly) return kUnevenFileBytes;
+  return layout == FileLayout::kLargeEqual ? kLargeFileBytes : kMaxFileBytes;
+}
+
 // Returns the record count of each file.
-std::vector<uint64_t> plan_files(uint64_t record_count, uint32_t record_size,
-                                 bool has_small_files) {
+std::vector<uint64_t> plan_files(uint64_t record_count, uint32_t record_size, FileLayout layout) {
   const uint64_t size_bytes = record_count * record_size;
+  const uint64_t file_count =
+      std::max(divide_rounding_up(size_bytes, get_mean_file_bytes(layout)),
+               std::clamp<uint64_t>(size_bytes / kMinFileBytes, 1, kMinFileCount));
   std::vector<uint64_t> record_counts;
-  if (has_small_files) {
+  if (layout == FileLayout::kSmallBesideOneLarge) {
     const uint64_t small_record_count = record_count / 2;
     const uint64_t small_file_count =
-        std::clamp<uint64_t>(size_bytes / kDatasetBytesPerSmallFile, 1, kMaxSmallFileCount);
+        std::clamp<uint64_t>(size_bytes / kDatasetBytesPerSmallFile, 1, kMaxFileCount);
     record_counts.push_back(record_count - small_record_count);
     append_equal_parts(small_record_count, small_file_count, record_counts);
-  } else {
-    const uint64_t file_count =
-        std::max(divide_rounding_up(size_bytes, kMaxFileBytes),
-                 std::clamp<uint64_t>(size_bytes / kMinFileBytes, 1, kMinFileCount));
+  } else if (layout == FileLayout::kEqual || layout == FileLayout::kLargeEqual) {
     append_equal_parts(record_count, file_count, record_counts);
+  } else {
+    append_uneven_parts(record_count, file_count, record_counts);
   }
   return record_counts;
 }
 
-Status prepare_empty_directory(const std::string& url) {
+// Returns the tasks of one shard, largest first, so that the last ones to finish are short.
+std::vector<proto::Task> select_shard(std::vector<proto::Task> tasks,
+                                      const GenerateOptions& options) {
+  std::ranges::stable_sort(tasks, std::greater(),
+                           [](const proto::Task& task) { return task.generate().record_count(); });
+  std::vector<proto::Task> selected_tasks;
+  // Each pass over the shards reverses the direction of the last, which balances their bytes.
+  const uint64_t period = 2 * uint64_t{options.shard.count};
+  for (uint64_t rank = 0; rank < tasks.size(); ++rank) {
+    if (std::min(rank % period, period - 1 - rank % period) == options.shard.index) {
+      selected_tasks.push_back(std::move(tasks[rank]));
+    }
+  }
+  return selected_tasks;
+}
+
+// Creates `url`, which must be empty, and the directories of `tasks` below it.
+Status prepare_directories(const std::string& url, const std::vector<proto::Task>& tasks) {
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(url));
   if (storage->get_file_info(url).ok()) {
     return make_error(StatusCode::kInvalidArgument, "output={} is a file, not a directory", url);
@@ -68,7 +123,14 @@ Status prepare_empty_directory(const std::string& url) {
     return make_error(StatusCode::kInvalidArgument, "output={} is not empty: it holds {}", url,
                       files.front().url);
   }
-  return storage->prepare_directory(url);
+  std::set<std::string> directory_urls = {url};
+  for (const proto::Task& task : tasks) {
+    directory_urls.emplace(storage::get_parent_url(task.generate().url()));
+  }
+  for (const std::string& directory_url : directory_urls) {
+    RS_RETURN_IF_ERROR(storage->prepare_directory(directory_url));
+  }
+  return {};
 }
 
 // Runs `tasks` until a listing shows all of their files. A distributed store can lose a finished
@@ -97,22 +159,27 @@ Result<std::vector<proto::Task>> plan_generate_tasks(const GenerateOptions& opti
   RS_ASSIGN_OR_RETURN(const Distribution* distribution, find_distribution(options.distribution));
   RS_ASSIGN_OR_RETURN(const uint32_t record_size,
                       resolve_record_size(*distribution, options.record_size));
-  if (options.size_bytes < record_size || options.size_bytes > kMaxDatasetBytes) {
+  const FileLayout layout = distribution->file_layout;
+  const uint64_t max_size_bytes = kMaxFileCount * get_mean_file_bytes(layout);
+  if (options.size_bytes < record_size || options.size_bytes > max_size_bytes) {
     return make_error(StatusCode::kInvalidArgument,
                       "size_bytes={} must be from record_size={} to {}", options.size_bytes,
-                      record_size, kMaxDatasetBytes);
+                      record_size, max_size_bytes);
   }
   const uint64_t total_record_count = options.size_bytes / record_size;
-  const std::vector<uint64_t> record_counts =
-      plan_files(total_record_count, record_size, distribution->has_small_files);
+  const std::vector<uint64_t> record_counts = plan_files(total_record_count, record_size, layout);
 
   std::vector<proto::Task> tasks(record_counts.size());
   uint64_t first_record_index = 0;
   for (size_t index = 0; index < tasks.size(); ++index) {
     proto::GenerateTask& task = *tasks[index].mutable_generate();
-    task.set_url(storage::join_url(
-        options.output_url,
-        fmt::format("events-{:06}{}", index, proto::get_output_extension(options.compression))));
+    const std::string directory =
+        layout == FileLayout::kUnevenHourly
+            ? fmt::format("hour-{:02}/", get_file_hour(index, tasks.size()))
+            : "";
+    task.set_url(storage::join_url(options.output_url,
+                                   fmt::format("{}events-{:06}{}", directory, index,
+                                               proto::get_output_extension(options.compression))));
     task.set_compression(options.compression);
     task.set_distribution(options.distribution);
     task.set_seed(options.seed);
@@ -124,7 +191,11 @@ Result<std::vector<proto::Task>> plan_generate_tasks(const GenerateOptions& opti
     task.set_file_count(tasks.size());
     first_record_index += record_counts[index];
   }
-  return tasks;
+  if (options.shard.count > tasks.size()) {
+    return make_error(StatusCode::kInvalidArgument, "shard_count={} exceeds file_count={}",
+                      options.shard.count, tasks.size());
+  }
+  return select_shard(std::move(tasks), options);
 }
 
 Status execute_generate_task(const proto::GenerateTask& task, std::span<std::byte> buffer,
@@ -141,8 +212,10 @@ Status execute_generate_task(const proto::GenerateTask& task, std::span<std::byt
   };
   if (is_written()) return absl::OkStatus();
 
-  const DatasetParameters dataset = {task.seed(), record_size, task.total_record_count(),
-                                     task.file_index()};
+  const DatasetParameters dataset = {
+      task.seed(),        record_size,       task.total_record_count(),
+      task.file_index(),  task.file_count(), task.first_record_index(),
+      task.record_count()};
   RS_ASSIGN_OR_RETURN(
       const std::unique_ptr<output::RangeWriter> writer,
       output::RangeWriter::create(
@@ -172,13 +245,15 @@ Result<GenerateSummary> generate_dataset(const GenerateOptions& options,
                                          const TaskRunner& run_tasks) {
   RS_ASSIGN_OR_RETURN(const std::vector<proto::Task> tasks, plan_generate_tasks(options));
   RS_ASSIGN_OR_RETURN(const Distribution* distribution, find_distribution(options.distribution));
-  RS_RETURN_IF_ERROR(prepare_empty_directory(options.output_url));
+  RS_RETURN_IF_ERROR(prepare_directories(options.output_url, tasks));
   RS_RETURN_IF_ERROR(write_files(options.output_url, tasks, run_tasks));
-  const proto::GenerateTask& task = tasks.front().generate();
+  uint64_t record_count = 0;
+  for (const proto::Task& task : tasks) record_count += task.generate().record_count();
+  const uint32_t record_size = tasks.front().generate().record_size();
   return GenerateSummary{.file_count = tasks.size(),
-                         .record_count = task.total_record_count(),
-                         .size_bytes = task.total_record_count() * task.record_size(),
-                         .record_size = task.record_size(),
+                         .record_count = record_count,
+                         .size_bytes = record_count * record_size,
+                         .record_size = record_size,
                          .key = std::string(distribution->key)};
 }
 

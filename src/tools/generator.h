@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "output/record_selection.h"
 #include "proto/worker.pb.h"
 #include "tools/distributions.h"
 #include "tools/task_runner.h"
@@ -21,6 +22,8 @@ struct GenerateOptions {
   uint64_t seed = 0;
   uint32_t record_size = 0;  // 0: the distribution's default.
   proto::Compression compression = proto::COMPRESSION_NONE;
+  // Selects one of several disjoint sets of the files, which have about equal sizes.
+  output::Shard shard = {};
 };
 
 struct GenerateSummary {
@@ -31,7 +34,7 @@ struct GenerateSummary {
   std::string key;  // The recommended key specification.
 };
 
-// Returns one GenerateTask for each file, without I/O, or kInvalidArgument.
+// Returns one GenerateTask for each file, largest first, without I/O, or kInvalidArgument.
 Result<std::vector<proto::Task>> plan_generate_tasks(const GenerateOptions& options);
 
 // Writes one file. `buffer` is as for RangeWriter::create, and the only data buffer used.

@@ -1,7 +1,9 @@
 #include "tools/generator.h"
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 #include <map>
+#include <set>
 
 #include "output/test_output.h"
 #include "tools/scan_event.h"
@@ -58,6 +60,7 @@ TEST(DistributionTest, MostFrequentPrefixHasDocumentedShare) {
       {"long-prefix", 40, 1, 1},
       {"long-prefix", 60, 0, 0.02},
       {"clustered", 8, 1, 1},
+      {"counter-ids", kScanKeySize, 0.01, 0.03},
       {"duplicates", kScanEventSize, 0.005, 0.01},
   };
   for (const TestCase& test_case : test_cases) {
@@ -123,11 +126,86 @@ TEST_F(GeneratorTest, PlansSmallFilesBesideOneLargeFile) {
   EXPECT_EQ(tasks.front().generate().record_count(), 50'000'000);
 }
 
+TEST_F(GeneratorTest, PlansUnevenDepotFilesAndBalancedShards) {
+  constexpr uint32_t kShardCount = 128;
+  GenerateOptions options{get_url("scans"), 500'000'000'000, "depot-files"};
+  const std::vector<proto::Task> tasks = plan_generate_tasks(options).value();
+  EXPECT_EQ(tasks.size(), 2000);
+  EXPECT_NEAR(tasks.front().generate().record_count(), 12'000'000, 400'000);
+  EXPECT_NEAR(tasks.back().generate().record_count(), 50'000, 2000);
+  std::set<std::string> urls;
+  uint64_t total_record_count = 0;
+  for (uint32_t index = 0; index < kShardCount; ++index) {
+    options.shard = {index, kShardCount};
+    const std::vector<proto::Task> shard_tasks = plan_generate_tasks(options).value();
+    uint64_t record_count = 0;
+    for (const proto::Task& task : shard_tasks) {
+      EXPECT_TRUE(urls.insert(task.generate().url()).second);
+      record_count += task.generate().record_count();
+    }
+    EXPECT_LT(record_count, 1.05 * 5e9 / kShardCount);
+    total_record_count += record_count;
+  }
+  EXPECT_EQ(total_record_count, 5'000'000'000);
+}
+
+TEST_F(GeneratorTest, DepotFilesCoverTheirIntervalInTimeOrderWithIncreasingIds) {
+  constexpr int64_t kDayStartUnixMs = 1'767'225'600'000;
+  constexpr double kHourMs = 3'600'000;
+  constexpr uint64_t kTotalRecordCount = 320'000;
+  for (const std::string name : {"depot-files", "hourly-depot-files"}) {
+    SCOPED_TRACE(name);
+    const GenerateOptions options{get_url(name), kTotalRecordCount * kScanEventSize, name};
+    ASSERT_TRUE(generate_dataset(options, make_local_task_runner()).ok());
+    storage::Storage& storage = *storage::get_storage(options.output_url).value();
+    const std::vector<storage::FileInfo> files = storage.list_files(options.output_url).value();
+    std::set<std::string> first_records;
+    std::set<std::string> parcel_ids;
+    std::map<int, std::set<std::string>> serial_numbers_by_hour;
+    for (const storage::FileInfo& file : files) {
+      const std::string records = storage.read_file(file.url, file.size_bytes).value();
+      EXPECT_TRUE(first_records.insert(records.substr(0, kScanEventSize)).second);
+      const size_t hour_offset = file.url.rfind("/hour-");
+      ASSERT_EQ(hour_offset != std::string::npos, name == "hourly-depot-files");
+      const bool is_hourly = hour_offset != std::string::npos;
+      const int start_hour = is_hourly ? std::stoi(file.url.substr(hour_offset + 6)) : 0;
+      for (size_t offset = 0; offset < records.size(); offset += kScanEventSize) {
+        const auto* time = reinterpret_cast<const unsigned char*>(&records[offset + kParcelIdSize]);
+        const double hour = (boost::endian::load_big_s64(time) - kDayStartUnixMs) / kHourMs;
+        ASSERT_NEAR(hour, start_hour + (is_hourly ? 1.0 : 24.0) * offset / records.size(), 0.05);
+        parcel_ids.insert(records.substr(offset, kParcelIdSize));
+        serial_numbers_by_hour[static_cast<int>(hour)].insert(records.substr(offset + 10, 10));
+      }
+    }
+    EXPECT_NEAR(1.0 * kTotalRecordCount / parcel_ids.size(), 12, 1.5);
+    // The four hot parcels have the smallest serial numbers, all day.
+    EXPECT_LT(*serial_numbers_by_hour[6].rbegin(),
+              *std::next(serial_numbers_by_hour[18].begin(), 4));
+  }
+}
+
+TEST_F(GeneratorTest, CounterIdsCompressFiftyFoldInLargeFiles) {
+  const std::vector<proto::Task> tasks =
+      plan_generate_tasks({.output_url = get_url("scans"),
+                           .size_bytes = 40'000'000'000'000,
+                           .distribution = "counter-ids",
+                           .compression = proto::COMPRESSION_ZSTD})
+          .value();
+  EXPECT_EQ(tasks.size(), 16'000);
+  proto::Task task = tasks.back();
+  task.mutable_generate()->set_record_count(100'000);
+  storage::Storage& storage = *storage::get_storage(task.generate().url()).value();
+  ASSERT_TRUE(storage.prepare_directory(get_url("scans")).ok());
+  ASSERT_TRUE(make_local_task_runner()({task}).ok());
+  EXPECT_NEAR(1e7 / storage.get_file_info(task.generate().url()).value().size_bytes, 50, 10);
+}
+
 TEST_F(GeneratorTest, RefusesInvalidOptions) {
   const std::pair<GenerateOptions, std::string> test_cases[] = {
       {{.size_bytes = 99}, "size_bytes=99"},
       {{.size_bytes = 1000, .distribution = "normal"}, "is not one of: scan-events"},
       {{.size_bytes = 1000, .record_size = 27}, "record_size=27"},
+      {{.size_bytes = 1000, .shard = {0, 2}}, "shard_count=2 exceeds file_count=1"},
   };
   for (const auto& [options, expected_text] : test_cases) {
     output::expect_error(plan_generate_tasks(options).status(), StatusCode::kInvalidArgument,
