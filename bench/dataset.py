@@ -2,9 +2,13 @@
 
 import dataclasses
 import json
+import os
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
-from machine import build_tool, run_command
+from machine import build_tool, list_files, run_command
 from workloads import TEXT_DISTRIBUTION, Workload
 
 
@@ -13,6 +17,11 @@ class Dataset:
     directory: Path
     key: str
     record_size: int
+    compressed_directory: Path | None = None
+
+    @property
+    def input_directory(self) -> Path:
+        return self.compressed_directory or self.directory
 
 
 @dataclasses.dataclass(frozen=True)
@@ -38,6 +47,37 @@ def generate_dataset(workload: Workload, directory: Path, binary: Path) -> Datas
         binary, "generate", "--json", "--output", directory, "--size", workload.size,
         "--distribution", workload.distribution, "--seed", workload.seed]))
     return Dataset(directory, summary["key"], summary["record_size"])
+
+
+def compress_files(program: str, raw_directory: Path, directory: Path) -> Iterator[Path]:
+    """Yields each file that `gzip` or `zstd` has written to `directory`, at its default level."""
+    def compress_file(raw_path: Path) -> Path:
+        suffix = {"gzip": ".gz", "zstd": ".zst"}[program]
+        path = directory / f"{raw_path.relative_to(raw_directory)}{suffix}"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with open(path, "wb") as file:
+            subprocess.run([program, "--stdout", raw_path], stdout=file, check=True)
+        return path
+
+    raw_paths = sorted(list_files(raw_directory), key=os.path.getsize, reverse=True)
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        for future in as_completed([executor.submit(compress_file, path) for path in raw_paths]):
+            yield future.result()
+
+
+def compress_dataset(dataset: Dataset, compression: str) -> Dataset:
+    """Keeps the raw files, for verification."""
+    if compression == "none":
+        return dataset
+    directory = dataset.directory.with_name("compressed")
+    if compression == "one-gzip":
+        directory.mkdir()
+        # Like gzip, pigz writes one member, but on all cores.
+        run_command(["bash", "-o", "pipefail", "-c", 'cat "$@" | pigz >"$0"',
+                     directory / "events.dat.gz", *sorted(list_files(dataset.directory))])
+    else:
+        list(compress_files(compression, dataset.directory, directory))
+    return dataclasses.replace(dataset, compressed_directory=directory)
 
 
 def list_key_bytes(key: str) -> list[str]:

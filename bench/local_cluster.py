@@ -18,7 +18,7 @@ from machine import (create_cgroup, get_child_cpu_seconds, get_peak_rss_bytes, m
                      run_command, set_disk_bandwidth, start_process)
 from workloads import MIB, Fault
 
-PHASES = ("plan", "sample", "map", "reduce", "commit")
+PHASES = ("plan", "sample", "map", "rebalance", "reduce", "commit")
 START_TIMEOUT_SECONDS = 120
 # The coordinator plans no job until this long after the last worker has joined.
 JOIN_DELAY_SECONDS = 0.3
@@ -78,7 +78,8 @@ class LocalCluster(contextlib.ExitStack):
             start_seconds = time.monotonic()
             try:
                 status = self._run_client(
-                    "submit", "--input", dataset.directory, "--output", self._run.output_directory,
+                    "submit", "--input", dataset.input_directory,
+                    "--output", self._run.output_directory,
                     "--key", dataset.key, "--record-size", dataset.record_size, "--stable",
                     *(["--ranges", range_count] if range_count else []))
                 wall_seconds = time.monotonic() - start_seconds

@@ -17,11 +17,12 @@ from collections.abc import Callable
 from pathlib import Path
 
 import peers
-from dataset import Dataset, Run, generate_dataset, verify_output
+from dataset import Dataset, Run, compress_dataset, generate_dataset, verify_output
 from figures import Figures, format_paired_ratios, print_table
 from local_cluster import PHASES, measure_rangesort
 from machine import build_tool, limit_cores, limit_memory, prepare_cache
-from workloads import GB, TEXT_DISTRIBUTION, WORKLOADS, Fault, Workload, parse_fault, parse_size
+from workloads import (GB, INPUT_COMPRESSIONS, TEXT_DISTRIBUTION, WORKLOADS, Fault, Workload,
+                       parse_fault, parse_size)
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
 FLOOR_MODES = ("buffered", "direct", "mixed")
@@ -50,6 +51,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--json", type=Path, metavar="FILE", help="also writes the figures of every run")
     add = parser.add_argument_group("overrides of the workload").add_argument
     add("--distribution", help=f"one of `rangesort generate`, or {TEXT_DISTRIBUTION}")
+    add("--input-compression", choices=INPUT_COMPRESSIONS,
+        help="of each file, by that program; one-gzip joins all records in one file")
     add("--size", type=parse_size)
     add("--workers", type=int)
     add("--memory", type=parse_size, help="per worker")
@@ -154,14 +157,15 @@ class Benchmark:
             run = Run(self._workload, self._dataset, Path(directory))
             run.scratch_directory.mkdir()
             with limit_cores(self._workload.cores), limit_memory(self._workload.cgroup_memory):
-                prepare_cache(self._dataset.directory, self._workload.cache)
+                for input_directory in {self._dataset.directory, self._dataset.input_directory}:
+                    prepare_cache(input_directory, self._workload.cache)
                 figures = measure_run(run)
             if is_stable is not None and self._should_verify:
                 verify_output(run, is_stable)
         size_gb = self._workload.size / GB
         return {"wall_seconds": figures["wall_seconds"],
                 "gb_per_second": size_gb / figures["wall_seconds"],
-                "cpu_seconds_per_gb": figures.pop("cpu_seconds") / size_gb, **figures}
+                "cpu_seconds_per_gb": figures["cpu_seconds"] / size_gb, **figures}
 
 
 def format_fault(fault: Fault) -> str:
@@ -179,7 +183,7 @@ def main() -> None:
         peers.install_peers(arguments.peer_prefix)
     with tempfile.TemporaryDirectory(prefix="rangesort-bench-", dir=workload.directory) as root:
         dataset = generate_dataset(workload, Path(root, "input").resolve(), arguments.binary[-1])
-        benchmark = Benchmark(arguments, dataset)
+        benchmark = Benchmark(arguments, compress_dataset(dataset, workload.input_compression))
         for round_index in range(arguments.repeats):
             benchmark.measure_round(round_index)
     print(workload)

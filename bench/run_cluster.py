@@ -2,14 +2,15 @@
 """Compares builds on a cluster with a distributed MinIO store, beside the floor of its transfers.
 
 Start it as root on every host, with the same options but for --host-index, and with minio and
-cluster_floor on PATH. Host 0 prints the results. The store, the dataset and the floor's rates stay
-in --directory for the next invocation.
+cluster_floor on PATH. Host 0 prints the results. The store, the datasets and the floor's rates
+stay in --directory for the next invocation.
 
 A job that fails, ends before its fault or has a wrong output is reported and left out, and the
 exit status of host 0 is then 1.
 
 Example: bench/run_cluster.py --host-index 0 --directory /mnt/bench --secret-file secret \\
-             --build old=bin/old --build new=bin/new --size 62.5GB host{0..15}
+             --build old=bin/old --build new=bin/new --size 62.5GB \\
+             --case raw --case gzip host{0..15}
 """
 
 import argparse
@@ -25,6 +26,8 @@ import time
 from pathlib import Path
 from typing import Any
 
+from cluster.cases import CASES
+from cluster.datasets import Datasets
 from cluster.faults import Fault, parse_fault
 from cluster.host_group import HostGroup
 from cluster.job import measure_job
@@ -33,9 +36,8 @@ from cluster.services import TEMPORARY_PREFIX, Services
 from cluster.store import Store, compute_floor_seconds
 from cluster.usage import Counters
 from figures import Figures, print_table
-from workloads import MIB, parse_size
-
-DATASET_PREFIX = "dataset"
+from machine import run_command
+from workloads import parse_size
 
 
 @dataclasses.dataclass(frozen=True)
@@ -62,35 +64,43 @@ def parse_arguments() -> argparse.Namespace:
     add("--directory", type=Path, required=True, help="holds the store, scratch and logs")
     add("--secret-file", type=Path, required=True, help="the same on all hosts")
     add("--build", type=parse_build, action="append", required=True,
-        metavar="'NAME=BINARY [SUBMIT_OPTION]...'", help="repeat to alternate builds")
-    add("--rounds", type=int, default=3, help="0 only prepares the store, dataset and floor")
+        metavar="'NAME=BINARY [SUBMIT_OPTION]...'",
+        help="repeat to alternate builds; the last one generates the datasets")
+    add("--case", choices=CASES, action="append", help="may be repeated; default raw")
+    add("--size", type=parse_size, required=True, help="of the records")
+    add("--seed", type=int, default=1)
+    add("--rounds", type=int, default=3, help="0 only prepares the store, datasets and floor")
     add("--json", type=Path, metavar="FILE", help="receives one line for each job, on host 0")
     add("--timeout", default="15m", help="of one job")
     add("--skip-verify", action="store_true", help="for tuning; such a job is no result")
     add("--refresh-floor", action="store_true", help="measures the floor's rates again")
     add("--floor-seconds", type=int, default=12, help="duration of each rate's measurement")
-    add = parser.add_argument_group("dataset; another one replaces that in the store").add_argument
-    add("--size", type=parse_size, required=True)
-    add("--distribution", default="scan-events", help="one of `rangesort generate`")
-    add("--seed", type=int, default=1)
-    add("--input-compression", choices=("none", "zstd"), default="none")
-    add = parser.add_argument_group("workers").add_argument
     add("--worker-hosts", type=int, help="only this many hosts, the last ones, run workers")
-    add("--workers", type=int, default=8, help="per host")
-    add("--memory", type=parse_size, default=256 * MIB, help="per worker")
-    add("--threads", type=int, help="per worker")
     add("--page-cache", type=parse_size, help="caps the page cache of one host's workers")
     add("--scratch-reads", type=int, help="caps the disk reads per second of one host's workers")
     add("--fault", type=parse_fault, action="append", metavar="ACTION:PROGRESS[:WORKERS[:HOSTS]]",
         help="from the job's PROGRESS on (reduce starts at 0.45), WORKERS workers on each of the "
              "last HOSTS hosts are killed with their scratch (kill), paused (pause) or slowed "
-             "20-fold (slow); repeat to alternate faults, with `none` for no fault")
+             "20-fold (slow); or all workers of those hosts are cut off and killed (lose-workers), "
+             "and their store servers are cut off too (lose-host); repeat to alternate faults, "
+             "with `none` for no fault")
     add("--allow-lost-hosts", action="store_true",
         help="continues without a host that disappears, other than the first")
+    add = parser.add_argument_group("overrides of every case").add_argument
+    add("--distribution", help="one of `rangesort generate`")
+    add("--output-compression", choices=("none", "zstd"))
+    add("--workers", type=int, help="per host")
+    add("--memory", type=parse_size, help="per worker")
+    add("--threads", type=int, help="per worker")
     options = parser.parse_args()
     options.directory = options.directory.resolve()
     options.worker_hosts = options.worker_hosts or len(options.hosts)
     options.fault = options.fault or [None]
+    overrides = {name: value
+                 for name in ("distribution", "output_compression", "workers", "memory", "threads")
+                 if (value := getattr(options, name)) is not None}
+    options.case = {name: dataclasses.replace(CASES[name], **overrides)
+                    for name in options.case or ["raw"]}
     if len(options.hosts) < 2 or not 0 <= options.host_index < len(options.hosts):
         parser.error("at least two hosts are required, and --host-index must select one of them")
     if any(fault and fault.host_count > options.worker_hosts for fault in options.fault):
@@ -116,102 +126,80 @@ class Benchmark:
     """Every host calls the same methods in the same order. Only host 0 has results."""
 
     def __init__(self, options: argparse.Namespace) -> None:
-        self.results: dict[str, list[Figures]] = {}
+        self.results: dict[str, dict[str, list[Figures]]] = {}
         self.failures: list[str] = []
         self._options = options
         self._start_seconds = time.monotonic()
         self._group = connect_hosts(options)
         self._store = Store(self._group, options.directory)
         self._print_step("the store is ready")
-        self._dataset_path = options.directory / "dataset.json"
-        self._dataset = self._prepare_dataset()
-        self._print_step(f"the dataset is ready: {self._dataset['url']}")
+        self._datasets = Datasets(options, self._group, self._store)
+        self._datasets.create_missing(list(options.case.values()), self._print_step)
         self._rates = self._store.get_floor_rates(options.refresh_floor, options.floor_seconds)
         self._print_step(f"MB/s per host: {format_values(self._rates)}")
 
     def measure_rounds(self) -> None:
         options = self._options
-        for index, fault, build in itertools.product(range(options.rounds), options.fault,
-                                                     options.build):
-            self._measure_build(build, fault, index)
+        for index, case_name, fault, build in itertools.product(
+                range(options.rounds), options.case, options.fault, options.build):
+            self._measure_build(case_name, build, fault, index)
         self._store.delete_prefix(TEMPORARY_PREFIX)
-        if self.results:
-            floor_seconds = self._compute_floor_seconds()
-            print(f"\nfloor_seconds={sum(floor_seconds.values()):.1f}:",
+        for case_name, results in self.results.items():
+            floor_seconds = self._compute_floor_seconds(case_name)
+            print(f"\ncase={case_name} floor_seconds={sum(floor_seconds.values()):.1f}:",
                   format_values(floor_seconds))
-            print_table(self.results)
+            print_table(results)
+        self._print_step(f"finished: failure_count={len(self.failures)}")
 
     def _print_step(self, text: str) -> None:
         if self._group.index == 0:
             print(f"[{time.monotonic() - self._start_seconds:.0f} s] {text}", flush=True)
 
-    def _start_services(self, build: Build, name: str) -> Services:
-        return Services(self._options, self._group, self._store, build.binary,
-                        self._options.directory / "logs" / name.replace(" ", "-"))
-
-    def _prepare_dataset(self) -> dict[str, Any]:
-        options = self._options
-        name = f"{options.distribution}-{options.size}-{options.seed}-{options.input_compression}"
-        dataset = json.loads(self._dataset_path.read_text()) if self._dataset_path.exists() else {}
-        if self._group.share_first_value(dataset.get("name") != name):
-            self._dataset_path.unlink(missing_ok=True)
-            self._store.delete_prefix(DATASET_PREFIX)
-            url = self._store.get_url(f"{DATASET_PREFIX}/{name}-{int(time.time())}")
-            # 1.0 does not know the option.
-            compression_options = ([] if options.input_compression == "none"
-                                   else ["--compression", options.input_compression])
-            with self._start_services(options.build[0], "generate") as services:
-                if self._group.index == 0:
-                    dataset = {**services.call_client(
-                        "generate", "--output", url, "--size", options.size, "--seed", options.seed,
-                        "--distribution", options.distribution, *compression_options),
-                        "name": name, "url": url}
-                    self._dataset_path.write_text(json.dumps(dataset))
-                self._group.wait_for_all()
-        return dict(self._group.share_first_value(dataset))
-
-    def _compute_floor_seconds(self) -> dict[str, float]:
+    def _compute_floor_seconds(self, case_name: str) -> dict[str, float]:
+        dataset = self._datasets.get_dataset(self._options.case[case_name])
         return compute_floor_seconds(self._rates, len(self._group.hosts), self._options.size,
-                                     self._dataset["shuffle_bytes"])
+                                     dataset["shuffle_bytes"])
 
-    def _measure_build(self, build: Build, fault: Fault | None, round_index: int) -> None:
+    def _measure_build(self, case_name: str, build: Build, fault: Fault | None,
+                       round_index: int) -> None:
+        case = self._options.case[case_name]
+        dataset = self._datasets.get_dataset(case)
         name = f"{build.name} {fault}" if fault else build.name
-        dataset = self._dataset
-        with self._start_services(build, f"{name} {round_index}") as services:
+        is_prepared = case.is_prepared and "--prepare" in run_command(
+            [build.binary, "submit", "--help"])
+        if case.is_prepared and not is_prepared:
+            name += " unprepared"
+        with Services(self._options, case, self._group, self._store, build.binary,
+                      f"{case_name} {name} {round_index}") as services:
             job, usage = measure_job(
                 self._options, self._group, self._store, services,
                 ["--input", dataset["url"], "--key", dataset["key"], "--stable",
                  "--expect-records", dataset["record_count"],
                  "--record-size", dataset["record_size"], "--timeout", self._options.timeout,
-                 *build.submit_options], fault)
+                 # 1.0 does not know the option.
+                 *(["--compression", "zstd"] if case.output_compression == "zstd" else []),
+                 *build.submit_options], fault, is_prepared)
         if self._group.index == 0:
-            self._record_job(name, job, usage)
+            self._record_job(case_name, name, job, usage)
 
-    def _compare_with_first_job(self, job: dict[str, Any]) -> None:
-        """The first verified job fixes the dataset's checksum, and its runs' size in the floor."""
-        checksum = job["verification"]["checksum"] if "verification" in job else None
-        if checksum and self._dataset.setdefault("output_checksum", checksum) != checksum:
-            job["error"] = f"checksum={checksum} differs from {self._dataset['output_checksum']}"
-        self._dataset.setdefault("shuffle_bytes", job["status"]["shuffle_bytes"])
-        self._dataset_path.write_text(json.dumps(self._dataset))
-
-    def _record_job(self, name: str, job: dict[str, Any], usage: dict[str, list[Counters]]) -> None:
+    def _record_job(self, case_name: str, name: str, job: dict[str, Any],
+                    usage: dict[str, list[Counters]]) -> None:
         if "error" not in job:
-            self._compare_with_first_job(job)
+            self._datasets.compare_with_first_job(self._options.case[case_name], job)
         if "error" in job:
-            self.failures.append(f"{name}: no result: {job['error']}")
+            self.failures.append(f"{case_name} {name}: no result: {job['error']}")
             self._print_step(self.failures[-1])
         else:
             job["figures"] = compute_figures(job, usage,
-                                             sum(self._compute_floor_seconds().values()))
-            self.results.setdefault(name, []).append(job["figures"])
-            print_job(name, job, usage, job["figures"])
+                                             sum(self._compute_floor_seconds(case_name).values()))
+            self.results.setdefault(case_name, {}).setdefault(name, []).append(job["figures"])
+            print_job(f"{case_name} {name}", job, usage, job["figures"])
             self._print_step(f"verified in {job['verify_seconds']:.0f} s" if "verification" in job
                              else "not verified")
         if self._options.json:
             with open(self._options.json, "a") as file:
-                print(json.dumps({"name": name, "options": vars(self._options), **job,
-                                  "floor_rates": self._rates, "usage": usage}, default=str),
+                print(json.dumps({"case": case_name, "name": name, "options": vars(self._options),
+                                  **job, "floor_rates": self._rates, "usage": usage}, default=str),
                       file=file)
 
 

@@ -36,7 +36,7 @@ REFERENCE = "scan-events"
 DISTRIBUTIONS = [
     REFERENCE, "uniform", "zipf", "hot-parcel", "hot-key", "single-key", "sorted", "reversed",
     "clustered", "long-prefix", "duplicates", "mixed-keys", "failed-reads", "replayed-batch",
-    "reset-clock", "giant-shipper", "small-files", "tiny-records", "large-records"]
+    "reset-clock", "giant-shipper", "depot-files", "small-files", "tiny-records", "large-records"]
 UNTIMED_DISTRIBUTIONS = {"small-files", "tiny-records", "large-records"}
 MAP_MERGE_DISTRIBUTIONS = [REFERENCE, "uniform", "hot-key", "clustered"]
 PARTS = ["distributions", "stability", "small-files", "map-merge", "scaling"]

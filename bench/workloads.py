@@ -8,6 +8,7 @@ from pathlib import Path
 MIB = 2**20
 GB = 10**9
 TEXT_DISTRIBUTION = "text"
+INPUT_COMPRESSIONS = ("none", "gzip", "zstd", "one-gzip")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -25,6 +26,7 @@ class Workload:
     directory: Path = Path(tempfile.gettempdir())
     ranges: int | None = None
     seed: int = 1
+    input_compression: str = "none"
 
 
 WORKLOADS = {
@@ -40,6 +42,9 @@ WORKLOADS = {
     "fault-costs": Workload("scan-events", 10 * GB, 100, memory=32 * MIB, hosts=100,
                             worker_bandwidth=3_200_000),
     "map-merge": Workload("scan-events", 8 * GB, 1, memory=16 * MIB),
+    **{f"depot-{name}": Workload("depot-files", 20 * GB, 8, cache="warm", input_compression=value)
+       for name, value in {"raw": "none", "gzip": "gzip", "zstd": "zstd",
+                           "one-gzip": "one-gzip"}.items()},
 }
 
 

@@ -1,7 +1,8 @@
-"""Kills, pauses or slows the workers with the most runs on this host, during a job."""
+"""Kills, pauses or slows the workers with the most runs on this host, or cuts it off."""
 
 import contextlib
 import dataclasses
+import itertools
 import os
 import re
 import shutil
@@ -11,12 +12,17 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from cluster.services import Services
+from cluster.services import COORDINATOR_PORT, Services
+from cluster.store import STORE_PORT
+from machine import run_command
 
 POLL_INTERVAL_SECONDS = 0.3
 # A slow worker runs for a twentieth of each period.
 SLOW_STOP_SECONDS = 0.095
 SLOW_RUN_SECONDS = 0.005
+WORKER_PORTS = f"{COORDINATOR_PORT}-{COORDINATOR_PORT + 99}"
+# These actions drop all packets of these ports, so peers see what a destroyed host shows them.
+DROPPED_PORTS = {"lose-workers": [WORKER_PORTS], "lose-host": [WORKER_PORTS, str(STORE_PORT)]}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -35,7 +41,8 @@ class Fault:
 def parse_fault(text: str) -> Fault | None:
     if text == "none":
         return None
-    match = re.fullmatch(r"(kill|pause|slow):(0\.\d+)(?::([1-9]\d*))?(?::([1-9]\d*))?", text)
+    match = re.fullmatch(
+        r"(kill|pause|slow|lose-workers|lose-host):(0\.\d+)(?::([1-9]\d*))?(?::([1-9]\d*))?", text)
     if not match:
         raise ValueError(f"fault={text} is not none or ACTION:PROGRESS[:WORKERS[:HOSTS]]")
     return Fault(match[1], float(match[2]), int(match[3] or 1), int(match[4] or 1))
@@ -44,6 +51,17 @@ def parse_fault(text: str) -> Fault | None:
 def get_job_progress(services: Services) -> float:
     jobs = services.call_client("status")["jobs"]
     return max((float(job["progress"]) for job in jobs if job["state"] == "running"), default=0)
+
+
+@contextlib.contextmanager
+def drop_packets(port_ranges: list[str]) -> Iterator[None]:
+    """Drops what this host sends to other hosts from or to these TCP ports."""
+    with contextlib.ExitStack() as stack:
+        for ports, end in itertools.product(port_ranges, ("sport", "dport")):
+            rule = ["ipproto", "tcp", end, ports, "blackhole"]
+            run_command(["ip", "rule", "add", *rule])
+            stack.callback(run_command, ["ip", "rule", "delete", *rule])
+        yield
 
 
 def send_signal(process_ids: list[int], signal_number: int) -> None:
@@ -66,37 +84,42 @@ def kill_worker(process_id: int) -> None:
     shutil.rmtree(scratch_directory, ignore_errors=True)
 
 
-def apply_fault(fault: Fault, services: Services, has_started: threading.Event,
-                has_job_ended: threading.Event) -> None:
-    while get_job_progress(services) < fault.progress:
-        if has_job_ended.wait(POLL_INTERVAL_SECONDS):
-            return
-    worker_ids = sorted(set(services.cgroups.list_process_ids()) - {services.supervisor_id},
-                        key=count_runs, reverse=True)[:fault.worker_count]
-    # A stopped supervisor does not replace the killed workers.
-    stopped_ids = [services.supervisor_id] if fault.action == "kill" else worker_ids
-    send_signal(stopped_ids, signal.SIGSTOP)
-    if fault.action == "kill":
-        for process_id in worker_ids:
-            kill_worker(process_id)
-    has_started.set()
-    while not has_job_ended.wait(SLOW_STOP_SECONDS):
-        if fault.action == "slow":
-            send_signal(worker_ids, signal.SIGCONT)
-            time.sleep(SLOW_RUN_SECONDS)
-            send_signal(worker_ids, signal.SIGSTOP)
-    send_signal(stopped_ids, signal.SIGCONT)
+class FaultInjector(contextlib.ExitStack):
+    """Starts `fault` once the job has its progress, and ends it on exit."""
 
+    def __init__(self, fault: Fault, services: Services) -> None:
+        super().__init__()
+        self.start_unix_seconds: float | None = None
+        self._fault = fault
+        self._services = services
+        self._has_job_ended = threading.Event()
+        thread = threading.Thread(target=self._apply_fault)
+        thread.start()
+        self.callback(thread.join)
+        self.callback(self._has_job_ended.set)
 
-@contextlib.contextmanager
-def inject_fault(fault: Fault, services: Services) -> Iterator[threading.Event]:
-    """Yields an event that is set once the fault has started. The fault ends on exit."""
-    has_started, has_job_ended = threading.Event(), threading.Event()
-    thread = threading.Thread(target=apply_fault,
-                              args=(fault, services, has_started, has_job_ended))
-    thread.start()
-    try:
-        yield has_started
-    finally:
-        has_job_ended.set()
-        thread.join()
+    def _apply_fault(self) -> None:
+        fault, services = self._fault, self._services
+        while get_job_progress(services) < fault.progress:
+            if self._has_job_ended.wait(POLL_INTERVAL_SECONDS):
+                return
+        port_ranges = DROPPED_PORTS.get(fault.action, [])
+        worker_ids = sorted(set(services.cgroups.list_process_ids()) - {services.supervisor_id},
+                            key=count_runs, reverse=True)
+        if not port_ranges:
+            del worker_ids[fault.worker_count:]
+        kills_workers = fault.action not in ("pause", "slow")
+        # A stopped supervisor does not replace the killed workers.
+        stopped_ids = [services.supervisor_id] if kills_workers else worker_ids
+        with drop_packets(port_ranges):
+            send_signal(stopped_ids, signal.SIGSTOP)
+            self.start_unix_seconds = time.time()
+            if kills_workers:
+                for process_id in worker_ids:
+                    kill_worker(process_id)
+            while not self._has_job_ended.wait(SLOW_STOP_SECONDS):
+                if fault.action == "slow":
+                    send_signal(worker_ids, signal.SIGCONT)
+                    time.sleep(SLOW_RUN_SECONDS)
+                    send_signal(worker_ids, signal.SIGSTOP)
+        send_signal(stopped_ids, signal.SIGCONT)

@@ -8,40 +8,64 @@ import itertools
 import time
 from typing import Any
 
-from cluster.faults import Fault, inject_fault
+from cluster.coordinator_figures import STATUS_INTERVAL_SECONDS, CoordinatorObserver
+from cluster.faults import Fault, FaultInjector
 from cluster.host_group import HostGroup
 from cluster.services import Services
 from cluster.store import Store
 from cluster.usage import Counters, UsageRecorder, call_periodically
+from local_cluster import PHASES
 
-COORDINATOR_PHASES = ("plan", "sample", "map", "reduce", "commit")
+HOURS_PER_DAY = 24
 
 
-def compute_phase_intervals(status: dict[str, Any], start_unix_seconds: float,
-                            wall_seconds: float) -> dict[str, tuple[float, float]]:
+def compute_phase_intervals(job: dict[str, Any]) -> dict[str, tuple[float, float]]:
     """Returns each phase's start and end. `list` and `cleanup` are outside the job's own time."""
-    submit_time = datetime.datetime.fromisoformat(status["submit_time"])
-    ends = itertools.accumulate(
-        (status["phase_seconds"].get(phase, 0) for phase in COORDINATOR_PHASES),
-        initial=max(submit_time.timestamp() - start_unix_seconds, 0))
+    status, wall_seconds = job["status"], job["wall_seconds"]
+    earlier_seconds = job.get("prepared_status", {}).get("phase_seconds", {})
+    durations = [status["phase_seconds"].get(phase, 0) - earlier_seconds.get(phase, 0)
+                 for phase in PHASES]
+    end_time = datetime.datetime.fromisoformat(status["estimated_finish_time"])
+    list_seconds = end_time.timestamp() - job["start_unix_seconds"] - sum(durations)
+    ends = itertools.accumulate(durations, initial=max(list_seconds, 0))
     boundaries = [0, *(min(end, wall_seconds) for end in ends), wall_seconds]
-    return dict(zip(("list", *COORDINATOR_PHASES, "cleanup"), itertools.pairwise(boundaries)))
+    return dict(zip(("list", *PHASES, "cleanup"), itertools.pairwise(boundaries)))
 
 
-def submit_job(services: Services, arguments: list[object]) -> dict[str, Any]:
-    """Returns the job's figures, or its `error`."""
-    start_unix_seconds, start_seconds = time.time(), time.monotonic()
-    try:
-        status = services.call_client("submit", *arguments)
-    except RuntimeError as error:
-        return {"error": str(error)}
-    wall_seconds = time.monotonic() - start_seconds
+def prepare_job(services: Services, arguments: list[object], hours: range,
+                job: dict[str, Any]) -> None:
+    """Prepares once for each of `hours`. The last hour's files are left to the final command."""
+    for hour in hours:
+        if "error" in job:
+            return
+        late_hours = range(min(hour + 1, HOURS_PER_DAY - 1), HOURS_PER_DAY)
+        start_seconds = time.monotonic()
+        try:
+            job["prepared_status"] = services.call_client(
+                "submit", "--prepare", *arguments,
+                "--exclude", *(f"hour-{late_hour:02}" for late_hour in late_hours))
+        except RuntimeError as error:
+            job["error"] = f"hour={hour}: {error}"
+        job.setdefault("preparation_seconds", []).append(time.monotonic() - start_seconds)
+
+
+def submit_job(services: Services, arguments: list[object], job: dict[str, Any]) -> None:
+    """Adds the job's figures to `job`, or its `error`."""
+    observer = CoordinatorObserver(services)
+    job["start_unix_seconds"], start_seconds = time.time(), time.monotonic()
+    with call_periodically(observer.time_status_request, STATUS_INTERVAL_SECONDS):
+        try:
+            status = services.call_client("submit", *arguments)
+        except RuntimeError as error:
+            job["error"] = str(error)
+            return
+        job.update(wall_seconds=time.monotonic() - start_seconds, status=status)
     workers = services.call_client("workers")["workers"]
     events = services.call_client("events", status["job_id"])["events"]
-    return {"wall_seconds": wall_seconds, "status": status, "events": events,
-            "phases": compute_phase_intervals(status, start_unix_seconds, wall_seconds),
-            "peak_rss_bytes": max(worker["peak_rss_bytes"] for worker in workers),
-            "event_counts": collections.Counter(event["type"] for event in events)}
+    job.update(events=events, phases=compute_phase_intervals(job),
+               coordinator_figures=observer.compute_figures(status["job_id"]),
+               peak_rss_bytes=max(worker["peak_rss_bytes"] for worker in workers),
+               event_counts=collections.Counter(event["type"] for event in events))
 
 
 def verify_output(services: Services, output_url: str, job: dict[str, Any]) -> None:
@@ -54,29 +78,46 @@ def verify_output(services: Services, output_url: str, job: dict[str, Any]) -> N
 
 
 def measure_job(options: argparse.Namespace, group: HostGroup, store: Store, services: Services,
-                submit_arguments: list[object],
-                fault: Fault | None) -> tuple[dict[str, Any], dict[str, list[Counters]]]:
-    """Returns the job's figures, which only host 0 has, and each phase's counters by host."""
+                submit_arguments: list[object], fault: Fault | None,
+                is_prepared: bool) -> tuple[dict[str, Any], dict[str, list[Counters]]]:
+    """Returns the job's figures, which only host 0 has, and each phase's counters by host.
+
+    A fault at progress 0 of a prepared job starts after half of the preparations.
+    """
     output_url = f"{services.temporary_url}/output"
+    arguments = [*submit_arguments, "--output", output_url]
     job: dict[str, Any] = {}
-    has_fault_started = None
-    recorder = UsageRecorder(services.cgroups, store.process_id, options.directory,
-                             group.local_ip_address)
+    injector = None
+    hour_count = HOURS_PER_DAY if is_prepared else 0
+    fault_hour = hour_count // 2 if fault and fault.progress == 0 else hour_count
     with contextlib.ExitStack() as stack:
-        stack.enter_context(call_periodically(recorder.add_sample))
         if options.page_cache is not None:
             stack.enter_context(call_periodically(
                 lambda: services.cgroups.shrink_page_cache(options.page_cache)))
-        if fault and group.index >= len(group.hosts) - fault.host_count:
-            has_fault_started = stack.enter_context(inject_fault(fault, services))
         if group.index == 0:
-            job = submit_job(services, [*submit_arguments, "--output", output_url])
+            prepare_job(services, arguments, range(fault_hour), job)
+        group.wait_for_all()
+        if fault and group.index >= len(group.hosts) - fault.host_count:
+            injector = stack.enter_context(FaultInjector(fault, services))
+        if group.index == 0:
+            prepare_job(services, arguments, range(fault_hour, hour_count), job)
+        group.wait_for_all()
+        recorder = UsageRecorder(services.cgroups, store.process_id, options.directory,
+                                 group.local_ip_address)
+        stack.enter_context(call_periodically(recorder.add_sample))
+        if group.index == 0 and "error" not in job:
+            print("submitting the timed job", flush=True)
+            submit_job(services, arguments, job)
         phases = group.share_first_value(job.get("phases", {}))
     recorder.add_sample()
     hosts = group.gather_values({phase: recorder.compute_increase(*interval)
                                  for phase, interval in phases.items()})
-    if any(group.gather_values(has_fault_started is not None and not has_fault_started.is_set())):
+    fault_times = list(itertools.chain(
+        *group.gather_values([injector.start_unix_seconds] if injector else [])))
+    if None in fault_times:
         job.setdefault("error", f"the job ended before fault={fault}")
+    elif fault_times and "start_unix_seconds" in job:
+        job["fault_seconds"] = min(fault_times) - job["start_unix_seconds"]
     if group.index == 0 and "error" not in job and not options.skip_verify:
         verify_output(services, output_url, job)
     group.wait_for_all()

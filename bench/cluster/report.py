@@ -36,6 +36,7 @@ def summarize_usage(hosts: list[Counters]) -> dict[str, str]:
         "min-max": f"{min(busy_percents):.0f}-{max(busy_percents):.0f}",
         "workers%": format_percent("worker_cpu_seconds"),
         "store%": format_percent("store_cpu_seconds"),
+        "worker CPU s": f"{total['worker_cpu_seconds']:.0f}",
         "in MB/s": format_mean("received_bytes", "seconds", MB),
         "out MB/s": format_mean("sent_bytes", "seconds", MB),
         "read MB/s": format_mean("disk_read_bytes", "seconds", MB),
@@ -52,6 +53,13 @@ def compute_figures(job: dict[str, Any], usage: dict[str, list[Counters]],
         "wall_seconds": job["wall_seconds"],
         "wall_per_floor": job["wall_seconds"] / floor_seconds,
         **{f"{phase}_seconds": end - start for phase, (start, end) in job["phases"].items()},
+        **({"fault_seconds": job["fault_seconds"]} if "fault_seconds" in job else {}),
+        **({"max_preparation_seconds": max(job["preparation_seconds"]),
+            "prepared_map_attempts": job["prepared_status"]["maps"]["attempts"]}
+           if "prepared_status" in job else {}),
+        **job["coordinator_figures"],
+        **({"max_range_over_mean": job["verification"]["max_range_to_mean_ratio"]}
+           if "verification" in job else {}),
         "maps": status["maps"]["total"],
         "map_attempts": status["maps"]["attempts"],
         "map_reruns": status["maps"]["reruns"],
@@ -62,6 +70,7 @@ def compute_figures(job: dict[str, Any], usage: dict[str, list[Counters]],
         "shuffle_gb": status["shuffle_bytes"] / GB,
         "peak_rss_mib": job["peak_rss_bytes"] // MIB,
         "worker_cpu_seconds_per_gb": total["worker_cpu_seconds"] / (status["input_bytes"] / GB),
+        "host_cpu_seconds_per_gb": total["busy_cpu_seconds"] / (status["input_bytes"] / GB),
         "scratch_read_gb": total["scratch_read_bytes"] / GB,
         "mean_scratch_read_kib":
             divide_or_zero(total["scratch_read_bytes"], total["scratch_read_count"]) / KIB}
@@ -76,5 +85,7 @@ def print_job(name: str, job: dict[str, Any], usage: dict[str, list[Counters]],
     print(f"\n{name}: {format_values(figures)}")
     print("task seconds:", format_values(job["status"]["activity_seconds"]))
     print("events:", format_values(job["event_counts"]))
-    rows = {phase: summarize_usage(hosts) for phase, hosts in usage.items()}
-    print_rows([["phase", *rows["map"]], *([phase, *row.values()] for phase, row in rows.items())])
+    rows = {phase: summarize_usage(hosts) for phase, hosts in usage.items()
+            if hosts[0]["seconds"] > 0}
+    print_rows([["phase", *rows["reduce"]],
+                *([phase, *row.values()] for phase, row in rows.items())])

@@ -3,39 +3,45 @@
 import argparse
 import contextlib
 import json
+import secrets
 import shutil
 import subprocess
 import time
 from pathlib import Path
 from typing import Any
 
+from cluster.cases import Case
 from cluster.host_group import HostGroup
 from cluster.store import Store
 from cluster.worker_cgroups import WorkerCgroups
 from machine import start_process
 
 COORDINATOR_PORT = 7400
+HTTP_ADDRESS = "127.0.0.1:7398"
 JOIN_TIMEOUT_SECONDS = 120
 # Holds the coordinator's state and the output, both of which are deleted after each job.
 TEMPORARY_PREFIX = "temporary"
 
 
 class Services(contextlib.ExitStack):
-    """A context manager that all hosts enter together. Logs stay in `log_directory`."""
+    """A context manager that all hosts enter together. Logs stay in DIRECTORY/logs/`name`."""
 
-    def __init__(self, options: argparse.Namespace, group: HostGroup, store: Store, binary: Path,
-                 log_directory: Path) -> None:
+    def __init__(self, options: argparse.Namespace, case: Case, group: HostGroup, store: Store,
+                 binary: Path, name: str) -> None:
         super().__init__()
         self._options = options
+        self._case = case
         self._group = group
         self._store = store
         self._binary = binary
-        self._log_directory = log_directory
+        self._log_directory = options.directory / "logs" / name.replace(" ", "-")
+        self.coordinator_log_path = self._log_directory / "coordinator.log"
+        self.http_token = secrets.token_hex(16)
         self._address = f"{group.hosts[0]}:{COORDINATOR_PORT}"
         self.has_workers = group.index >= len(group.hosts) - options.worker_hosts
         # MinIO caches listings, so a deleted prefix is not used again.
         self.temporary_url = store.get_url(f"{TEMPORARY_PREFIX}/{time.time_ns()}")
-        self.supervisor_id = 0
+        self.supervisor_id = self.coordinator_id = 0
 
     def __enter__(self) -> "Services":
         self._store.delete_prefix(TEMPORARY_PREFIX)
@@ -55,17 +61,20 @@ class Services(contextlib.ExitStack):
         return json.loads(result.stdout)
 
     def _start_processes(self, stack: contextlib.ExitStack) -> None:
-        options = self._options
+        options, case = self._options, self._case
         self._log_directory.mkdir(parents=True, exist_ok=True)
         scratch_directory = options.directory / "scratch"
         stack.callback(shutil.rmtree, scratch_directory, ignore_errors=True)
         # Charges the program's pages to this process, so that they do not count as scratch reads.
         self._binary.read_bytes()
         if self._group.index == 0:
-            stack.enter_context(start_process(
+            token_path = options.directory / "http-token"
+            token_path.touch(mode=0o600)
+            token_path.write_text(self.http_token)
+            self.coordinator_id = stack.enter_context(start_process(
                 [self._binary, "coordinator", "--listen", f"0.0.0.0:{COORDINATOR_PORT}",
-                 "--state", f"{self.temporary_url}/state"],
-                self._log_directory / "coordinator.log"))
+                 "--state", f"{self.temporary_url}/state", "--http", HTTP_ADDRESS,
+                 "--http-token-file", token_path], self.coordinator_log_path)).pid
             self.call_client("status", "--connect-timeout", f"{JOIN_TIMEOUT_SECONDS}s")
         self._group.wait_for_all()
         self.cgroups = stack.enter_context(WorkerCgroups(options.directory, options.scratch_reads))
@@ -73,12 +82,12 @@ class Services(contextlib.ExitStack):
             self.supervisor_id = stack.enter_context(start_process(
                 [self._binary, "cluster", "--directory", self._log_directory,
                  "--scratch", scratch_directory, "--coordinator", self._address,
-                 "--workers", options.workers, "--memory", options.memory,
-                 *(["--threads", options.threads] if options.threads else []),
+                 "--workers", case.workers, "--memory", case.memory,
+                 *(["--threads", case.threads] if case.threads else []),
                  "--first-worker-port", COORDINATOR_PORT + 1],
                 self._log_directory / "supervisor.log", stdout=subprocess.DEVNULL,
                 preexec_fn=self.cgroups.add_current_process)).pid
-        worker_count = options.workers * sum(self._group.gather_values(self.has_workers))
+        worker_count = case.workers * sum(self._group.gather_values(self.has_workers))
         if self._group.index == 0:
             self._wait_for_workers(worker_count)
         self._group.wait_for_all()

@@ -5,12 +5,16 @@ import os
 import shutil
 import statistics
 import time
+from collections.abc import Container
 from pathlib import Path
 
 from cluster.host_group import HostGroup
 from machine import run_command
 
 BUCKET = "rangesort"
+STORE_PORT = 9000
+ENDPOINT_URL = f"http://127.0.0.1:{STORE_PORT}"
+REGION = "us-east-1"
 START_HOST_SCRIPT = Path(__file__).resolve().parents[2] / "deploy/start_host.sh"
 FLOOR_ACTIONS = ("put", "get", "exchange")
 # Lets each host start cluster_floor, and connect to all others, before the common start time.
@@ -25,7 +29,7 @@ class Store:
         self._directory = directory
         run_command([START_HOST_SCRIPT, "--directory", directory, "--bucket", BUCKET,
                      "--coordinators", "none", "--workers", 0, "--store-tls", "off", *group.hosts])
-        os.environ.update(AWS_ENDPOINT_URL="http://127.0.0.1:9000", AWS_REGION="us-east-1",
+        os.environ.update(AWS_ENDPOINT_URL=ENDPOINT_URL, AWS_REGION=REGION,
                           AWS_EC2_METADATA_DISABLED="true")
         self.process_id = int((directory / "store.pid").read_text())
         group.wait_for_all()
@@ -33,14 +37,23 @@ class Store:
     def get_url(self, prefix: str) -> str:
         return f"s3://{BUCKET}/{prefix}"
 
-    def delete_prefix(self, prefix: str) -> None:
+    def upload_file(self, path: Path, url: str) -> None:
+        credentials = f"{os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}"
+        run_command(["curl", "--silent", "--show-error", "--fail", "--retry", 5,
+                     "--retry-all-errors", "--aws-sigv4", f"aws:amz:{REGION}:s3", "--config", "-",
+                     "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--upload-file", path,
+                     f"{ENDPOINT_URL}/{url.removeprefix('s3://')}"], input=f"user = {credentials}")
+
+    def delete_prefix(self, prefix: str, kept_names: Container[str] = ()) -> None:
         """Must be called on all hosts, each of which deletes its own shards.
 
         After a DELETE request, MinIO would keep the files for minutes and then delete them during
         a timed run.
         """
         self._group.wait_for_all()
-        shutil.rmtree(self._directory / "store" / BUCKET / prefix, ignore_errors=True)
+        for path in (self._directory / "store" / BUCKET / prefix).glob("*"):
+            if path.name not in kept_names:
+                shutil.rmtree(path, ignore_errors=True)
         os.sync()
         self._group.wait_for_all()
 

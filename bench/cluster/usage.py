@@ -33,11 +33,12 @@ def find_interface(ip_address: str) -> str:
 
 
 @contextlib.contextmanager
-def call_periodically(function: Callable[[], None]) -> Iterator[None]:
+def call_periodically(function: Callable[[], None],
+                      interval_seconds: float = SAMPLE_INTERVAL_SECONDS) -> Iterator[None]:
     stop_event = threading.Event()
 
     def call_until_stop() -> None:
-        while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+        while not stop_event.wait(interval_seconds):
             function()
 
     thread = threading.Thread(target=call_until_stop)
