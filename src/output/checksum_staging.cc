@@ -91,6 +91,7 @@ std::vector<ChecksumFile> plan_checksum_files(storage::Storage& storage,
 
 Status stage_block_checksums(storage::Storage& storage, const BlockHasher& hasher,
                              uint32_t range_count, proto::RangeFile& file) {
+  RS_CHECK(range_count > 0);
   file.set_block_digest(hasher.compute_digest());
   std::string checksums = hasher.serialize_checksums();
   if (checksums.size() <= std::min(kMaxLoggedBytesPerRange, kMaxLoggedBytesPerJob / range_count) &&

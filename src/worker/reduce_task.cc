@@ -218,7 +218,7 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   RS_RETURN_IF_ERROR(attach_failure_cause(writer->finish(), ErrorSource::kOutput));
   RS_ASSIGN_OR_RETURN(
       *result.mutable_range_file(),
-      attach_failure_cause(merger.get_checker().finish(*storage, url, job.range_count),
+      attach_failure_cause(merger.get_checker().finish(*storage, url, task.range_count()),
                            ErrorSource::kOutput));
   result.mutable_range_file()->set_version(writer->get_version());
   result.mutable_range_file()->set_stored_bytes(writer->get_stored_bytes());

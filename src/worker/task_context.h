@@ -33,7 +33,6 @@ struct ActiveJob {
   std::shared_ptr<const run::RunPlan> plan;
   std::unique_ptr<fetch::RunLocationTable> locations;
   bool is_shuffle_local = false;  // Whether only this host can fetch this worker's runs.
-  uint32_t range_count = 1;
 };
 
 // What a task spends its time on. Affects only TaskResult.activity_seconds.

@@ -209,8 +209,7 @@ Status WorkerService::activate_job(const proto::JobContext& context) {
     job_ = std::make_shared<const ActiveJob>(
         ActiveJob{std::make_shared<const run::RunPlan>(std::move(plan)),
                   std::make_unique<fetch::RunLocationTable>(plan_hash, context.run_count()),
-                  net::is_loopback_address(fetch_server_->get_address()),
-                  static_cast<uint32_t>(context.partitioning().boundary_cut_indexes_size() + 1)});
+                  net::is_loopback_address(fetch_server_->get_address())});
   }
   runs_->activate_plan(job_->plan);
   maintenance_thread_->post_work([this, plan_hash] {

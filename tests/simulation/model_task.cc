@@ -193,7 +193,7 @@ Status ModelTask::run_reduce() {
   file.set_stored_bytes(content.size());
   output::BlockHasher hasher(output::get_block_record_count(kRecordSize) * sizeof(Record));
   hasher.add_bytes(content);
-  return output::stage_block_checksums(world_.storage, hasher, /*range_count=*/1, file);
+  return output::stage_block_checksums(world_.storage, hasher, task_.reduce().range_count(), file);
 }
 
 std::vector<size_t> ModelTask::plan_batches() const {

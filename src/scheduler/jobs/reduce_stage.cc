@@ -51,6 +51,7 @@ TaskSet::Policy ReduceStage::create_policy() {
                 task.mutable_reduce()->set_output_url(fmt::format(
                     "{}/part-{:05}-{}{}", job.staging_url(), index, task.attempt().attempt_id(),
                     proto::get_output_extension(job.request().compression())));
+                task.mutable_reduce()->set_range_count(job.ranges_size());
                 task.mutable_reduce()->set_compression(job.request().compression());
               },
           .rate_worker =
