@@ -96,12 +96,15 @@ class Datasets:
                    for member in ("file_count", "record_count")}}
 
     def _generate_on_workers(self, arguments: list[object]) -> Any:
+        """Returns the summary of `generate` on host 0, and None on the others."""
         # With few workers, each writes many files, which evens out their different sizes.
         case = Case("", "", "", workers=len(os.sched_getaffinity(0)) + 1, threads=1)
         with Services(self._options, case, self._group, self._store, self._binary,
                       "generate") as services:
-            return self._group.share_first_value(
-                services.call_client("generate", *arguments) if self._group.index == 0 else None)
+            summary = services.call_client("generate", *arguments) \
+                if self._group.index == 0 else None
+            self._group.wait_for_all()
+        return summary
 
     def _upload_compressed_shard(self, url: str, arguments: list[object], program: str) -> Any:
         with tempfile.TemporaryDirectory(dir=self._options.directory) as root:
