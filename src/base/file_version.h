@@ -28,4 +28,12 @@ inline std::string_view get_version_time_or_etag(std::string_view version) {
   return version.substr(0, version.find(kVersionSeparator));
 }
 
+// For versions from different mounts or times. FUSE and CIFS mounts may number their inodes
+// independently, and anew whenever the kernel drops one from its cache.
+inline bool is_same_version_ignoring_inode(std::string_view pinned, std::string_view current) {
+  const std::string_view change_time = pinned.substr(remove_change_time(pinned).size());
+  return is_same_version(get_version_time_or_etag(pinned), current) &&
+         current.ends_with(change_time);
+}
+
 }  // namespace rangesort

@@ -15,6 +15,17 @@ TEST(FileVersionTest, ComparesWholeComponentsOfThePinnedVersion) {
   EXPECT_FALSE(is_same_version("9e107d", "9e107d-2"));
 }
 
+TEST(FileVersionTest, IgnoresOnlyTheInode) {
+  for (const char* pinned : {"", "1.5", "1.5:7", "1.5:7:2.5"}) {
+    EXPECT_TRUE(is_same_version_ignoring_inode(pinned, "1.5:42:2.5")) << pinned;
+  }
+  for (const char* pinned : {"1", "1.6:42", "1.6:42:2.5", "1.5:42:2.6", "1.5:42:5"}) {
+    EXPECT_FALSE(is_same_version_ignoring_inode(pinned, "1.5:42:2.5")) << pinned;
+  }
+  EXPECT_TRUE(is_same_version_ignoring_inode("9e107d-2", "9e107d-2"));
+  EXPECT_FALSE(is_same_version_ignoring_inode("9e107d", "9e107d-2"));
+}
+
 TEST(FileVersionTest, RemovesOnlyTheChangeTime) {
   EXPECT_EQ(remove_change_time("1.5:42:2.5"), "1.5:42");
   EXPECT_EQ(remove_change_time("1.5:42"), "1.5:42");

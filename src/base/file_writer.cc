@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "base/error_number.h"
 #include "base/fault_injection.h"
 #include "base/file_io.h"
 #include "base/page_cache.h"
@@ -75,7 +76,13 @@ Status FileWriter::write_chunk(uint64_t offset, std::span<std::byte> chunk) {
   if (huge_pages_) huge_pages_->prepare_write(offset + chunk.size());
   const size_t padded_bytes = is_direct_ ? align_up(chunk.size()) : chunk.size();
   std::memset(chunk.data() + chunk.size(), 0, padded_bytes - chunk.size());
-  return write_fully(file_.get(), {chunk.data(), padded_bytes}, offset, path_);
+  const std::span<const std::byte> data(chunk.data(), padded_bytes);
+  Status status = write_fully(file_.get(), data, offset, path_);
+  // CIFS accepts O_DIRECT, and by default refuses each direct write.
+  if (is_direct_ && has_error_number(status, EINVAL) && ::fcntl(file_.get(), F_SETFL, 0) == 0) {
+    return write_fully(file_.get(), data, offset, path_);
+  }
+  return status;
 }
 
 Status FileWriter::close_file(bool make_durable) {

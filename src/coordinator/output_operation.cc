@@ -16,6 +16,7 @@
 #include "proto/output_file.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
+#include "storage/storage_errors.h"
 #include "storage/url.h"
 
 namespace rangesort::coordinator {
@@ -62,11 +63,10 @@ scheduler::OutputResult confirm_manifest(storage::Storage& storage, const proto:
 
 bool is_intact(const proto::JobRecord& job, const proto::RangeFile& accepted,
                const storage::FileInfo& file) {
-  // A publication links the file, which updates its change time.
-  const std::string version =
-      job.has_commit_decided() ? remove_change_time(accepted.version()) : accepted.version();
   return file.size_bytes == proto::get_range_file_bytes(job.request(), accepted) &&
-         is_same_version(version, file.version);
+         (job.has_commit_decided()
+              ? storage::has_staged_version(file, accepted.version())
+              : is_same_version_ignoring_inode(accepted.version(), file.version));
 }
 
 // Returns kAlreadyExists if the output holds other data.

@@ -5,7 +5,6 @@
 #include <sys/sysmacros.h>
 
 #include <cerrno>
-#include <filesystem>
 #include <memory>
 
 #include "base/file_io.h"
@@ -19,11 +18,13 @@ namespace {
 int fetch_attributes(int descriptor, const char* path, int flags, struct stat& attributes) {
   struct statx reply {};
   if (::statx(descriptor, path, flags | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &reply) != 0) {
-    return -1;
+    // Where the kernel has no statx, glibc emulates it, but refuses AT_STATX_FORCE_SYNC.
+    return errno == EINVAL ? ::fstatat(descriptor, path, &attributes, flags) : -1;
   }
   attributes.st_dev = makedev(reply.stx_dev_major, reply.stx_dev_minor);
   attributes.st_ino = reply.stx_ino;
   attributes.st_mode = reply.stx_mode;
+  attributes.st_nlink = reply.stx_nlink;
   attributes.st_size = reply.stx_size;
   attributes.st_mtim = {reply.stx_mtime.tv_sec, reply.stx_mtime.tv_nsec};
   attributes.st_ctim = {reply.stx_ctime.tv_sec, reply.stx_ctime.tv_nsec};
@@ -41,21 +42,38 @@ int stat_uncached(const std::string& path, struct stat& attributes, int flags) {
   return fetch_attributes(AT_FDCWD, path.c_str(), flags, attributes);
 }
 
-int stat_uncached(const FileDescriptor& file, struct stat& attributes) {
-  return fetch_attributes(file.get(), "", AT_EMPTY_PATH, attributes);
-}
-
 FileInfo make_file_info(std::string path, const struct stat& attributes) {
   return {std::move(path), static_cast<uint64_t>(attributes.st_size),
           fmt::format("{1}.{2:09}{0}{3}{0}{4}.{5:09}", kVersionSeparator, attributes.st_mtim.tv_sec,
                       attributes.st_mtim.tv_nsec, attributes.st_ino, attributes.st_ctim.tv_sec,
-                      attributes.st_ctim.tv_nsec)};
+                      attributes.st_ctim.tv_nsec),
+          static_cast<uint32_t>(attributes.st_nlink)};
 }
 
 Result<FileInfo> read_file_info(const std::string& path) {
   struct stat attributes {};
   if (stat_uncached(path, attributes) != 0) return make_errno_error(errno, "stat", path);
   return make_file_info(path, attributes);
+}
+
+Result<FileInfo> read_file_info(const FileDescriptor& file, const std::string& path) {
+  struct stat attributes {};
+  if (fetch_attributes(file.get(), "", AT_EMPTY_PATH, attributes) != 0) {
+    return make_errno_error(errno, "stat", path);
+  }
+  return make_file_info(path, attributes);
+}
+
+Result<std::optional<FileInfo>> find_unchanged_file(const FileDescriptor& file,
+                                                    const FileInfo& earlier,
+                                                    const std::string& path) {
+  RS_ASSIGN_OR_RETURN(FileInfo named_file, read_file_info(path));
+  RS_ASSIGN_OR_RETURN(const FileInfo opened_file, read_file_info(file, path));
+  if (is_same_version(get_version_time_or_etag(earlier.version), named_file.version) &&
+      is_same_version(remove_change_time(opened_file.version), named_file.version)) {
+    return named_file;
+  }
+  return std::nullopt;
 }
 
 Result<std::vector<std::string>> read_directory(const std::string& path) {
@@ -84,8 +102,6 @@ Status write_new_file(const std::string& path, std::string_view content) {
 Status link_file(const std::string& source_path, const std::string& target_path) {
   if (::link(source_path.c_str(), target_path.c_str()) == 0) return {};
   const int error_number = errno;
-  std::error_code ignored;
-  if (std::filesystem::equivalent(source_path, target_path, ignored)) return {};
   if (error_number == EPERM || error_number == EOPNOTSUPP || error_number == ENOSYS) {
     return attach_path(make_error(StatusCode::kInvalidArgument,
                                   "{}; outputs and state need a file system with hard links",

@@ -64,12 +64,35 @@ Status copy_file_rules(const PublishRequest& request, const std::string& assembl
   return run_in_parallel(request.data_files.size(), kStorageConcurrency, update_file);
 }
 
-// Finds out before any work whether the output can be assembled.
+// `path` is private to the caller, so only this call can have created it.
+Status create_private_link(const std::string& source_path, const std::string& path) {
+  const Status status = link_file(source_path, path);
+  return absl::IsAlreadyExists(status) ? Status() : status;
+}
+
+Status link_staged_file(const PublishRequest::DataFile& file, const std::string& path) {
+  RS_RETURN_IF_ERROR(inject_fault("publish.link", file.staged_url));
+  RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_file(file.staged_url, O_PATH));
+  RS_ASSIGN_OR_RETURN(const FileInfo staged_file, read_file_info(descriptor, file.staged_url));
+  RS_RETURN_IF_ERROR(check_staged_version(file, staged_file));
+  RS_RETURN_IF_ERROR(inject_fault("publish.link_checked", file.staged_url));
+  RS_RETURN_IF_ERROR(create_private_link(file.staged_url, path));
+  const auto linked_file = find_unchanged_file(descriptor, staged_file, file.staged_url);
+  if (linked_file.ok() && *linked_file) return {};
+  // The link would make a replacement look like a file that was checked.
+  ::unlink(path.c_str());
+  RS_RETURN_IF_ERROR(linked_file.status());
+  return make_storage_error(StatusCode::kFailedPrecondition, file.staged_url,
+                            "staged file changed while it was linked");
+}
+
+// Finds out before any work whether the output can be assembled. Copies would not do: the mounts of
+// object stores, which have no hard links, rename a directory one file at a time.
 Status probe_hard_link(const std::string& directory_path) {
   const std::string path = join_url(directory_path, ".probe-" + generate_random_id());
   const std::string link_path = path + "-link";
   RS_RETURN_IF_ERROR(open_file(path, O_WRONLY | O_CREAT | O_EXCL).status());
-  Status status = link_file(path, link_path);
+  Status status = create_private_link(path, link_path);
   ::unlink(link_path.c_str());
   ::unlink(path.c_str());
   return status;
@@ -100,11 +123,7 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
   RS_ASSIGN_OR_RETURN(const bool replaces_directory,
                       copy_directory_rules(request.output_url, assembly_path));
   for (const PublishRequest::DataFile& file : request.data_files) {
-    RS_RETURN_IF_ERROR(inject_fault("publish.link", file.staged_url));
-    const std::string path = join_url(assembly_path, file.published_path);
-    RS_RETURN_IF_ERROR(link_file(file.staged_url, path));
-    RS_ASSIGN_OR_RETURN(const FileInfo linked_file, read_file_info(path));
-    RS_RETURN_IF_ERROR(check_staged_version(file, linked_file));
+    RS_RETURN_IF_ERROR(link_staged_file(file, join_url(assembly_path, file.published_path)));
   }
   RS_RETURN_IF_ERROR(inject_fault("publish.metadata", assembly_path));
   for (const PublishRequest::MetadataFile& file : request.metadata_files) {

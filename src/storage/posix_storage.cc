@@ -8,7 +8,6 @@
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
-#include "base/file_version.h"
 #include "base/file_writer.h"
 #include "base/page_cache.h"
 #include "base/random_id.h"
@@ -40,12 +39,6 @@ Result<FileDescriptor> open_for_reading(const std::string& path) {
   return open_file(path, O_RDONLY | O_NONBLOCK);
 }
 
-Result<FileInfo> get_open_file_info(const FileDescriptor& file, const std::string& path) {
-  struct stat attributes {};
-  if (stat_uncached(file, attributes) != 0) return make_errno_error(errno, "stat", path);
-  return make_file_info(path, attributes);
-}
-
 class PosixPendingFile final : public BufferedPendingFile {
  public:
   PosixPendingFile(std::string path, std::string temporary_path, std::optional<uint64_t> size_bytes,
@@ -73,18 +66,17 @@ class PosixPendingFile final : public BufferedPendingFile {
         check_written_size(path_, writer_->get_stream().get_size_bytes(), size_bytes_));
     RS_RETURN_IF_ERROR(inject_fault("output.fsync", path_));
     RS_RETURN_IF_ERROR(writer_->close_file(/*make_durable=*/true));
-    RS_ASSIGN_OR_RETURN(const FileInfo written_file, read_file_info(temporary_path_));
+    RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(temporary_path_, O_PATH));
+    RS_ASSIGN_OR_RETURN(const FileInfo written_file, read_file_info(file, path_));
     RS_RETURN_IF_ERROR(inject_fault("output.rename", path_));
     if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
       return make_errno_error(errno, "rename", path_);
     }
     RS_RETURN_IF_ERROR(inject_fault("output.stat", path_));
-    RS_ASSIGN_OR_RETURN(finished_file_, read_file_info(path_));
-    // The rename changes only the change time. If the file was overwritten meanwhile, the version
-    // that was written makes the commit notice that.
-    if (!is_same_version(remove_change_time(written_file.version), finished_file_.version)) {
-      finished_file_ = written_file;
-    }
+    // The rename updates the change time. If the file was replaced or overwritten meanwhile, the
+    // version that was written makes the commit notice that.
+    RS_ASSIGN_OR_RETURN(const auto renamed_file, find_unchanged_file(file, written_file, path_));
+    version_ = renamed_file.value_or(written_file).version;
     RS_RETURN_IF_ERROR(inject_fault("output.sync_directory", path_));
     return sync_directory(get_parent_url(path_));
   }
@@ -99,14 +91,14 @@ class PosixPendingFile final : public BufferedPendingFile {
     return BufferedPendingFile::append_segment(segment);
   }
 
-  std::string get_version() const override { return finished_file_.version; }
+  std::string get_version() const override { return version_; }
 
  private:
   std::string path_;
   std::string temporary_path_;
   std::optional<uint64_t> size_bytes_;
   std::unique_ptr<FileWriter> writer_;
-  FileInfo finished_file_;
+  std::string version_;
 };
 
 }  // namespace
@@ -141,7 +133,7 @@ Status PosixStorage::read_range_in_parts(const FileInfo& file, uint64_t offset,
         read_without_caching(descriptor.get(), buffer, offset, file.url, on_filled);
     // A write updates the modification time before the data, so this one check covers changes
     // both before and during the read.
-    RS_ASSIGN_OR_RETURN(const FileInfo current, get_open_file_info(descriptor, file.url));
+    RS_ASSIGN_OR_RETURN(const FileInfo current, read_file_info(descriptor, file.url));
     RS_RETURN_IF_ERROR(check_pinned_version(file, current));
     return read_status;
   });
@@ -152,7 +144,7 @@ Result<std::string> PosixStorage::read_file(const std::string& url, uint64_t max
   RS_RETURN_IF_ERROR(retry_stale_handle([&]() -> Status {
     RS_RETURN_IF_ERROR(get_file_info(url).status());
     RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_for_reading(url));
-    RS_ASSIGN_OR_RETURN(const FileInfo file, get_open_file_info(descriptor, url));
+    RS_ASSIGN_OR_RETURN(const FileInfo file, read_file_info(descriptor, url));
     RS_RETURN_IF_ERROR(check_size_limit(url, file.size_bytes, max_size_bytes));
     content.resize(file.size_bytes);
     return read_fully(descriptor.get(), std::as_writable_bytes(std::span(content)), 0, url);

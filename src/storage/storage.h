@@ -25,6 +25,7 @@ struct FileInfo {
   std::string url;
   uint64_t size_bytes = 0;
   std::string version;  // See base/file_version.h.
+  uint32_t link_count = 1;
 };
 
 // Selects the keys of an object store that start with `url_prefix`, which may end within a name.
@@ -82,7 +83,7 @@ class Storage {
   virtual Result<FileInfo> get_file_info(const std::string& url) = 0;
 
   // Fills `buffer` from `offset`. Returns kFailedPrecondition unless the file still has the size
-  // and version in `file`.
+  // and version in `file`, whatever its inode number.
   virtual Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) = 0;
 
   // As read_range. Only a back end that loses nothing by small reads calls `on_filled`.

@@ -21,7 +21,8 @@ Status make_storage_error(StatusCode code, std::string_view url, fmt::format_str
 }
 
 inline Status check_pinned_version(const FileInfo& pinned, const FileInfo& current) {
-  if (pinned.size_bytes == current.size_bytes && is_same_version(pinned.version, current.version)) {
+  if (pinned.size_bytes == current.size_bytes &&
+      is_same_version_ignoring_inode(pinned.version, current.version)) {
     return {};
   }
   return make_storage_error(
@@ -30,8 +31,15 @@ inline Status check_pinned_version(const FileInfo& pinned, const FileInfo& curre
       current.size_bytes, current.version, pinned.size_bytes, pinned.version);
 }
 
+// Returns whether a staged file is the one that was written with `version`. An earlier attempt to
+// publish it has updated its change time, and left a second link that a replacement lacks.
+inline bool has_staged_version(const FileInfo& current, std::string_view version) {
+  return is_same_version_ignoring_inode(
+      current.link_count > 1 ? get_version_time_or_etag(version) : version, current.version);
+}
+
 inline Status check_staged_version(const PublishRequest::DataFile& file, const FileInfo& current) {
-  if (is_same_version(remove_change_time(file.version), current.version)) return {};
+  if (has_staged_version(current, file.version)) return {};
   return make_storage_error(StatusCode::kFailedPrecondition, file.staged_url,
                             "staged file changed: version={}, expected version={}", current.version,
                             file.version);

@@ -1,0 +1,114 @@
+"""File systems with unstable inode numbers, and kernels without statx."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from support.checker import check_output
+from support.namespace import Namespace
+from support.process import wait_until
+from support.records import create_job, make_records
+
+RANGE_COUNT = 4
+
+
+@pytest.fixture
+def job(storage):
+    return create_job(storage, make_records(20_000), "--ranges", RANGE_COUNT)
+
+
+def mount_storage(cluster):
+    """Returns the prefix of commands that see the storage through a FUSE mount of their own.
+
+    unionfs numbers inodes in the order of their lookups, and each hard link gets another number.
+    """
+    if not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        pytest.skip("this user cannot open /dev/fuse")
+    namespace = cluster.enter_context(Namespace("mount"))
+    root = cluster.storage.root
+    branch = cluster.directory / f"branch-{namespace.pid}"
+    branch.mkdir()
+    namespace.run_command("mount", "--bind", root, branch)
+    daemon = cluster.enter_context(subprocess.Popen(
+        [*namespace.prefix, "unionfs", "-f", "-o", "nonempty", f"{branch}=RW", root]))
+    cluster.callback(daemon.kill)
+    wait_until(lambda: namespace.resolve_path(root).stat().st_dev != root.stat().st_dev,
+               "unionfs is mounted")
+    return namespace.prefix
+
+
+def start_mounted_cluster(cluster, coordinator_faults=""):
+    coordinator = cluster.start_coordinator(prefix=mount_storage(cluster),
+                                            faults=coordinator_faults)
+    for _ in range(2):
+        cluster.start(1, prefix=mount_storage(cluster))
+    return coordinator
+
+
+def replace_with_same_time(path):
+    replacement = path.with_name(".replacement")
+    replacement.write_bytes(path.read_bytes()[::-1])
+    shutil.copystat(path, replacement)
+    replacement.rename(path)
+
+
+def test_job_on_one_mount_for_each_process_repeats_nothing(cluster, job):
+    start_mounted_cluster(cluster)
+    status = cluster.run_job(job)
+    check_output(job)
+    assert status["maps"]["reruns"] == status["reduces"]["reruns"] == 0
+    assert status["input_warning"] is None
+
+
+def test_successor_on_another_mount_publishes_the_linked_files(cluster, job):
+    cluster.reserve_standby_address()
+    leader = start_mounted_cluster(cluster, coordinator_faults="publish.rename=kill@1")
+    job_id = cluster.submit_job(job)
+    leader.wait_for_fault("publish.rename")
+    cluster.start_coordinator(prefix=mount_storage(cluster))
+    assert cluster.wait_for_job(job_id)["reduces"]["reruns"] == 0
+    check_output(job)
+
+
+@pytest.mark.parametrize("is_mounted", [False, True], ids=["local", "fuse"])
+@pytest.mark.parametrize("point", ["publish.start", "publish.link"])
+def test_staged_file_replaced_after_the_decision_is_recomputed(cluster, job, is_mounted, point):
+    gate = cluster.create_gate()
+    if is_mounted:
+        coordinator = start_mounted_cluster(cluster, coordinator_faults=gate.make_rule(point))
+    else:
+        coordinator = cluster.start_coordinator(faults=gate.make_rule(point))
+        cluster.start(1)
+    job_id = cluster.submit_job(job)
+    coordinator.wait_for_fault(point)
+    replace_with_same_time(max(cluster.storage.root.glob(".output.*/part-*.dat")))
+    gate.open()
+    assert cluster.wait_for_job(job_id)["reduces"]["reruns"] == 1
+    check_output(job)
+
+
+@pytest.mark.parametrize("point", ["output.stat", "publish.link_checked"])
+def test_staged_file_replaced_between_two_system_calls_is_recomputed(cluster, storage, point):
+    job = create_job(storage, make_records(1000), "--ranges", 1)
+    gate = cluster.create_gate()
+    cluster.start_coordinator(faults=gate.make_rule(point))
+    cluster.start(1, faults=gate.make_rule(point))
+    job_id = cluster.submit_job(job)
+    wait_until(lambda: cluster.count_faults(point), f"a process reaches point={point}")
+    replace_with_same_time(*storage.root.glob(".output.*/part-*.dat"))
+    gate.open()
+    assert cluster.wait_for_job(job_id)["reduces"]["reruns"] == 1
+    check_output(job)
+
+
+def test_job_succeeds_on_a_kernel_without_statx(cluster, job):
+    trace_path = cluster.directory / "logs/system_calls.txt"
+    cluster.prefix = ("strace", "--follow-forks", "--seccomp-bpf", "-o", trace_path,
+                      "--trace=statx", "--inject=statx:error=ENOSYS")
+    cluster.run_command("sort", *job.get_options(), "--workers", 1, "--memory", "16MiB",
+                        "--scratch", cluster.directory / "scratch",
+                        environment={"ASAN_OPTIONS": "detect_leaks=0"})
+    check_output(job)
+    assert "(INJECTED)" in trace_path.read_text()
