@@ -59,12 +59,15 @@ Result<TaskResults> run_tasks_on_workers(const client::ClientOptions& options, c
 tools::TaskRunner make_task_runner(const client::ClientOptions& options, const std::string& phase) {
   return [options, phase](const Tasks& tasks) {
     console::ProgressDisplay display;
-    console::Progress progress{.phase = phase, .total_bytes = sum_task_bytes(tasks)};
+    console::Progress progress{.phase = phase};
+    const uint64_t total_bytes = sum_task_bytes(tasks);
     const auto show_progress = [&, start_unix_ms = get_unix_ms()](double fraction) {
+      const double elapsed_seconds = get_seconds_since(start_unix_ms);
+      if (elapsed_seconds < kProgressDelaySeconds) return;
       progress.fraction = fraction;
-      progress.elapsed_seconds = get_seconds_since(start_unix_ms);
-      if (fraction > 0) progress.remaining_seconds = progress.elapsed_seconds * (1 / fraction - 1);
-      if (progress.elapsed_seconds >= kProgressDelaySeconds) display.show_progress(progress);
+      if (total_bytes > 0) progress.bytes_per_second = fraction * total_bytes / elapsed_seconds;
+      if (fraction > 0) progress.remaining_seconds = elapsed_seconds * (1 / fraction - 1);
+      display.show_progress(progress);
     };
     if (!options.coordinator_addresses.empty()) {
       return run_tasks_on_workers(options, tasks, show_progress);

@@ -8,6 +8,7 @@
 #include "console/job_display.h"
 #include "console/job_report.h"
 #include "monitoring/status_json.h"
+#include "proto/persistent_state.h"
 
 namespace rangesort::cli {
 namespace {
@@ -50,7 +51,7 @@ Result<console::ExitStatus> request_job(const client::ClientOptions& options,
 Row format_row(const proto::JobStatus& job) {
   return {job.job_id(),
           monitoring::get_job_state_name(job.state()),
-          monitoring::get_phase_name(job.phase()),
+          proto::get_phase_name(job.phase()),
           fmt::format("{}%", static_cast<int>(job.progress() * 100)),
           format_size(job.input_bytes()),
           format_duration(job.elapsed_seconds()),

@@ -39,7 +39,8 @@ Status JobMonitor::attach_to_job(const std::string& job_id) {
 Status JobMonitor::wait_for_end() {
   auto cleanup_deadline = std::chrono::steady_clock::now() + kCleanupTimeout;
   Status status;
-  while (status.ok() && job_.state() != proto::FAILED && !job_.cleaned_up()) {
+  while (status.ok() && job_.state() != proto::FAILED && job_.state() != proto::PREPARED &&
+         !job_.cleaned_up()) {
     const auto now = std::chrono::steady_clock::now();
     if (!has_ended(job_)) {
       cleanup_deadline = now + kCleanupTimeout;

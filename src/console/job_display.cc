@@ -45,7 +45,7 @@ void JobDisplay::print_blocked_reason(const std::string& reason) {
 }
 
 ExitStatus report_job(const Status& status, const proto::JobStatus& job, bool json,
-                      std::string_view next_step) {
+                      std::string_view next_step, bool is_preparing) {
   if (!status.ok()) {
     print_diagnostic_line(fmt::format("rangesort: {}; job {} has not ended. {}",
                                       get_message(status), job.job_id(), next_step));
@@ -64,7 +64,9 @@ ExitStatus report_job(const Status& status, const proto::JobStatus& job, bool js
       proto::has_code(job.error(), proto::ErrorCode::kCommitUnknown)) {
     return ExitStatus::kUnknown;
   }
-  return job.state() == proto::SUCCEEDED ? ExitStatus::kSuccess : ExitStatus::kFailure;
+  const bool is_success =
+      job.state() == proto::SUCCEEDED || (is_preparing && job.state() == proto::PREPARED);
+  return is_success ? ExitStatus::kSuccess : ExitStatus::kFailure;
 }
 
 }  // namespace rangesort::console

@@ -40,8 +40,9 @@ class JobDisplay final : public client::JobObserver {
 };
 
 // Prints the outcome of following a job: `status` is the result of wait_for_end and `job`
-// the last status received. `next_step` is shown if the job has not ended.
+// the last status received. `next_step` is shown if the job has not ended. A prepared job is a
+// success only if `is_preparing`.
 ExitStatus report_job(const Status& status, const proto::JobStatus& job, bool json,
-                      std::string_view next_step);
+                      std::string_view next_step, bool is_preparing = false);
 
 }  // namespace rangesort::console

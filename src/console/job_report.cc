@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "client/job_monitor.h"
 #include "monitoring/status_json.h"
+#include "proto/persistent_state.h"
 
 namespace rangesort::console {
 namespace {
@@ -28,8 +29,9 @@ std::string format_headline(const proto::JobStatus& job) {
 
 std::string format_phase_times(const proto::JobStatus& job) {
   std::vector<std::string> parts;
-  for (int phase = proto::PLAN; phase < proto::DONE; ++phase) {
-    const std::string name = monitoring::get_phase_name(static_cast<proto::Phase>(phase));
+  for (const proto::Phase phase :
+       {proto::PLAN, proto::SAMPLE, proto::MAP, proto::REBALANCE, proto::REDUCE, proto::COMMIT}) {
+    const std::string name = proto::get_phase_name(phase);
     if (job.phase_seconds().contains(name)) {
       parts.push_back(name + " " + format_duration(job.phase_seconds().at(name)));
     }
@@ -54,13 +56,18 @@ std::string format_task_counts(const proto::JobStatus& job) {
 
 std::string format_failure_cost(const proto::JobStatus& job) {
   const uint64_t rerun_count = job.maps().reruns() + job.reduces().reruns();
-  if (job.workers().lost() + rerun_count + job.rejected_stale_commits() == 0) {
+  if (job.workers().lost() + rerun_count + job.rejected_stale_commits() +
+          job.coordinator_restarts() ==
+      0) {
     return job.has_error() || job.stopped_seconds() > 0 ? "" : "none";
   }
   return fmt::format(
-      "workers lost {}, map reruns {}, reduce reruns {}, re-executed {}, stale commits rejected {}",
+      "workers lost {}, map reruns {}, reduce reruns {}, re-executed {}, stale commits rejected "
+      "{}, "
+      "coordinator restarts {}",
       job.workers().lost(), job.maps().reruns(), job.reduces().reruns(),
-      format_size(job.reexecuted_bytes()), job.rejected_stale_commits());
+      format_size(job.reexecuted_bytes()), job.rejected_stale_commits(),
+      job.coordinator_restarts());
 }
 
 std::string format_error(const proto::JobError& error) {
@@ -74,10 +81,9 @@ std::string format_error(const proto::JobError& error) {
 
 Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms) {
   Progress progress{
-      .phase = job.state() == proto::QUEUED ? "queued" : monitoring::get_phase_name(job.phase()),
-      .fraction = job.progress(),
-      .total_bytes = job.input_bytes(),
-      .elapsed_seconds = job.elapsed_seconds()};
+      .phase = job.state() == proto::QUEUED ? "queued" : proto::get_phase_name(job.phase()),
+      .fraction = job.progress()};
+  if (job.has_bytes_per_second()) progress.bytes_per_second = job.bytes_per_second();
   if (job.has_estimated_finish_unix_ms()) {
     progress.remaining_seconds =
         static_cast<double>(job.estimated_finish_unix_ms() - now_unix_ms) / 1000;

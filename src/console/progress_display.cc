@@ -39,9 +39,8 @@ std::string format_progress(const Progress& progress, int bar_width) {
     line += fmt::format("[{:-<{}}] ", filled, bar_width);
   }
   line += fmt::format("{:3}%", static_cast<int>(fraction * 100));
-  if (progress.total_bytes > 0 && progress.elapsed_seconds > 0 && fraction > 0) {
-    const double completed_bytes = fraction * static_cast<double>(progress.total_bytes);
-    line += fmt::format("  {:.2f} GB/s", completed_bytes / progress.elapsed_seconds / 1e9);
+  if (progress.bytes_per_second && fraction > 0) {
+    line += fmt::format("  {:.2f} GB/s", *progress.bytes_per_second / 1e9);
   }
   if (progress.remaining_seconds) {
     line += fmt::format("  {} left", format_duration(std::max(0.0, *progress.remaining_seconds)));

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -10,9 +9,8 @@ namespace rangesort::console {
 
 struct Progress {
   std::string phase;
-  double fraction = 0;       // Of the whole operation, from 0 to 1.
-  uint64_t total_bytes = 0;  // 0: unknown, so no rate is shown.
-  double elapsed_seconds = 0;
+  double fraction = 0;  // Of the whole operation, from 0 to 1.
+  std::optional<double> bytes_per_second;
   std::optional<double> remaining_seconds;
   std::string detail;
 };

@@ -89,11 +89,13 @@ void write_job_totals(MetricWriter& writer, const std::vector<Job>& jobs) {
                     success_seconds);
 }
 
-// Bounds the number of series: unfinished jobs, failed ones that are retained, and the newest.
+// Bounds the number of series: unfinished jobs, failed or prepared ones that are retained, and the
+// newest.
 std::vector<const Job*> select_reported_jobs(const std::vector<Job>& jobs) {
   std::vector<const Job*> selected;
   for (const Job& job : jobs) {
-    const bool is_retained = job.state() == proto::FAILED && !job.cleaned_up();
+    const bool is_retained =
+        (job.state() == proto::FAILED || job.state() == proto::PREPARED) && !job.cleaned_up();
     if (proto::is_unfinished(job.state()) || is_retained || &job == &jobs.back())
       selected.push_back(&job);
   }
@@ -110,11 +112,13 @@ void write_job_metrics(MetricWriter& writer, const std::vector<const Job*>& jobs
   };
   add_metric("job_progress_ratio", "Progress from 0 to 1.", &Job::progress);
   add_metric("job_elapsed_seconds", "Time spent queued or running.", &Job::elapsed_seconds);
-  add_metric("job_input_bytes", "Size of the input.", &Job::input_bytes);
+  add_metric("job_input_bytes", "Uncompressed size of the input.", &Job::input_bytes);
   add_metric("job_running", "1 if the job is running.",
              [](const Job& job) { return job.state() == proto::RUNNING; });
   add_metric("job_failed", "1 if the job has failed.",
              [](const Job& job) { return job.state() == proto::FAILED; });
+  add_metric("job_prepared", "1 if the job waits for its command without --prepare.",
+             [](const Job& job) { return job.state() == proto::PREPARED && !job.cleaned_up(); });
   add_metric(
       "job_blocked", "1 if the job is running and has a blocked_reason.",
       [](const Job& job) { return job.state() == proto::RUNNING && job.has_blocked_reason(); });

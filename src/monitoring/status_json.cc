@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/units.h"
+#include "proto/persistent_state.h"
 
 namespace rangesort::monitoring {
 namespace {
@@ -32,10 +33,6 @@ std::string get_job_state_name(proto::JobState state) {
   return absl::AsciiStrToLower(proto::JobState_Name(state));
 }
 
-std::string get_phase_name(proto::Phase phase) {
-  return absl::AsciiStrToLower(proto::Phase_Name(phase));
-}
-
 Json convert_to_json(const proto::JobError& error) {
   return {{"code", error.code()},
           {"message", error.message()},
@@ -49,13 +46,19 @@ Json convert_to_json(const proto::JobStatus& status) {
       {"job_id", status.job_id()},
       {"state", get_job_state_name(status.state())},
       {"error", status.has_error() ? convert_to_json(status.error()) : Json()},
-      {"phase", get_phase_name(status.phase())},
+      {"phase", proto::get_phase_name(status.phase())},
       {"elapsed_seconds", status.elapsed_seconds()},
       {"input_bytes", status.input_bytes()},
+      {"is_size_estimated", status.is_size_estimated()},
+      {"stored_input_bytes",
+       status.has_stored_input_bytes() ? Json(status.stored_input_bytes()) : Json()},
+      {"stored_output_bytes",
+       status.has_stored_output_bytes() ? Json(status.stored_output_bytes()) : Json()},
       {"maps", convert_counters(status.maps())},
       {"reduces", convert_counters(status.reduces())},
       {"workers", {{"alive", status.workers().alive()}, {"lost", status.workers().lost()}}},
       {"rejected_stale_commits", status.rejected_stale_commits()},
+      {"coordinator_restarts", status.coordinator_restarts()},
       {"blocked_reason", convert_empty_to_null(status.blocked_reason())},
       {"estimated_finish_time", status.has_estimated_finish_unix_ms()
                                     ? Json(format_timestamp(status.estimated_finish_unix_ms()))
@@ -68,6 +71,8 @@ Json convert_to_json(const proto::JobStatus& status) {
       {"input_warning", convert_empty_to_null(status.input_warning())},
       {"output", status.output()},
       {"progress", status.progress()},
+      {"bytes_per_second",
+       status.has_bytes_per_second() ? Json(status.bytes_per_second()) : Json()},
       {"submit_time", format_timestamp(status.submit_unix_ms())},
       {"stopped_seconds", status.stopped_seconds()},
       {"deadline",

@@ -9,11 +9,8 @@
 
 namespace rangesort::monitoring {
 
-// Returns "queued", "running", "succeeded", "failed" or "cancelled".
+// Returns the enumerator in lower case.
 std::string get_job_state_name(proto::JobState state);
-
-// Returns "plan", "sample", "map", "reduce", "commit" or "done".
-std::string get_phase_name(proto::Phase phase);
 
 // Strings in the results may be invalid UTF-8: serialize them with serialize_json.
 nlohmann::ordered_json convert_to_json(const proto::JobStatus& status);

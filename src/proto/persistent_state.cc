@@ -1,5 +1,6 @@
 #include "proto/persistent_state.h"
 
+#include <absl/strings/ascii.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -76,11 +77,29 @@ void apply_job_update(const LogRecord& record, PersistentState& state) {
   if (update.released()) compact_released_job(*job);
 }
 
+void update_known_workers(const LogRecord& record, PersistentState& state) {
+  auto& workers = *state.mutable_known_workers();
+  if (!record.joined_worker_id().empty()) {
+    workers[record.joined_worker_id()].set_address(record.joined_worker_address());
+    workers[record.joined_worker_id()].clear_loss_unix_ms();
+  } else if (record.worker_loss_unix_ms() != 0) {
+    workers[record.departed_worker_id()].set_loss_unix_ms(record.worker_loss_unix_ms());
+    for (auto entry = workers.begin(); entry != workers.end();) {
+      const int64_t loss_ms = entry->second.loss_unix_ms();
+      const std::chrono::milliseconds age(record.worker_loss_unix_ms() - loss_ms);
+      entry = loss_ms != 0 && age > kLostWorkerRetention ? workers.erase(entry) : std::next(entry);
+    }
+  } else if (!record.departed_worker_id().empty()) {
+    workers.erase(record.departed_worker_id());
+  }
+}
+
 }  // namespace
 
 void apply_log_record(const LogRecord& record, PersistentState& state) {
   if (record.has_job()) apply_job_update(record, state);
   if (!record.joined_worker_id().empty()) state.add_worker_ids(record.joined_worker_id());
+  update_known_workers(record, state);
   for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
     (*state.mutable_drained_incarnations())[worker_id] = incarnation;
   }
@@ -101,6 +120,8 @@ bool is_published_in_place(const JobRecord& job) {
 }
 
 uint64_t hash_committed_url(std::string_view url) { return XXH3_64bits(url.data(), url.size()); }
+
+std::string get_phase_name(Phase phase) { return absl::AsciiStrToLower(Phase_Name(phase)); }
 
 Phase get_phase(const JobRecord& job) {
   if (job.released()) return DONE;

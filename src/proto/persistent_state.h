@@ -1,10 +1,15 @@
 #pragma once
 
+#include <chrono>
+#include <string>
 #include <string_view>
 
 #include "proto/state.pb.h"
 
 namespace rangesort::proto {
+
+// A lost worker stays listed until an operator has seen the night's failures.
+constexpr std::chrono::hours kLostWorkerRetention{24};
 
 // Replays one log record. The running scheduler changes its state through the same function.
 // A pointer to a job stays valid until the job is cleaned up.
@@ -24,5 +29,7 @@ bool is_published_in_place(const JobRecord& job);
 uint64_t hash_committed_url(std::string_view url);
 
 Phase get_phase(const JobRecord& job);
+// Returns the enumerator in lower case.
+std::string get_phase_name(Phase phase);
 
 }  // namespace rangesort::proto

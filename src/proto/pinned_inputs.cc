@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "proto/input_file.h"
 
 namespace rangesort::proto {
 namespace {
@@ -38,6 +39,9 @@ void decode_block(const PackedInputs::Block& block, InputFileList& list) {
 }  // namespace
 
 void set_pinned_inputs(JobRecord& job, std::vector<InputFile> files) {
+  uint64_t stored_bytes = 0;
+  for (const InputFile& file : files) stored_bytes += get_stored_bytes(file);
+  job.set_stored_input_bytes(stored_bytes);
   job.clear_unpacked_inputs();
   job.clear_repinned_versions();
   job.clear_packed_inputs();

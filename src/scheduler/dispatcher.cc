@@ -72,11 +72,15 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
     context_.add_effect(CloseSession{previous->session_id});
     remove_worker(*previous, "it opened a new session");
   }
+  // The arrivals at the start of a job or an epoch would bury the job's other events.
+  const bool is_routine = cluster_.workers.is_awaited(hello.worker_id()) ||
+                          (execution_ && !execution_->get_job().has_plan());
   Worker& worker = cluster_.workers.connect_worker(session_id, hello);
   cluster_.health.handle_connected(worker);
   ++cluster_.capacity_version;
   report_worker_event("worker_joined",
-                      fmt::format("worker_id={} address={}", worker.get_id(), hello.address()));
+                      fmt::format("worker_id={} address={}", worker.get_id(), hello.address()),
+                      is_routine);
   registry_.send_released_plans(worker);
   if (execution_) execution_->handle_worker_joined(worker);
   for (const proto::TaskResult& result : hello.unacknowledged_results()) {
@@ -124,8 +128,8 @@ void Dispatcher::end_attempt(Worker& worker, const std::string& attempt_id,
   }
 }
 
-void Dispatcher::report_worker_event(std::string type, std::string message) {
-  if (execution_ && execution_->get_job().has_plan()) {
+void Dispatcher::report_worker_event(std::string type, std::string message, bool is_routine) {
+  if (execution_ && !is_routine) {
     context_.record_event(execution_->get_job(), std::move(type), std::move(message));
   } else {
     context_.add_effect(WriteLogLine{fmt::format("{} {}", type, message)});

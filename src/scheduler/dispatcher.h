@@ -49,7 +49,7 @@ class Dispatcher {
   void handle_health_changed(const WorkerHealth::Change& change);
   void check_session(Worker& worker);
   void remove_worker(Worker& worker, std::string_view reason);
-  void report_worker_event(std::string type, std::string message);
+  void report_worker_event(std::string type, std::string message, bool is_routine = false);
   void advance_jobs();
   proto::JobDetails& get_or_add_details(const std::string& job_id);
 

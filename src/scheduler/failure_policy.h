@@ -174,8 +174,6 @@ struct FailurePolicy {
   Duration cleanup_retry_delay = Seconds(30);
   // Expiry scans all jobs, so it does not run at every tick.
   Duration expiry_check_interval{500};
-  // A lost worker stays listed until an operator has seen the night's failures.
-  Duration lost_worker_retention = std::chrono::hours(24);
 };
 
 }  // namespace rangesort::scheduler

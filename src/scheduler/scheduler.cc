@@ -38,12 +38,8 @@ class Scheduler::Implementation {
     if (execution != nullptr && &execution->get_job() == &job) {
       execution->fill_status(status);
     } else if (execution != nullptr && job.state() == proto::QUEUED) {
-      status.set_blocked_reason("waiting for job_id=" + execution->get_job().job_id());
+      execution->get_statistics().fill_queued_status(status);
     }
-    const int64_t finish_ms =
-        std::max(status.estimated_finish_unix_ms(), proto::is_unfinished(job.state()) ? now_ms : 0);
-    status.set_deadline_at_risk(status.has_deadline_unix_ms() &&
-                                finish_ms > status.deadline_unix_ms());
     return status;
   }
 
@@ -262,14 +258,14 @@ std::vector<proto::JobStatus> Scheduler::get_job_statuses() const {
 
 std::vector<proto::WorkerStatus> Scheduler::get_worker_statuses() const {
   const Cluster& cluster = implementation_->cluster;
-  const Duration retention = implementation_->context.get_policy().lost_worker_retention;
   JobExecution* execution = implementation_->dispatcher.get_execution();
   std::vector<proto::WorkerStatus> statuses;
   for (const Worker& worker : cluster.workers.get_workers()) {
-    if (cluster.health.get_silence(worker.index) > retention) continue;
+    if (cluster.health.get_silence(worker.index) > proto::kLostWorkerRetention) continue;
     statuses.push_back(build_worker_status(cluster, worker));
     if (execution != nullptr) execution->fill_worker_status(worker, statuses.back());
   }
+  add_earlier_lost_workers(implementation_->context, implementation_->cluster.workers, statuses);
   return statuses;
 }
 

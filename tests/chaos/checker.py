@@ -175,7 +175,7 @@ def check_unsuccessful_job_publishes_nothing(history):
 
 def check_job_never_restarts(history):
     """A phase's tasks start only after the previous phase is logged."""
-    for tasks, earlier_phases in (("maps", ("plan", "sample")), ("reduces", ("map",))):
+    for tasks, earlier_phases in (("maps", ("plan", "sample")), ("reduces", ("map", "rebalance"))):
         yield from history.find_regressions(lambda job: job[tasks]["completed"] > 0,
                                             lambda job: job["phase"] in earlier_phases)
 

@@ -67,6 +67,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   } else {
     proto::LogRecord record;
     record.set_joined_worker_id(worker.get_id());
+    record.set_joined_worker_address(hello.address());
     context_.append_record(std::move(record));
   }
   proto::CoordinatorMessage message;
@@ -88,6 +89,9 @@ void WorkerTable::disconnect_worker(Worker& worker, bool is_reconnecting) {
   }
   proto::LogRecord record;
   record.set_departed_worker_id(worker.get_id());
+  if (!worker.was_told_to_exit) {
+    record.set_worker_loss_unix_ms(convert_to_unix_ms(context_.get_now()));
+  }
   context_.append_record(std::move(record));
 }
 
@@ -116,6 +120,7 @@ std::set<std::string> WorkerTable::take_overdue_worker_ids() {
   for (const std::string& worker_id : awaited_ids_) {
     proto::LogRecord record;
     record.set_departed_worker_id(worker_id);
+    record.set_worker_loss_unix_ms(convert_to_unix_ms(context_.get_now()));
     overdue_sequence_ = context_.append_record(std::move(record));
   }
   return std::exchange(awaited_ids_, {});

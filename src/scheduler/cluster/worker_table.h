@@ -59,6 +59,7 @@ class WorkerTable {
     return !awaited_ids_.empty() || !context_.is_durable(overdue_sequence_) ||
            context_.get_now() < min_await_time_;
   }
+  bool is_awaited(const std::string& worker_id) const { return awaited_ids_.contains(worker_id); }
   // Call after a pause of the coordinator, during which no worker could arrive.
   void extend_arrival_timeout();
   // Stops waiting once none has arrived for a while; returns the ids of those that did not.

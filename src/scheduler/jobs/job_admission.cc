@@ -11,6 +11,7 @@
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
+#include "scheduler/jobs/job_statistics.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -287,6 +288,8 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
       update.set_staging_url(submission.published_staging_url);
     }
     update.set_input_bytes(published.input_bytes());
+    update.set_stored_input_bytes(published.stored_input_bytes());
+    update.set_stored_output_bytes(sum_stored_output_bytes(published));
     update.set_submit_unix_ms(published.submit_unix_ms());
     update.set_end_unix_ms(published.end_unix_ms());
     update.set_state(proto::SUCCEEDED);

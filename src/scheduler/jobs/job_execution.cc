@@ -7,12 +7,6 @@
 #include "scheduler/jobs/status_builder.h"
 
 namespace rangesort::scheduler {
-namespace {
-
-// Less progress than this is mostly start-up time, and would give a far too late estimate.
-constexpr double kMinProgressForEstimate = 0.01;
-
-}  // namespace
 
 JobExecution::JobExecution(Context& context, Cluster& cluster, const proto::JobRecord& job,
                            proto::JobDetails& details)
@@ -20,9 +14,7 @@ JobExecution::JobExecution(Context& context, Cluster& cluster, const proto::JobR
       recheck_(job_),
       commit_(job_, recheck_),
       planning_(job_),
-      barrier_sequence_(job.state() == proto::RUNNING ? 0 : context.get_last_sequence()),
-      start_time_(context.get_now()),
-      start_progress_(compute_progress()) {}
+      barrier_sequence_(job.state() == proto::RUNNING ? 0 : context.get_last_sequence()) {}
 
 bool JobExecution::needs_new_plan() const {
   const proto::JobRecord& job = job_.job;
@@ -52,7 +44,7 @@ void JobExecution::advance_stages() {
       reduces_->get_tasks().assign_tasks();
     }
   }
-  job_.statistics.append_changes();
+  job_.statistics.append_changes(/*is_rebalancing=*/rebalancing_.has_value());
 }
 
 // Each stage ends by logging what the next one needs, which changes the job's phase.
@@ -64,10 +56,7 @@ void JobExecution::advance_data_stages() {
     if (!measuring_) measuring_.emplace(job_);
     return measuring_->advance();
   }
-  if (is_in_phase(proto::PLAN)) {
-    planning_.advance();
-    start_time_ = job_.context.get_now();
-  }
+  if (is_in_phase(proto::PLAN)) planning_.advance();
   if (is_in_phase(proto::SAMPLE)) {
     if (!sampling_) sampling_.emplace(job_);
     sampling_->advance();
@@ -93,6 +82,7 @@ void JobExecution::advance_data_stages() {
 }
 
 void JobExecution::handle_tick() {
+  job_.statistics.record_progress(compute_progress());
   if (measuring_) measuring_->get_tasks().handle_tick();
   if (sampling_) sampling_->get_tasks().handle_tick();
   if (rebalancing_) rebalancing_->handle_tick();
@@ -252,20 +242,13 @@ bool JobExecution::needs_worker(const Worker& worker) const {
 
 double JobExecution::compute_progress() {
   return compute_job_progress(job_.job, maps_ ? maps_->get_tasks().sum_progress() : 0,
+                              /*rebalanced_fraction=*/0,
                               reduces_ ? reduces_->get_tasks().sum_progress() : 0);
 }
 
 void JobExecution::fill_status(proto::JobStatus& status) {
-  const double progress = compute_progress();
-  status.set_progress(progress);
-  if (std::string reason = describe_blocked_job(job_, list_task_sets()); !reason.empty()) {
-    return status.set_blocked_reason(std::move(reason));
-  }
-  if (progress - start_progress_ < kMinProgressForEstimate) return;
-  const Instant now = job_.context.get_now();
-  status.set_estimated_finish_unix_ms(
-      convert_to_unix_ms(now + std::chrono::floor<Duration>((now - start_time_) * (1 - progress) /
-                                                            (progress - start_progress_))));
+  job_.statistics.fill_status(compute_progress(), describe_blocked_job(job_, list_task_sets()),
+                              status);
 }
 
 void JobExecution::fill_worker_status(const Worker& worker, proto::WorkerStatus& status) {

@@ -23,6 +23,7 @@ class JobExecution {
                proto::JobDetails& details);
 
   const proto::JobRecord& get_job() const { return job_.job; }
+  const JobStatistics& get_statistics() const { return job_.statistics; }
   bool is_published() const { return commit_.get_state() == OutputCommit::State::kPublished; }
   // Whether this execution must be replaced by one that starts from a new plan.
   bool needs_new_plan() const;
@@ -77,9 +78,6 @@ class JobExecution {
   std::optional<RebalanceStage> rebalancing_;
   std::optional<ReduceStage> reduces_;
   uint64_t barrier_sequence_;  // The next stage waits for this record.
-  // The finish estimate extrapolates from here.
-  Instant start_time_;
-  double start_progress_;
 };
 
 }  // namespace rangesort::scheduler

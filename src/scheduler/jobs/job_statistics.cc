@@ -2,9 +2,18 @@
 
 #include <algorithm>
 
+#include "proto/output_file.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::scheduler {
+
+uint64_t sum_stored_output_bytes(const proto::JobRecord& job) {
+  uint64_t sum = 0;
+  for (const auto& [range_index, file] : job.accepted_files()) {
+    sum += proto::get_range_file_bytes(job.request(), file);
+  }
+  return sum;
+}
 
 JobStatistics::JobStatistics(Context& context, Cluster& cluster, const proto::JobRecord& job,
                              proto::JobDetails& details)
@@ -29,8 +38,9 @@ JobStatistics::~JobStatistics() {
       attempt->timeline_index = -1;
     }
   }
+  counters_.set_stored_output_bytes(sum_stored_output_bytes(job_));
   has_changed_ = true;
-  append_changes();
+  append_changes(/*is_rebalancing=*/false);
 }
 
 proto::TimelineEntry& JobStatistics::add_timeline_entry(Attempt& attempt) {
@@ -84,8 +94,13 @@ void JobStatistics::record_lost_worker() {
   has_changed_ = true;
 }
 
-void JobStatistics::append_changes() {
-  const proto::Phase phase = proto::get_phase(job_);
+void JobStatistics::record_progress(double progress) {
+  progress_ = progress;
+  estimator_.add_sample(context_.get_now(), progress);
+}
+
+void JobStatistics::append_changes(bool is_rebalancing) {
+  const proto::Phase phase = is_rebalancing ? proto::REBALANCE : proto::get_phase(job_);
   if (!has_changed_ && phase == phase_) return;
   (*counters_.mutable_phase_ms())[phase_] += (context_.get_now() - phase_start_time_).count();
   phase_ = phase;
@@ -97,6 +112,37 @@ void JobStatistics::append_changes() {
   reduces.set_attempts(std::max<uint64_t>(reduces.attempts(), job_.accepted_files_size()));
   context_.update_job(job_, counters_);
   has_changed_ = false;
+}
+
+void JobStatistics::fill_status(double progress, const std::string& blocked_reason,
+                                proto::JobStatus& status) const {
+  const Instant now = context_.get_now();
+  if (phase_ == proto::REBALANCE) status.set_phase(phase_);
+  (*status.mutable_phase_seconds())[proto::get_phase_name(phase_)] +=
+      std::chrono::duration<double>(now - phase_start_time_).count();
+  status.set_progress(progress);
+  status.set_bytes_per_second(estimator_.get_recent_speed() * job_.input_bytes());
+  check_deadline(1 - progress, status);
+  if (!blocked_reason.empty()) return status.set_blocked_reason(blocked_reason);
+  if (const std::optional<Duration> remaining_time = estimator_.estimate_duration(1 - progress)) {
+    status.set_estimated_finish_unix_ms(convert_to_unix_ms(now + *remaining_time));
+  }
+}
+
+void JobStatistics::fill_queued_status(proto::JobStatus& status) const {
+  status.set_blocked_reason("waiting for job_id=" + job_.job_id());
+  // A small job is slow for its size, so a larger one is only assumed to take as long.
+  const double size_ratio = status.input_bytes() < job_.input_bytes()
+                                ? 1.0 * status.input_bytes() / job_.input_bytes()
+                                : 1;
+  check_deadline(1 - progress_ + size_ratio * (1 - status.progress()), status);
+}
+
+void JobStatistics::check_deadline(double fraction, proto::JobStatus& status) const {
+  const Instant finish_time =
+      context_.get_now() + estimator_.estimate_duration(fraction).value_or(Duration());
+  status.set_deadline_at_risk(status.has_deadline_unix_ms() &&
+                              convert_to_unix_ms(finish_time) > status.deadline_unix_ms());
 }
 
 }  // namespace rangesort::scheduler

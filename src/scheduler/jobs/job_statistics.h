@@ -1,10 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "scheduler/cluster/cluster.h"
+#include "scheduler/jobs/progress_estimator.h"
 
 namespace rangesort::scheduler {
+
+uint64_t sum_stored_output_bytes(const proto::JobRecord& job);
 
 // The counters, phase times and task timeline of the running job. Nothing waits for them to be
 // durable, so a coordinator crash can lose the last few milliseconds of counts.
@@ -23,12 +27,22 @@ class JobStatistics {
   // `result` is null if the session ended.
   void record_end(const Attempt& attempt, const proto::TaskResult* result);
   void record_lost_worker();
+  // Call at each tick.
+  void record_progress(double progress);
 
   // Logs the counters if they or the phase changed.
-  void append_changes();
+  void append_changes(bool is_rebalancing);
+
+  // Adds what the job's record lacks to its status. `blocked_reason` may be empty.
+  void fill_status(double progress, const std::string& blocked_reason,
+                   proto::JobStatus& status) const;
+  // Likewise for another job, which waits for this one.
+  void fill_queued_status(proto::JobStatus& status) const;
 
  private:
   proto::TimelineEntry& add_timeline_entry(Attempt& attempt);
+  // Sets deadline_at_risk if `fraction` of this job, started now, ends after the deadline.
+  void check_deadline(double fraction, proto::JobStatus& status) const;
 
   Context& context_;
   Cluster& cluster_;
@@ -38,6 +52,8 @@ class JobStatistics {
   bool has_changed_ = false;
   proto::Phase phase_;
   Instant phase_start_time_;
+  double progress_ = 0;
+  ProgressEstimator estimator_;
 };
 
 }  // namespace rangesort::scheduler

@@ -1,7 +1,5 @@
 #include "scheduler/jobs/status_builder.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "proto/persistent_state.h"
@@ -49,18 +47,21 @@ std::string format_input_warning(const proto::JobRecord& job) {
 }  // namespace
 
 double compute_job_progress(const proto::JobRecord& job, double running_map_count,
-                            double running_reduce_count) {
-  // As measured on one machine and on clusters.
-  constexpr double kMapShareOfTime = 0.45;
+                            double rebalanced_fraction, double running_reduce_count) {
+  // The shares of a job's time, as measured on one machine and on clusters.
+  constexpr double kMapShare = 0.42;
+  constexpr double kRebalanceShare = 0.03;
+  constexpr double kReduceShare = 1 - kMapShare - kRebalanceShare;
   const auto get_fraction = [](double task_count, uint64_t total) {
     return total == 0 ? 0 : std::min(1.0, task_count / total);
   };
-  return kMapShareOfTime *
-             get_fraction(job.maps().completed() + job.runs_size() + running_map_count,
-                          job.maps().total()) +
-         (1 - kMapShareOfTime) * get_fraction(job.reduces().completed() +
-                                                  job.accepted_files_size() + running_reduce_count,
-                                              job.reduces().total());
+  const double map_count = job.maps().completed() + job.runs_size() + running_map_count;
+  const double reduce_count =
+      job.reduces().completed() + job.accepted_files_size() + running_reduce_count;
+  const bool is_rebalanced = job.ranges_size() > 0 || job.reduces().completed() > 0;
+  return kMapShare * get_fraction(map_count, job.maps().total()) +
+         kRebalanceShare * (is_rebalanced ? 1 : rebalanced_fraction) +
+         kReduceShare * get_fraction(reduce_count, job.reduces().total());
 }
 
 proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState durable_state,
@@ -80,9 +81,20 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   status.set_stopped_seconds(job.stopped_ms() / 1000.0);
   status.set_submit_unix_ms(job.submit_unix_ms());
   status.set_input_bytes(job.input_bytes());
-  status.set_progress(job.state() == proto::SUCCEEDED ? 1 : compute_job_progress(job, 0, 0));
+  status.set_is_size_estimated(job.size_state() != proto::SIZE_EXACT && state != proto::SUCCEEDED);
+  if (job.has_stored_input_bytes()) {
+    status.set_stored_input_bytes(job.stored_input_bytes());
+    status.set_stored_output_bytes(job.released() ? job.stored_output_bytes()
+                                                  : sum_stored_output_bytes(job));
+  }
+  status.set_progress(job.state() == proto::SUCCEEDED ? 1 : compute_job_progress(job, 0, 0, 0));
   if (job.state() == proto::SUCCEEDED) status.set_estimated_finish_unix_ms(end_ms);
-  if (job.deadline_unix_ms() != 0) status.set_deadline_unix_ms(job.deadline_unix_ms());
+  if (job.deadline_unix_ms() != 0) {
+    status.set_deadline_unix_ms(job.deadline_unix_ms());
+    status.set_deadline_at_risk(
+        (proto::is_unfinished(job.state()) || job.state() == proto::SUCCEEDED) &&
+        end_ms > job.deadline_unix_ms());
+  }
 
   *status.mutable_maps() = job.maps();
   *status.mutable_reduces() = job.reduces();
@@ -91,6 +103,8 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
     status.mutable_reduces()->set_completed(job.accepted_files_size());
   }
   status.mutable_workers()->set_lost(job.lost_worker_count());
+  status.set_coordinator_restarts(
+      std::ranges::count(job.events(), "coordinator_started", &proto::JobEvent::type));
   status.set_rejected_stale_commits(job.rejected_attempt_ids_size());
   *status.mutable_late_files() = job.late_files();
   *status.mutable_changed_files() = job.changed_files();
@@ -101,8 +115,8 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   status.set_cleaned_up(job.cleaned_up());
 
   for (const auto& [phase_number, duration_ms] : job.phase_ms()) {
-    const std::string& name = proto::Phase_Name(static_cast<proto::Phase>(phase_number));
-    (*status.mutable_phase_seconds())[absl::AsciiStrToLower(name)] = duration_ms / 1000.0;
+    const std::string name = proto::get_phase_name(static_cast<proto::Phase>(phase_number));
+    (*status.mutable_phase_seconds())[name] = duration_ms / 1000.0;
   }
   *status.mutable_activity_seconds() = job.task_seconds();
   std::pair<double, std::string> longest;
@@ -167,6 +181,23 @@ proto::WorkerStatus build_worker_status(const Cluster& cluster, const Worker& wo
   status.set_heartbeat_age_seconds(
       std::chrono::duration<double>(cluster.health.get_silence(worker.index)).count());
   return status;
+}
+
+void add_earlier_lost_workers(const Context& context, WorkerTable& workers,
+                              std::vector<proto::WorkerStatus>& statuses) {
+  for (const auto& [worker_id, worker] : context.get_state().known_workers()) {
+    const Duration age = context.get_now() - convert_to_instant(worker.loss_unix_ms());
+    if (worker.loss_unix_ms() == 0 || age > proto::kLostWorkerRetention ||
+        workers.find_by_id(worker_id) != nullptr) {
+      continue;
+    }
+    proto::WorkerStatus& status = statuses.emplace_back();
+    status.set_worker_id(worker_id);
+    status.set_address(worker.address());
+    status.set_state(proto::kWorkerLost);
+    status.set_problem("it has not connected to this coordinator");
+    status.set_heartbeat_age_seconds(std::chrono::duration<double>(age).count());
+  }
 }
 
 }  // namespace rangesort::scheduler

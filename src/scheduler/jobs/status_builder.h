@@ -9,9 +9,9 @@
 
 namespace rangesort::scheduler {
 
-// Returns a fraction from 0 to 1. The arguments are the summed fractions of the running tasks.
+// Returns a fraction from 0 to 1. The counts are the summed fractions of the running tasks.
 double compute_job_progress(const proto::JobRecord& job, double running_map_count,
-                            double running_reduce_count);
+                            double rebalanced_fraction, double running_reduce_count);
 
 // Fills what the record holds. `durable_state` is the state that clients may be told.
 proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState durable_state,
@@ -21,5 +21,9 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
 std::string describe_blocked_job(const JobContext& job, const std::vector<TaskSet*>& task_sets);
 
 proto::WorkerStatus build_worker_status(const Cluster& cluster, const Worker& worker);
+
+// Appends the lost workers that never connected to this coordinator.
+void add_earlier_lost_workers(const Context& context, WorkerTable& workers,
+                              std::vector<proto::WorkerStatus>& statuses);
 
 }  // namespace rangesort::scheduler
