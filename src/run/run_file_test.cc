@@ -110,6 +110,7 @@ class RunFileTest : public testing::Test {
     RS_ASSIGN_OR_RETURN(const auto reader, open_run());
     std::vector<sort::Cut> samples;
     RS_RETURN_IF_ERROR(reader->locate_cuts(plan_->partition_cuts, workspace_).status());
+    RS_RETURN_IF_ERROR(reader->read_indexed_keys(workspace_).status());
     return reader->sample_records(0, get_record_count(), 1, samples, workspace_).status();
   }
 
@@ -199,6 +200,53 @@ TEST_F(RunFileTest, SlicesBetweenAnyCutsHoldExactlyTheirRecords) {
     EXPECT_TRUE(transferred == records_);
     EXPECT_LE(cache_.get_used_bytes(), 16 * kKiB);
   }
+}
+
+TEST_F(RunFileTest, KeyIndexHasEveryStrideThKeyInOnePercentOfTheFile) {
+  size_t total_key_count = 0;
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    create_random_run(seed);
+    const auto reader = open_run().value();
+    const run::OrdinalSequence& ordinals = reader->get_indexed_ordinals();
+    std::string expected_keys;
+    for (uint64_t index = 0; ordinals.get_ordinal(index) < get_record_count(); ++index) {
+      expected_keys += plan_->layout.get_normalized_key(
+          &records_[ordinals.get_ordinal(index) * get_record_size()]);
+      ++total_key_count;
+    }
+    EXPECT_EQ(reader->read_indexed_keys(workspace_).value(), expected_keys) << "seed=" << seed;
+    run::RunFooter footer;
+    std::ifstream(path_)
+        .seekg(-std::streamoff{sizeof footer}, std::ios::end)
+        .read(reinterpret_cast<char*>(&footer), sizeof footer);
+    EXPECT_LE(footer.key_index.size_bytes, summary_.stored_bytes / 100);
+  }
+  EXPECT_GT(total_key_count, 1000U);
+}
+
+TEST_F(RunFileTest, DetectsCorruptionOfKeyIndex) {
+  create_run(small_layout_, 4000, 0, run::BlockCodec::kNone);
+  const size_t start =
+      open_run().value()->get_end_position().block_end.file_offset + sizeof(run::IndexPage);
+  const size_t end = summary_.stored_bytes - sizeof(run::RunFooter);
+  ASSERT_LT(start, end);
+  for (size_t offset = start; offset < end; ++offset) {
+    flip_bit(offset);
+    ASSERT_EQ(read_whole_file().code(), StatusCode::kDataLoss) << "offset=" << offset;
+    flip_bit(offset);
+  }
+}
+
+TEST_F(RunFileTest, LocatesCutWithoutReadingDistantBlocks) {
+  create_run(sort::RecordLayout::parse("0:8", 8).value(), 0, 0, run::BlockCodec::kNone);
+  constexpr size_t kRecordCount = 500'000;
+  for (size_t ordinal = 0; ordinal < kRecordCount; ++ordinal) {
+    for (const char digit : fmt::format("{:08}", ordinal)) records_.push_back(std::byte(digit));
+  }
+  ASSERT_TRUE(write_file(run::BlockCodec::kNone, kRecordCount).ok());
+  // A binary search of the blocks would read some of these.
+  for (size_t offset = 0; offset < records_.size() * 9 / 10; offset += 10'000) flip_bit(offset);
+  EXPECT_EQ(open_run().value()->locate_cut({"00490000"}, workspace_).value().ordinal, 490'000U);
 }
 
 TEST_F(RunFileTest, WritesIndexLargerThanStaging) {

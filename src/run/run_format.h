@@ -1,4 +1,5 @@
-// The stored layout of a run file: blocks, index pages, annotation, footer. See docs/run-format.md.
+// The stored layout of a run file: blocks, index pages, key index, annotation, footer. See
+// docs/run-format.md.
 #pragma once
 
 #include <array>
@@ -9,13 +10,14 @@
 
 #include "base/sizes.h"
 #include "run/block_hash.h"
+#include "run/key_index.h"
 
 namespace rangesort::run {
 
 static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::array<char, 8> kRunMagic = {'R', 'S', 'O', 'R', 'T', 'R', 'U', 'N'};
-inline constexpr uint32_t kRunFormatVersion = 1;
+inline constexpr uint32_t kRunFormatVersion = 2;
 inline constexpr size_t kEntriesPerIndexPage = 64;
 
 // The start of a block, or the end of the last block.
@@ -38,6 +40,7 @@ struct RunFooter {
   uint64_t record_checksum = 0;
   uint64_t index_offset = 0;
   uint64_t block_count = 0;
+  KeyIndexShape key_index;
   uint32_t cut_count = 0;
   uint32_t run_id = 0;
   uint32_t record_size = 0;
@@ -45,7 +48,7 @@ struct RunFooter {
   std::array<char, 8> magic = kRunMagic;
   uint64_t checksum = 0;
 };
-static_assert(sizeof(IndexPage) == 1032 && sizeof(RunFooter) == 72);
+static_assert(sizeof(IndexPage) == 1032 && sizeof(RunFooter) == 96);
 
 inline uint64_t compute_footer_checksum(const RunFooter& footer) {
   return hash_with_context(

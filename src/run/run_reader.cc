@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
-#include <numeric>
 
 #include "base/aligned_buffer.h"
 #include "base/file_io.h"
@@ -126,13 +125,16 @@ Status RunReader::read_footer(uint32_t run_id) {
   }
   const uint64_t trailer_bytes = get_trailer_bytes(footer_.cut_count + footer_.block_count);
   if (footer_.index_offset > file_bytes || footer_.block_count > footer_.index_offset ||
-      file_bytes - footer_.index_offset < trailer_bytes) {
+      file_bytes - footer_.index_offset < trailer_bytes ||
+      file_bytes - footer_.index_offset - trailer_bytes < footer_.key_index.size_bytes ||
+      !std::has_single_bit(footer_.key_index.ordinals.stride)) {
     return make_footer_error(fmt::format("size does not match index_offset={} and block_count={}",
                                          footer_.index_offset, footer_.block_count));
   }
   summary_ = {run_id, footer_.record_count, footer_.record_checksum, file_bytes};
   end_ = {footer_.record_count, footer_.index_offset};
-  return read_annotation(file_bytes - footer_.index_offset - trailer_bytes);
+  return read_annotation(file_bytes - footer_.index_offset - trailer_bytes -
+                         footer_.key_index.size_bytes);
 }
 
 // `size_bytes` precede the footer: none, or the annotation and its checksum.
@@ -323,7 +325,24 @@ Status RunReader::search_partition(size_t partition_index, std::span<const CutSe
   return search_blocks(begin, end, searches, workspace);
 }
 
-// Divides the searches at the middle block, so that no block is read twice.
+KeyIndexReader RunReader::open_key_index(bool loads_range) const {
+  const uint64_t start = footer_.index_offset +
+                         get_trailer_bytes(footer_.cut_count + footer_.block_count) -
+                         sizeof footer_;
+  return {footer_.key_index, end_.ordinal, plan_->layout.get_key_size(),
+          [this, start, loads_range](uint64_t offset, std::span<std::byte> output) {
+            return loads_range ? read_bytes(start + offset, output)
+                               : read_stored_bytes(start + offset, output);
+          }};
+}
+
+Result<std::string> RunReader::read_indexed_keys(std::span<std::byte> workspace) const {
+  Result<std::string> keys = open_key_index(/*loads_range=*/false).read_keys(workspace);
+  return keys.ok() ? std::move(keys) : annotate_error(keys.status());
+}
+
+// Divides the searches at the block where the key index expects the middle one, so that no block is
+// read twice.
 Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary& end,
                                 std::span<const CutSearch> searches,
                                 std::span<std::byte> workspace) const {
@@ -331,8 +350,12 @@ Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary&
     for (const CutSearch& search : searches) *search.position = make_position(begin);
     return absl::OkStatus();
   }
-  RS_ASSIGN_OR_RETURN(const DecodedBlock block,
-                      read_block_with_record(std::midpoint(begin.ordinal, end.ordinal), workspace));
+  const Result<uint64_t> ordinal =
+      open_key_index(/*loads_range=*/true)
+          .estimate_ordinal(*searches[searches.size() / 2].cut, footer_.run_id, begin.ordinal,
+                            end.ordinal, cache_, 2 * cache_id_, workspace);
+  if (!ordinal.ok()) return annotate_error(ordinal.status());
+  RS_ASSIGN_OR_RETURN(const DecodedBlock block, read_block_with_record(*ordinal, workspace));
   const auto find_ordinal = [&](const CutSearch& search) {
     return block.begin.ordinal + sort::count_records_left_of_cut(plan_->layout, block.records,
                                                                  footer_.run_id,

@@ -116,6 +116,11 @@ class RunReader {
                                   std::vector<sort::Cut>& samples,
                                   std::span<std::byte> workspace) const;
 
+  const OrdinalSequence& get_indexed_ordinals() const { return footer_.key_index.ordinals; }
+
+  // Returns the concatenated keys of those ordinals. Reads only the key index.
+  Result<std::string> read_indexed_keys(std::span<std::byte> workspace) const;
+
   // Verifies every block that holds a record between the positions.
   Status verify_blocks(const RunPosition& lower, const RunPosition& upper,
                        std::span<std::byte> workspace) const;
@@ -149,6 +154,7 @@ class RunReader {
                           std::span<std::byte> workspace) const;
   Status search_blocks(const BlockBoundary& begin, const BlockBoundary& end,
                        std::span<const CutSearch> searches, std::span<std::byte> workspace) const;
+  KeyIndexReader open_key_index(bool loads_range) const;
   Status annotate_error(const Status& status) const;
 
   const std::string path_;

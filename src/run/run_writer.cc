@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <optional>
 #include <vector>
 
 #include "base/aligned_buffer.h"
@@ -11,6 +12,10 @@
 
 namespace rangesort::run {
 namespace {
+
+// The key index is collected in this part of the staging memory: 75,000 keys of 28 bytes in a large
+// slot, which is enough for 400 TB.
+constexpr size_t kKeyIndexStagingDivisor = 8;
 
 uint64_t get_max_block_count(const RunPlan& plan, uint64_t record_count) {
   const uint64_t records_per_block = kMaxBlockRecordBytes / plan.layout.get_record_size();
@@ -32,6 +37,10 @@ class RunWriter {
   Result<RunSummary> write_file(sort::RecordSource& source) {
     std::span<std::byte> staging = options_.staging.subspan(kCodecWorkspaceBytes);
     const std::span<std::byte> record_buffer = take_prefix(staging, kMaxBlockRecordBytes);
+    key_index_.emplace(
+        plan_.layout, options_.record_count,
+        hash_with_context({}, {plan_.plan_hash, options_.run_id}),
+        take_prefix(staging, staging.size() / kKeyIndexStagingDivisor / 4096 * 4096));
     allocate_index(staging);
     const FileWriterOptions file_options = {
         .use_direct_io = options_.use_direct_io,
@@ -41,12 +50,14 @@ class RunWriter {
         .fault_point = "scratch.write"};
     RS_ASSIGN_OR_RETURN(file_, FileWriter::create_file(options_.path, staging, file_options));
     RS_RETURN_IF_ERROR(write_blocks(source, record_buffer));
+    const std::string key_index =
+        key_index_->encode_index(end_.file_offset, options_.staging.first(kCodecWorkspaceBytes));
     const size_t annotation_bytes =
         options_.annotation.empty() ? 0 : options_.annotation.size() + sizeof(uint64_t);
     RS_RETURN_IF_ERROR(
-        report_growth(end_.file_offset + annotation_bytes +
+        report_growth(end_.file_offset + key_index.size() + annotation_bytes +
                       get_trailer_bytes(plan_.partition_cuts.size() + block_count_)));
-    RS_RETURN_IF_ERROR(write_trailer());
+    RS_RETURN_IF_ERROR(write_trailer(key_index));
     const uint64_t stored_bytes = file_->get_stream().get_size_bytes();
     RS_RETURN_IF_ERROR(file_->close_file(/*make_durable=*/false));
     return RunSummary{options_.run_id, end_.ordinal, record_checksum_, stored_bytes,
@@ -115,6 +126,7 @@ class RunWriter {
   Status write_block(std::span<const std::byte> records) {
     if (records.empty()) return absl::OkStatus();
     const uint32_t record_size = plan_.layout.get_record_size();
+    key_index_->add_records(records, end_.ordinal);
     record_checksum_ += sort::compute_record_checksum(records, record_size);
     RS_ASSIGN_OR_RETURN(const std::span<std::byte> output, file_->get_stream().acquire_buffer());
     const BlockHeader header =
@@ -128,12 +140,13 @@ class RunWriter {
     return file_->get_stream().append_buffer(header.block_bytes);
   }
 
-  Status write_trailer() {
+  Status write_trailer(const std::string& key_index) {
     RunFooter footer = {.plan_hash = plan_.plan_hash,
                         .record_count = end_.ordinal,
                         .record_checksum = record_checksum_,
                         .index_offset = end_.file_offset,
                         .block_count = block_count_,
+                        .key_index = key_index_->get_shape(),
                         .cut_count = static_cast<uint32_t>(plan_.partition_cuts.size()),
                         .run_id = options_.run_id,
                         .record_size = plan_.layout.get_record_size()};
@@ -146,6 +159,7 @@ class RunWriter {
       page.checksum = compute_page_checksum(page, first / kEntriesPerIndexPage, footer);
       RS_RETURN_IF_ERROR(file_->get_stream().append_copy(std::as_bytes(std::span(&page, 1))));
     }
+    RS_RETURN_IF_ERROR(file_->get_stream().append_copy(std::as_bytes(std::span(key_index))));
     if (const auto annotation = std::as_bytes(std::span(options_.annotation));
         !annotation.empty()) {
       const uint64_t checksum = compute_annotation_checksum(annotation, footer);
@@ -160,6 +174,7 @@ class RunWriter {
   BlockEncoder encoder_;
   std::span<BlockBoundary> index_;
   std::vector<BlockBoundary> heap_index_;
+  std::optional<KeyIndexWriter> key_index_;
   std::unique_ptr<FileWriter> file_;
   BlockBoundary end_;
   size_t cut_index_ = 0;  // The first cut whose position is unknown.
@@ -170,8 +185,9 @@ class RunWriter {
 }  // namespace
 
 uint64_t get_max_run_file_bytes(const RunPlan& plan, uint64_t record_count) {
-  return record_count * plan.layout.get_record_size() +
-         get_max_block_count(plan, record_count) * kBlockHeaderBytes +
+  const uint64_t block_bytes = record_count * plan.layout.get_record_size() +
+                               get_max_block_count(plan, record_count) * kBlockHeaderBytes;
+  return block_bytes + block_bytes / kKeyIndexSizeDivisor +
          get_trailer_bytes(get_max_index_entry_count(plan, record_count));
 }
 
