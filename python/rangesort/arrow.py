@@ -1,5 +1,6 @@
 """Converts records to Arrow record batches. Needs the optional dependency `arrow`."""
 
+import re
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -10,6 +11,8 @@ from rangesort.layout import KeyField
 from rangesort.range_reader import Records
 
 TEXT_PADDING = " \0"
+# A byte of invalid UTF-8 becomes \xHH, and a backslash that would start such an escape \x5c.
+ESCAPE_START = re.compile(rb"\\(?=x(?:[89a-f][0-9a-f]|5c))")
 # Each field is copied in a pass of its own, so the records must fit in the processor's cache.
 COPY_BYTES = 2**19
 
@@ -68,12 +71,17 @@ def _make_array(field: KeyField, values: np.ndarray) -> pyarrow.Array:
     offsets = np.arange(0, len(content) + 1, field.length, np.int32)
     padded = pyarrow.StringArray.from_buffers(len(values), pyarrow.py_buffer(offsets),
                                               pyarrow.py_buffer(content))
-    if content.max() >= 0x80:
-        try:
-            padded.validate(full=True)
-        except pyarrow.ArrowInvalid:
-            padded = pyarrow.array([value.decode(errors="backslashreplace")
-                                    for value in values.tolist()], pyarrow.string())
+    if _needs_escapes(content, padded):
+        padded = pyarrow.array([ESCAPE_START.sub(rb"\\x5c", value).decode(errors="backslashreplace")
+                                for value in values.tolist()], pyarrow.string())
     if content[field.length - 1::field.length].min() > ord(" "):
         return padded
     return pyarrow.compute.ascii_rtrim(padded, characters=TEXT_PADDING)
+
+
+def _needs_escapes(content: np.ndarray, strings: pyarrow.StringArray) -> bool:
+    try:
+        strings.validate(full=bool(content.max() >= 0x80))
+    except pyarrow.ArrowInvalid:
+        return True
+    return bool((content == ord("\\")).any() and ESCAPE_START.search(content.data))

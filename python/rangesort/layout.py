@@ -9,6 +9,8 @@ import numpy as np
 FieldValue = bytes | str | int
 # The value of the first key field, or the values of the leading key fields.
 Key = FieldValue | tuple[FieldValue, ...]
+# For each leading key field, the normalized values that match it.
+KeyPattern = list[list[bytes]]
 
 FIELD_SYNTAX = re.compile(r"(?:([^=:\"]+)=)?(\d+):(\d+)(?::(bytes|text|u?int-[bl]e))?(:desc)?",
                           re.ASCII | re.IGNORECASE)
@@ -81,8 +83,13 @@ class KeyField:
 class RecordLayout:
     def __init__(self, key_specification: str, record_size: int) -> None:
         self.record_size = record_size
-        self.fields = [KeyField.parse(text, f"field_{index}", record_size)
-                       for index, text in enumerate(key_specification.split(","))]
+        self.fields = [KeyField.parse(text, "", record_size)
+                       for text in key_specification.split(",")]
+        for index, field in enumerate(self.fields):
+            name = f"field_{index}"
+            while any(other.name == name for other in self.fields):
+                name += "_"
+            self.fields[index] = dataclasses.replace(field, name=field.name or name)
         self.dtype = np.dtype({"names": [field.name for field in self.fields],
                                "formats": [field.numpy_format for field in self.fields],
                                "offsets": [field.offset for field in self.fields],
@@ -117,26 +124,17 @@ class RecordLayout:
         keys = records.take(self._key_offsets, axis=1) ^ self._key_masks
         return keys.view(f"S{len(self._key_offsets)}").ravel()
 
-    def encode_key_prefix(self, key: Key) -> bytes:
-        """Returns a prefix of a normalized key. All values but the last are padded with NUL."""
-        values = self._split_key(key)
-        prefix = b""
-        for index, (field, value) in enumerate(zip(self.fields, values)):
-            padded_length = field.length if index + 1 < len(values) else 0
-            prefix += field.normalize_value(field.encode_value(value).ljust(padded_length, b"\0"))
-        if not prefix:
-            raise ValueError(f"key={key!r} is empty")
-        return prefix
-
-    def encode_padded_values(self, key: Key) -> list[list[bytes]]:
-        """Returns, for each value of `key`, the normalized values of its field that match it."""
-        self.encode_key_prefix(key)  # Refuses an empty key.
-        return [sorted({field.normalize_value(field.encode_value(value).ljust(field.length, fill))
-                        for fill in (b"\0", b" ")})
-                for field, value in zip(self.fields, self._split_key(key))]
-
-    def _split_key(self, key: Key) -> tuple[FieldValue, ...]:
+    def encode_key_pattern(self, key: Key, is_prefix: bool) -> KeyPattern:
+        """A short value is padded with NUL bytes and with spaces, except the last of a prefix."""
         values = key if isinstance(key, tuple) else (key,)
         if len(values) > len(self.fields):
             raise ValueError(f"key={key!r} has more values than field_count={len(self.fields)}")
-        return values
+        if values in ((), ("",), (b"",)):
+            raise ValueError(f"key={key!r} is empty")
+        pattern = []
+        for index, (field, value) in enumerate(zip(self.fields, values)):
+            length = 0 if is_prefix and index + 1 == len(values) else field.length
+            pattern.append(list(dict.fromkeys(
+                field.normalize_value(field.encode_value(value).ljust(length, fill))
+                for fill in (b"\0", b" "))))
+        return pattern

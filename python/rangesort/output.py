@@ -64,11 +64,12 @@ class SortedOutput:
                      shard: tuple[int, int] | None = None) -> Iterator[bytes]:
         """Yields, in order, the records that meet all given conditions.
 
-        `from_key` is inclusive and `to_key` exclusive. `key` equals the leading key fields; a short
-        value matches that value padded with spaces or NUL bytes. `shard` is (index, count): one of
-        `count` consecutive parts of the selected records, which never divide a value of the first
-        key field. Raises DataLossError at once if a needed file is missing or has the wrong size,
-        and instead of yielding a record of a corrupt block.
+        `from_key` is inclusive and `to_key` exclusive. `key` equals the leading key fields. A short
+        value matches that value padded with spaces or NUL bytes; the last one is a prefix instead,
+        except in `key`. `shard` is (index, count): one of `count` consecutive parts of the selected
+        records, which never divide a value of the first key field. Raises DataLossError at once if
+        a needed file is missing or has the wrong size, and instead of yielding a record of a
+        corrupt block.
         """
         groups = self._read_selection(Selection(from_key, to_key, prefix, key, shard))
         return itertools.chain.from_iterable(

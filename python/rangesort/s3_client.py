@@ -1,4 +1,4 @@
-"""Creates a botocore client from the same AWS_ variables that the rangesort program reads."""
+"""Creates a botocore client from the same variables and profile that the rangesort program reads."""
 
 import ipaddress
 import os
@@ -27,20 +27,38 @@ def _check_endpoint(endpoint_url: str) -> None:
             "let records be read or changed in transit: use https://, or set AWS_ALLOW_HTTP=true")
 
 
+def _find_endpoint_url(session: Any) -> str:
+    """botocore reads the profile's endpoint only from release 1.31, and after the credentials."""
+    for name in ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"):
+        if url := os.environ.get(name, "").strip():
+            return url
+    profile = session.get_scoped_config()
+    if (os.environ.get("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS")
+            or profile.get("ignore_configured_endpoint_urls", "")).lower() == "true":
+        return ""
+    services = {}
+    if name := profile.get("services"):
+        config = session.full_config
+        services = config.get("services", {}).get(name) or config.get(f"services {name}")
+        if not services:
+            raise ValueError(f"services={name} is absent from the AWS configuration file")
+    return services.get("s3", {}).get("endpoint_url") or profile.get("endpoint_url", "")
+
+
 def create_s3_client() -> Any:
     """Raises ValueError for a plain HTTP endpoint on another host, unless AWS_ALLOW_HTTP=true."""
     import botocore.session  # The optional dependency `s3`.
 
-    endpoint_url = (os.environ.get("AWS_ENDPOINT_URL_S3", "").strip()
-                    or os.environ.get("AWS_ENDPOINT_URL", "").strip())
-    _check_endpoint(endpoint_url)
     session = botocore.session.Session()
+    endpoint_url = _find_endpoint_url(session)
+    _check_endpoint(endpoint_url)
+    sources = session.get_component("credential_provider")
+    # The program does not read these files of boto 2, so it would have another identity.
+    sources.remove("ec2-credentials-file")
+    sources.remove("boto-config")
     # An instance's role is valid only at Amazon, so its token must not go to another store.
     if not (_is_amazon_endpoint(endpoint_url)
             or os.environ.get("AWS_EC2_METADATA_SERVICE_ENDPOINT")):
-        session.get_component("credential_provider").remove("iam-role")
-    client = session.create_client(
+        sources.remove("iam-role")
+    return session.create_client(
         "s3", endpoint_url=endpoint_url or None, region_name=os.environ.get("AWS_REGION") or None)
-    # Recent versions of botocore also take an endpoint from ~/.aws/config.
-    _check_endpoint(client.meta.endpoint_url)
-    return client

@@ -1,10 +1,10 @@
 """Finds the records of one or more outputs that a read selects."""
 
 import dataclasses
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from rangesort.documents import DataLossError
-from rangesort.layout import Key, RecordLayout
+from rangesort.layout import Key, KeyPattern, RecordLayout
 from rangesort.output_files import OutputFiles
 
 
@@ -29,6 +29,16 @@ class Interval:
     positions: range
 
 
+@dataclasses.dataclass(frozen=True)
+class KeyCondition:
+    """Selects records by how their leading key fields compare with a pattern."""
+
+    pattern: KeyPattern
+    selects_earlier: bool = False
+    selects_equal: bool = False
+    selects_later: bool = False
+
+
 def count_records(intervals: Sequence[Interval]) -> int:
     return sum(len(interval.positions) for interval in intervals)
 
@@ -49,22 +59,35 @@ def locate_selection(selection: Selection, outputs: Sequence[OutputFiles]) -> li
 
 def _locate_keys(selection: Selection, outputs: Sequence[OutputFiles]) -> Iterator[Interval]:
     layout = outputs[0].layout
-    from_key, to_key, prefix = (None if key is None else layout.encode_key_prefix(key)
-                                for key in (selection.from_key, selection.to_key, selection.prefix))
-    exact_values = [] if selection.key is None else layout.encode_padded_values(selection.key)
-    if from_key and to_key and from_key > to_key:
-        raise ValueError(f"from_key={selection.from_key!r} is after to_key={selection.to_key!r} in "
-                         f"the order of key={outputs[0].manifest.key}: "
-                         f"{_explain_reversed_bounds(layout, from_key, to_key)}")
+    conditions = [
+        KeyCondition(layout.encode_key_pattern(key, is_prefix), **selected)
+        for key, is_prefix, selected in [
+            (selection.key, False, {"selects_equal": True}),
+            (selection.prefix, True, {"selects_equal": True}),
+            (selection.from_key, True, {"selects_equal": True, "selects_later": True}),
+            (selection.to_key, True, {"selects_earlier": True})] if key is not None]
+    if selection.from_key is not None and selection.to_key is not None:
+        from_key, to_key = (b"".join(values[0] for values in condition.pattern)
+                            for condition in conditions[-2:])
+        if from_key > to_key:
+            raise ValueError(
+                f"from_key={selection.from_key!r} is after to_key={selection.to_key!r} in the "
+                f"order of key={outputs[0].manifest.key}: "
+                f"{_explain_reversed_bounds(layout, from_key, to_key)}")
     for output in outputs:
-        positions = range(output.manifest.record_count)
-        if prefix:
-            positions = output.find_prefix(prefix, positions)
-        if from_key:
-            positions = range(output.find_lower_bound(from_key, positions), positions.stop)
-        if to_key:
-            positions = range(positions.start, output.find_lower_bound(to_key, positions))
-        yield from _find_exact_matches(output, b"", exact_values, positions)
+        matches = [range(output.manifest.record_count)]
+        for condition in conditions:
+            matches = _join_adjacent(match for positions in matches
+                                     for match in _find_matches(output, condition, positions))
+        yield from (Interval(output, positions) for positions in matches if positions)
+
+
+def _join_adjacent(parts: Iterable[range]) -> list[range]:
+    joined: list[range] = []
+    for part in filter(None, parts):
+        start = joined.pop().start if joined and joined[-1].stop == part.start else part.start
+        joined.append(range(start, part.stop))
+    return joined
 
 
 def _explain_reversed_bounds(layout: RecordLayout, from_key: bytes, to_key: bytes) -> str:
@@ -80,15 +103,30 @@ def _explain_reversed_bounds(layout: RecordLayout, from_key: bytes, to_key: byte
     return "the first bound must not be the later one"
 
 
-def _find_exact_matches(output: OutputFiles, prefix: bytes, values: list[list[bytes]],
-                        positions: range) -> Iterator[Interval]:
-    """Yields the parts of `positions` whose keys continue `prefix` with one of each of `values`."""
-    if positions and not values:
-        yield Interval(output, positions)
-    elif positions:
-        for value in values[0]:
-            yield from _find_exact_matches(output, prefix + value, values[1:],
-                                           output.find_prefix(prefix + value, positions))
+def _find_matches(output: OutputFiles, condition: KeyCondition, positions: range,
+                  field_index: int = 0, prefix: bytes = b"") -> Iterator[range]:
+    """Yields the parts of `positions` that `condition` selects. Their keys start with `prefix`,
+    which matches the fields before `field_index`. A value that matches no alternative of its field
+    is compared with the first, which is padded with NUL bytes."""
+    if not positions or field_index == len(condition.pattern):
+        if condition.selects_equal:
+            yield positions
+        return
+    values = condition.pattern[field_index]
+    needs_upper_bound = (field_index + 1 < len(condition.pattern)
+                         or condition.selects_equal != condition.selects_later)
+    for value in sorted(values):
+        begin = output.find_lower_bound(prefix + value, positions)
+        if condition.selects_earlier if value <= values[0] else condition.selects_later:
+            yield range(positions.start, begin)
+        positions = range(begin, positions.stop)
+        if not needs_upper_bound:
+            break
+        equal = output.find_prefix(prefix + value, positions)
+        yield from _find_matches(output, condition, equal, field_index + 1, prefix + value)
+        positions = range(equal.stop, positions.stop)
+    if condition.selects_later:
+        yield positions
 
 
 def _find_field_boundary(candidates: list[Interval], rank: int) -> list[int]:

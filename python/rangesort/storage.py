@@ -90,10 +90,12 @@ class S3Directory:
         try:
             yield
         except (BotoCoreError, ClientError) as error:
-            is_absent = (isinstance(error, ClientError)
-                         and error.response["ResponseMetadata"]["HTTPStatusCode"] == 404)
-            error_type = FileNotFoundError if is_absent else OSError
-            raise error_type(f"url={self.url}/{path}: {error}") from error
+            http_status = (isinstance(error, ClientError)
+                           and error.response["ResponseMetadata"]["HTTPStatusCode"])
+            message = f"url={self.url}/{path}: {error}"
+            if http_status == 403:
+                message += " (an absent key gets this answer too, unless s3:ListBucket covers it)"
+            raise (FileNotFoundError if http_status == 404 else OSError)(message) from error
 
 
 def open_directory(url: str) -> Directory:

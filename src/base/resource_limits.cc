@@ -27,9 +27,11 @@ struct MemoryFiles {
   std::string_view anonymous_field;  // In memory.stat.
 };
 
-constexpr std::array<MemoryFiles, 2> kMemoryFiles = {{
+constexpr std::array<MemoryFiles, 3> kMemoryFiles = {{
     {"memory", "memory.limit_in_bytes", "total_rss "},
     {kUnifiedHierarchy, "memory.max", "anon "},
+    // Above this limit, the kernel throttles the processes instead of killing one.
+    {kUnifiedHierarchy, "memory.high", "anon "},
 }};
 
 Path find_own_cgroup(const Path& root_path, std::string_view controller) {

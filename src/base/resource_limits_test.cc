@@ -45,6 +45,13 @@ TEST_F(ResourceLimitsTest, TakesLowestLimitOfNestedVersion2Cgroups) {
   EXPECT_EQ(find_cgroup_cpu_limit(root_), 3);
 }
 
+TEST_F(ResourceLimitsTest, TakesThrottlingThresholdAsLimit) {
+  write_file("proc/self/cgroup", "0::/service\n");
+  write_file("sys/fs/cgroup/service/memory.max", "8192\n");
+  write_file("sys/fs/cgroup/service/memory.high", "4096\n");
+  EXPECT_EQ(find_cgroup_memory_limit(root_), 4096);
+}
+
 TEST_F(ResourceLimitsTest, FindsVersion1ControllerAmongOthers) {
   write_file("proc/self/cgroup", "5:cpuset:/other\n4:memory:/job\n3:cpuacct,cpu:/service\n");
   write_file("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "8192\n");

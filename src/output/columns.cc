@@ -53,11 +53,18 @@ Result<std::string> normalize_columns(std::string_view specification,
   return sort::format_field_list(columns);
 }
 
+std::string make_unused_name(std::string name, const std::vector<sort::KeyField>& fields) {
+  while (std::ranges::count(fields, name, &sort::KeyField::name) > 0) name += '_';
+  return name;
+}
+
 std::vector<sort::KeyField> list_table_fields(const sort::RecordLayout& layout,
                                               const std::vector<sort::KeyField>& columns) {
   std::vector<sort::KeyField> fields = layout.get_fields();
   for (size_t index = 0; index < fields.size(); ++index) {
-    if (fields[index].name.empty()) fields[index].name = fmt::format("field_{}", index);
+    if (fields[index].name.empty()) {
+      fields[index].name = make_unused_name(fmt::format("field_{}", index), fields);
+    }
   }
   for (const sort::KeyField& column : columns) {
     const auto key_field = std::ranges::find(fields, column.name, &sort::KeyField::name);

@@ -20,6 +20,9 @@ Result<std::vector<sort::KeyField>> parse_columns(std::string_view specification
 Result<std::string> normalize_columns(std::string_view specification,
                                       const sort::RecordLayout& layout);
 
+// Returns `name`, with underscores appended while one of `fields` has that name.
+std::string make_unused_name(std::string name, const std::vector<sort::KeyField>& fields);
+
 // Returns the key fields, then the other `columns`. Each has a name.
 std::vector<sort::KeyField> list_table_fields(const sort::RecordLayout& layout,
                                               const std::vector<sort::KeyField>& columns);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/parallel.h"
 #include "sort/key_text.h"
 
 namespace rangesort::output {
@@ -10,30 +11,25 @@ namespace {
 
 using Intervals = std::vector<SelectedInterval>;
 
-// The keys of a RecordSelection, normalized.
-struct KeyConditions {
-  std::optional<std::string> from_key;
-  std::optional<std::string> to_key;
-  std::optional<std::string> prefix_key;
-  std::vector<std::vector<std::string>> exact_values;  // The alternatives for each leading field.
+// Selects records by how their leading key fields compare with a pattern.
+struct KeyCondition {
+  sort::KeyPattern pattern;
+  bool selects_earlier = false;
+  bool selects_equal = false;
+  bool selects_later = false;
 };
 
-Result<std::optional<std::string>> parse_optional_key(const sort::RecordLayout& layout,
-                                                      const std::optional<std::string>& text) {
-  if (!text) return std::nullopt;
-  return sort::parse_key_prefix(layout, *text);
-}
-
-Status check_bounds(const RecordSelection& selection, const KeyConditions& keys,
+Status check_bounds(const std::string& from_text, const std::string& to_text,
                     const sort::RecordLayout& layout) {
-  if (!keys.from_key || !keys.to_key || *keys.from_key <= *keys.to_key) return absl::OkStatus();
-  const size_t offset =
-      std::ranges::mismatch(*keys.from_key, *keys.to_key).in2 - keys.to_key->begin();
+  RS_ASSIGN_OR_RETURN(const std::string from_key, sort::parse_key_prefix(layout, from_text));
+  RS_ASSIGN_OR_RETURN(const std::string to_key, sort::parse_key_prefix(layout, to_text));
+  if (from_key <= to_key) return absl::OkStatus();
+  const size_t offset = std::ranges::mismatch(from_key, to_key).in2 - to_key.begin();
   std::string cause = "the first bound must not be the later one";
   size_t field_end = 0;
   for (const sort::KeyField& field : layout.get_fields()) {
     if (offset >= (field_end += field.length)) continue;
-    if (offset == keys.to_key->size()) {
+    if (offset == to_key.size()) {
       cause = "--to excludes every key that starts with it";
     } else if (field.descending) {
       cause = "the bounds differ in a desc field, so --from takes the larger value";
@@ -41,21 +37,30 @@ Status check_bounds(const RecordSelection& selection, const KeyConditions& keys,
     break;
   }
   return make_error(StatusCode::kInvalidArgument,
-                    "--from \"{}\" is after --to \"{}\" in the order of key={}: {}",
-                    *selection.from_key, *selection.to_key, layout.format_specification(), cause);
+                    "--from \"{}\" is after --to \"{}\" in the order of key={}: {}", from_text,
+                    to_text, layout.format_specification(), cause);
 }
 
-Result<KeyConditions> parse_conditions(const RecordSelection& selection,
-                                       const sort::RecordLayout& layout) {
-  KeyConditions keys;
-  RS_ASSIGN_OR_RETURN(keys.from_key, parse_optional_key(layout, selection.from_key));
-  RS_ASSIGN_OR_RETURN(keys.to_key, parse_optional_key(layout, selection.to_key));
-  RS_ASSIGN_OR_RETURN(keys.prefix_key, parse_optional_key(layout, selection.prefix_key));
-  RS_RETURN_IF_ERROR(check_bounds(selection, keys, layout));
-  if (selection.exact_key) {
-    RS_ASSIGN_OR_RETURN(keys.exact_values, sort::parse_padded_values(layout, *selection.exact_key));
+Result<std::vector<KeyCondition>> parse_conditions(const RecordSelection& selection,
+                                                   const sort::RecordLayout& layout) {
+  std::vector<KeyCondition> conditions;
+  const auto add_condition = [&](const std::optional<std::string>& text, KeyCondition condition,
+                                 sort::LastValue last_value = sort::LastValue::kPrefix) -> Status {
+    if (!text) return absl::OkStatus();
+    RS_ASSIGN_OR_RETURN(condition.pattern, sort::parse_key_pattern(layout, *text, last_value));
+    conditions.push_back(std::move(condition));
+    return absl::OkStatus();
+  };
+  RS_RETURN_IF_ERROR(
+      add_condition(selection.exact_key, {.selects_equal = true}, sort::LastValue::kPadded));
+  RS_RETURN_IF_ERROR(add_condition(selection.prefix_key, {.selects_equal = true}));
+  RS_RETURN_IF_ERROR(
+      add_condition(selection.from_key, {.selects_equal = true, .selects_later = true}));
+  RS_RETURN_IF_ERROR(add_condition(selection.to_key, {.selects_earlier = true}));
+  if (selection.from_key && selection.to_key) {
+    RS_RETURN_IF_ERROR(check_bounds(*selection.from_key, *selection.to_key, layout));
   }
-  return keys;
+  return conditions;
 }
 
 // Returns the part of `positions` whose keys start with `key_prefix`; if there is none, the empty
@@ -68,40 +73,57 @@ Result<RecordInterval> find_prefix(RecordLocator& locator, std::string_view key_
   return RecordInterval{begin, end};
 }
 
-// Appends the parts of `interval` whose keys continue `key_prefix` with one of each of `values`.
-Status append_exact_matches(RecordLocator& locator, const std::string& key_prefix,
-                            std::span<const std::vector<std::string>> values,
-                            SelectedInterval interval, Intervals& matches) {
-  if (interval.positions.get_count() == 0) return absl::OkStatus();
-  if (values.empty()) {
-    matches.push_back(interval);
+// Appends the parts of `positions` that `condition` selects. Their keys start with `key_prefix`,
+// which matches the fields before `field_index`. A value that matches no alternative of its field
+// is compared with the first, which is padded with NUL bytes.
+Status append_matches(RecordLocator& locator, const KeyCondition& condition, size_t field_index,
+                      const std::string& key_prefix, RecordInterval positions,
+                      std::vector<RecordInterval>& matches) {
+  const auto append_until = [&](uint64_t end, bool is_selected) {
+    if (!is_selected || positions.begin == end) return;
+    if (matches.empty() || matches.back().end != positions.begin) matches.push_back(positions);
+    matches.back().end = end;
+  };
+  if (positions.get_count() == 0 || field_index == condition.pattern.size()) {
+    append_until(positions.end, condition.selects_equal);
     return absl::OkStatus();
   }
-  for (const std::string& value : values.front()) {
-    RS_ASSIGN_OR_RETURN(const RecordInterval positions,
-                        find_prefix(locator, key_prefix + value, interval.positions));
-    RS_RETURN_IF_ERROR(append_exact_matches(locator, key_prefix + value, values.subspan(1),
-                                            {interval.output_index, positions}, matches));
+  const std::string& first_value = condition.pattern[field_index].front();
+  const bool needs_upper_bound = field_index + 1 < condition.pattern.size() ||
+                                 condition.selects_equal != condition.selects_later;
+  std::vector<std::string> values = condition.pattern[field_index];
+  std::ranges::sort(values);
+  for (const std::string& value : values) {
+    const std::string prefix = key_prefix + value;
+    RS_ASSIGN_OR_RETURN(const uint64_t begin, locator.find_lower_bound(prefix, positions));
+    append_until(begin, value <= first_value ? condition.selects_earlier : condition.selects_later);
+    positions.begin = begin;
+    if (!needs_upper_bound) break;
+    RS_ASSIGN_OR_RETURN(positions.begin, locator.find_upper_bound(prefix, positions));
+    RS_RETURN_IF_ERROR(append_matches(locator, condition, field_index + 1, prefix,
+                                      {begin, positions.begin}, matches));
   }
+  append_until(positions.end, condition.selects_later);
   return absl::OkStatus();
 }
 
-Result<Intervals> locate_keys(const KeyConditions& keys, std::span<RecordLocator> locators) {
-  Intervals intervals;
-  for (size_t index = 0; index < locators.size(); ++index) {
+Result<Intervals> locate_keys(std::span<const KeyCondition> conditions,
+                              std::span<RecordLocator> locators) {
+  std::vector<std::vector<RecordInterval>> matches(locators.size());
+  const auto search_output = [&](size_t index, size_t) -> Status {
     RecordLocator& locator = locators[index];
-    RecordInterval positions = {0, locator.get_record_count()};
-    if (keys.prefix_key) {
-      RS_ASSIGN_OR_RETURN(positions, find_prefix(locator, *keys.prefix_key, positions));
+    if (locator.get_record_count() > 0) matches[index].push_back({0, locator.get_record_count()});
+    for (const KeyCondition& condition : conditions) {
+      for (const RecordInterval positions : std::exchange(matches[index], {})) {
+        RS_RETURN_IF_ERROR(append_matches(locator, condition, 0, "", positions, matches[index]));
+      }
     }
-    if (keys.from_key) {
-      RS_ASSIGN_OR_RETURN(positions.begin, locator.find_lower_bound(*keys.from_key, positions));
-    }
-    if (keys.to_key) {
-      RS_ASSIGN_OR_RETURN(positions.end, locator.find_lower_bound(*keys.to_key, positions));
-    }
-    RS_RETURN_IF_ERROR(
-        append_exact_matches(locator, "", keys.exact_values, {index, positions}, intervals));
+    return absl::OkStatus();
+  };
+  RS_RETURN_IF_ERROR(run_in_parallel(locators.size(), kStorageConcurrency, search_output));
+  Intervals intervals;
+  for (size_t index = 0; index < matches.size(); ++index) {
+    for (const RecordInterval positions : matches[index]) intervals.push_back({index, positions});
   }
   return intervals;
 }
@@ -180,8 +202,8 @@ Result<std::vector<SelectedInterval>> locate_selection(const RecordSelection& se
     return make_error(StatusCode::kInvalidArgument, "shard_index={} must be below shard_count={}",
                       selection.shard->index, selection.shard->count);
   }
-  RS_ASSIGN_OR_RETURN(const KeyConditions keys, parse_conditions(selection, layout));
-  RS_ASSIGN_OR_RETURN(Intervals intervals, locate_keys(keys, locators));
+  RS_ASSIGN_OR_RETURN(const auto conditions, parse_conditions(selection, layout));
+  RS_ASSIGN_OR_RETURN(Intervals intervals, locate_keys(conditions, locators));
   if (!selection.shard) return intervals;
   return locate_shard(*selection.shard, intervals, layout.get_first_field_size(), locators);
 }

@@ -20,12 +20,12 @@ struct Shard {
 };
 
 // The records that meet every given condition. Keys are as typed: comma-separated field values,
-// of which trailing ones may be omitted.
+// of which trailing ones may be omitted. A short value of type bytes matches that value padded with
+// NUL bytes or with spaces; the last one is a prefix instead, except in `exact_key`.
 struct RecordSelection {
-  std::optional<std::string> from_key;    // Inclusive.
-  std::optional<std::string> to_key;      // Exclusive.
-  std::optional<std::string> prefix_key;  // The last value, if of type bytes, may be partial.
-  // A short value of type bytes matches that value padded with NUL bytes or with spaces.
+  std::optional<std::string> from_key;  // Inclusive.
+  std::optional<std::string> to_key;    // Exclusive.
+  std::optional<std::string> prefix_key;
   std::optional<std::string> exact_key;
   // One of `count` consecutive parts, of about equal size, of the records that the keys select.
   // No value of the first key field is in two shards.

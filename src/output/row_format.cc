@@ -102,7 +102,16 @@ char* write_csv_text(std::string_view bytes, bool escapes_backslash, char* outpu
   return output;
 }
 
-// The string's value has \xHH for each byte of invalid UTF-8.
+// Returns whether `bytes` starts with one of the escapes in the value of a JSON string.
+bool starts_with_escape(std::string_view bytes) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  return bytes.starts_with("\\x5c") ||
+         (bytes.starts_with("\\x") && bytes.size() >= 4 && bytes[2] >= '8' &&
+          bytes.substr(2, 2).find_first_not_of(kDigits) == std::string_view::npos);
+}
+
+// The string's value has \xHH for each byte of invalid UTF-8, and \x5c for a backslash that would
+// otherwise start such an escape.
 char* write_json_string(std::string_view bytes, char* output) {
   *output++ = '"';
   if ((combine_flags(bytes) & kEscapedInJson) == 0)
@@ -110,8 +119,9 @@ char* write_json_string(std::string_view bytes, char* output) {
   while (!bytes.empty()) {
     const auto lead = static_cast<uint8_t>(bytes[0]);
     const size_t size = get_utf8_sequence_size(bytes);
-    if (size == 0 || lead < 0x20 || lead == 0x7f) {
-      output = write_escaped_byte(size == 0 ? "\\\\x" : "\\u00", bytes[0], output);
+    const bool is_escaped_in_value = size == 0 || starts_with_escape(bytes);
+    if (is_escaped_in_value || lead < 0x20 || lead == 0x7f) {
+      output = write_escaped_byte(is_escaped_in_value ? "\\\\x" : "\\u00", bytes[0], output);
       bytes.remove_prefix(1);
       continue;
     }
@@ -132,7 +142,8 @@ RowFormatter::RowFormatter(RowFormat format, const sort::RecordLayout& layout,
       has_payload_(format == RowFormat::kCsv && columns.empty()),
       payload_intervals_(find_payload_intervals(layout)),
       max_row_bytes_(has_payload_ ? record_size_ * kMaxEscapeBytes + kMaxCellOverheadBytes : 0) {
-  for (const sort::KeyField& field : list_table_fields(layout, columns)) {
+  const std::vector<sort::KeyField> fields = list_table_fields(layout, columns);
+  for (const sort::KeyField& field : fields) {
     std::string name(field.name.size() * kMaxEscapeBytes + kMaxCellOverheadBytes, '\0');
     const char* name_end = format == RowFormat::kCsv
                                ? write_csv_text(field.name, /*escapes_backslash=*/true, name.data())
@@ -147,7 +158,8 @@ RowFormatter::RowFormatter(RowFormat format, const sort::RecordLayout& layout,
     max_row_bytes_ += prefix.size() + field.length * kMaxEscapeBytes + kMaxCellOverheadBytes;
     cells_.push_back({field, std::move(prefix)});
   }
-  if (format == RowFormat::kCsv) header_ += has_payload_ ? ",payload\n" : "\n";
+  if (has_payload_) header_ += "," + make_unused_name("payload", fields);
+  if (format == RowFormat::kCsv) header_ += '\n';
 }
 
 std::vector<RowFormatter::ByteInterval> RowFormatter::find_payload_intervals(

@@ -146,35 +146,33 @@ std::string format_key(const RecordLayout& layout, std::string_view key) {
   return absl::StrJoin(format_key_fields(layout, key), ",");
 }
 
-Result<std::string> parse_key_prefix(const RecordLayout& layout, std::string_view text) {
+Result<KeyPattern> parse_key_pattern(const RecordLayout& layout, std::string_view text,
+                                     LastValue last_value) {
   RS_ASSIGN_OR_RETURN(const std::vector<std::string> values, split_values(layout, text));
-  std::string big_endian_fields;
-  for (size_t index = 0; index < values.size(); ++index) {
-    const KeyField& field = layout.get_fields()[index];
-    RS_ASSIGN_OR_RETURN(std::string bytes, parse_value(field, values[index]));
-    if (index + 1 < values.size()) bytes.resize(field.length);
-    big_endian_fields += bytes;
-  }
-  return apply_xor_masks(layout, std::move(big_endian_fields));
-}
-
-Result<std::vector<std::vector<std::string>>> parse_padded_values(const RecordLayout& layout,
-                                                                  std::string_view text) {
-  RS_ASSIGN_OR_RETURN(const std::vector<std::string> values, split_values(layout, text));
-  std::vector<std::vector<std::string>> alternatives(values.size());
+  KeyPattern pattern(values.size());
   size_t key_offset = 0;
   for (size_t index = 0; index < values.size(); ++index) {
     const KeyField& field = layout.get_fields()[index];
     RS_ASSIGN_OR_RETURN(const std::string bytes, parse_value(field, values[index]));
+    const bool is_prefix = last_value == LastValue::kPrefix && index + 1 == values.size();
+    const size_t padding_bytes = is_prefix ? 0 : field.length - bytes.size();
     const auto add_padded_value = [&](char padding) {
-      alternatives[index].push_back(apply_xor_masks(
-          layout, bytes + std::string(field.length - bytes.size(), padding), key_offset));
+      pattern[index].push_back(
+          apply_xor_masks(layout, bytes + std::string(padding_bytes, padding), key_offset));
     };
     add_padded_value('\0');
-    if (bytes.size() < field.length && !has_hex_prefix(values[index])) add_padded_value(' ');
+    if (padding_bytes > 0 && !has_hex_prefix(values[index])) add_padded_value(' ');
     key_offset += field.length;
   }
-  return alternatives;
+  return pattern;
+}
+
+Result<std::string> parse_key_prefix(const RecordLayout& layout, std::string_view text) {
+  RS_ASSIGN_OR_RETURN(const KeyPattern pattern,
+                      parse_key_pattern(layout, text, LastValue::kPrefix));
+  std::string prefix;
+  for (const std::vector<std::string>& alternatives : pattern) prefix += alternatives.front();
+  return prefix;
 }
 
 }  // namespace rangesort::sort

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,14 +33,19 @@ std::vector<std::string> format_key_fields(const RecordLayout& layout, std::stri
 // Returns format_key_fields joined by commas.
 std::string format_key(const RecordLayout& layout, std::string_view key);
 
-// Parses comma-separated field values (text, decimal or 0x hex) into a prefix of a normalized key.
-// Trailing fields may be omitted. A short `bytes` value is padded with NUL bytes unless it is the
-// last value, in which case the prefix ends with it. Returns kInvalidArgument naming the value.
-Result<std::string> parse_key_prefix(const RecordLayout& layout, std::string_view text);
+// For each leading key field, the normalized values that match it.
+using KeyPattern = std::vector<std::vector<std::string>>;
 
-// Parses as parse_key_prefix does, but returns for each given field the normalized values that
-// match it: a short `bytes` value is padded with NUL bytes and, unless it is in hex, with spaces.
-Result<std::vector<std::vector<std::string>>> parse_padded_values(const RecordLayout& layout,
-                                                                  std::string_view text);
+// What a short last value of type `bytes` stands for.
+enum class LastValue : uint8_t { kPadded, kPrefix };
+
+// Parses comma-separated field values (text, decimal or 0x hex). Trailing fields may be omitted. A
+// short `bytes` value is padded first with NUL bytes and then, unless it is in hex, with spaces.
+// Returns kInvalidArgument naming the value.
+Result<KeyPattern> parse_key_pattern(const RecordLayout& layout, std::string_view text,
+                                     LastValue last_value);
+
+// Returns the prefix of a normalized key that the first alternatives of the pattern form.
+Result<std::string> parse_key_prefix(const RecordLayout& layout, std::string_view text);
 
 }  // namespace rangesort::sort

@@ -20,31 +20,37 @@ std::string strip_whitespace(absl::string_view text) {
   return std::string(absl::StripAsciiWhitespace(text));
 }
 
-// Returns the entries of one section of an INI file.
-AwsEnvironment::Profile parse_section(const std::string& content, const std::string& section_name) {
+// Returns the entries of one section of an INI file. An absent file has none.
+Result<AwsEnvironment::Profile> read_section(const std::string& path,
+                                             const std::string& section_name) {
   AwsEnvironment::Profile entries;
+  // The path may be /dev/null, or in a home directory that a service cannot enter.
+  if (std::error_code ignored; !std::filesystem::is_regular_file(path, ignored)) return entries;
+  RS_ASSIGN_OR_RETURN(const std::string content, read_settings_file(path));
   bool is_in_section = false;
+  std::string outer_prefix;  // Lines that are indented below an entry without a value are nested.
+  size_t outer_indentation = 0;
   for (absl::string_view line : absl::StrSplit(absl::StripPrefix(content, "\xEF\xBB\xBF"), '\n')) {
+    const size_t indentation = line.find_first_not_of(" \t");
     line = absl::StripAsciiWhitespace(line);
+    const size_t separator = line.find_first_of("=:");
     if (absl::ConsumePrefix(&line, "[")) {
       std::string name(line.substr(0, line.find(']')));
       absl::RemoveExtraAsciiWhitespace(&name);
       is_in_section = name == section_name;
-    } else if (const size_t separator = line.find_first_of("=:");
-               is_in_section && separator != absl::string_view::npos) {
+    } else if (is_in_section && separator != absl::string_view::npos &&
+               line.find_first_of("#;") > 0) {
+      const std::string name = absl::AsciiStrToLower(strip_whitespace(line.substr(0, separator)));
       const std::string value = strip_whitespace(line.substr(separator + 1));
-      entries[absl::AsciiStrToLower(strip_whitespace(line.substr(0, separator)))] =
+      const bool is_nested = !outer_prefix.empty() && indentation > outer_indentation;
+      entries[is_nested ? outer_prefix + name : name] =
           value.substr(0, std::min({value.find(" #"), value.find(" ;"), value.find('\t')}));
+      if (is_nested) continue;
+      outer_prefix = value.empty() ? name + "." : "";
+      outer_indentation = indentation;
     }
   }
   return entries;
-}
-
-Result<std::string> read_optional_file(const std::string& path) {
-  // The path may be /dev/null, or in a home directory that a service cannot enter.
-  std::error_code ignored;
-  if (!std::filesystem::is_regular_file(path, ignored)) return std::string();
-  return read_settings_file(path);
 }
 
 }  // namespace
@@ -63,9 +69,37 @@ bool AwsEnvironment::is_true(const char* name) const {
   return absl::AsciiStrToLower(get_value({name})) == "true";
 }
 
-Result<std::optional<HttpUrl>> AwsEnvironment::get_endpoint(const char* name) const {
-  if (get_value({name}).empty()) name = "AWS_ENDPOINT_URL";
-  const std::string text = get_value({name});
+Result<std::string> AwsEnvironment::get_setting(std::initializer_list<const char*> names,
+                                                const char* key) const {
+  if (std::string value = get_value(names); !value.empty()) return value;
+  RS_ASSIGN_OR_RETURN(Profile profile, read_profile());
+  return profile[key];
+}
+
+Result<std::string> AwsEnvironment::read_profile_endpoint(const std::string& service) const {
+  RS_ASSIGN_OR_RETURN(Profile profile, read_profile());
+  if (absl::AsciiStrToLower(get_value({"AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"},
+                                      profile["ignore_configured_endpoint_urls"])) == "true") {
+    return "";
+  }
+  if (profile["services"].empty()) return profile["endpoint_url"];
+  RS_ASSIGN_OR_RETURN(Profile services,
+                      read_section(get_config_path(), "services " + profile["services"]));
+  if (services.empty()) {
+    return make_error(StatusCode::kInvalidArgument, "services={} is absent from config_file={}",
+                      profile["services"], get_config_path());
+  }
+  return services.try_emplace(service + ".endpoint_url", profile["endpoint_url"]).first->second;
+}
+
+Result<std::optional<HttpUrl>> AwsEnvironment::get_endpoint(const std::string& service) const {
+  std::string name = "AWS_ENDPOINT_URL_" + absl::AsciiStrToUpper(service);
+  if (get_value({name.c_str()}).empty()) name = "AWS_ENDPOINT_URL";
+  std::string text = get_value({name.c_str()});
+  if (text.empty()) {
+    name = "endpoint_url";
+    RS_ASSIGN_OR_RETURN(text, read_profile_endpoint(service));
+  }
   if (text.empty()) return std::nullopt;
   const Result<HttpUrl> parsed = parse_http_url(name, text);
   if (!parsed.ok()) return parsed.status();
@@ -96,16 +130,28 @@ std::string AwsEnvironment::get_path(const char* name, const std::string& defaul
   return path.starts_with("~/") ? get_value({"HOME"}) + path.substr(1) : path;
 }
 
+Result<AwsEnvironment::Profile> AwsEnvironment::read_credentials_profile() const {
+  return read_section(get_credentials_path(), get_profile_name());
+}
+
 Result<AwsEnvironment::Profile> AwsEnvironment::read_profile() const {
   const std::string name = get_profile_name();
-  RS_ASSIGN_OR_RETURN(const std::string credentials, read_optional_file(get_credentials_path()));
-  Profile profile = parse_section(credentials, name);
+  RS_ASSIGN_OR_RETURN(Profile profile, read_credentials_profile());
+  RS_ASSIGN_OR_RETURN(Profile config, read_section(get_config_path(), "profile " + name));
+  if (config.empty() && name == "default") {
+    RS_ASSIGN_OR_RETURN(config, read_section(get_config_path(), name));
+  }
   // Keys are never combined from two files.
-  if (profile.contains("aws_access_key_id")) return profile;
-  RS_ASSIGN_OR_RETURN(const std::string config, read_optional_file(get_config_path()));
-  profile.merge(parse_section(config, "profile " + name));
-  if (name == "default") profile.merge(parse_section(config, name));
-  return profile;
+  if (profile.contains("aws_access_key_id")) {
+    config.erase("aws_secret_access_key");
+    config.erase("aws_session_token");
+  }
+  profile.merge(config);
+  if (!profile.empty() || name == "default") return profile;
+  // A misspelled profile must not select Amazon's endpoint or the host's identity instead.
+  return make_error(StatusCode::kInvalidArgument,
+                    "profile={} has no settings in credentials_file={} or config_file={}", name,
+                    get_credentials_path(), get_config_path());
 }
 
 std::string get_amazon_host(const std::string& service, const std::string& region) {

@@ -14,7 +14,8 @@ namespace rangesort::storage {
 
 class AwsEnvironment {
  public:
-  using Profile = std::map<std::string, std::string>;  // Names are in lower case.
+  using Profile =
+      std::map<std::string, std::string>;  // Names are in lower case; OUTER.INNER if nested.
 
   // `get_variable` behaves like getenv.
   explicit AwsEnvironment(std::function<const char*(const char*)> get_variable)
@@ -25,19 +26,26 @@ class AwsEnvironment {
                         const std::string& default_value = "") const;
   bool is_true(const char* name) const;
 
-  // Returns the endpoint in `name` or else in AWS_ENDPOINT_URL, if any. Refuses plain HTTP to
-  // another host unless AWS_ALLOW_HTTP is true.
-  Result<std::optional<HttpUrl>> get_endpoint(const char* name) const;
+  // Returns get_value(names), or else the profile's entry `key`.
+  Result<std::string> get_setting(std::initializer_list<const char*> names, const char* key) const;
 
-  std::string get_profile_name() const { return get_value({"AWS_PROFILE"}, "default"); }
+  // Returns the endpoint that the variables or else the profile give `service`, such as "s3".
+  // Refuses plain HTTP to another host unless AWS_ALLOW_HTTP is true.
+  Result<std::optional<HttpUrl>> get_endpoint(const std::string& service) const;
+
+  std::string get_profile_name() const {
+    return get_value({"AWS_DEFAULT_PROFILE", "AWS_PROFILE"}, "default");
+  }
   std::string get_credentials_path() const;
   std::string get_config_path() const;
 
-  // Returns the profile's entries in the credentials file, and its other entries in the
-  // configuration file. An absent file has none.
+  // Return the profile's entries in the credentials file, and also its other entries in the
+  // configuration file. Only the default profile may be absent from both.
+  Result<Profile> read_credentials_profile() const;
   Result<Profile> read_profile() const;
 
  private:
+  Result<std::string> read_profile_endpoint(const std::string& service) const;
   std::string get_path(const char* name, const std::string& default_path) const;
 
   std::function<const char*(const char*)> get_variable_;

@@ -27,33 +27,37 @@ Result<S3Credentials> read_profile_keys(const AwsEnvironment& environment) {
 Result<CredentialFetcher> select_fetcher(const S3Settings& settings) {
   const AwsEnvironment& environment = settings.environment;
   RS_ASSIGN_OR_RETURN(Profile profile, environment.read_profile());
-  if (profile.contains("aws_access_key_id")) {
-    return [environment] { return read_profile_keys(environment); };
+  const auto make_unsupported_error = [&](const char* key) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "profile={0} has {1}, which is not supported: use another profile with "
+                      "credential_process = aws configure export-credentials --profile {0}",
+                      environment.get_profile_name(), key);
+  };
+  if (profile.contains("role_arn") && !profile.contains("web_identity_token_file")) {
+    return make_unsupported_error("role_arn");
   }
-  WebIdentity identity{environment.get_value({"AWS_ROLE_ARN"}),
-                       environment.get_value({"AWS_WEB_IDENTITY_TOKEN_FILE"}),
-                       environment.get_value({"AWS_ROLE_SESSION_NAME"})};
-  if (identity.token_path.empty()) {
-    identity = {profile["role_arn"], profile["web_identity_token_file"],
-                profile["role_session_name"]};
-  }
+  const WebIdentity identity{
+      environment.get_value({"AWS_ROLE_ARN"}, profile["role_arn"]),
+      environment.get_value({"AWS_WEB_IDENTITY_TOKEN_FILE"}, profile["web_identity_token_file"]),
+      environment.get_value({"AWS_ROLE_SESSION_NAME"}, profile["role_session_name"])};
   if (!identity.token_path.empty()) {
     return [settings, identity] {
       return assume_role(settings.environment, settings.region, identity);
     };
   }
-  for (const char* name : {"role_arn", "sso_session", "sso_start_url"}) {
-    if (profile[name].empty()) continue;
-    return make_error(StatusCode::kInvalidArgument,
-                      "profile={0} has {1}, which is not supported: use another profile with "
-                      "credential_process = aws configure export-credentials --profile {0}",
-                      environment.get_profile_name(), name);
+  for (const char* key : {"sso_session", "sso_start_url"}) {
+    if (profile.contains(key)) return make_unsupported_error(key);
   }
-  if (const std::string command = profile["credential_process"]; !command.empty()) {
-    return [command] { return run_credential_process(command); };
+  RS_ASSIGN_OR_RETURN(const Profile credentials_profile, environment.read_credentials_profile());
+  if (!credentials_profile.contains("aws_access_key_id")) {
+    if (profile.contains("login_session")) return make_unsupported_error("login_session");
+    if (const std::string command = profile["credential_process"]; !command.empty()) {
+      return [command] { return run_credential_process(command); };
+    }
   }
-  // A misspelled profile must not select the host's identity instead.
-  if (environment.get_profile_name() != "default") return make_profile_error(environment);
+  if (profile.contains("aws_access_key_id")) {
+    return [environment] { return read_profile_keys(environment); };
+  }
   if (!environment
            .get_value(
                {"AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI"})

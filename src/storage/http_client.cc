@@ -173,7 +173,10 @@ Result<HttpClientResponse> HttpClient::send_request(const net::Address& address,
   std::optional<HttpConnection> connection;
   if (!request.needs_new_connection) connection = pool_.take_idle_connection(address);
   if (!connection) {
-    RS_ASSIGN_OR_RETURN(connection, pool_.open_connection(address, timeout, request.stop_token));
+    RS_ASSIGN_OR_RETURN(connection,
+                        pool_.open_connection(address, request.connect_timeout.value_or(timeout),
+                                              request.stop_token));
+    has_connected_ = true;
   }
   connection->stream.set_timeout(timeout);
   ResponseReader reader(connection->stream, request);

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <map>
+#include <optional>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -29,6 +31,7 @@ struct HttpClientRequest {
   std::span<char> response_buffer;
   uint64_t max_body_bytes = kDefaultMaxBodyBytes;  // Of HttpClientResponse::body.
   std::stop_token stop_token;
+  std::optional<std::chrono::milliseconds> connect_timeout;  // Default: that of the request.
   // For a retry: a load balancer may route a new connection to another server.
   bool needs_new_connection = false;
 };
@@ -56,8 +59,11 @@ class HttpClient {
                                           const HttpClientRequest& request,
                                           std::chrono::milliseconds timeout);
 
+  bool has_connected() const { return has_connected_; }
+
  private:
   HttpConnectionPool pool_;
+  std::atomic<bool> has_connected_ = false;
 };
 
 }  // namespace rangesort::storage

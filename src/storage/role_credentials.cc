@@ -25,7 +25,7 @@ constexpr size_t kMaxReplyBytes = 64 * kKiB;
 constexpr auto kProcessTimeout = 60s;
 constexpr auto kServiceTimeout = 10s;
 // The service is on this host, and outside a cloud its address may drop packets.
-constexpr auto kMetadataTimeout = 1s;
+constexpr auto kMetadataConnectTimeout = 1s;
 // All workers of a host ask at once when they start, and may be throttled.
 constexpr int kMaxAttemptCount = 3;
 constexpr Backoff kAttemptBackoff(250ms, 1s, Backoff::Jitter::kFull);
@@ -69,27 +69,28 @@ Result<S3Credentials> parse_json_credentials(std::string_view source, const std:
 // Sends requests to one source of credentials.
 class ServiceClient {
  public:
-  static Result<std::unique_ptr<ServiceClient>> create(const AwsEnvironment& environment,
-                                                       std::string_view name, const HttpUrl& url,
-                                                       std::chrono::milliseconds timeout) {
+  static Result<std::unique_ptr<ServiceClient>> create(
+      const AwsEnvironment& environment, std::string_view name, const HttpUrl& url,
+      std::chrono::milliseconds connect_timeout = kServiceTimeout) {
     net::CertificateStore certificates;
     if (url.uses_tls) {
       RS_ASSIGN_OR_RETURN(certificates, load_ca_bundle(environment.get_value({"AWS_CA_BUNDLE"})));
     }
-    return std::make_unique<ServiceClient>(name, url, timeout, std::move(certificates));
+    return std::make_unique<ServiceClient>(name, url, connect_timeout, std::move(certificates));
   }
 
-  ServiceClient(std::string_view name, HttpUrl url, std::chrono::milliseconds timeout,
+  ServiceClient(std::string_view name, HttpUrl url, std::chrono::milliseconds connect_timeout,
                 net::CertificateStore certificates)
       : description_(fmt::format("{} at endpoint={}", name, url.host_header)),
         url_(std::move(url)),
-        timeout_(timeout),
+        connect_timeout_(connect_timeout),
         client_(std::move(certificates)) {}
 
   // Returns the body of a successful reply.
   Result<std::string> send_request(const std::string& target, HttpClientRequest request) {
     request.headers["host"] = url_.host_header;
     request.max_body_bytes = kMaxReplyBytes;
+    request.connect_timeout = connect_timeout_;
     Backoff backoff = kAttemptBackoff;
     for (int attempt_count = 1;; ++attempt_count) {
       Result<std::string> body = send_attempt(target, request);
@@ -99,13 +100,13 @@ class ServiceClient {
   }
 
   const std::string& get_description() const { return description_; }
-  // Returns 0 if there was no reply.
-  unsigned get_last_http_status() const { return last_http_status_; }
+  // Returns whether the service, or the last resource, does not exist.
+  bool is_absent() const { return !client_.has_connected() || last_http_status_ == 404; }
 
  private:
   Result<std::string> send_attempt(const std::string& target, const HttpClientRequest& request) {
     Result<HttpClientResponse> reply =
-        client_.send_request(url_.address, target, request, timeout_);
+        client_.send_request(url_.address, target, request, kServiceTimeout);
     if (!reply.ok()) {
       return make_failure(absl::IsUnavailable(reply.status()), get_message(reply.status()));
     }
@@ -129,7 +130,7 @@ class ServiceClient {
 
   std::string description_;
   HttpUrl url_;
-  std::chrono::milliseconds timeout_;
+  std::chrono::milliseconds connect_timeout_;
   HttpClient client_;
   unsigned last_http_status_ = 0;
 };
@@ -184,13 +185,11 @@ Result<S3Credentials> assume_role(const AwsEnvironment& environment, const std::
     return make_error(StatusCode::kInvalidArgument,
                       "a web identity needs AWS_ROLE_ARN or role_arn");
   }
-  RS_ASSIGN_OR_RETURN(const std::optional<HttpUrl> custom_url,
-                      environment.get_endpoint("AWS_ENDPOINT_URL_STS"));
+  RS_ASSIGN_OR_RETURN(const std::optional<HttpUrl> custom_url, environment.get_endpoint("sts"));
   const std::string host = get_amazon_host("sts", region);
   RS_ASSIGN_OR_RETURN(const std::unique_ptr<ServiceClient> client,
                       ServiceClient::create(environment, "the token service",
-                                            custom_url.value_or(HttpUrl{true, {host, 443}, host}),
-                                            kServiceTimeout));
+                                            custom_url.value_or(HttpUrl{true, {host, 443}, host})));
   // The token is rotated, so it is read for each request.
   RS_ASSIGN_OR_RETURN(const std::string token, read_settings_file(identity.token_path));
   const std::string form = format_query(
@@ -222,9 +221,8 @@ Result<S3Credentials> fetch_container_credentials(const AwsEnvironment& environm
   }
   HttpClientRequest request{.method = "GET"};
   if (!token.empty()) request.headers["authorization"] = token;
-  RS_ASSIGN_OR_RETURN(
-      const std::unique_ptr<ServiceClient> client,
-      ServiceClient::create(environment, "the container agent", url, kServiceTimeout));
+  RS_ASSIGN_OR_RETURN(const std::unique_ptr<ServiceClient> client,
+                      ServiceClient::create(environment, "the container agent", url));
   RS_ASSIGN_OR_RETURN(const std::string reply, client->send_request(url.target, request));
   return parse_json_credentials(client->get_description(), reply);
 }
@@ -233,12 +231,11 @@ Result<S3Credentials> fetch_instance_credentials(const AwsEnvironment& environme
   const char* name = "AWS_EC2_METADATA_SERVICE_ENDPOINT";
   RS_ASSIGN_OR_RETURN(const HttpUrl url,
                       parse_http_url(name, environment.get_value({name}, kMetadataUrl)));
-  RS_ASSIGN_OR_RETURN(
-      const std::unique_ptr<ServiceClient> client,
-      ServiceClient::create(environment, "the instance metadata service", url, kMetadataTimeout));
+  RS_ASSIGN_OR_RETURN(const std::unique_ptr<ServiceClient> client,
+                      ServiceClient::create(environment, "the instance metadata service", url,
+                                            kMetadataConnectTimeout));
   Result<S3Credentials> credentials = query_metadata_service(*client);
-  const unsigned http_status = client->get_last_http_status();
-  if (credentials.ok() || (http_status != 0 && http_status != 404)) return credentials;
+  if (credentials.ok() || !client->is_absent()) return credentials;
   return Status(StatusCode::kNotFound, credentials.status().message());
 }
 

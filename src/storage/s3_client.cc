@@ -213,7 +213,11 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   if (error_code == "RequestTimeTooSkewed" && get_unix_ms() - signing_unix_ms > timeout.count()) {
     code = StatusCode::kUnavailable;
   }
-  return make_request_error(code, describe_reply(response, settings_.region));
+  std::string cause = describe_reply(response, settings_.region);
+  if (error_code == "AccessDenied" && request.http.method == "GET" && !request.addresses_bucket) {
+    cause += " (an absent key gets this answer too, unless s3:ListBucket covers it)";
+  }
+  return make_request_error(code, cause);
 }
 
 Status S3Client::check_absence(const S3Request& request, milliseconds timeout) {

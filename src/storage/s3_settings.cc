@@ -28,8 +28,10 @@ S3Endpoint S3Settings::get_endpoint(const std::string& bucket) const {
 Result<S3Settings> read_s3_settings(const std::function<const char*(const char*)>& get_variable) {
   S3Settings settings{.environment = AwsEnvironment(get_variable)};
   const AwsEnvironment& environment = settings.environment;
-  RS_ASSIGN_OR_RETURN(settings.custom_endpoint, environment.get_endpoint("AWS_ENDPOINT_URL_S3"));
-  settings.region = environment.get_value({"AWS_REGION", "AWS_DEFAULT_REGION"}, "us-east-1");
+  RS_ASSIGN_OR_RETURN(settings.custom_endpoint, environment.get_endpoint("s3"));
+  RS_ASSIGN_OR_RETURN(settings.region,
+                      environment.get_setting({"AWS_REGION", "AWS_DEFAULT_REGION"}, "region"));
+  if (settings.region.empty()) settings.region = "us-east-1";
   if (!has_only_alphanumerics_or(settings.region, "-_")) {
     return make_error(StatusCode::kInvalidArgument,
                       "AWS_REGION={}: expected a name such as us-east-1", settings.region);

@@ -81,6 +81,24 @@ TEST(S3SettingsTest, UsesInstanceRoleOnlyForAmazonUnlessDisabled) {
   EXPECT_FALSE(may_use_role({{"AWS_EC2_METADATA_DISABLED", "True"}}));
 }
 
+TEST(S3SettingsTest, ReadsProfileWhereVariablesAreMissing) {
+  const std::string path = testing::TempDir() + generate_random_id();
+  std::ofstream(path) << "[profile batch]\nregion = eu-west-1\nendpoint_url = https://store\n";
+  const auto describe_settings = [&](Environment environment) {
+    environment.insert({{"AWS_CONFIG_FILE", path}, {"AWS_PROFILE", "batch"}});
+    const Result<S3Settings> settings = read_settings(environment);
+    if (!settings.ok()) return get_message(settings.status());
+    return settings->region + " " + settings->get_endpoint("data").host_header;
+  };
+  EXPECT_EQ(describe_settings({}), "eu-west-1 store");
+  EXPECT_EQ(describe_settings({{"AWS_REGION", "r"}, {"AWS_ENDPOINT_URL", "https://e"}}), "r e");
+  EXPECT_EQ(describe_settings({{"AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "true"}}),
+            "eu-west-1 data.s3.eu-west-1.amazonaws.com");
+  EXPECT_TRUE(describe_settings({{"AWS_DEFAULT_PROFILE", "bach"}})
+                  .starts_with("profile=bach has no settings"));
+  std::filesystem::remove(path);
+}
+
 TEST(S3SettingsTest, ReadsProfileOfCredentialsFile) {
   const std::string path = testing::TempDir() + generate_random_id();
   std::ofstream(path) << "\xEF\xBB\xBF[ batch ]\r\nAWS_ACCESS_KEY_ID = id # comment\r\n"

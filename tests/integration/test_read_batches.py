@@ -1,5 +1,10 @@
 """SortedOutput.read_batches."""
 
+import json
+
+import numpy as np
+import pytest
+
 from support.arrow_python import run_arrow_code
 from support.outputs import get_output_url, publish_records
 from support.records import make_records, sort_records
@@ -42,3 +47,25 @@ def test_invalid_columns_are_refused(cluster):
     for columns, expected_cause in [("a=99:2", "exceeds record_size"), ("a=30:4:float", "TYPE is"),
                                     ("parcel_id=30:20", "two fields")]:
         assert expected_cause in evaluate(cluster, job, f"output.read_batches(columns={columns!r})")
+
+
+@pytest.mark.parametrize("has_invalid_text", [False, True])
+def test_distinct_text_stays_distinct_in_batches_and_json_lines(cluster, has_invalid_text):
+    texts = {rb"\xff": r"\x5cxff", rb"\x5cxff": r"\x5cx5cxff", rb"C:\x41\xy": r"C:\x41\xy",
+             "é\\".encode(): "é\\"}
+    if has_invalid_text:
+        texts |= {b"\xff": r"\xff", b"\\\xff": r"\\xff"}
+    records = np.array([[index, *text.ljust(9)] for index, text in enumerate(texts)], np.uint8)
+    job = publish_records(cluster, records, key="0:1", columns="note=1:9:text", range_count=1)
+    lines = cluster.run_command("read", get_output_url(job), "--format", "jsonl").stdout
+    assert [json.loads(line)["note"] for line in lines.splitlines()] == list(texts.values())
+    assert evaluate(cluster, job,
+                    'output.read_batches().read_all()["note"].to_pylist()') == list(texts.values())
+
+
+def test_default_names_differ_from_those_of_key_fields(cluster):
+    job = publish_records(cluster, make_records(10), key="payload=0:8,field_2=8:8,16:4")
+    text = cluster.run_command("read", get_output_url(job), "--format", "csv").stdout
+    assert text.startswith(b"payload,field_2,field_2_,payload_\n")
+    assert evaluate(cluster, job, "output.read_batches().schema.names") == [
+        "payload", "field_2", "field_2_"]

@@ -10,7 +10,7 @@ import rangesort
 from support.checker import read_manifest
 from support.gated_job import GatedJob
 from support.outputs import get_output_url, publish_records
-from support.records import create_job, make_records
+from support.records import create_job, make_records, sort_records
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 
@@ -52,6 +52,37 @@ def test_exact_key_matches_either_padding_and_no_longer_value(cluster, direction
         assert len(expected_rows) == expected_count
         assert list(output.read_records(key=key)) == expected_rows
         assert b"".join(cluster.run_command("read", url, "--key", ",".join(key), "--shard",
+                                            f"{index}/2").stdout
+                        for index in range(2)) == b"".join(expected_rows)
+
+
+@pytest.mark.parametrize("direction", ["", ":desc"])
+def test_short_leading_value_matches_either_padding_in_every_condition(cluster, direction):
+    other_ids = [b"P0  ", b"P1\tX", b"P1 X", b"P10 "]
+    job = publish_records(
+        cluster, make_rows([parcel_id + bytes([time]) for time in range(6)
+                            for parcel_id in (b"P1\0\0", b"P1  ", *other_ids)]),
+        range_count=3, key=f"id=0:4{direction},time=4:1:uint-be")
+    rows = list(map(bytes, sort_records(job.records, job.key)))
+    output = rangesort.SortedOutput(get_output_url(job))
+
+    def compare_row(row, time):
+        if row[:4] not in other_ids:
+            return row[4] - time
+        return -1 if (row[:2] == b"P0") != bool(direction) else 1
+
+    for bounds, is_selected, expected_count in [
+            ({"from_key": 2, "to_key": 4},
+             lambda row: compare_row(row, 2) >= 0 > compare_row(row, 4), 4),
+            ({"from_key": 2}, lambda row: compare_row(row, 2) >= 0, 14 if direction else 26),
+            ({"to_key": 2}, lambda row: compare_row(row, 2) < 0, 22 if direction else 10),
+            ({"prefix": 2}, lambda row: compare_row(row, 2) == 0, 2)]:
+        expected_rows = list(filter(is_selected, rows))
+        assert len(expected_rows) == expected_count
+        assert list(output.read_records(
+            **{name: ("P1", time) for name, time in bounds.items()})) == expected_rows
+        options = [f"--{name.removesuffix('_key')}=P1,{time}" for name, time in bounds.items()]
+        assert b"".join(cluster.run_command("read", output.url, *options, "--shard",
                                             f"{index}/2").stdout
                         for index in range(2)) == b"".join(expected_rows)
 

@@ -6,10 +6,12 @@ import sys
 
 import pytest
 
+from support.arrow_python import run_arrow_code
 from support.checker import check_output
 from support.cluster import REPOSITORY
 from support.credential_service import (ROLE_ARN, SERVICE_TOKEN, CredentialService,
                                         issue_credentials, revoke_credentials)
+from support.namespace import Namespace
 from support.process import wait_until
 from support.records import create_job, make_records
 from support.s3_proxy import Request, insert_s3_proxy, make_error_action
@@ -113,6 +115,83 @@ def test_python_reader_uses_role_credentials(cluster, service, use_source):
     ) == b"1000\n"
 
 
+STATIC_KEYS = "aws_access_key_id = static\naws_secret_access_key = secret\n"
+
+
+def write_static_keys(cluster):
+    (cluster.directory / "credentials").write_text(f"[default]\n{STATIC_KEYS}")
+    cluster.environment["AWS_SHARED_CREDENTIALS_FILE"] = str(cluster.directory / "credentials")
+
+
+def use_web_identity_beside_keys(cluster, service):
+    use_web_identity(cluster, service)
+    write_static_keys(cluster)
+
+
+def use_web_identity_profile_beside_keys(cluster, service):
+    use_web_identity_profile(cluster, service)
+    write_static_keys(cluster)
+
+
+def use_process_beside_config_keys(cluster, service):
+    use_process(cluster, service)
+    with open(cluster.directory / ".aws/config", "a") as config:
+        config.write(STATIC_KEYS)
+
+
+@pytest.mark.parametrize("use_source", [use_web_identity_beside_keys,
+                                        use_web_identity_profile_beside_keys,
+                                        use_process_beside_config_keys])
+def test_both_readers_prefer_a_role_to_static_keys(cluster, service, use_source):
+    """The store does not know the static keys. Debian's botocore ignores AWS_ENDPOINT_URL_STS."""
+    use_source(cluster, service)
+    assert "_manifest.json" in read_error(cluster) and service.fetch_count > 0
+    service.fetch_count = 0
+    code = f"import rangesort\nrangesort.SortedOutput({cluster.storage.get_url('output')!r})"
+    assert "FileNotFoundError" in run_arrow_code(cluster, code, "None") and service.fetch_count > 0
+
+
+def test_chained_role_is_refused_beside_static_keys(cluster, service):
+    write_config(cluster, "[default]\nrole_arn = other\nsource_profile = default")
+    write_static_keys(cluster)
+    assert "has role_arn, which is not supported" in read_error(cluster)
+
+
+@pytest.mark.parametrize("config, expected_text", [
+    ("[default]\nendpoint_url = http://127.0.0.1:1\nec2 =\n  endpoint_url = http://127.0.0.1:2",
+     "127.0.0.1:1"),
+    ("[default]\nendpoint_url = http://127.0.0.1:1\nservices = local\n[services local]\n"
+     "s3 =\n  endpoint_url = http://127.0.0.1:2\nsts =\n  endpoint_url = http://127.0.0.1:3",
+     "127.0.0.1:2"),
+    ("[default]\nservices = misspelled", "services=misspelled is absent"),
+    ("[default]\nendpoint_url = http://192.0.2.1", "set AWS_ALLOW_HTTP=true")],
+    ids=["profile", "services", "absent_services", "plain_http"])
+def test_both_readers_take_the_endpoint_from_the_config_file(cluster, config, expected_text):
+    """Runs in a network namespace without any route, so the error names the endpoint."""
+    cluster.prefix = cluster.enter_context(Namespace("net")).prefix
+    del cluster.environment["AWS_ENDPOINT_URL"]
+    write_config(cluster, config)
+    assert expected_text in read_error(cluster)
+    assert expected_text in subprocess.run(
+        [*cluster.prefix, sys.executable, "-c",
+         "import rangesort; rangesort.SortedOutput('s3://bucket/output')"],
+        env={**cluster.environment, "no_proxy": "*", "AWS_MAX_ATTEMPTS": "1",
+             "PYTHONPATH": REPOSITORY / "python"}, capture_output=True, text=True).stderr
+
+
+def test_slow_metadata_service_is_awaited(cluster, service):
+    use_instance(cluster, service)
+    service.delay_seconds = 1.2
+    assert "_manifest.json" in read_error(cluster) and service.fetch_count > 0
+
+
+def test_metadata_service_that_drops_requests_is_an_outage(cluster, service):
+    use_instance(cluster, service)
+    service.process_request = lambda connection, _: service.shutdown_request(connection)
+    result = cluster.run_command("read", cluster.storage.get_url("output"), expected_status=3)
+    assert "the instance metadata service" in result.stderr
+
+
 def test_credentials_are_renewed_before_expiry_despite_an_outage(cluster, minio_server, service):
     proxy = insert_s3_proxy(cluster, minio_server)
     use_container(cluster, service)
@@ -133,7 +212,7 @@ def test_denied_access_of_a_role_is_not_retried(cluster, minio_server, service):
     proxy.add_rule("", itertools.repeat(make_error_action(403, "AccessDenied")))
     use_instance(cluster, service)
     error = read_error(cluster)
-    assert "AccessDenied" in error and "retrying" not in error
+    assert "AccessDenied" in error and "s3:ListBucket" in error and "retrying" not in error
     assert service.fetch_count == 1
 
 

@@ -6,6 +6,7 @@ import itertools
 import json
 import secrets
 import threading
+import time
 from urllib.parse import parse_qs
 
 import boto3
@@ -70,6 +71,7 @@ class Request(http.server.BaseHTTPRequestHandler):
         self.send_text(is_authorized, json.dumps({"Code": "Success", **credentials}))
 
     def send_text(self, is_authorized, text):
+        time.sleep(self.server.delay_seconds)
         self.send_response_only(self.server.error_status or (200 if is_authorized else 401))
         self.end_headers()
         self.wfile.write(text.encode())
@@ -86,6 +88,7 @@ class CredentialService(http.server.ThreadingHTTPServer):
         self.credentials = credentials
         self.lifetime_seconds = 3600
         self.error_status = None
+        self.delay_seconds = 0
         self.fetch_count = 0
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
