@@ -1,75 +1,229 @@
 #!/bin/bash
-# Sorts one night's input on a cluster and verifies the output. For cron or Airflow; safe to repeat.
-# Prints the job's final status as JSON. The exit status is that of rangesort, or 4 if the output
-# is correct but lacks input that arrived or changed after the job listed it.
+# Sorts one night's input on a cluster, then the late files of that night and of the preceding ones,
+# and verifies each output. Safe to repeat. docs/installation.md describes the exit statuses.
 set -euo pipefail
 
-if (($# < 3)); then
-  echo "usage: ${0##*/} COORDINATOR INPUT_URL OUTPUT_URL [SUBMIT_OPTION]..." >&2
-  exit 2
-fi
+readonly EXIT_USAGE=2 EXIT_UNKNOWN=3 EXIT_INCOMPLETE=4
+# A further job is needed only if files arrive during the previous one, which may never stop.
+readonly MAX_LATE_JOB_COUNT=3
+
+exit_with_error() {
+  echo "$2" >&2
+  exit "$1"
+}
+
+(($# >= 3)) ||
+  exit_with_error "$EXIT_USAGE" "usage: ${0##*/} COORDINATOR INPUT_URL OUTPUT_URL [SUBMIT_OPTION]..."
 coordinator=$1
-output_url=$3
-submit_arguments=(submit --json --input "$2" --output "$output_url" "${@:4}")
+input_url=$2
+output_url=${3%/}
+submit_options=(--input "$input_url" "${@:4}")
 max_attempt_count=${RANGESORT_NIGHTLY_ATTEMPTS:-30}
 retry_delay_seconds=${RANGESORT_NIGHTLY_RETRY_SECONDS:-10}
 verification=${RANGESORT_NIGHTLY_VERIFY:-output}
-if [[ ! $verification =~ ^(output|full|none)$ ]]; then
-  echo "RANGESORT_NIGHTLY_VERIFY=$verification must be output, full or none" >&2
-  exit 2
-fi
+# Three days cover a file of Friday that is repaired on Monday.
+window_days=${RANGESORT_NIGHTLY_WINDOW_DAYS:-3}
+[[ $verification =~ ^(output|full|none)$ ]] ||
+  exit_with_error "$EXIT_USAGE" "RANGESORT_NIGHTLY_VERIFY=$verification must be output, full or none"
+[[ $window_days =~ ^(0|[1-9][0-9]*)$ ]] ||
+  exit_with_error "$EXIT_USAGE" "RANGESORT_NIGHTLY_WINDOW_DAYS=$window_days must be a number of days"
 
-# `verify` needs the options of `submit` that say how to connect.
-verify_arguments=(verify "$output_url")
-for ((index = 4; index <= $#; ++index)); do
-  case ${!index} in
-    --secret-file | --connect-timeout | --config) verify_arguments+=("${@:index:2}") ;;
-    --secret-file=* | --connect-timeout=* | --config=*) verify_arguments+=("${!index}") ;;
+# `verify` needs the options that say how to connect. A job for late files omits the options that
+# describe the whole input.
+verify_options=()
+late_options=()
+config_path=/dev/null
+is_preparing=false
+for ((index = 0; index < ${#submit_options[@]}; ++index)); do
+  option=${submit_options[index]}
+  case $option in
+    --secret-file | --connect-timeout | --config | --expect-records)
+      option+="=${submit_options[++index]-}" ;;
   esac
+  case $option in
+    --secret-file=* | --connect-timeout=*) verify_options+=("$option") ;;
+    --config=*) verify_options+=("$option") config_path=${option#*=} ;;
+    --expect-records=* | --allow-empty) continue ;;
+    --exclude-sorted | --exclude-sorted=*) window_days=0 ;; # The caller chooses the exclusions.
+    --prepare) is_preparing=true ;;
+  esac
+  late_options+=("$option")
 done
 
-# Repeats a command while its outcome is unknown, and prints the output of its last attempt.
+# Other nights are those whose URLs differ only in the date. An input without that date may be
+# cumulative, so its files are not excluded.
+day=
+[[ ! $output_url =~ .*([0-9]{4}-[0-9]{2}-[0-9]{2}) ]] || day=${BASH_REMATCH[1]}
+if [[ -z $day || $input_url != *"$day"* ]] || ! date --date "$day" &>/dev/null; then
+  window_days=0
+fi
+
+# Usage: shift_date DAY_OFFSET TEXT. Prints TEXT for the night that is DAY_OFFSET days later.
+shift_date() {
+  if (($1 == 0)); then
+    printf '%s\n' "$2"
+  else
+    printf '%s\n' "${2//$day/$(date --utc --iso-8601 --date "$day $1 days")}"
+  fi
+}
+
+# Runs `rangesort` until its outcome is known, and sets `reply` to its standard output.
 run_with_retries() {
-  local attempt exit_status output
+  local attempt exit_status
   for ((attempt = 1; ; ++attempt)); do
     exit_status=0
-    output=$(rangesort "$@" --coordinator "$coordinator") || exit_status=$?
-    ((exit_status == 3 && attempt < max_attempt_count)) || break
+    reply=$(rangesort "$@") || exit_status=$?
+    ((exit_status == EXIT_UNKNOWN && attempt < max_attempt_count)) || return "$exit_status"
     echo "$1: outcome unknown after attempt $attempt of $max_attempt_count; retrying" >&2
     sleep "$retry_delay_seconds"
   done
-  printf '%s\n' "$output"
-  return "$exit_status"
 }
 
+# Usage: has_member NAME JSON_VALUE_PREFIX. Quotes inside JSON strings are escaped, so cannot match.
+has_member() {
+  [[ $reply == *"\"$1\":$2"* ]]
+}
+
+has_elements() {
+  has_member "$1" '[' && ! has_member "$1" '[]'
+}
+
+is_all_sorted() {
+  [[ $reply == *"has no records that the outputs in --exclude-sorted lack"* ]]
+}
+
+is_input_absent() {
+  [[ $reply == *"matches no file"* ]]
+}
+
+# Usage: get_output_url DAY_OFFSET LATE_INDEX. Index 0 is the night's first output.
+get_output_url() {
+  if (($2 == 0)); then shift_date "$1" "$output_url"; else shift_date "$1" "$output_url-late-$2"; fi
+}
+
+# Usage: count_outputs DAY_OFFSET. Sets that night's entry of `output_counts`, once.
+declare -A output_counts
+count_outputs() {
+  [[ ! -v output_counts[$1] ]] || return 0
+  local count url exit_status reply
+  for ((count = 0; ; ++count)); do
+    url=$(get_output_url "$1" "$count")
+    exit_status=0
+    run_with_retries ranges --json "$url" 2>/dev/null || exit_status=$?
+    [[ $reply != *"it has no rangesort manifest"* ]] || break
+    # An output that lacks a range file still has its sources, and must not prevent tonight's job.
+    [[ $exit_status == 0 || $reply =~ /part-[0-9]+\.dat ]] ||
+      exit_with_error "$exit_status" "output=$url cannot be inspected: $reply"
+    if (($1 == 0 && count > 0)) && has_elements removed_sources; then
+      report_incomplete "output=$url has removed_sources: sorted files were deleted or replaced"
+    fi
+  done
+  output_counts[$1]=$count
+}
+
+# Usage: submit_job DAY_OFFSET LATE_INDEX OPTION... Excludes the earlier outputs of that night, and
+# all outputs of the nights around it: a file may be sent to the directories of two days.
+submit_job() {
+  local offset count index exclusions=()
+  for ((offset = $1 - window_days; offset <= $1 + window_days; ++offset)); do
+    count_outputs "$offset"
+    count=$((offset == $1 ? $2 : ${output_counts[$offset]}))
+    for ((index = 0; index < count; ++index)); do
+      exclusions+=(--exclude-sorted "$(get_output_url "$offset" "$index")")
+    done
+  done
+  if ((${#exclusions[@]} > 0)) && grep -Eqs '^\s*exclude[-_]sorted\s*=' "$config_path"; then
+    exit_with_error "$EXIT_USAGE" \
+      "config=$config_path: pass --exclude-sorted on the command line, which overrides the file"
+  fi
+  run_with_retries submit --json --coordinator "$coordinator" \
+    --output "$(get_output_url "$1" "$2")" "${@:3}" "${exclusions[@]}"
+}
+
+final_status=0
+report_incomplete() {
+  echo "$1" >&2
+  final_status=$EXIT_INCOMPLETE
+}
+
+# Usage: check_output URL. Requires: `reply` is the status of the job that published it.
+check_output() {
+  local options=("${verify_options[@]}")
+  has_member input_warning null || report_incomplete "output=$1 may be incomplete: see input_warning"
+  # The commit has compared the output's count and checksum with those of the input as it was read.
+  # An input that has changed since then would make a correct output fail a full verification.
+  if [[ $verification == output ]] || ! has_member input_warning null; then
+    options+=(--output-only)
+  fi
+  [[ $verification != none ]] || return 0
+  local reply
+  run_with_retries verify "$1" --coordinator "$coordinator" "${options[@]}" ||
+    exit_with_error "$?" "output=$1 is not verified. $reply"
+  echo "$reply" >&2
+}
+
+# Usage: sort_late_files DAY_OFFSET. Sorts what that night's outputs lack into OUTPUT_URL-late-N.
+sort_late_files() {
+  local option options=() job_count index url
+  for option in "${late_options[@]}"; do options+=("$(shift_date "$1" "$option")"); done
+  for ((job_count = 0; job_count < MAX_LATE_JOB_COUNT; ++job_count)); do
+    index=${output_counts[$1]}
+    url=$(get_output_url "$1" "$index")
+    echo "checking input=${options[1]} for late files" >&2
+    if ! submit_job "$1" "$index" "${options[@]}" --allow-empty=false; then
+      # The input of an earlier night may have been archived.
+      if is_all_sorted || { (($1 < 0)) && is_input_absent; }; then
+        echo "input=${options[1]} has no late files" >&2
+      else
+        report_incomplete "input=${options[1]} has files that are not sorted: see the error above"
+      fi
+      return
+    fi
+    output_counts[$1]=$((index + 1))
+    check_output "$url"
+    if ! has_elements late_files; then
+      ! has_elements omitted_files || report_incomplete "output=$url lacks its omitted_files"
+      return
+    fi
+  done
+  report_incomplete "output=$url lacks its late_files, which keep arriving: repeat this command"
+}
+
+count_outputs 0
+was_published=$((output_counts[0] > 0))
 exit_status=0
-job_status=$(run_with_retries "${submit_arguments[@]}") || exit_status=$?
-printf '%s\n' "$job_status"
-((exit_status == 0)) || exit "$exit_status"
+submit_job 0 0 "${submit_options[@]}" || exit_status=$?
+printf '%s\n' "$reply"
 
-# Usage: has_status_member NAME JSON_VALUE. Quotes inside JSON strings are escaped, so cannot match.
-has_status_member() {
-  [[ $job_status == *"\"$1\":$2"* ]]
-}
-
-if ! has_status_member state '"succeeded"'; then
-  echo "output=$output_url is not published: omit --detach and --dry-run" >&2
-  exit 2
+if $is_preparing; then
+  # Early in the day there is nothing to prepare.
+  if is_input_absent || is_all_sorted; then exit 0; fi
+  exit "$exit_status"
 fi
 
-# The commit has compared the output's count and checksum with those of the input as it was read.
-# An input that has changed since then would make a correct output fail a full verification.
-if [[ $verification == output ]] || ! has_status_member input_warning null; then
-  verify_arguments+=(--output-only)
+if ((was_published && exit_status == EXIT_USAGE)) && [[ $reply == *"whose input changed"* ]]; then
+  report_incomplete "output=$output_url holds files that have since been changed or removed"
+elif ((exit_status != 0)); then
+  exit "$exit_status"
+elif ! has_member state '"succeeded"'; then
+  exit_with_error "$EXIT_USAGE" "output=$output_url is not published: omit --detach and --dry-run"
+else
+  ((was_published)) || output_counts[0]=1
+  check_output "$output_url"
 fi
-[[ $verification == none ]] || run_with_retries "${verify_arguments[@]}" >&2
 
-if ! has_status_member input_warning null; then
-  echo "output=$output_url may lack input records: see input_warning" >&2
-  exit 4
+if [[ $output_url =~ -late-[0-9]+$ ]]; then
+  # Only the command of the night's first output knows all its other outputs.
+  if has_elements late_files || has_elements omitted_files; then
+    report_incomplete "output=$output_url lacks files: run this command for ${output_url%-late-*}"
+  fi
+elif ((was_published)) || has_elements late_files; then
+  sort_late_files 0
+elif has_elements omitted_files; then
+  report_incomplete "output=$output_url lacks its omitted_files: a later run sorts them once repaired"
 fi
-if ! has_status_member late_files '[]'; then
-  echo "output=$output_url lacks the files in late_files: repeat this command with a new" \
-    "OUTPUT_URL and add --exclude-sorted $output_url" >&2
-  exit 4
-fi
+
+for ((day_offset = -window_days; day_offset < 0; ++day_offset)); do
+  ((output_counts[$day_offset] == 0)) || sort_late_files "$day_offset"
+done
+exit "$final_status"

@@ -1,7 +1,9 @@
 """deploy/nightly.sh, which is installed as rangesort-nightly."""
 
+import datetime
 import json
 import re
+import shlex
 import subprocess
 
 import pytest
@@ -9,10 +11,13 @@ import pytest
 from support.checker import check_no_output, check_output
 from support.cluster import BINARY, REPOSITORY
 from support.gated_job import GatedJob
-from support.nightly import SCRIPT, SEARCH_PATH, SYSTEM_PATH, get_nightly_arguments, run_nightly
+from support.nightly import SCRIPT, SYSTEM_PATH, run_nightly, start_nightly
 from support.outputs import damage_range
-from support.process import Process
 from support.records import create_job, make_records
+
+START_TIME = datetime.datetime.now(datetime.timezone.utc)
+# In this time zone the date is that of START_TIME, and does not change during the tests.
+NOON_TIME_ZONE = f"NOON{START_TIME.hour - 12}"
 
 
 @pytest.fixture
@@ -23,14 +28,9 @@ def job(storage):
 @pytest.mark.all_storages
 def test_nightly_script_retries_and_reports_each_outcome(cluster, storage):
     job = create_job(storage, make_records(20_000))
-    nightly = Process(
-        [SCRIPT,
-         *get_nightly_arguments(cluster.coordinator_addresses[0], job), "--connect-timeout", "1s"],
-        cluster.directory / "logs/nightly.log",
-        {**cluster.environment, "PATH": SEARCH_PATH,
-         "RANGESORT_NIGHTLY_RETRY_SECONDS": "0", "RANGESORT_NIGHTLY_ATTEMPTS": "1"})
-    cluster.callback(nightly.kill)
-    assert nightly.start().wait_for_exit() == 3
+    nightly = start_nightly(cluster, job.replace(options=("--connect-timeout", "1s")),
+                            RANGESORT_NIGHTLY_RETRY_SECONDS="0", RANGESORT_NIGHTLY_ATTEMPTS="1")
+    assert nightly.wait_for_exit() == 3
     check_no_output(job)
 
     nightly.environment["RANGESORT_NIGHTLY_ATTEMPTS"] = "200"
@@ -40,10 +40,12 @@ def test_nightly_script_retries_and_reports_each_outcome(cluster, storage):
     assert json.loads(nightly.stdout_path.read_text())["state"] == "succeeded"
     check_output(job)
 
-    storage.write_file("input/late.dat", make_records(10).tobytes())
-    assert nightly.start().wait_for_exit() == 4, nightly.read_log()
+    late_records = make_records(10, seed=7)
+    storage.write_file("input/late.dat", late_records.tobytes())
+    assert nightly.start().wait_for_exit() == 0, nightly.read_log()
     assert json.loads(nightly.stdout_path.read_text())["late_files"] == [
         storage.get_url("input/late.dat")]
+    check_output(job.replace(output="output-late-1", records=late_records))
 
     url = damage_range(job, 0, "corrupt")
     assert nightly.start().wait_for_exit() == 1
@@ -63,12 +65,7 @@ def test_nightly_script_reports_an_input_warning(cluster, job):
 def test_input_that_grows_after_its_map_gives_status_4(cluster, storage, verification):
     gated_job = GatedJob(cluster)
     gated_job.add_workers(2)
-    nightly = Process(
-        [SCRIPT, *get_nightly_arguments(cluster.coordinator_addresses[0], gated_job.job)],
-        cluster.directory / "logs/nightly.log",
-        {**cluster.environment, "PATH": SEARCH_PATH, "RANGESORT_NIGHTLY_VERIFY": verification})
-    cluster.callback(nightly.kill)
-    nightly.start()
+    nightly = start_nightly(cluster, gated_job.job, RANGESORT_NIGHTLY_VERIFY=verification)
     cluster.workers[0].wait_for_fault("reduce.start", "block")
     path = "input/scans-000001.dat"
     storage.write_file(path, storage.read_file(path) + bytes(100))
@@ -137,4 +134,30 @@ def test_documented_cron_entry_sorts_the_previous_day(cluster, storage, tmp_path
     subprocess.run(["/bin/sh", "-c", entry.split(maxsplit=6)[6]], check=True,
                    env={"HOME": str(tmp_path), **dict(line.split("=", 1) for line in assignments)})
 
+    check_output(job)
+
+
+def run_service(cluster, name):
+    """Runs a unit's command with the documented environment file, as systemd would."""
+    (cluster.directory / "rangesort-nightly").unlink(missing_ok=True)
+    (cluster.directory / "rangesort-nightly").symlink_to(SCRIPT)
+    page = (REPOSITORY / "docs/installation.md").read_text()
+    config_path = cluster.directory / "nightly.toml"
+    config_path.write_text(re.search(r"```toml\n(.*?)```", page, re.DOTALL)[1])
+    page = page.replace("/etc/rangesort/nightly.toml", str(config_path)).replace(
+        "=/data/", f"={cluster.storage.root}/")
+    unit = (REPOSITORY / f"deploy/rangesort-{name}.service").read_text()
+    command = re.search(r"^ExecStart=(.*)$", unit, re.MULTILINE)[1]
+    assert not re.search(r"[$%]", command.replace("$$", "")), "systemd would expand it"
+    subprocess.run(shlex.split(command.replace("$$", "$")), check=True, env={
+        **cluster.environment, **dict(re.findall(r"^(NIGHTLY_\w+)=(.*)$", page, re.MULTILINE)),
+        "RANGESORT_COORDINATOR": cluster.coordinator_addresses[0], "TZ": NOON_TIME_ZONE,
+        "PATH": f"{cluster.directory}:{BINARY.parent}:{SYSTEM_PATH}"})
+
+
+def test_nightly_service_sorts_the_previous_day(cluster, storage):
+    cluster.start(1)
+    day = START_TIME.date() - datetime.timedelta(days=1)
+    job = create_job(storage, make_records(1000), directory=f"scans/{day}", output=f"sorted/{day}")
+    run_service(cluster, "nightly")
     check_output(job)

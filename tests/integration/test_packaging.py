@@ -114,6 +114,15 @@ def test_unit_with_the_documented_drop_in_requires_its_mounts(tmp_path, name):
     assert "RequiresMountsFor: /var/lib/rangesort " in unit_dump
 
 
+def test_installed_timers_and_their_services_are_valid(tmp_path):
+    install_tarball(tmp_path)
+    unit_paths = [tmp_path / f"usr/lib/systemd/system/rangesort-{name}.{kind}"
+                  for name in ("nightly", "prepare") for kind in ("service", "timer")]
+    result = subprocess.run(["systemd-analyze", "verify", "--man=no", *unit_paths], text=True,
+                            capture_output=True)
+    assert result.returncode == 0 and "rangesort" not in result.stderr, result.stderr
+
+
 @pytest.mark.parametrize("page_name", ["installation.md", "deployment.md"])
 def test_documented_coordinators_serve_the_metrics(page_name):
     commands = re.findall(r"^(?:COORDINATOR_OPTIONS=|rangesort coordinator ).*",

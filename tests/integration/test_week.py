@@ -2,66 +2,20 @@
 
 import collections
 import csv
-import json
 import subprocess
 import sys
 
 import pytest
 
 from support.cluster import REPOSITORY
-from support.compressors import compress_gzip, compress_zstd
-from support.nightly import run_nightly
-from support.records import Job, make_records
+from support.nightly import Nights, run_nightly, split_records
+from support.records import Job
 
 pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
 DAYS = [f"2027-03-{day:02}" for day in range(1, 8)]
 HEADER = b"SCANS v2" + bytes(8)
-INPUT_OPTIONS = ("--header-bytes", len(HEADER), "--exclude", "*.md5")
-COMPRESSORS_BY_EXTENSION = {"dat": bytes, "gz": compress_gzip, "zst": compress_zstd}
-PARCEL_COUNT = 500
 SHARD_COUNT = 3
-
-
-class Week:
-    """The files that the depots deliver, and the outputs that hold them."""
-
-    def __init__(self, cluster):
-        self.cluster = cluster
-        self.storage = cluster.storage
-        self.deliveries = []
-        self.outputs_by_day = collections.defaultdict(list)
-
-    def deliver_file(self, day, name):
-        """Uploads new scans with a header and a sidecar file, and returns their URL."""
-        records = make_records(2000 + len(self.deliveries), PARCEL_COUNT, time_count=10_000,
-                               seed=2 * len(self.deliveries))
-        self.deliveries.append(records)
-        path = f"scans/{day}/{name}"
-        compress = COMPRESSORS_BY_EXTENSION[name.rpartition(".")[2]]
-        self.storage.write_file(path, compress(HEADER + records.tobytes()))
-        self.storage.write_file(f"{path}.md5", b"d41d8cd98f00b204e9800998ecf8427e\n")
-        return self.storage.get_url(path)
-
-    def make_job(self, day):
-        """Returns the job for those files of `day` that none of its outputs holds."""
-        outputs = self.outputs_by_day[day]
-        exclusions = [part for url in outputs for part in ("--exclude-sorted", url)]
-        return Job(self.storage, None, inputs=(f"scans/{day}",),
-                   output=f"sorted/{day}-{len(outputs)}", options=(*INPUT_OPTIONS, *exclusions))
-
-    def sort_day(self, day):
-        job = self.make_job(day)
-        run_nightly(self.cluster, job)
-        self.outputs_by_day[day].append(self.storage.get_url(job.output))
-        return job
-
-    def list_outputs(self):
-        return [url for day in DAYS for url in self.outputs_by_day[day]]
-
-
-def split_records(content):
-    return [content[offset:offset + 100] for offset in range(0, len(content), 100)]
 
 
 def run_billing(cluster, output_url, csv_path):
@@ -74,27 +28,28 @@ def run_billing(cluster, output_url, csv_path):
 
 def test_billing_counts_each_scan_of_a_week_once(cluster, storage, tmp_path):
     cluster.start(2)
-    week = Week(cluster)
-    last_jobs = {}
-    for day in DAYS:
-        week.deliver_file(day, "depot-a.dat")
-        week.deliver_file(day, "depot-b.dat.gz")
-        last_jobs[day] = week.sort_day(day)
+    nights = Nights(cluster, "--header-bytes", len(HEADER), "--exclude", "*.md5")
 
+    def deliver_file(day, name):
+        nights.deliver_file(day, name, HEADER)
+        storage.write_file(f"scans/{day}/{name}.md5", b"d41d8cd98f00b204e9800998ecf8427e\n")
+
+    for day in DAYS:
+        deliver_file(day, "depot-a.dat")
+        deliver_file(day, "depot-b.dat.gz")
+        nights.sort_day(day)
     for day, name in [(DAYS[1], "depot-c.dat.gz"), (DAYS[4], "depot-c.dat.zst"),
                       (DAYS[1], "depot-d.dat")]:
-        late_url = week.deliver_file(day, name)
-        result = run_nightly(cluster, last_jobs[day], expected_status=4)
-        assert json.loads(result.stdout)["late_files"] == [late_url]
-        last_jobs[day] = week.sort_day(day)
+        deliver_file(day, name)
+        nights.sort_day(day)
 
-    first_url, *other_urls = week.list_outputs()
-    weekly_job = Job(storage, None, inputs=(f"sorted/{DAYS[0]}-0",), output="weekly",
+    first_url, *other_urls = nights.list_output_urls()
+    weekly_job = Job(storage, None, inputs=(f"sorted/{DAYS[0]}",), output="weekly",
                      options=tuple(part for url in other_urls for part in ("--input", url)))
     run_nightly(cluster, weekly_job)
     weekly_url = storage.get_url("weekly")
 
-    expected_records = sorted(record.tobytes() for records in week.deliveries for record in records)
+    expected_records = nights.list_expected_records()
     expected_totals = sorted(collections.Counter(
         record[:20] for record in expected_records).items())
     weekly_content = cluster.run_command("read", weekly_url).stdout
@@ -112,5 +67,5 @@ def test_billing_counts_each_scan_of_a_week_once(cluster, storage, tmp_path):
 
     # The weekly output already holds every late file.
     repeated_job = Job(storage, None, inputs=("weekly",), output="twice",
-                       options=("--input", week.outputs_by_day[DAYS[1]][2]))
+                       options=("--input", storage.get_url(f"sorted/{DAYS[1]}-late-2")))
     assert "depot-d.dat" in run_nightly(cluster, repeated_job, expected_status=2).stderr

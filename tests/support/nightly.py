@@ -3,12 +3,16 @@
 import subprocess
 
 from support.cluster import BINARY, REPOSITORY
+from support.compressors import compress_gzip, compress_zstd
 from support.outputs import get_output_url
-from support.process import TIMEOUT_SECONDS
+from support.process import TIMEOUT_SECONDS, Process
+from support.records import RECORD_SIZE, Job, make_records
 
 SCRIPT = REPOSITORY / "deploy/nightly.sh"
 SYSTEM_PATH = "/usr/sbin:/usr/bin:/sbin:/bin"
 SEARCH_PATH = f"{BINARY.parent}:{SYSTEM_PATH}"
+COMPRESSORS_BY_EXTENSION = {"dat": bytes, "gz": compress_gzip, "zst": compress_zstd}
+PARCEL_COUNT = 500
 
 
 def get_nightly_arguments(address, job):
@@ -23,3 +27,60 @@ def run_nightly(cluster, job, expected_status=0, **environment):
         capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     assert result.returncode == expected_status, result.stderr
     return result
+
+
+def start_nightly(cluster, job, **environment):
+    nightly = Process([SCRIPT, *get_nightly_arguments(cluster.coordinator_addresses[0], job)],
+                      cluster.directory / "logs/nightly.log",
+                      {**cluster.environment, "PATH": SEARCH_PATH, **environment})
+    cluster.callback(nightly.kill)
+    return nightly.start()
+
+
+def split_records(content):
+    return [content[offset:offset + RECORD_SIZE] for offset in range(0, len(content), RECORD_SIZE)]
+
+
+class Nights:
+    """The files that depots deliver to scans/DAY, and the outputs below sorted/."""
+
+    def __init__(self, cluster, *options):
+        self.cluster = cluster
+        self.storage = cluster.storage
+        self.options = options
+        self.deliveries = []
+
+    def deliver_file(self, day, name, header=b""):
+        """Uploads new scans, compressed as the extension of `name` says, and returns them."""
+        records = make_records(2000 + len(self.deliveries), PARCEL_COUNT, time_count=10_000,
+                               seed=2 * len(self.deliveries))
+        self.deliveries.append(records)
+        compress = COMPRESSORS_BY_EXTENSION[name.rpartition(".")[2]]
+        self.storage.write_file(f"scans/{day}/{name}", compress(header + records.tobytes()))
+        return records
+
+    def copy_file(self, source_path, target_path):
+        self.storage.write_file(f"scans/{target_path}",
+                                self.storage.read_file(f"scans/{source_path}"))
+
+    def make_job(self, day, *options):
+        return Job(self.storage, None, inputs=(f"scans/{day}",), output=f"sorted/{day}",
+                   options=(*self.options, *options))
+
+    def sort_day(self, day, *options, **arguments):
+        return run_nightly(self.cluster, self.make_job(day, *options), **arguments)
+
+    def list_outputs(self):
+        return sorted(path.split("/")[1] for path in self.storage.list_files("sorted")
+                      if path.endswith("/_manifest.json"))
+
+    def list_output_urls(self):
+        return [self.storage.get_url(f"sorted/{name}") for name in self.list_outputs()]
+
+    def list_expected_records(self):
+        return sorted(split_records(b"".join(records.tobytes() for records in self.deliveries)))
+
+    def check_outputs(self):
+        """Checks that the outputs together hold each delivered record exactly once."""
+        content = self.cluster.run_command("read", *self.list_output_urls()).stdout
+        assert sorted(split_records(content)) == self.list_expected_records()

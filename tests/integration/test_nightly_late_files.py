@@ -1,0 +1,165 @@
+"""How rangesort-nightly sorts late files, and files that depots send twice."""
+
+import pytest
+
+from support.checker import check_output
+from support.gated_job import GatedJob
+from support.nightly import Nights, run_nightly, start_nightly
+from support.outputs import damage_range
+from support.records import make_records
+
+DAYS = ["2027-02-27", "2027-02-28", "2027-03-01", "2027-03-02", "2027-03-03"]
+
+
+@pytest.fixture
+def nights(cluster):
+    cluster.start(1)
+    return Nights(cluster)
+
+
+@pytest.mark.all_storages
+def test_each_round_of_late_files_gets_the_next_output_and_a_retry_succeeds(nights):
+    for name in ("a.dat", "b.dat.gz", "c.dat"):
+        nights.deliver_file(DAYS[0], name)
+        nights.sort_day(DAYS[0])
+        nights.sort_day(DAYS[0])
+    assert nights.list_outputs() == [DAYS[0], f"{DAYS[0]}-late-1", f"{DAYS[0]}-late-2"]
+    nights.check_outputs()
+
+
+def test_file_that_arrives_during_the_job_is_sorted_by_the_same_command(cluster, storage):
+    gated_job = GatedJob(cluster)
+    [worker] = gated_job.add_workers(1)
+    nightly = start_nightly(cluster, gated_job.job)
+    worker.wait_for_fault("reduce.start", "block")
+    late_records = make_records(10, seed=7)
+    storage.write_file("input/late.dat", late_records.tobytes())
+    gated_job.gate.open()
+
+    assert nightly.wait_for_exit() == 0, nightly.read_log()
+    check_output(gated_job.job)
+    check_output(gated_job.job.replace(output="output-late-1", records=late_records))
+
+
+@pytest.mark.all_storages
+def test_files_of_other_nights_are_not_sorted_again(nights):
+    nights.deliver_file(DAYS[1], "a.dat")
+    nights.sort_day(DAYS[1])
+    nights.deliver_file(DAYS[1], "late.dat")
+    nights.sort_day(DAYS[1])
+
+    # The last file reaches the directories of both days.
+    nights.deliver_file(DAYS[1], "both.dat")
+    for name in ("a.dat", "late.dat", "both.dat"):
+        nights.copy_file(f"{DAYS[1]}/{name}", f"{DAYS[2]}/{name}")
+    nights.deliver_file(DAYS[2], "b.dat")
+    nights.sort_day(DAYS[2])
+    nights.sort_day(DAYS[1])
+
+    assert nights.list_outputs() == [DAYS[1], f"{DAYS[1]}-late-1", DAYS[2]]
+    nights.check_outputs()
+
+
+def test_night_sorts_the_late_files_of_the_three_preceding_nights(nights):
+    for day in DAYS[:4]:
+        nights.deliver_file(day, "a.dat")
+        nights.sort_day(day)
+    for day in (DAYS[0], DAYS[1], DAYS[3], DAYS[4]):
+        nights.deliver_file(day, "b.dat")
+    nights.storage.delete_directory(f"scans/{DAYS[2]}")
+
+    nights.sort_day(DAYS[4])
+
+    assert set(nights.list_outputs()) == {*DAYS, f"{DAYS[1]}-late-1", f"{DAYS[3]}-late-1"}
+    nights.sort_day(DAYS[4], RANGESORT_NIGHTLY_WINDOW_DAYS="4")
+    nights.check_outputs()
+
+
+def test_cumulative_input_is_sorted_whole_each_night(cluster, nights):
+    records = nights.deliver_file("all", "a.dat")
+    for day in DAYS[:2]:
+        job = nights.make_job(day).replace(inputs=("scans/all",), records=records)
+        run_nightly(cluster, job)
+        check_output(job)
+
+
+def test_damaged_output_of_the_previous_night_does_not_prevent_the_job(nights):
+    records = nights.deliver_file(DAYS[0], "a.dat")
+    nights.sort_day(DAYS[0])
+    damage_range(nights.make_job(DAYS[0]).replace(records=records), 0, "missing")
+    nights.copy_file(f"{DAYS[0]}/a.dat", f"{DAYS[1]}/a.dat")
+    records = nights.deliver_file(DAYS[1], "b.dat")
+    nights.sort_day(DAYS[1])
+    check_output(nights.make_job(DAYS[1]).replace(records=records))
+
+
+@pytest.mark.parametrize("name, cause", [("late.dat", "multiple"), ("late.dat.tmp", "upload"),
+                                         ("a.dat", "changed")])
+@pytest.mark.parametrize("sorted_day", DAYS[:2])
+def test_input_that_cannot_be_sorted_gives_status_4(nights, name, cause, sorted_day):
+    records = nights.deliver_file(DAYS[0], "a.dat")
+    nights.sort_day(DAYS[0])
+    nights.storage.write_file(f"scans/{DAYS[0]}/{name}", {
+        "late.dat": make_records(10, seed=99).tobytes()[:-1],
+        "late.dat.tmp": make_records(10, seed=99).tobytes(),
+        "a.dat": records.tobytes() + make_records(10, seed=99).tobytes()}[name])
+    nights.deliver_file(DAYS[1], "b.dat")
+
+    result = nights.sort_day(sorted_day, expected_status=4)
+
+    assert name in result.stderr and cause in result.stderr
+    assert set(nights.list_outputs()) == {DAYS[0], sorted_day}
+
+
+def test_replaced_file_gives_status_4_on_every_attempt(nights):
+    nights.deliver_file(DAYS[0], "a.dat")
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.sort_day(DAYS[0])
+    nights.storage.delete_file(f"scans/{DAYS[0]}/a.dat")
+    nights.deliver_file(DAYS[0], "a-v2.dat")
+    for _ in range(2):
+        assert f"{DAYS[0]}/a.dat" in nights.sort_day(DAYS[0], expected_status=4).stderr
+    nights.check_outputs()
+
+
+def test_output_of_another_job_gets_no_late_output(cluster, nights):
+    for day in DAYS[:2]:
+        nights.deliver_file(day, "a.dat")
+    nights.sort_day(DAYS[0])
+    run_nightly(cluster, nights.make_job(DAYS[0]).replace(inputs=(f"scans/{DAYS[1]}",)),
+                expected_status=2)
+    assert nights.list_outputs() == [DAYS[0]]
+
+
+def test_options_for_the_whole_input_do_not_apply_to_late_files(cluster, nights):
+    config_path = cluster.directory / "job.toml"
+    config_path.write_text("allow_empty = true\n")
+    records = nights.deliver_file(DAYS[0], "a.dat")
+    nights.options = ("--config", config_path, "--expect-records", len(records))
+    nights.sort_day(DAYS[0])
+    nights.sort_day(DAYS[0])
+    assert nights.list_outputs() == [DAYS[0]]
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.sort_day(DAYS[0])
+    nights.check_outputs()
+
+
+def test_exclusions_in_the_config_file_are_not_overridden(cluster, nights):
+    config_path = cluster.directory / "job.toml"
+    config_path.write_text('exclude_sorted = ["other"]\n')
+    for day in DAYS[:2]:
+        nights.deliver_file(day, "a.dat")
+    nights.sort_day(DAYS[0])
+    nights.options = ("--config", config_path)
+    assert "on the command line" in nights.sort_day(DAYS[1], expected_status=2).stderr
+
+
+def test_command_for_a_late_output_adds_no_output(cluster, nights):
+    for name in ("a.dat", "b.dat", "c.dat"):
+        nights.deliver_file(DAYS[0], name)
+        nights.sort_day(DAYS[0])
+    run_nightly(cluster, nights.make_job(DAYS[0]).replace(
+        output=f"sorted/{DAYS[0]}-late-1",
+        options=("--exclude-sorted", nights.storage.get_url(f"sorted/{DAYS[0]}"))),
+        expected_status=4)
+    nights.check_outputs()
