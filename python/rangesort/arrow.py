@@ -1,7 +1,12 @@
 """Converts records to Arrow record batches. Needs the optional dependency `arrow`."""
 
+import atexit
+import inspect
 import re
-from collections.abc import Iterable, Iterator
+import threading
+import time
+import weakref
+from collections.abc import Callable, Generator, Iterable
 
 import numpy as np
 import pyarrow
@@ -15,6 +20,38 @@ TEXT_PADDING = " \0"
 ESCAPE_START = re.compile(rb"\\(?=x(?:[89a-f][0-9a-f]|5c))")
 # Each field is copied in a pass of its own, so the records must fit in the processor's cache.
 COPY_BYTES = 2**19
+# Far longer than a thread of Arrow takes to ask for the next batch, or to handle an exception.
+EXIT_POLL_SECONDS = 0.1
+
+Batches = Generator[pyarrow.RecordBatch, None, None]
+
+_generators: weakref.WeakSet[Batches] = weakref.WeakSet()
+_is_exiting = threading.Event()
+
+
+class Table:
+    """A table in Arrow's PyCapsule interface. Each scan reads the records again."""
+
+    def __init__(self, read_batches: Callable[[], pyarrow.RecordBatchReader]) -> None:
+        self._read_batches = read_batches
+        self.schema = read_batches().schema
+
+    def __arrow_c_schema__(self) -> object:
+        return self.schema.__arrow_c_schema__()
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self._read_batches().__arrow_c_stream__(requested_schema)
+
+
+@atexit.register
+def _stop_generators() -> None:
+    """Arrow's threads read ahead even after a query has ended. One that runs Python code while the
+    interpreter exits aborts or blocks the process."""
+    _is_exiting.set()
+    is_busy = bool(_generators)
+    while is_busy:
+        is_busy = inspect.GEN_RUNNING in map(inspect.getgeneratorstate, list(_generators))
+        time.sleep(EXIT_POLL_SECONDS)
 
 
 def make_batch_reader(fields: list[KeyField],
@@ -23,12 +60,16 @@ def make_batch_reader(fields: list[KeyField],
     schema = pyarrow.schema(pyarrow.field(field.name, _get_type(field), nullable=False)
                             for field in fields)
 
-    def convert_groups() -> Iterator[pyarrow.RecordBatch]:
+    def convert_groups() -> Batches:
         for group in groups:
+            if _is_exiting.is_set():
+                raise RuntimeError("the interpreter is exiting")
             yield pyarrow.RecordBatch.from_arrays(
                 list(map(_make_array, fields, _copy_fields(fields, group))), schema=schema)
 
-    return pyarrow.RecordBatchReader.from_batches(schema, convert_groups())
+    generator = convert_groups()
+    _generators.add(generator)
+    return pyarrow.RecordBatchReader.from_batches(schema, generator)
 
 
 def _get_type(field: KeyField) -> pyarrow.DataType:

@@ -21,6 +21,8 @@ from rangesort.sources import OutputSources, check_disjoint_sources
 if TYPE_CHECKING:
     import pyarrow
 
+    from rangesort.arrow import Table
+
 MAX_ARRAY_BYTES = 8 * 2**20
 # Merged outputs share MAX_ARRAY_BYTES in proportion to their sizes, but each reads this much.
 MIN_CHUNK_BYTES = 2**20
@@ -111,6 +113,15 @@ class SortedOutput:
         fields = self._layout.list_table_fields(columns)
         return make_batch_reader(
             fields, self._read_selection(Selection(from_key, to_key, prefix, key, shard)))
+
+    def open_table(self, *, from_key: Key | None = None, to_key: Key | None = None,
+                   prefix: Key | None = None, key: Key | None = None,
+                   shard: tuple[int, int] | None = None, columns: str | None = None) -> "Table":
+        """Returns the table of read_batches() for a query engine, which may scan it repeatedly."""
+        from rangesort.arrow import Table  # The optional dependency `arrow`.
+
+        return Table(lambda: self.read_batches(from_key=from_key, to_key=to_key, prefix=prefix,
+                                               key=key, shard=shard, columns=columns))
 
     def _read_selection(self, selection: Selection) -> Iterator[list[Records]]:
         intervals = locate_selection(selection, self._outputs)

@@ -69,3 +69,27 @@ def test_default_names_differ_from_those_of_key_fields(cluster):
     assert text.startswith(b"payload,field_2,field_2_,payload_\n")
     assert evaluate(cluster, job, "output.read_batches().schema.names") == [
         "payload", "field_2", "field_2_"]
+
+
+def test_table_is_read_again_for_each_scan(cluster):
+    job = publish_records(cluster, make_records(1000))
+    code = ("import pyarrow, rangesort\n"
+            f"table = rangesort.SortedOutput({get_output_url(job)!r}).open_table()")
+    assert run_arrow_code(cluster, code,
+                          "[pyarrow.table(table).num_rows for _ in range(2)]") == [1000, 1000]
+
+
+def test_process_exits_while_arrow_reads_ahead(cluster):
+    """DuckDB scans in this way, and stops early for a LIMIT. Each read is slow, as on S3."""
+    job = publish_records(cluster, make_records(200_000), range_count=16)
+    code = f"""
+import time, pyarrow.dataset, rangesort
+from rangesort.storage import PosixDirectory
+def read_slowly(*arguments, read_range=PosixDirectory.read_range):
+    for _ in range(100):
+        time.sleep(0.001)
+    return read_range(*arguments)
+output = rangesort.SortedOutput({get_output_url(job)!r})
+PosixDirectory.read_range = read_slowly
+scan = pyarrow.dataset.Scanner.from_batches(output.read_batches()).to_reader()"""
+    assert run_arrow_code(cluster, code, "scan.read_next_batch().num_rows > 0") is True

@@ -30,6 +30,11 @@ def decode_rows(records):
              record[28:36].decode().rstrip(), "ARRIVED"] for record in map(bytes, records)]
 
 
+def get_recipe(heading, job):
+    code = re.search(rf"## {heading}\n.*?```python\n(.*?)```", DOCUMENT, re.DOTALL)[1]
+    return code.replace('"sorted"', repr(get_output_url(job)))
+
+
 def count_values(rows, column_index):
     return sorted(map(list, collections.Counter(row[column_index] for row in rows).items()))
 
@@ -44,8 +49,7 @@ def count_values(rows, column_index):
     ids=["parquet", "duckdb", "polars", "spark"])
 def test_recipe_gives_all_records_or_an_error(cluster, heading, expression, get_expected):
     job = publish_records(cluster, make_scans(), columns=re.search(r"--columns (\S+)", DOCUMENT)[1])
-    code = re.search(rf"## {heading}\n.*?```python\n(.*?)```", DOCUMENT, re.DOTALL)[1]
-    code = code.replace('"sorted"', repr(get_output_url(job)))
+    code = get_recipe(heading, job)
     assert run_arrow_code(cluster, code, expression) == get_expected(
         decode_rows(sort_records(job.records, job.key)))
 
@@ -53,3 +57,20 @@ def test_recipe_gives_all_records_or_an_error(cluster, heading, expression, get_
     url = damage_range(job, -1, "corrupt")
     assert f"file={url}: the block at" in run_arrow_code(cluster, code, expression)
     assert not (cluster.directory / "scans.parquet").exists()
+
+
+@pytest.mark.large
+def test_duckdb_scans_the_table_repeatedly(cluster):
+    job = publish_records(cluster, make_scans(), columns=re.search(r"--columns (\S+)", DOCUMENT)[1])
+    query = "SELECT count(*) FROM (SELECT depot FROM scans UNION ALL SELECT status FROM scans)"
+    assert run_arrow_code(cluster, get_recipe("DuckDB", job),
+                          f"duckdb.sql({query!r}).fetchall()") == [[2 * len(job.records)]]
+
+
+@pytest.mark.large
+def test_spark_names_columns_in_any_order(cluster):
+    job = publish_records(cluster, make_scans())
+    code = get_recipe("Spark", job).replace("depot=28:8:text,status=36:16:text",
+                                            "status=36:16:text,depot=28:8:text")
+    assert run_arrow_code(cluster, code, "scans.select('status').distinct().collect()") == [
+        ["ARRIVED"]]
