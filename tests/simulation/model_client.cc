@@ -90,9 +90,6 @@ void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
       status.state() != proto::FAILED ||
           error.message().find("injected task failure") != std::string::npos ||
           world_.event_counts.contains("input_changed") ||
-          // An injected task failure has left a resent file unverified.
-          (proto::has_code(error, proto::ErrorCode::kInputChanged) &&
-           world_.event_counts.contains("digest_failed")) ||
           (proto::has_code(error, proto::ErrorCode::kScratchExhausted) &&
            world_.event_counts.contains("fill_scratch")),
       "I8: a recoverable fault failed a job:", error.message());

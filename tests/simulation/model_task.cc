@@ -385,7 +385,6 @@ Status ModelTask::fail_task(proto::TaskFailure::Cause cause, std::string_view me
 
 Status ModelTask::draw_failure() {
   if (!world_.loop.draw_percent(world_.fault_rates.task_failure_percent)) return {};
-  if (task_.has_digest()) world_.record_event("digest_failed");
   return fail_task(static_cast<proto::TaskFailure::Cause>(
                        world_.loop.draw_integer(0, proto::TaskFailure::SCRATCH_FAILED)),
                    "injected task failure");
