@@ -15,8 +15,8 @@ constexpr uint64_t kCompressedSeedPeriod = 11;
 constexpr int64_t kCompressedOutputPeriod = 4;  // Of record counts.
 constexpr int64_t kMinLargeWorkerCount = 64;
 
-constexpr int64_t kCompletionTimeoutMs = 1'800'000;
-constexpr int64_t kCleanupTimeoutMs = 180'000;
+constexpr int64_t kCompletionTimeoutMs = 900'000;
+constexpr int64_t kCleanupTimeoutMs = 120'000;
 // Exceeds the delays of a late write and of the cleanup that is repeated for it.
 constexpr int64_t kSettlingTimeMs = 6000;
 
