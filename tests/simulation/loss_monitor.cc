@@ -8,8 +8,7 @@ namespace {
 // The documented timeouts. They are not taken from the scheduler, so that a change there is
 // noticed.
 constexpr int64_t kWorkLossTimeoutMs = 6000;
-// A reducer may have been waiting for an answer since before it was cut off.
-constexpr int64_t kIsolationTimeoutMs = 2000;
+constexpr int64_t kIsolationTimeoutMs = 5000;
 // A holder whose reads wait this long may be found slow, for the lifetime of a verdict.
 constexpr int64_t kMinReadWaitMs = 3000;
 constexpr int64_t kVerdictLifetimeMs = 60'000;
@@ -206,7 +205,7 @@ void LossMonitor::update_worker(Node node) {
   }
   const bool has_lost_runs = drained_incarnations_.contains(model.get_incarnation()) ||
                              worker.inbound_outage.has_lasted(now_ms, kWorkLossTimeoutMs) ||
-                             worker.stall.has_lasted(now_ms, kStallTimeoutMs - kHeartbeatDelayMs);
+                             worker.stall.has_lasted(now_ms, kStallTimeoutMs);
   const bool has_lost_attempts = has_lost_runs || worker.is_cut_off_by_holders ||
                                  worker.outbound_outage.has_lasted(now_ms, kIsolationTimeoutMs);
   if (!std::exchange(worker.has_lost_runs, has_lost_runs) && has_lost_runs) record_run_losses(node);
