@@ -54,14 +54,11 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
     exempt_rerun_count_ += world_.losses.has_minority_read_wait(attempt) ? 1 : 0;
   }
   if (task.has_map()) {
-    // An attempt is lost if another version of its input was pinned before its run was logged.
-    uint64_t pin_count = 0;
-    for (const proto::Extent& extent : task.map().extents()) {
-      auto& [version, count] = job.pins[extent.file().url()];
-      count += std::exchange(version, extent.file().version()) != extent.file().version() ? 1 : 0;
-      pin_count += count;
-    }
-    if (std::exchange(history.pin_count, pin_count) != pin_count &&
+    // The earlier attempts are lost if they read other versions and logged no run.
+    std::vector<std::string> versions;
+    for (const proto::Extent& extent : task.map().extents())
+      versions.push_back(extent.file().version());
+    if (history.attempted_versions.insert(std::move(versions)).second &&
         !record.runs().contains(attempt.index()) && history.attempt_count > history.loss_count) {
       ++history.loss_count;
     }

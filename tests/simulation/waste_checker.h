@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "event_loop.h"
 #include "proto/state.pb.h"
@@ -47,14 +48,12 @@ class WasteChecker {
     uint64_t size_bytes = 0;
     uint64_t attempt_count = 0;
     uint64_t rerun_count = 0;
-    uint64_t pin_count = 0;   // Of a map's files, at its last attempt.
     uint64_t loss_count = 0;  // Of attempts, stored runs and accepted files.
+    std::set<std::vector<std::string>> attempted_versions;  // Of a map's files.
 
     uint64_t get_optional_bytes() const;
   };
   struct JobHistory {
-    // By URL, the version in the last assignment, and how often it has changed.
-    std::map<std::string, std::pair<std::string, uint64_t>> pins;
     uint64_t input_bytes = 0;
     uint64_t largest_task_bytes = 0;
     std::map<std::pair<proto::TaskKind, uint32_t>, TaskHistory> tasks;
