@@ -346,6 +346,7 @@ void FaultInjector::roll_back_state() {
   if (loop_.draw_percent(70)) files.insert(state_backup_.begin(), state_backup_.end());
   world_.storage.set_files(std::move(files));
   world_.checker.handle_state_rollback();
+  world_.waste.handle_state_rollback();
   for (const auto& coordinator : world_.coordinators) {
     coordinator->start_process(loop_.draw_percent(30));
   }

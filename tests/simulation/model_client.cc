@@ -89,7 +89,8 @@ void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
   world_.checker.check_condition(
       status.state() != proto::FAILED ||
           error.message().find("injected task failure") != std::string::npos ||
-          world_.event_counts.contains("input_changed") ||
+          (proto::has_code(error, proto::ErrorCode::kInputChanged) &&
+           world_.event_counts.contains("input_changed")) ||
           (proto::has_code(error, proto::ErrorCode::kScratchExhausted) &&
            world_.event_counts.contains("fill_scratch")),
       "I8: a recoverable fault failed a job:", error.message());

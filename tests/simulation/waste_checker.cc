@@ -76,8 +76,6 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
 }
 
 void WasteChecker::check_budget(const JobHistory& job, const proto::Attempt& attempt) {
-  // A rolled-back log has forgotten work.
-  if (world_.checker.has_state_rollback()) return;
   uint64_t optional_bytes = 0;
   for (const auto& [key, task] : job.tasks) optional_bytes += task.get_optional_bytes();
   const uint64_t budget_bytes = std::max(job.input_bytes * kOptionalPercent / 100,
@@ -94,7 +92,7 @@ void WasteChecker::check_budget(const JobHistory& job, const proto::Attempt& att
 void WasteChecker::check_failure(const proto::JobError& error) {
   constexpr std::string_view kPrefix = "attempt_id=";
   const size_t position = error.message().rfind(kPrefix);
-  if (position == std::string::npos || world_.checker.has_state_rollback()) return;
+  if (position == std::string::npos) return;
   const std::string attempt_id = error.message().substr(position + kPrefix.size());
   if (!optional_attempt_ids_.contains(attempt_id)) return;
   const proto::Attempt& failed = attempts_.at(attempt_id);
@@ -133,6 +131,11 @@ void WasteChecker::handle_record(const proto::LogRecord& record) {
     ++jobs_[job_id].tasks[{proto::REDUCE_TASK, index}].loss_count;
   }
   if (record.job().state() == proto::FAILED) check_failure(record.job().error());
+}
+
+void WasteChecker::handle_state_rollback() {
+  for (auto& [job_id, job] : jobs_) job.tasks.clear();
+  optional_attempt_ids_.clear();
 }
 
 void WasteChecker::handle_result(const proto::TaskResult& result) {

@@ -37,6 +37,8 @@ class WasteChecker {
   // What coordinators decide. `state` is that of the deciding one.
   void handle_assignment(Node node, const proto::Task& task, const proto::PersistentState& state);
   void handle_record(const proto::LogRecord& record);
+  // The log has forgotten work and the spent budget, so the counts restart.
+  void handle_state_rollback();
 
   void handle_result(const proto::TaskResult& result);
   // Each loss justifies one more attempt of its task.
