@@ -9,9 +9,6 @@ namespace {
 // noticed.
 constexpr int64_t kWorkLossTimeoutMs = 6000;
 constexpr int64_t kIsolationTimeoutMs = 5000;
-// A holder whose reads wait this long may be found slow, for the lifetime of a verdict.
-constexpr int64_t kMinReadWaitMs = 3000;
-constexpr int64_t kVerdictLifetimeMs = 60'000;
 constexpr int64_t kStallTimeoutMs = 30'000;
 constexpr int64_t kWidespreadFaultTimeoutMs = 300'000;
 // The coordinator learns of progress up to this much later.
@@ -82,20 +79,11 @@ void LossMonitor::handle_isolated_reducer(Node node, int64_t duration_ms) {
   workers_[node].outbound_outage.extend_outage(world_.loop.get_time(), duration_ms);
 }
 
-bool LossMonitor::has_minority_read_wait(const proto::Attempt& attempt) const {
-  return std::ranges::any_of(world_.workers, [&](const auto& worker) {
-    return worker->get_disk().has_run(attempt) &&
-           world_.loop.get_time() - workers_[worker->get_node()].minority_wait_end_ms <
-               kVerdictLifetimeMs;
-  });
-}
-
 void LossMonitor::handle_timer() {
   world_.loop.schedule_action(kSampleIntervalMs, [this] { handle_timer(); });
   find_isolated_reducers();
   find_unreachable_holders();
   find_stalled_attempts();
-  find_minority_read_waits();
   for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
 }
 
@@ -171,23 +159,6 @@ void LossMonitor::find_stalled_attempts() {
     if (is_shared || std::exchange(progress->is_lost, true)) continue;
     world_.waste.record_loss(task->get_task().attempt());
     if (task->get_task().attempt().kind() == proto::QUERY_TASK) record_run_losses(node);
-  }
-}
-
-// An idle disk shows no symptom. If all disks stall while most are idle, any observer sees the same
-// as if only the busy ones had, and their runs should then be recomputed.
-void LossMonitor::find_minority_read_waits() {
-  std::vector<Node> nodes;
-  for (const auto& worker : world_.workers) {
-    if (worker->has_pending_read()) nodes.push_back(worker->get_node());
-  }
-  if (2 * nodes.size() > workers_.size()) return;
-  const int64_t now_ms = world_.loop.get_time();
-  for (const Node node : nodes) {
-    WorkerHistory& worker = workers_[node];
-    worker.minority_wait.extend_outage(now_ms, kSampleIntervalMs);
-    if (worker.minority_wait.has_lasted(now_ms, kMinReadWaitMs))
-      worker.minority_wait_end_ms = now_ms;
   }
 }
 

@@ -32,9 +32,6 @@ class LossMonitor {
   void handle_unreachable_holder(Node node, int64_t duration_ms);
   void handle_isolated_reducer(Node node, int64_t duration_ms);
 
-  // Whether the reads of a holder of the map's run have lately waited while most disks were idle.
-  bool has_minority_read_wait(const proto::Attempt& attempt) const;
-
  private:
   struct Outage {
     void extend_outage(int64_t now_ms, int64_t duration_ms);
@@ -53,9 +50,7 @@ class LossMonitor {
     Outage inbound_outage;
     Outage outbound_outage;
     Outage stall;
-    Outage minority_wait;              // Its reads wait, and most other disks have none.
-    int64_t minority_wait_end_ms = 0;  // Of the last long one.
-    std::set<uint64_t> absent_epochs;  // Of the leaders that do not hear from it.
+    std::set<uint64_t> absent_epochs;                  // Of the leaders that do not hear from it.
     std::map<std::string, Progress> attempt_progress;  // By attempt id.
     uint64_t served_bytes = 0;
     bool is_cut_off_by_holders = false;
@@ -65,7 +60,6 @@ class LossMonitor {
 
   void handle_timer();
   void update_worker(Node node);
-  void find_minority_read_waits();
   void find_unreachable_holders();
   void update_absence(Node node);
   void find_isolated_reducers();

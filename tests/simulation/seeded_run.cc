@@ -119,7 +119,7 @@ void run_with_random_faults(World& world) {
     world.event_counts["overloaded_map_reruns"] = totals.map_rerun_count;
     checker.check_condition(world.event_counts["became leader"] == 1,
                             "a standby replaced a leader that kept renewing its lease");
-    check_rerun_limit(world, totals.map_rerun_count - totals.exempt_rerun_count);
+    check_rerun_limit(world, totals.map_rerun_count);
   }
   check_cleanup(world);
 }

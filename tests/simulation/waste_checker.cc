@@ -23,7 +23,7 @@ uint64_t WasteChecker::TaskHistory::get_optional_bytes() const {
 }
 
 WasteChecker::Totals WasteChecker::compute_totals() const {
-  Totals totals{.exempt_rerun_count = exempt_rerun_count_};
+  Totals totals;
   for (const auto& [job_id, job] : jobs_) {
     for (const auto& [key, task] : job.tasks) {
       if (task.attempt_count == 0) continue;
@@ -49,11 +49,8 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
   TaskHistory& history = job.tasks[{attempt.kind(), attempt.index()}];
   history.size_bytes =
       task.has_map() ? sum_bytes(task.map().extents()) : get_range_bytes(task.reduce().range());
-  if (task.has_map() && record.runs().contains(attempt.index())) {
-    ++history.rerun_count;
-    exempt_rerun_count_ += world_.losses.has_minority_read_wait(attempt) ? 1 : 0;
-  }
   if (task.has_map()) {
+    if (record.runs().contains(attempt.index())) ++history.rerun_count;
     // The earlier attempts are lost if they read other versions and logged no run.
     std::vector<std::string> versions;
     for (const proto::Extent& extent : task.map().extents())

@@ -21,8 +21,6 @@ class WasteChecker {
     uint64_t map_count = 0;
     uint64_t map_attempt_count = 0;
     uint64_t map_rerun_count = 0;  // Attempts that started after another had stored the run.
-    // Of these, those of holders whose reads had waited while most disks were idle.
-    uint64_t exempt_rerun_count = 0;
     uint64_t reduce_count = 0;
     uint64_t reduce_attempt_count = 0;
     uint64_t reexecuted_bytes = 0;
@@ -65,7 +63,6 @@ class WasteChecker {
   void check_budget(const JobHistory& job, const proto::Attempt& attempt);
 
   World& world_;
-  uint64_t exempt_rerun_count_ = 0;
   std::map<std::string, JobHistory> jobs_;          // By job id.
   std::map<uint64_t, std::string> plan_job_ids_;    // By plan hash.
   std::map<std::string, proto::Attempt> attempts_;  // By attempt id.
