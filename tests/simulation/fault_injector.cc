@@ -5,7 +5,6 @@
 namespace rangesort::simulation {
 namespace {
 
-constexpr int64_t kPowerLossDetectionMs = 4000;
 // Half of the versions after which a file counts as changed, whatever its content.
 constexpr uint32_t kMaxReplacementCount = 4;
 
@@ -185,14 +184,9 @@ void FaultInjector::cut_power() {
 void FaultInjector::crash_coordinator() {
   ModelCoordinator& coordinator = draw_coordinator();
   if (!coordinator.get_process()->is_alive) return;
-  const bool is_silent = loop_.draw_percent(50);
-  coordinator.kill_process(is_silent);
-  if (is_silent) coordinator_power_loss_ms_ = loop_.get_time();
+  coordinator.kill_process(/*is_silent=*/loop_.draw_percent(50));
   loop_.schedule_action(draw_duration_ms(), [this, &coordinator] {
-    // A leader that is forced to start before the workers notice a power loss may rerun their maps.
-    const bool is_early = loop_.get_time() - coordinator_power_loss_ms_ < kPowerLossDetectionMs;
-    coordinator.start_process(/*standby=*/(world_.has_only_crashes && is_early) ||
-                              loop_.draw_percent(30));
+    coordinator.start_process(/*standby=*/loop_.draw_percent(30));
   });
 }
 

@@ -72,7 +72,6 @@ class FaultInjector {
   EventLoop& loop_;
   const Group mode_;
   const int64_t max_gap_ms_;
-  int64_t coordinator_power_loss_ms_ = 0;
   uint32_t replacement_count_ = 0;
   std::vector<Fault> faults_;
   std::map<Node, Disk> disk_backups_;

@@ -7,7 +7,6 @@ namespace rangesort::simulation {
 void ModelCoordinator::start_process(bool standby) {
   if (process_->is_alive) return;
   EventLoop& loop = world_.loop;
-  is_standby_start_ = standby;
   process_ = std::make_shared<Process>(Process{.node = node_});
   loop_ = std::make_unique<coordinator::CoordinatorLoop>(
       state_log::StateLog(&world_.coordinator_storage, kStateUrl,

@@ -42,8 +42,6 @@ class ModelCoordinator final : private rpc::MessageServer, private coordinator::
   uint64_t get_epoch() const { return epoch_; }
   // Returns how long this leader has not heard from a worker, or nothing without a session.
   std::optional<int64_t> get_silence_ms(Node worker_node) const;
-  // Whether it leads without having waited for its predecessor's lease to end.
-  bool is_forced_leader() const { return epoch_ != 0 && !is_standby_start_; }
   int64_t get_epoch_age_ms() const { return world_.loop.get_time() - election_ms_; }
 
   // Does nothing if the process is running.
@@ -83,7 +81,6 @@ class ModelCoordinator final : private rpc::MessageServer, private coordinator::
   std::map<SessionId, std::shared_ptr<Session>> sessions_;
   SessionId last_session_id_ = 0;
 
-  bool is_standby_start_ = false;
   uint64_t epoch_ = 0;
   std::string epoch_id_;
   int64_t election_ms_ = 0;

@@ -351,12 +351,6 @@ void ModelWorker::check_task_fits(const proto::Task& task) const {
 void ModelWorker::check_map_is_needed(uint32_t run_id) const {
   constexpr int64_t kMaxRoundTripMs = 500;
   for (const auto& worker : world_.workers) {
-    // Its coordinator has lost power, and it could not notice before the new one stopped waiting.
-    if (worker->has_session() && !worker->memory_.session->to_coordinator->receiver->is_alive &&
-        (worker->memory_.welcome.epoch() == 0 ||
-         std::ranges::any_of(world_.coordinators, &ModelCoordinator::is_forced_leader))) {
-      continue;
-    }
     const auto& times_ms = worker->memory_.run_report_times_ms;
     const auto report = times_ms.find({get_plan_hash(), run_id});
     world_.checker.check_condition(
