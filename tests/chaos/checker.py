@@ -94,7 +94,10 @@ def check_read_command_returns_the_records(history):
         expected_digests = {file["digest"] for file in history.reads_by_output[read["outputs"][0]]}
         if "dataset" in read:
             expected_digests = {history.digests[read["dataset"]][read["key"]]}
-        if read["digest"] not in expected_digests:
+        if read["exit_status"] != 0:
+            yield (f"outputs={read['outputs']} were read with exit_status={read['exit_status']}: "
+                   f"{read['stderr']}")
+        elif read["digest"] not in expected_digests:
             yield f"outputs={read['outputs']} were read with the wrong digest={read['digest']}"
 
 

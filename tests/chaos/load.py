@@ -107,18 +107,20 @@ class Load:
         return reply
 
     def read_with_command(self, outputs, **fields):
-        """Runs `rangesort read` until it succeeds, so a damaged checksum file counts as a hang."""
+        """Runs `rangesort read`, and repeats it only while the storage is unavailable."""
         while True:
             start = time.monotonic()
             result = subprocess.run(
                 [self._binary, "read", *(f"{self.storage.url}/{output}" for output in outputs)],
                 stdin=subprocess.DEVNULL, capture_output=True, env=self._environment)
-            if result.returncode == 0:
-                self._history.record_event("read_command", start, outputs=outputs, **fields,
-                                           digest=hashlib.sha256(result.stdout).hexdigest())
-                return
+            if result.returncode != OUTCOME_UNKNOWN:
+                break
             self._check_deadline(f"command=read stderr={result.stderr}")
             time.sleep(1)
+        self._history.record_event(
+            "read_command", start, outputs=outputs, **fields, exit_status=result.returncode,
+            digest=hashlib.sha256(result.stdout).hexdigest(),
+            stderr=result.stderr[-2000:].decode(errors="replace"))
 
     def retry_storage(self, operation, *arguments):
         while True:

@@ -47,15 +47,19 @@ SUCCESS = make_command(make_status("succeeded"))
 CANCELLATION = make_command(make_status("cancelled"), "cancel")
 INPUT_FAILURE = make_command(make_status("failed", error=ERROR), exit_status=1,
                              scenario="delete_input")
+READ_COMMAND = {"type": "read_command", "outputs": [OUTPUT], "exit_status": 0,
+                "digest": "first digest"}
 ROLLBACK = {"type": "fault", "kind": "state_rollback"}
 VIOLATIONS = [
     (checker.check_output_is_sorted_input, [SUCCESS, make_read(digest="other")]),
     (checker.check_output_is_sorted_input,
      [SUCCESS, make_command(make_status("succeeded"), key="second"), make_read()]),
     (checker.check_read_command_returns_the_records,
-     [SUCCESS, make_read(), {"type": "read_command", "outputs": [OUTPUT], "digest": "other"}]),
+     [SUCCESS, make_read(), {**READ_COMMAND, "digest": "other"}]),
     (checker.check_read_command_returns_the_records,
-     [{"type": "read_command", "outputs": [OUTPUT, "late"], "dataset": "scans", "key": "first",
+     [SUCCESS, make_read(), {**READ_COMMAND, "exit_status": 1, "stderr": "wrong checksum"}]),
+    (checker.check_read_command_returns_the_records,
+     [{**READ_COMMAND, "outputs": [OUTPUT, "late"], "dataset": "scans", "key": "first",
        "digest": "second digest"}]),
     (checker.check_complete_output_reports_no_omission,
      [make_command({**make_status("succeeded"), "changed_files": ["/input"]})]),
