@@ -9,8 +9,8 @@ target_link_libraries(simulator PRIVATE rangesort_coordinator rangesort_worker r
 foreach(seed 17568 32484 52583 65742)
   add_test(NAME simulation/regression_${seed} COMMAND simulator --seed ${seed})
 endforeach()
-foreach(first_seed RANGE 1 150 50)
-  add_test(NAME simulation/seed_${first_seed} COMMAND simulator --seed ${first_seed} --count 50)
+foreach(first_seed RANGE 1 2000 100)
+  add_test(NAME simulation/seed_${first_seed} COMMAND simulator --seed ${first_seed} --count 100)
 endforeach()
 add_test(NAME simulation/scenarios COMMAND simulator --scenario all)
 
