@@ -21,6 +21,9 @@ constexpr auto kMinRetryDelay = 20ms;
 constexpr auto kMaxRetryDelay = 1000ms;
 constexpr auto kLateWriteThreshold = 5s;
 constexpr auto kMaxTakeoverExtension = 60s;
+// A slow poll counts once for each poll_interval that it takes, up to this: a listing of a large,
+// busy store takes a second. A takeover still needs four polls, in which a live leader can write.
+constexpr int64_t kMaxPollWeight = 3;
 
 bool is_fatal(const Status& status) {
   return absl::IsDataLoss(status) || absl::IsFailedPrecondition(status);
@@ -164,7 +167,9 @@ Status LogDriver::watch_leader(bool has_read_log) {
     previous_error = error;
     if (has_advanced.value_or(false)) report_error({});
     has_read_log = has_read_log || error.ok();
-    idle_poll_count = has_advanced.value_or(true) ? 0 : idle_poll_count + 1;
+    const auto poll_weight = static_cast<uint32_t>(std::clamp<int64_t>(
+        (get_steady_time() - poll_time) / options_.poll_interval, 1, kMaxPollWeight));
+    idle_poll_count = has_advanced.value_or(true) ? 0 : idle_poll_count + poll_weight;
     if (idle_poll_count >= get_takeover_poll_count()) return {};
 
     const SteadyTime wake_time = std::max(get_steady_time(), poll_time + options_.poll_interval);

@@ -22,7 +22,7 @@ struct LogDriverOptions {
   std::chrono::milliseconds lease_interval{1000};
   std::chrono::milliseconds poll_interval{250};
   // A standby takes over after this many consecutive polls without a new segment. Counting polls
-  // instead of time means that slow storage cannot shorten the observation.
+  // instead of time means that one stalled request cannot end the observation.
   uint32_t takeover_poll_count = 12;
 };
 

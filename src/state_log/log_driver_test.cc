@@ -86,6 +86,24 @@ TEST(LogDriverTest, ReportsOutageAndThenWritesRecordOnce) {
   EXPECT_EQ(state.worker_ids(0), "worker");
 }
 
+TEST(LogDriverTest, SlowListingsShortenTheCountOfPollsBeforeATakeover) {
+  storage::MemoryStorage storage;
+  std::atomic<int> listing_count = 0;
+  std::atomic<int> listing_count_at_write = 0;
+  storage.before_operation = [&](Operation operation, const std::string&) {
+    if (operation == Operation::kList) {
+      ++listing_count;
+      std::this_thread::sleep_for(20ms);
+    } else if (operation == Operation::kCreateIfAbsent && listing_count_at_write == 0) {
+      listing_count_at_write = listing_count.load();
+    }
+    return Status();
+  };
+  RunningDriver(storage, /*standby=*/true).wait_for_election();
+  // Two polls count for six of takeover_poll_count=5, and the takeover lists once more.
+  EXPECT_EQ(listing_count_at_write, 3);
+}
+
 TEST(LogDriverTest, LeadershipStabilizesIfWritesExceedTakeoverTimeout) {
   constexpr uint64_t kStableAppendCount = 30;
   storage::MemoryStorage storage;
