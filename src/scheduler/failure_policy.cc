@@ -21,6 +21,9 @@ Status FailurePolicy::validate() const {
       // Otherwise workers that left during a pause of the coordinator would count as lost.
       {"long_tick_gap + ping_interval", long_tick_gap + ping_interval,
        "coordinator_silence_timeout", coordinator_silence_timeout},
+      // A new epoch waits until the workers have left its silent predecessor.
+      {"coordinator_silence_timeout + ping_interval", coordinator_silence_timeout + ping_interval,
+       "work_loss_timeout", work_loss_timeout},
       // An undetected pause of the coordinator must not make a worker suspect.
       {"heartbeat_interval + max_tick_gap", heartbeat_interval + max_tick_gap,
        "min_suspicion_timeout", min_suspicion_timeout},

@@ -35,11 +35,9 @@ struct FailurePolicy {
   Duration max_tick_gap{750};
   // During a longer gap, healthy workers may close their sessions and open new ones.
   Duration long_tick_gap{2500};
-  // A new epoch waits for known workers: after its start, and after each arrival. A standby
-  // can take over 2 s before coordinator_silence_timeout makes the last worker leave its
-  // predecessor.
-  Duration first_arrival_timeout{2500};
-  Duration next_arrival_timeout{700};
+  // A new epoch waits for known workers for `work_loss_timeout`, and for this long after each
+  // arrival: a worker may spend a connection timeout of 1 s on each of two coordinators.
+  Duration next_arrival_timeout{2500};
   // The least wait of a new epoch: two of a worker's longest connection retry delays.
   Duration min_arrival_wait{400};
   // How long assignment waits for a returning worker's list of runs, which takes one disk scan.

@@ -19,7 +19,8 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kMinRetryDelay(4);
 constexpr milliseconds kMaxRetryDelay(200);
-constexpr milliseconds kWelcomeTimeout(10'000);
+// As the silence timeout of a session. A successor waits no longer for this worker.
+constexpr milliseconds kWelcomeTimeout(4000);
 constexpr milliseconds kInitialHeartbeatInterval(250);
 constexpr milliseconds kLeaderQueryTimeout(2000);
 constexpr milliseconds kLeaderQueryInterval(500);

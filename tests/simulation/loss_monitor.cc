@@ -13,8 +13,6 @@ constexpr int64_t kStallTimeoutMs = 30'000;
 constexpr int64_t kWidespreadFaultTimeoutMs = 300'000;
 // The coordinator learns of progress up to this much later.
 constexpr int64_t kHeartbeatDelayMs = 1000;
-// A worker that has not joined a new leader after this long is absent.
-constexpr int64_t kArrivalTimeoutMs = 400;
 // Outages are sampled at this interval, so they count as this much longer.
 constexpr int64_t kSampleIntervalMs = 200;
 
@@ -193,10 +191,8 @@ void LossMonitor::update_absence(Node node) {
     const uint64_t epoch = coordinator->get_epoch();
     if (epoch == 0 || coordinator->get_process()->is_paused) continue;
     const std::optional<int64_t> silence_ms = coordinator->get_silence_ms(node);
-    if (kSampleIntervalMs + silence_ms.value_or(coordinator->get_epoch_age_ms()) <
-        (silence_ms ? kWorkLossTimeoutMs : kArrivalTimeoutMs)) {
-      continue;
-    }
+    const int64_t absence_ms = silence_ms.value_or(coordinator->get_epoch_age_ms());
+    if (absence_ms + kSampleIntervalMs < kWorkLossTimeoutMs) continue;
     worker.absent_epochs.insert(epoch);
     if (previous_epochs.contains(epoch)) continue;
     record_attempt_losses(node);

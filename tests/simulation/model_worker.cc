@@ -7,7 +7,7 @@ namespace {
 
 // Until a Welcome gives others.
 constexpr int64_t kReconnectIntervalMs = 200;
-constexpr int64_t kWelcomeTimeoutMs = 10'000;
+constexpr int64_t kWelcomeTimeoutMs = 4000;
 
 constexpr int64_t kLoadPollIntervalMs = 200;
 

@@ -127,6 +127,7 @@ void replace_leader_unnoticed(World& world) {
   world.loop.sleep_for(200);
   cut_link(world, first.get_node(), kStorageNode, kCutMs);
   second.start_process(/*standby=*/false);
+  stall_all_disks(world, 4000);  // The job outlasts the first leader's wait for the holders.
   wait_for_event(world, "worker_lost");
 }
 

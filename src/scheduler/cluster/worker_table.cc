@@ -10,7 +10,7 @@ WorkerTable::WorkerTable(Context& context)
                    context.get_state().worker_ids().end()),
       last_join_time_(context.get_now()),
       last_new_worker_time_(context.get_now()),
-      await_deadline_(context.get_now() + context.get_policy().first_arrival_timeout) {
+      await_deadline_(context.get_now() + context.get_policy().work_loss_timeout) {
   // A worker may have run tasks although the record of its arrival never became durable.
   if (std::ranges::count(context.get_state().jobs(), proto::RUNNING, &proto::JobRecord::state) !=
       0) {
@@ -84,7 +84,7 @@ void WorkerTable::disconnect_worker(Worker& worker, bool is_reconnecting) {
   last_departure_time_ = context_.get_now();
   if (is_reconnecting) {
     awaited_ids_.insert(worker.get_id());
-    await_deadline_ = context_.get_now() + context_.get_policy().first_arrival_timeout;
+    await_deadline_ = context_.get_now() + context_.get_policy().work_loss_timeout;
     return;
   }
   proto::LogRecord record;

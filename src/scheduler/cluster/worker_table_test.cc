@@ -16,11 +16,28 @@ TEST(WorkerTableTest, AwaitsAnAbsentWorkerUntilItsDepartureIsDurable) {
   workers.connect_worker(1, hello);
   context.handle_log_durable(context.get_last_sequence());
 
-  context.set_time(FailurePolicy().first_arrival_timeout.count());
+  context.set_time(FailurePolicy().work_loss_timeout.count());
   EXPECT_EQ(workers.take_overdue_worker_ids(), std::set<std::string>{"absent"});
   EXPECT_TRUE(workers.is_awaiting_workers());
   context.handle_log_durable(context.get_last_sequence());
   EXPECT_FALSE(workers.is_awaiting_workers());
+}
+
+TEST(WorkerTableTest, AwaitsWorkersForTheWorkLossTimeoutAndWhileOthersArrive) {
+  proto::PersistentState state;
+  for (const char* worker_id : {"0", "1", "2", "3"}) state.add_worker_ids(worker_id);
+  Context context({}, state, 0);
+  WorkerTable workers(context);
+  SessionId session_id = 0;
+  for (const int64_t time_ms : {0, 5900, 8000}) {
+    context.set_time(time_ms);
+    EXPECT_EQ(workers.take_overdue_worker_ids().size(), 0);
+    proto::Hello hello;
+    hello.set_worker_id(std::to_string(session_id));
+    workers.connect_worker(++session_id, hello);
+  }
+  context.set_time(11'000);
+  EXPECT_EQ(workers.take_overdue_worker_ids(), std::set<std::string>{"3"});
 }
 
 }  // namespace
