@@ -57,7 +57,9 @@ class Manifest:
     # Input that appeared or changed after the job listed it, as known at the commit.
     late_files: tuple[str, ...] = ()
     changed_files: tuple[str, ...] = ()
-    input_warning: str = ""  # Why those lists may be incomplete. Empty if they are not.
+    omitted_files: tuple[str, ...] = ()  # URLs of the malformed or unreadable input files.
+    removed_sources: tuple[str, ...] = ()
+    input_warning: str = ""  # Reports removed_sources, or why the lists may be incomplete.
     block_record_count: int = 0  # 0 if there are no block checksums.
     checksum_files: tuple[ChecksumFile, ...] = ()
     compression: str = "none"
@@ -83,6 +85,9 @@ def read_manifest(directory: Directory) -> Manifest:
             input_list=_parse_path(document["input_list"]),
             late_files=tuple(map(decode_url, document.get("late_files", ()))),
             changed_files=tuple(map(decode_url, document.get("changed_files", ()))),
+            omitted_files=tuple(decode_url(entry["url"])
+                                for entry in document.get("omitted_files", ())),
+            removed_sources=tuple(map(decode_url, document.get("removed_sources", ()))),
             input_warning=decode_url(document.get("input_warning", "")),
             block_record_count=document.get("block_record_count", 0),
             checksum_files=tuple(
@@ -117,6 +122,10 @@ def get_manifest_warnings(output_url: str, manifest: Manifest) -> list[str]:
         messages.append(f"lacks the records of late_files: file_count={len(manifest.late_files)} "
                         f"arrived after the job listed its input, first "
                         f"file={manifest.late_files[0]}")
+    if manifest.omitted_files:
+        messages.append(f"lacks the records of omitted_files: "
+                        f"file_count={len(manifest.omitted_files)} were malformed or unreadable, "
+                        f"first file={manifest.omitted_files[0]}")
     if manifest.changed_files:
         messages.append(f"has the earlier content of changed_files: "
                         f"file_count={len(manifest.changed_files)} changed after the job read "

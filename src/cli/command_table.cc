@@ -1,6 +1,7 @@
 #include "cli/command_table.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <CLI/Option.hpp>
 
 #include "base/memory_layout.h"
@@ -31,6 +32,12 @@ Result<RecordFormat> parse_record_format(const std::string& text) {
   if (absl::EqualsIgnoreCase(text, "csv")) return RecordFormat::kCsv;
   if (absl::EqualsIgnoreCase(text, "jsonl")) return RecordFormat::kJsonLines;
   return make_error(StatusCode::kInvalidArgument, "\"{}\" is not raw, csv or jsonl", text);
+}
+
+Result<int32_t> parse_priority(const std::string& text) {
+  int32_t priority = 0;
+  if (absl::SimpleAtoi(text, &priority)) return priority;
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not a 32-bit integer", text);
 }
 
 Result<std::string> validate_key(const std::string& text) {
@@ -86,8 +93,17 @@ void declare_job(OptionSet& set, CommandOptions& options) {
                   job.exclude_patterns);
   set.add_strings({"--exclude-sorted", "OUTPUT", "Skip the input files that these outputs hold"},
                   job.excluded_output_urls);
+  set.add_strings({"--include", "GLOB", "Accept such files despite their name or signature"},
+                  job.include_patterns);
+  set.add_value({"--duplicate-files", "refuse|skip|keep",
+                 "For two files with the same records (default refuse)"},
+                job.duplicate_files, output::parse_duplicate_policy);
+  set.add_integer({"--max-bad-files", "N", "Malformed or unreadable files to omit (default 0)"},
+                  job.max_bad_file_count, 0, UINT32_MAX);
   set.add_integer({"--header-bytes", "N", "Bytes to skip at the start of each input file"},
                   job.header_bytes, 0, INT64_MAX);
+  set.add_string({"--header-prefix", "TEXT", "Only files that start with TEXT have a header"},
+                 job.header_prefix);
   set.add_value({"--record-terminator", "auto|lf|crlf|none",
                  "Bytes that must end each record (default auto: LF in lines of text)"},
                 job.record_terminator, output::parse_terminator_name);
@@ -220,6 +236,10 @@ void declare_cluster(OptionSet& set, CommandOptions& options) {
 
 void declare_submit(OptionSet& set, CommandOptions& options) {
   declare_job(set, options);
+  set.add_flag("--prepare", "Sort the present files into runs, and publish nothing",
+               options.job.prepare);
+  set.add_value({"--priority", "N", "A higher one suspends the running job (default 0)"},
+                options.job.priority, parse_priority);
   set.add_flag("--detach", "Print the job id and exit once the job is accepted", options.detach);
   declare_timeout(set, options);
   declare_client(set, options);

@@ -36,13 +36,25 @@ Result<proto::InputOptions> make_input_options(const JobOptions& options) {
   proto::InputOptions input_options;
   for (const std::string& text : options.exclude_patterns) {
     RS_ASSIGN_OR_RETURN(*input_options.add_exclude_patterns(),
-                        input::normalize_exclude_pattern(text));
+                        input::normalize_name_pattern("--exclude", text));
+  }
+  for (const std::string& text : options.include_patterns) {
+    RS_ASSIGN_OR_RETURN(*input_options.add_include_patterns(),
+                        input::normalize_name_pattern("--include", text));
   }
   for (const std::string& url : options.excluded_output_urls) {
     RS_ASSIGN_OR_RETURN(*input_options.add_excluded_output_urls(),
                         resolve_url_option("--exclude-sorted", url));
   }
+  if (options.header_prefix.size() > options.header_bytes) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "--header-prefix has size_bytes={} and needs --header-bytes of at least that",
+                      options.header_prefix.size());
+  }
   input_options.set_header_bytes(options.header_bytes);
+  input_options.set_header_prefix(options.header_prefix);
+  input_options.set_duplicate_files(options.duplicate_files);
+  input_options.set_max_bad_file_count(options.max_bad_file_count);
   input_options.set_record_terminator(options.record_terminator);
   return input_options;
 }
@@ -87,6 +99,8 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
     request.set_expected_record_count(*options.expected_record_count);
   }
   request.set_allow_empty(options.allow_empty);
+  request.set_prepare(options.prepare);
+  request.set_priority(options.priority);
   return request;
 }
 

@@ -17,7 +17,11 @@ struct JobOptions {
   std::string input_list_file;
   std::vector<std::string> exclude_patterns;
   std::vector<std::string> excluded_output_urls;
+  std::vector<std::string> include_patterns;
+  proto::DuplicatePolicy duplicate_files = proto::DUPLICATES_REFUSE;
+  uint32_t max_bad_file_count = 0;
   uint64_t header_bytes = 0;
+  std::string header_prefix;
   proto::RecordTerminator record_terminator = proto::TERMINATOR_AUTO;
   std::string output_url;
   std::string key;
@@ -30,6 +34,8 @@ struct JobOptions {
   int64_t deadline_unix_ms = 0;
   std::optional<uint64_t> expected_record_count;
   bool allow_empty = false;
+  bool prepare = false;
+  int32_t priority = 0;
 };
 
 // Validates `options`, reads the input list, and makes URLs absolute and the key canonical.

@@ -11,6 +11,7 @@
 #include "base/file_version.h"
 #include "base/parallel.h"
 #include "input/file_names.h"
+#include "input/record_framing.h"
 #include "proto/input_file.h"
 
 namespace rangesort::input {
@@ -34,8 +35,6 @@ bool check_name(const proto::InputFile& file, RefusalList& refusals) {
     refusals.add_refusal(
         url, "extension {} indicates a backup copy; remove it or skip it with --exclude",
         *backup_suffix);
-  } else if (proto::is_compressed(file) && file.compressed_bytes() == 0) {
-    refusals.add_refusal(url, "size_bytes=0: a compressed file is never empty, so it is truncated");
   } else if (const auto compression_suffix = find_compression_suffix(name);
              compression_suffix && !proto::is_compressed(file)) {
     refusals.add_refusal(url,
@@ -60,35 +59,48 @@ std::vector<Status> inspect_files(std::span<const proto::InputFile* const> files
   return errors;
 }
 
-void refuse_sizes(std::span<const proto::InputFile* const> files, const RecordFormat& format,
-                  RefusalList& refusals) {
-  const std::vector<Status> causes =
-      inspect_files(files.first(std::min(files.size(), RefusalList::kMaxShownCount)), format);
-  for (size_t index = 0; index < files.size(); ++index) {
-    refusals.add_refusal(files[index]->url(), "{}",
-                         describe_uneven_size(*files[index], format,
-                                              index < causes.size() ? causes[index] : Status()));
-  }
-}
-
 }  // namespace
 
-void check_files(const std::vector<ListedFile>& files, const RecordFormat& format,
-                 RefusalList& refusals) {
+void check_files(const proto::JobRequest& request, InputSelection& selection) {
+  const RecordFormat format{request.record_size(), request.input_options().record_terminator()};
+  std::erase_if(selection.files, [&](const ListedFile& listed) {
+    const std::string& url = listed.file.url();
+    if (!request.prepare() ||
+        !find_upload_suffix(remove_compression_extension(url.substr(url.rfind('/') + 1))))
+      return false;
+    proto::SkippedFile& skipped = selection.skipped_files.emplace_back();
+    skipped.set_url(url);
+    skipped.set_reason(proto::SkippedFile::UNFINISHED);
+    return true;
+  });
   std::vector<const proto::InputFile*> uneven_files;
   std::vector<const proto::InputFile*> record_files;
-  for (const auto& [file, identity] : files) {
-    if (!file.sorted_output_url().empty() || !check_name(file, refusals)) continue;
-    if (proto::is_empty_file(file)) continue;
-    (file.size_bytes() % format.record_size == 0 ? record_files : uneven_files).push_back(&file);
+  for (const auto& [file, identity] : selection.files) {
+    if (!file.sorted_output_url().empty() || !check_name(file, selection.refusals) ||
+        selection.bad_files.contains(file.url()) || proto::is_empty_file(file))
+      continue;
+    if (proto::get_stored_bytes(file) == 0) {
+      selection.bad_files[file.url()] = make_malformed_error(
+          file, "size_bytes=0: a compressed file is never empty, so it is truncated");
+    } else {
+      (file.size_bytes() % format.record_size == 0 ? record_files : uneven_files).push_back(&file);
+    }
   }
-  refuse_sizes(uneven_files, format, refusals);
+  const std::vector<Status> causes = inspect_files(
+      std::span(uneven_files).first(std::min(uneven_files.size(), RefusalList::kMaxShownCount)),
+      format);
+  for (size_t index = 0; index < uneven_files.size(); ++index) {
+    const proto::InputFile& file = *uneven_files[index];
+    selection.bad_files[file.url()] = make_malformed_error(
+        file, describe_uneven_size(file, format, index < causes.size() ? causes[index] : Status()));
+  }
   std::vector<const proto::InputFile*> sample(std::min(record_files.size(), kInspectedFileCount));
   for (size_t index = 0; index < sample.size(); ++index) {
     sample[index] = record_files[index * record_files.size() / sample.size()];
   }
-  for (Status& error : inspect_files(sample, format)) {
-    if (!error.ok()) refusals.add_error(std::move(error));
+  const std::vector<Status> errors = inspect_files(sample, format);
+  for (size_t index = 0; index < sample.size(); ++index) {
+    if (!errors[index].ok()) selection.bad_files[sample[index]->url()] = errors[index];
   }
 }
 

@@ -4,14 +4,13 @@
 #include <vector>
 
 #include "base/refusal_list.h"
-#include "input/record_framing.h"
-#include "input/url_expansion.h"
+#include "input/input_selection.h"
 
 namespace rangesort::input {
 
 // Checks the name and the size of every file, and the start of a few. Maps check all content.
-void check_files(const std::vector<ListedFile>& files, const RecordFormat& format,
-                 RefusalList& refusals);
+// Adds to the refusals and the bad files. For --prepare, skips unfinished uploads.
+void check_files(const proto::JobRequest& request, InputSelection& selection);
 
 void check_distinct_files(const std::vector<ListedFile>& files, RefusalList& refusals);
 

@@ -102,16 +102,16 @@ bool is_matched_by_glob(const std::string& glob, const std::string& url) {
                     });
 }
 
-Result<std::string> normalize_exclude_pattern(std::string pattern) {
+Result<std::string> normalize_name_pattern(std::string_view option_name, std::string pattern) {
   while (pattern.ends_with('/')) pattern.pop_back();
   while (pattern.starts_with("./")) pattern.erase(0, 2);
   if (pattern.empty() || pattern.find('\0') != std::string::npos) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "--exclude: the pattern is empty or has a NUL byte");
+    return make_error(StatusCode::kInvalidArgument, "{}: the pattern is empty or has a NUL byte",
+                      option_name);
   }
   if (pattern.find("**") != std::string::npos) {
     return make_error(StatusCode::kInvalidArgument,
-                      "--exclude {}: ** is not supported; a pattern applies at every depth",
+                      "{} {}: ** is not supported; a pattern applies at every depth", option_name,
                       pattern);
   }
   return pattern;

@@ -30,8 +30,8 @@ bool matches_pattern(const std::string& pattern, const std::string& name);
 // Returns whether `url`, or a directory that holds it, matches `glob`.
 bool is_matched_by_glob(const std::string& glob, const std::string& url);
 
-// Returns the canonical form of a value of --exclude, or kInvalidArgument.
-Result<std::string> normalize_exclude_pattern(std::string pattern);
+// Returns the canonical form of a value of --exclude or --include, or kInvalidArgument.
+Result<std::string> normalize_name_pattern(std::string_view option_name, std::string pattern);
 
 // Returns whether an exclude pattern matches the last components of `url`.
 bool is_excluded(const proto::InputOptions& options, const std::string& url);

@@ -8,7 +8,7 @@ namespace {
 TEST(FileNamesTest, ExcludePatternMatchesTheLastComponents) {
   const auto matches = [](const std::string& pattern, const std::string& url) {
     proto::InputOptions options;
-    options.add_exclude_patterns(normalize_exclude_pattern(pattern).value());
+    options.add_exclude_patterns(normalize_name_pattern("--exclude", pattern).value());
     return is_excluded(options, url);
   };
   for (const char* pattern : {"*.dat", "a[1].dat", "b/*", "./b/*/", "in/*/a*", "/in/b/*"}) {
@@ -18,7 +18,7 @@ TEST(FileNamesTest, ExcludePatternMatchesTheLastComponents) {
     EXPECT_FALSE(matches(pattern, "/in/b/a[1].dat")) << pattern;
   }
   EXPECT_TRUE(matches("s3://bucket/in/*", "s3://bucket/in/a"));
-  EXPECT_FALSE(normalize_exclude_pattern("**/a").ok());
+  EXPECT_FALSE(normalize_name_pattern("--exclude", "**/a").ok());
 }
 
 TEST(FileNamesTest, TellsTemporaryFromDataFiles) {

@@ -14,19 +14,24 @@
 #include "input/file_measurement.h"
 #include "input/file_names.h"
 #include "input/inherited_input.h"
+#include "input/input_errors.h"
 #include "input/input_selection.h"
 #include "input/source_matching.h"
 #include "proto/input_file.h"
+#include "proto/job_error.h"
 #include "proto/pinned_inputs.h"
 
 namespace rangesort::input {
 namespace {
 
 // By proto::SkippedFile::Reason.
-constexpr std::array<std::string_view, 4> kSkipReasons = {
-    "its name starts with '.' or '_', or is lost+found", "it matches --exclude",
+constexpr std::array<std::string_view, 6> kSkipReasons = {
+    "its name starts with '.' or '_', or is lost+found",
+    "it matches --exclude",
     "the directory's manifest does not list it",
-    "an output in --exclude-sorted holds its records under another name"};
+    "an output in --exclude-sorted holds its records under another name",
+    "an earlier file has the same records",
+    "its name indicates an unfinished upload"};
 
 // Refuses a source that the job would hold twice, and records those of its earlier outputs.
 Status inherit_sources(const proto::JobRequest& request, InputSelection& selection,
@@ -83,6 +88,39 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
     }
   }
   return absl::OkStatus();
+}
+
+// Leaves the bad files out if the request allows so many, and otherwise refuses them.
+void settle_bad_files(const proto::JobRequest& request, InputSelection& selection,
+                      InputListing& listing) {
+  const size_t bad_count = selection.bad_files.size();
+  const bool is_allowed =
+      request.prepare() || bad_count <= request.input_options().max_bad_file_count();
+  std::erase_if(selection.files, [&](const ListedFile& listed) {
+    const auto entry = selection.bad_files.find(listed.file.url());
+    if (entry == selection.bad_files.end()) return false;
+    const Status& error = entry->second;
+    // A range file of an output has a checksum.
+    if (!is_allowed || listed.file.checksum() != 0) {
+      selection.refusals.add_error(error);
+      return false;
+    }
+    proto::BadFile& file = *listing.provenance.add_bad_files();
+    file.set_url(listed.file.url());
+    file.set_code(proto::convert_to_job_error(is_malformed_input(error)
+                                                  ? proto::ErrorCode::kInputMalformed
+                                                  : proto::ErrorCode::kInputUnreadable,
+                                              error)
+                      .code());
+    file.set_message(get_message(error));
+    if (std::cmp_less_equal(listing.provenance.bad_files_size(), RefusalList::kMaxShownCount)) {
+      listing.notices.push_back("left out a bad file: " + file.message());
+    }
+    return true;
+  });
+  if (is_allowed && bad_count > RefusalList::kMaxShownCount) {
+    listing.notices.push_back(fmt::format("left out file_count={} bad files in all", bad_count));
+  }
 }
 
 // A misspelled pattern would leave its files in the input without a notice.
@@ -175,10 +213,11 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request) {
   }
   RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request));
   InputListing listing{.is_complete = selection.omissions.get_count() == 0};
-  check_files(selection.files, {request.record_size(), terminator}, selection.refusals);
   check_distinct_files(selection.files, selection.refusals);
+  check_files(request, selection);
   RS_RETURN_IF_ERROR(check_copied_files(selection.files, selection.refusals));
   RS_RETURN_IF_ERROR(convert_to_refusal(inherit_sources(request, selection, listing)));
+  settle_bad_files(request, selection, listing);
   report_unused_patterns(request.input_options(), selection, listing);
   record_skipped_files(selection, listing);
   listing.files.reserve(selection.files.size());
@@ -190,7 +229,8 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request) {
   RefusalList refusals = selection.omissions;
   refusals.add_list(selection.refusals);
   // Any other refusal changes the count. The job counts the records of compressed files.
-  if (refusals.get_count() == 0 && std::ranges::none_of(listing.files, proto::is_compressed)) {
+  if (!request.prepare() && refusals.get_count() == 0 &&
+      std::ranges::none_of(listing.files, proto::is_compressed)) {
     check_record_count(request, listing, selection.sorted_file_count, refusals);
   }
   listing.refusal = refusals.get_status();
@@ -209,6 +249,7 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
   absl::flat_hash_map<std::string_view, const proto::InputFile*> unpinned_files(
       selection.files.size());
   for (const ListedFile& listed : selection.files) unpinned_files[listed.file.url()] = &listed.file;
+  for (const proto::BadFile& file : job.provenance().bad_files()) unpinned_files.erase(file.url());
   InputChanges changes;
   const proto::PinnedInputs inputs(job);
   for (const proto::InputFile& pinned : inputs.get_files()) {

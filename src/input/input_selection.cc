@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "input/file_names.h"
+#include "input/input_errors.h"
 #include "input/named_ranges.h"
 #include "input/sorted_exclusion.h"
 #include "proto/input_file.h"
@@ -50,6 +51,7 @@ void check_not_empty(const proto::JobRequest& request, const std::string& url,
     }
     return;
   }
+  if (request.prepare()) return;  // The files may arrive later.
   // Among several URLs, an empty directory is more likely a missing mount than an empty dataset.
   // A prefix without any key may be misspelled.
   if (request.allow_empty() && request.input_urls_size() == 1 &&
@@ -110,8 +112,9 @@ void skip_headers(uint64_t header_bytes, InputSelection& selection) {
         storage::try_skip_header(file, header_bytes)) {
       continue;
     }
-    selection.refusals.add_refusal(file.url(), "size_bytes={} is less than --header-bytes={}",
-                                   file.size_bytes(), header_bytes);
+    selection.bad_files[file.url()] =
+        make_malformed_error(file, fmt::format("size_bytes={} is less than --header-bytes={}",
+                                               file.size_bytes(), header_bytes));
   }
 }
 

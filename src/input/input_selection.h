@@ -1,6 +1,8 @@
 // Decides which files a job reads: those that its URLs name, without the excluded ones.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <span>
 #include <string>
@@ -19,6 +21,7 @@ struct InputSelection {
   std::vector<ListedOutput> outputs;  // Those whose range files are in `files`.
   std::vector<proto::SkippedFile> skipped_files;
   std::vector<std::string> possible_marker_urls;
+  absl::flat_hash_map<std::string, Status> bad_files;  // By URL, the faults of some of `files`.
   uint64_t sorted_file_count = 0;  // Of the files that --exclude-sorted removed.
   RefusalList omissions;           // See UrlExpansion.
   RefusalList refusals;            // The other reasons why a job may not start.

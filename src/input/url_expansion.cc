@@ -42,6 +42,7 @@ class UrlExpander {
       : reader_(reader),
         options_(request.input_options()),
         own_output_url_(request.output_url()),
+        is_preparing_(request.prepare()),
         budget_(budget) {}
 
   Result<UrlExpansion> expand_url(std::string url) {
@@ -168,6 +169,10 @@ class UrlExpander {
     if (skip_if_excluded(entry)) return Selection::kOther;
     if (entry.type == Type::kDirectory && name != pattern &&
         (find_upload_suffix(name) || find_backup_suffix(name))) {
+      if (is_preparing_ && find_upload_suffix(name)) {
+        add_skipped_file(entry.file.url, proto::SkippedFile::UNFINISHED);
+        return Selection::kOther;
+      }
       expansion_.omissions.add_refusal(
           entry.file.url,
           "the name of this directory indicates an unfinished upload or a backup copy; skip it "
@@ -337,6 +342,7 @@ class UrlExpander {
   DirectoryReader& reader_;
   const proto::InputOptions& options_;
   const std::string& own_output_url_;
+  const bool is_preparing_;
   ListingBudget& budget_;
   UrlExpansion expansion_;
   std::vector<storage::FileIdentity> ancestors_;

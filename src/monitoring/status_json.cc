@@ -27,6 +27,14 @@ Json convert_seconds(const google::protobuf::Map<std::string, double>& seconds) 
   return std::map<std::string, double>(seconds.begin(), seconds.end());
 }
 
+Json convert_bad_files(const google::protobuf::RepeatedPtrField<proto::BadFile>& files) {
+  Json elements = Json::array();
+  for (const proto::BadFile& file : files) {
+    elements.push_back({{"url", file.url()}, {"code", file.code()}, {"message", file.message()}});
+  }
+  return elements;
+}
+
 }  // namespace
 
 std::string get_job_state_name(proto::JobState state) {
@@ -68,6 +76,10 @@ Json convert_to_json(const proto::JobStatus& status) {
        std::vector<std::string>(status.late_files().begin(), status.late_files().end())},
       {"changed_files",
        std::vector<std::string>(status.changed_files().begin(), status.changed_files().end())},
+      {"bad_files", convert_bad_files(status.bad_files())},
+      {"omitted_files", convert_bad_files(status.omitted_files())},
+      {"removed_sources",
+       std::vector<std::string>(status.removed_sources().begin(), status.removed_sources().end())},
       {"input_warning", convert_empty_to_null(status.input_warning())},
       {"output", status.output()},
       {"progress", status.progress()},

@@ -1,14 +1,18 @@
 #include "output/input_list.h"
 
 #include <absl/strings/match.h>
+#include <endian.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "output/json_document.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
 #include "sort/extent_digester.h"
+#include "sort/file_digests.h"
 #include "storage/url.h"
 
 namespace rangesort::output {
@@ -17,47 +21,17 @@ namespace {
 constexpr uint32_t kInputListFormatVersion = 1;
 constexpr const char* kChecksumName = "list_checksum";
 constexpr uint64_t kMaxElementCount = kMaxInputListBytes / get_list_entry_bytes("");
+// get_list_entry_bytes leaves out head_hashes, which take up to 137 bytes.
+constexpr uint64_t kMaxListDocumentBytes = kMaxDocumentBytes + kMaxElementCount * 137;
 
-// By the values of proto::RecordTerminator and proto::SkippedFile::Reason.
+// By the values of RecordTerminator, SkippedFile::Reason and DuplicatePolicy.
 constexpr std::array<std::string_view, 4> kTerminatorNames = {"auto", "lf", "crlf", "none"};
-constexpr std::array<std::string_view, 4> kSkipReasonNames = {"hidden", "excluded", "unlisted",
-                                                              "sorted"};
+constexpr std::array<std::string_view, 6> kSkipReasonNames = {"hidden", "excluded",  "unlisted",
+                                                              "sorted", "duplicate", "unfinished"};
+constexpr std::array<std::string_view, 3> kDuplicatePolicyNames = {"refuse", "skip", "keep"};
 
 using OptionalDigest = std::optional<proto::ContentDigest>;
 using Strings = google::protobuf::RepeatedPtrField<std::string>;
-
-// A run has one digest for each nonempty file that its split overlaps.
-std::vector<OptionalDigest> sum_extent_digests(const proto::JobRecord& job) {
-  const auto& split_ends = job.plan().split_ends();
-  std::vector<OptionalDigest> digests;
-  int run_id = 0;
-  int extent_index = 0;
-  uint64_t record_index = 0;
-  const proto::PinnedInputs inputs(job);
-  for (const proto::InputFile& file : inputs.get_files()) {
-    const uint64_t begin_index = record_index;
-    const uint64_t end_index = begin_index + file.size_bytes() / job.request().record_size();
-    OptionalDigest& digest = digests.emplace_back(proto::ContentDigest());
-    while (record_index < end_index && run_id < split_ends.size()) {
-      const auto run = job.runs().find(run_id);
-      if (run == job.runs().end() || extent_index >= run->second.extent_digests_size()) {
-        digest.reset();
-      } else if (digest && record_index == begin_index) {
-        digest = run->second.extent_digests(extent_index);
-      } else if (digest) {
-        sort::append_digest(*digest, run->second.extent_digests(extent_index));
-      }
-      record_index = std::min<uint64_t>(end_index, split_ends[run_id]);
-      ++extent_index;
-      if (record_index == split_ends[run_id]) {
-        ++run_id;
-        extent_index = 0;
-      }
-    }
-    if (record_index < end_index) digest.reset();
-  }
-  return digests;
-}
 
 template <typename File>
 OutputJson encode_file(const File& file, const proto::ContentDigest* digest) {
@@ -72,6 +46,7 @@ OutputJson encode_file(const File& file, const proto::ContentDigest* digest) {
     element["checksum"] = format_checksum(digest->checksum());
     element["ordered_checksum"] = format_checksum(digest->ordered_checksum());
     element["first_record_checksum"] = format_checksum(digest->first_record_checksum());
+    element["head_hashes"] = fmt::format("{:08x}", fmt::join(digest->head_hashes(), ""));
   }
   return element;
 }
@@ -96,6 +71,15 @@ OptionalDigest decode_file(const JsonField& element, File& file) {
   digest.set_checksum(element["checksum"].get_checksum());
   digest.set_ordered_checksum(element["ordered_checksum"].get_checksum());
   digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
+  if (!element.has_member("head_hashes")) return digest;
+  const std::string bytes = element["head_hashes"].get_hex_bytes();
+  for (size_t offset = 0; offset + sizeof(uint32_t) <= bytes.size() &&
+                          offset < (sort::kHeadRecordCount - 1) * sizeof(uint32_t);
+       offset += sizeof(uint32_t)) {
+    uint32_t hash = 0;
+    std::memcpy(&hash, &bytes[offset], sizeof(hash));
+    digest.add_head_hashes(be32toh(hash));
+  }
   return digest;
 }
 
@@ -160,6 +144,10 @@ std::string serialize_files(const auto& files, const std::vector<OptionalDigest>
   writer.add_member("format_version", kInputListFormatVersion);
   writer.add_member("record_terminator", get_terminator_name(options.record_terminator()));
   writer.add_member("header_bytes", options.header_bytes());
+  writer.add_member("header_prefix", encode_bytes(options.header_prefix()));
+  writer.add_member("duplicate_files", kDuplicatePolicyNames.at(options.duplicate_files()));
+  writer.add_member("max_bad_files", options.max_bad_file_count());
+  add_strings("include", options.include_patterns(), writer);
   add_strings("exclude", options.exclude_patterns(), writer);
   add_strings("exclude_sorted", options.excluded_output_urls(), writer);
   writer.add_array("files", files.size(), [&](size_t index) {
@@ -178,6 +166,17 @@ std::string serialize_files(const auto& files, const std::vector<OptionalDigest>
   return std::move(writer).finish_with_checksum(kChecksumName);
 }
 
+template <typename Enum>
+Result<Enum> parse_enum_name(std::span<const std::string_view> names, std::string_view name) {
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (absl::EqualsIgnoreCase(std::string(name), std::string(names[index]))) {
+      return static_cast<Enum>(index);
+    }
+  }
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not {} or {}", name,
+                    fmt::join(names.first(names.size() - 1), ", "), names.back());
+}
+
 }  // namespace
 
 std::string_view get_terminator_name(proto::RecordTerminator terminator) {
@@ -185,12 +184,11 @@ std::string_view get_terminator_name(proto::RecordTerminator terminator) {
 }
 
 Result<proto::RecordTerminator> parse_terminator_name(std::string_view name) {
-  for (size_t index = 0; index < kTerminatorNames.size(); ++index) {
-    if (absl::EqualsIgnoreCase(std::string(name), std::string(kTerminatorNames[index]))) {
-      return static_cast<proto::RecordTerminator>(index);
-    }
-  }
-  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not auto, lf, crlf or none", name);
+  return parse_enum_name<proto::RecordTerminator>(kTerminatorNames, name);
+}
+
+Result<proto::DuplicatePolicy> parse_duplicate_policy(std::string_view name) {
+  return parse_enum_name<proto::DuplicatePolicy>(kDuplicatePolicyNames, name);
 }
 
 std::string serialize_input_list(const InputList& list) {
@@ -200,7 +198,8 @@ std::string serialize_input_list(const InputList& list) {
 
 std::string serialize_job_inputs(const proto::JobRecord& job) {
   const proto::PinnedInputs inputs(job);
-  return serialize_files(inputs.get_files(), sum_extent_digests(job), job.request().input_options(),
+  return serialize_files(inputs.get_files(), sort::sum_extent_digests(job),
+                         job.request().input_options(),
                          job.has_provenance() ? &job.provenance() : nullptr);
 }
 
@@ -233,12 +232,13 @@ Result<InputList> parse_input_list(std::string_view content) {
       origin.add_exclude_patterns(pattern.get_bytes());
     }
   };
-  const std::array<StreamedArray, 7> arrays = {
+  const std::array<StreamedArray, 8> arrays = {
       {{"files", kMaxElementCount, add_file},
        {"inherited_sources", kMaxElementCount, add_source},
        {"origins", kMaxElementCount, add_origin},
        {"skipped_files", kMaxElementCount, add_skipped_file},
        stream_strings("unknown_sources", *provenance.mutable_unknown_source_urls()),
+       stream_strings("include", *list.options.mutable_include_patterns()),
        stream_strings("exclude", *list.options.mutable_exclude_patterns()),
        stream_strings("exclude_sorted", *list.options.mutable_excluded_output_urls())}};
   Status error;
@@ -263,6 +263,13 @@ Result<InputList> parse_input_list(std::string_view content) {
     if (!terminator.ok()) return absl::DataLossError(terminator.status().message());
     list.options.set_record_terminator(*terminator);
   }
+  if (root.has_member("duplicate_files")) {
+    const auto policy = parse_duplicate_policy(root["duplicate_files"].get_string());
+    if (!policy.ok()) return absl::DataLossError(policy.status().message());
+    list.options.set_duplicate_files(*policy);
+    list.options.set_header_prefix(root["header_prefix"].get_bytes());
+    list.options.set_max_bad_file_count(root["max_bad_files"].get_unsigned(UINT32_MAX));
+  }
   RS_RETURN_IF_ERROR(error);
   return list;
 }
@@ -270,7 +277,7 @@ Result<InputList> parse_input_list(std::string_view content) {
 Result<InputList> read_input_list(storage::Storage& storage, const std::string& output_url,
                                   const Manifest& manifest) {
   const std::string url = storage::join_url(output_url, manifest.input_list_path);
-  RS_ASSIGN_OR_RETURN(const std::string content, storage.read_file(url, kMaxDocumentBytes));
+  RS_ASSIGN_OR_RETURN(const std::string content, storage.read_file(url, kMaxListDocumentBytes));
   Result<InputList> list = parse_input_list(content);
   const Status status = list.ok() ? check_digest_sum(*list, manifest) : list.status();
   if (status.ok()) return list;

@@ -16,7 +16,7 @@
 namespace rangesort::output {
 
 // Limits the sum of get_list_entry_bytes over a job's files, inherited sources and skipped names,
-// so that its input list stays below kMaxDocumentBytes. That is about 1.4 million files.
+// so that its input list stays readable. That is about 1.4 million files.
 inline constexpr uint64_t kMaxInputListBytes = 384 * kMiB;
 
 // Estimates the size of a file's entry, in the document and in memory.
@@ -32,6 +32,7 @@ struct InputList {
 // Returns auto, lf, crlf or none.
 std::string_view get_terminator_name(proto::RecordTerminator terminator);
 Result<proto::RecordTerminator> parse_terminator_name(std::string_view name);
+Result<proto::DuplicatePolicy> parse_duplicate_policy(std::string_view name);
 
 // The result depends only on `list`.
 std::string serialize_input_list(const InputList& list);

@@ -41,6 +41,15 @@ struct ChecksumFile {
   bool operator==(const ChecksumFile&) const = default;
 };
 
+// As proto::BadFile.
+struct OmittedFile {
+  std::string url;
+  std::string code;
+  std::string message;
+
+  bool operator==(const OmittedFile&) const = default;
+};
+
 struct Manifest {
   std::string job_id;
   uint32_t record_size = 0;
@@ -58,7 +67,9 @@ struct Manifest {
   // Input that appeared or changed after the job listed it, as known at the commit.
   std::vector<std::string> late_files;
   std::vector<std::string> changed_files;
-  std::string input_warning;        // Why those lists may be incomplete. Empty if they are not.
+  std::vector<OmittedFile> omitted_files;
+  std::vector<std::string> removed_sources;
+  std::string input_warning;        // Reports removed_sources, or why the lists may be incomplete.
   uint32_t block_record_count = 0;  // 0 if there are no block checksums.
   std::vector<ChecksumFile> checksum_files;
   proto::Compression compression = proto::COMPRESSION_NONE;

@@ -126,6 +126,11 @@ std::string serialize_manifest(const Manifest& manifest) {
   writer.add_member("input_list", manifest.input_list_path);
   write_urls("late_files", manifest.late_files, writer);
   write_urls("changed_files", manifest.changed_files, writer);
+  writer.add_array("omitted_files", manifest.omitted_files.size(), [&](size_t index) -> OutputJson {
+    const auto& [url, code, message] = manifest.omitted_files[index];
+    return {{"url", encode_bytes(url)}, {"code", code}, {"message", encode_bytes(message)}};
+  });
+  write_urls("removed_sources", manifest.removed_sources, writer);
   writer.add_member("input_warning", encode_bytes(manifest.input_warning));
   writer.add_member("block_record_count", manifest.block_record_count);
   writer.add_array("checksum_files", manifest.checksum_files.size(), [&](size_t index) {
@@ -146,6 +151,12 @@ Result<Manifest> parse_manifest(std::string_view content) {
        [&](const JsonField& file) {
          manifest.checksum_files.push_back(decode_checksum_file(file));
        }},
+      {"omitted_files", kMaxUrlCount,
+       [&](const JsonField& file) {
+         manifest.omitted_files.push_back(
+             {file["url"].get_bytes(), file["code"].get_string(), file["message"].get_bytes()});
+       }},
+      stream_urls("removed_sources", manifest.removed_sources),
       stream_urls("input_urls", manifest.input_urls),
       stream_urls("late_files", manifest.late_files),
       stream_urls("changed_files", manifest.changed_files)};

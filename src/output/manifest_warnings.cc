@@ -11,6 +11,12 @@ std::vector<std::string> get_manifest_warnings(const std::string& output_url,
         "input, first file={}",
         output_url, manifest.late_files.size(), manifest.late_files.front()));
   }
+  if (!manifest.omitted_files.empty()) {
+    warnings.push_back(
+        fmt::format("output={} lacks the records of omitted_files: file_count={} were malformed or "
+                    "unreadable, first file={}",
+                    output_url, manifest.omitted_files.size(), manifest.omitted_files.front().url));
+  }
   if (!manifest.changed_files.empty()) {
     warnings.push_back(fmt::format(
         "output={} has the earlier content of changed_files: file_count={} changed after the job "

@@ -5,6 +5,7 @@
 #include "output/input_list.h"
 #include "output/json_document.h"
 #include "output/manifest.h"
+#include "proto/input_file.h"
 #include "proto/output_file.h"
 #include "proto/pinned_inputs.h"
 #include "storage/url.h"
@@ -61,7 +62,13 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
   }
   manifest.late_files = {job.late_files().begin(), job.late_files().end()};
   manifest.changed_files = {job.changed_files().begin(), job.changed_files().end()};
-  manifest.input_warning = job.input_warning();
+  for (const proto::BadFile& file : job.provenance().bad_files()) {
+    manifest.omitted_files.push_back({file.url(), file.code(), file.message()});
+  }
+  for (const proto::SourceFile& file : job.provenance().removed_sources()) {
+    manifest.removed_sources.push_back(file.url());
+  }
+  manifest.input_warning = proto::add_removal_warning(job.input_warning(), job.provenance());
   add_checksum_files(storage, job, manifest, publication);
   RS_RETURN_IF_ERROR(validate_manifest(manifest));
   uint64_t input_bytes = 0;
@@ -97,6 +104,15 @@ Result<std::optional<PublishedJob>> read_published_job(storage::Storage& storage
   job.set_end_unix_ms(manifest->commit_unix_ms);
   job.set_input_bytes(manifest->record_count * manifest->record_size);
   proto::set_pinned_inputs(job, std::move(inputs.files));
+  for (const auto& [url, code, message] : manifest->omitted_files) {
+    proto::BadFile& file = *job.mutable_provenance()->add_bad_files();
+    file.set_url(url);
+    file.set_code(code);
+    file.set_message(message);
+  }
+  for (const std::string& url : manifest->removed_sources) {
+    job.mutable_provenance()->add_removed_sources()->set_url(url);
+  }
   proto::JobRequest& request = *job.mutable_request();
   for (const std::string& url : manifest->input_urls) request.add_input_urls(url);
   request.set_output_url(output_url);

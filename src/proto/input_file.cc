@@ -4,6 +4,26 @@
 
 namespace rangesort::proto {
 
+SourceFile make_source_file(const InputFile& file, std::optional<ContentDigest> digest) {
+  SourceFile source;
+  source.set_url(file.url());
+  source.set_size_bytes(file.size_bytes());
+  source.set_header_bytes(file.header_bytes());
+  source.set_compressed_bytes(file.compressed_bytes());
+  source.set_version(file.version());
+  if (digest) *source.mutable_digest() = *std::move(digest);
+  return source;
+}
+
+std::string add_removal_warning(const std::string& warning, const Provenance& provenance) {
+  if (provenance.removed_sources().empty()) return warning;
+  return fmt::format(
+      "{}{}file_count={} in removed_sources were withdrawn from the input after being read, first "
+      "path={}; check whether another file replaces them",
+      warning, warning.empty() ? "" : "; ", provenance.removed_sources_size(),
+      provenance.removed_sources(0).url());
+}
+
 std::optional<std::string> check_measured_count(const JobRequest& request, uint64_t record_count) {
   const std::string inputs = fmt::format("input={}{}", request.input_urls(0),
                                          request.input_urls_size() > 1 ? " and others" : "");

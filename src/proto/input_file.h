@@ -33,6 +33,11 @@ uint64_t get_stored_bytes(const File& file) {
                                      : file.header_bytes() + file.size_bytes();
 }
 
+SourceFile make_source_file(const InputFile& file, std::optional<ContentDigest> digest);
+
+// Returns `warning`, extended by one for the removed sources of `provenance`.
+std::string add_removal_warning(const std::string& warning, const Provenance& provenance);
+
 inline void apply_measurement(const Measurements::File& measurement, InputFile& file) {
   file.set_size_bytes(measurement.size_bytes());
   file.set_header_bytes(measurement.header_bytes());

@@ -11,6 +11,8 @@ const char* get_code_name(ErrorCode code) {
       return "input_changed";
     case ErrorCode::kInputCorrupt:
       return "input_corrupt";
+    case ErrorCode::kInputDuplicate:
+      return "input_duplicate";
     case ErrorCode::kInputMalformed:
       return "input_malformed";
     case ErrorCode::kInputUnreadable:

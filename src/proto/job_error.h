@@ -14,6 +14,7 @@ enum class ErrorCode {
   kCommitUnknown,
   kInputChanged,
   kInputCorrupt,
+  kInputDuplicate,
   kInputMalformed,
   kInputUnreadable,
   kOutputExists,

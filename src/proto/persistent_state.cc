@@ -18,7 +18,10 @@ void compact_released_job(JobRecord& job) {
   job.clear_packed_inputs();
   job.clear_repinned_versions();
   job.clear_resubmitted_versions();
-  job.clear_provenance();
+  job.mutable_provenance()->clear_inherited_sources();
+  job.mutable_provenance()->clear_unknown_source_urls();
+  job.mutable_provenance()->clear_skipped_files();
+  job.mutable_provenance()->clear_origins();
   job.clear_measurements();
   job.clear_entry_points();
   job.clear_ranges();

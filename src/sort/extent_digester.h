@@ -13,6 +13,15 @@ namespace rangesort::sort {
 using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
 using ContentDigests = google::protobuf::RepeatedPtrField<proto::ContentDigest>;
 
+// The records at the start of a file whose hashes identify a grown, cut or corrected copy: enough
+// for a majority beside a header and a few corrections, and one small read.
+inline constexpr uint64_t kHeadRecordCount = 16;
+
+// Adds `records`, which start at `first_index` of their file, to the digest of the extent that
+// starts at `extent_index`. Returns their compute_record_checksum.
+uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> records,
+                       uint32_t record_size, uint64_t first_index, uint64_t extent_index = 0);
+
 // Computes one digest for each extent, hashing each record once. Not thread-safe.
 class ExtentDigester {
  public:

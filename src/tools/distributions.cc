@@ -178,10 +178,12 @@ ScanEvent make_duplicate_scan(const ScanModel& model, uint64_t index) {
   return model.make_scan(model.choose_below(distinct_count, Stream::kVariant, index) * kCopyCount);
 }
 
+// The replays are random samples of the batch, because equal files would be refused as duplicates.
 ScanEvent make_replayed_scan(const ScanModel& model, uint64_t index) {
   const uint64_t batch_size = std::max<uint64_t>(model.get_record_count() / 100, 1);
   const bool is_replay = index >= 40 * batch_size && index < 70 * batch_size;
-  return model.make_scan(is_replay ? 39 * batch_size + index % batch_size : index);
+  if (!is_replay) return model.make_scan(index);
+  return model.make_scan(39 * batch_size + model.choose_below(batch_size, Stream::kVariant, index));
 }
 
 // A reset clock starts at local midnight of 1970-01-01, an hour before the epoch, and counts

@@ -21,8 +21,9 @@ namespace {
 
 // Bounds the time between progress reports and checks for cancellation.
 constexpr uint64_t kMaxReadBytes = 256 * kMiB;
-// A serialized ContentDigest: three tagged 8-byte fields, a tag and a length.
-constexpr uint64_t kMaxAnnotationBytesPerExtent = 32;
+// A serialized ContentDigest: three tagged 8-byte fields, 63 bytes of head hashes, a tag and a
+// length.
+constexpr uint64_t kMaxAnnotationBytesPerExtent = 96;
 
 // Accounts for the time and the progress of the source of a run that is being written.
 class MonitoredSource final : public sort::RecordSource {

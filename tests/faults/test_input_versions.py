@@ -166,7 +166,8 @@ def test_mapped_file_that_moves_over_an_unmapped_one_fails_the_job(cluster, leav
     if leaves_new_file:
         storage.write_file(FIRST_FILE, make_records(1, seed=7).tobytes())
     error = gated_job.run_to_failure()
-    assert error["code"] == "input_changed" and error["path"] == storage.get_url(FIRST_FILE)
+    assert error["code"] == "input_duplicate" and storage.get_url(FIRST_FILE) in error["message"]
+    assert error["path"] == storage.get_url("input/scans-000239.dat")
 
 
 def test_successor_repeats_an_unfinished_comparison(cluster):

@@ -29,7 +29,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (const auto output_name = input::parse_staging_name(name)) {
     RS_CHECK(name.substr(1).starts_with(*output_name));
   }
-  if (const auto pattern = input::normalize_exclude_pattern(std::string(name)); pattern.ok()) {
+  if (const auto pattern = input::normalize_name_pattern("--exclude", std::string(name));
+      pattern.ok()) {
     proto::InputOptions options;
     options.add_exclude_patterns(*pattern);
     RS_CHECK(input::is_excluded(options, "/input/" + *pattern));

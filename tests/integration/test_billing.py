@@ -41,7 +41,8 @@ def test_schema_describes_every_member_and_rejects_invalid_ranges(cluster):
     validator.validate(manifest)
     entry = manifest["ranges"][0]
     assert set(manifest) == set(schema["properties"]) == {*schema["required"], "columns",
-                                                          "compression",
+                                                          "compression", "omitted_files",
+                                                          "removed_sources",
                                                           *schema["else"]["required"]}
     range_schema = schema["$defs"]["range"]
     assert set(entry) == set(range_schema["properties"]) == {*range_schema["required"],

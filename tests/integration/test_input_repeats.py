@@ -48,8 +48,8 @@ def test_corrected_file_under_another_name_is_not_late(tree):
     tree.write_records("in/corrected.dat", np.delete(tree.records["in/b.dat"], 20, axis=0))
     tree.check_refusal(["in"], "in/corrected.dat: has changed",
                        options=["--exclude-sorted", tree.get_url("first")])
-    tree.sort(["first", "in/corrected.dat"], "merged", [*paths, "in/corrected.dat"])
-    assert "in/corrected.dat may repeat records" in tree.last_result.stderr
+    tree.sort(["first", "in/corrected.dat"], "merged", [*paths, "in/corrected.dat"],
+              ["--duplicate-files", "keep"])
 
 
 def test_first_record_that_files_share_identifies_none(tree):

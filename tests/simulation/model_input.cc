@@ -173,7 +173,9 @@ sort::ContentDigests ModelInput::compute_digests(const Extents& extents) const {
   for (const proto::Extent& extent : extents) {
     uint64_t checksum = 0;
     for (const Record record : get_records(extent)) checksum += hash_record(record);
-    digests.Add()->set_checksum(checksum);
+    proto::ContentDigest& digest = *digests.Add();
+    digest.set_checksum(checksum);
+    digest.set_first_record_checksum(hash_record(get_records(extent).front()));
   }
   return digests;
 }

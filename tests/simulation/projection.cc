@@ -113,7 +113,7 @@ class Projection {
     for (uint32_t index = 0; index < scenario_.input_file_count; ++index) {
       proto::InputFile& file = submission.inputs->emplace_back();
       file.set_url(fmt::format("s3://bucket/input/scans-{:08}.dat", index));
-      file.set_version(std::string(32, '0'));
+      file.set_version(fmt::format("{:032x}", index));
       const auto size_bytes =
           static_cast<uint64_t>(scenario_.input_bytes) / scenario_.input_file_count;
       file.set_size_bytes(size_bytes - size_bytes % CostModel::kRecordSize);

@@ -75,6 +75,7 @@ bool is_same_job(const proto::JobRecord& job, const Submission& submission) {
          left.record_size() == right.record_size() && left.compression() == right.compression() &&
          left.input_options().record_terminator() == right.input_options().record_terminator() &&
          left.input_options().header_bytes() == right.input_options().header_bytes() &&
+         left.input_options().header_prefix() == right.input_options().header_prefix() &&
          has_same_selection(job, submission);
 }
 
@@ -181,7 +182,8 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
   const bool is_same = is_same_job(*latest, submission);
   // Other options are the usual fix for malformed input.
   if (!is_same &&
-      !(is_restartable && proto::has_code(latest->error(), proto::ErrorCode::kInputMalformed))) {
+      !(is_restartable && (proto::has_code(latest->error(), proto::ErrorCode::kInputMalformed) ||
+                           proto::has_code(latest->error(), proto::ErrorCode::kInputDuplicate)))) {
     return make_error(StatusCode::kInvalidArgument,
                       "output={} is in use by job_id={}, which has other inputs, key or record "
                       "size, or other exclusions, header, terminator or compression: cancel that "
@@ -286,6 +288,7 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
     if (job == nullptr) {
       *update.mutable_request() = submission.request;
       update.set_staging_url(submission.published_staging_url);
+      *update.mutable_provenance() = published.provenance();
     }
     update.set_input_bytes(published.input_bytes());
     update.set_stored_input_bytes(published.stored_input_bytes());

@@ -5,6 +5,7 @@
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "scheduler/jobs/status_builder.h"
+#include "sort/file_digests.h"
 
 namespace rangesort::scheduler {
 
@@ -73,6 +74,7 @@ void JobExecution::advance_data_stages() {
   if (!rebalancing_) {
     if (!maps_->get_ledger().is_complete()) return;
     if ((job_.error = partition::find_corrupt_input(job_.job))) return;
+    if ((job_.error = sort::find_duplicate_input(job_.job))) return;
     rebalancing_.emplace(job_, *maps_);
   }
   rebalancing_->advance();

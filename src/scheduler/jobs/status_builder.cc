@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "proto/input_file.h"
 #include "proto/persistent_state.h"
 #include "proto/worker_state.h"
 #include "scheduler/jobs/plan_stage.h"
@@ -108,7 +109,16 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   status.set_rejected_stale_commits(job.rejected_attempt_ids_size());
   *status.mutable_late_files() = job.late_files();
   *status.mutable_changed_files() = job.changed_files();
-  status.set_input_warning(format_input_warning(job));
+  const proto::Provenance& provenance = job.provenance();
+  *status.mutable_bad_files() = provenance.bad_files();
+  if (job.state() == proto::SUCCEEDED ||
+      std::cmp_less_equal(provenance.bad_files_size(),
+                          job.request().input_options().max_bad_file_count())) {
+    *status.mutable_omitted_files() = provenance.bad_files();
+  }
+  for (const proto::SourceFile& file : provenance.removed_sources())
+    status.add_removed_sources(file.url());
+  status.set_input_warning(proto::add_removal_warning(format_input_warning(job), provenance));
   status.set_reexecuted_bytes(job.reexecuted_bytes());
   status.set_shuffle_bytes(job.shuffle_bytes());
   status.set_min_worker_memory_bytes(job.plan().min_worker_memory_bytes());

@@ -67,6 +67,7 @@ class CommitFixture : public testing::Test {
     run.set_run_id(run_id);
     run.set_record_count(kRecordsPerRun);
     run.add_extent_digests()->set_ordered_checksum(digest);
+    run.mutable_extent_digests(0)->set_first_record_checksum(run_id);
     return run;
   }
 
