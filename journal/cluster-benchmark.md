@@ -38,3 +38,23 @@ cache, so compare builds only in alternation.
 
 With 15 GB of uniform records, destroying one VM in the reduce phase gave 80 s, or 5.1 F. That phase
 took 73 s with the CPUs 27% busy, and most task time was spent waiting for PUTs.
+
+## Depot files and cases
+
+Equal files from `generate` hid the cost of large streams and of ids that drift, and each compressed
+or full-size measurement needed its own scripts.
+
+- **Sizes** are the fourth power of a golden-ratio sequence. That gives 5 MB to 1.2 GB with a mean
+  of 250 MB, and about equal bytes in each hour. A smaller dataset has fewer files, not smaller
+  ones, down to 32 files. An hourly dataset has the same number of files, not 24 times as many.
+- **Compression** by `gzip` and `zstd` is 4.2-fold and 4.1-fold on one file of 223 MB. Each host
+  generates its `--shard` on its own disk, so no raw record crosses the network. For 8 GB on 8 VMs
+  of 2 cores, raw files took 19 s, `zstd` 17 s and `gzip` 57 s. The largest file sets the last.
+- **An hour's files arrive** by leaving `--exclude`. Uploading them between preparations would
+  repeat the compression for every job, and MinIO has no rename.
+- **`counter-ids`** has groups of 10 consecutive ids with one shipper. A file of 2.5 GB compresses
+  49.8-fold, for 0.9 CPU s/GB with generation. At 4 GB, the output compresses 43-fold and the runs
+  27-fold. Eight VMs of 2 cores generated 200 GB in 23 s.
+- **A lost host** is a routing rule that drops the product's packets, and then a kill. A kill alone
+  closes connections, which tells peers at once. Destroying a VM cannot be repeated, and leaves the
+  store degraded for later jobs. The rule has not been timed against a destroyed VM.

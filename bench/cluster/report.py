@@ -87,5 +87,5 @@ def print_job(name: str, job: dict[str, Any], usage: dict[str, list[Counters]],
     print("events:", format_values(job["event_counts"]))
     rows = {phase: summarize_usage(hosts) for phase, hosts in usage.items()
             if hosts[0]["seconds"] > 0}
-    print_rows([["phase", *rows["reduce"]],
+    print_rows([["phase", *summarize_usage(usage["reduce"])],
                 *([phase, *row.values()] for phase, row in rows.items())])
