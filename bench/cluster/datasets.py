@@ -61,9 +61,9 @@ class Datasets:
         dataset.setdefault("shuffle_bytes", job["status"]["shuffle_bytes"])
         if "verification" in job:
             checksum = job["verification"]["checksum"]
-            if other_checksums := {other.get("checksum", checksum)
-                                   for other in self._catalog.values()
-                                   if other["records_name"] == dataset["records_name"]} - {checksum}:
+            checksums = {other.get("checksum", checksum) for other in self._catalog.values()
+                         if other["records_name"] == dataset["records_name"]}
+            if other_checksums := checksums - {checksum}:
                 job["error"] = f"checksum={checksum} differs from {other_checksums}"
             else:
                 dataset["checksum"] = checksum
