@@ -53,7 +53,7 @@ Row format_row(const proto::JobStatus& job) {
           monitoring::get_job_state_name(job.state()),
           proto::get_phase_name(job.phase()),
           fmt::format("{}%", static_cast<int>(job.progress() * 100)),
-          format_size(job.input_bytes()),
+          console::format_input_size(job),
           format_duration(job.elapsed_seconds()),
           job.output(),
           job.has_error() ? job.error().code() : job.blocked_reason()};

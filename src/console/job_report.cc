@@ -7,18 +7,19 @@
 
 #include "base/units.h"
 #include "client/job_monitor.h"
+#include "monitoring/next_steps.h"
 #include "monitoring/status_json.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::console {
 namespace {
 
-constexpr int kMaxListedLateFiles = 10;
+constexpr int kMaxListedFiles = 10;
 
 std::string format_headline(const proto::JobStatus& job) {
   std::string line =
       fmt::format("job {} {}: {}, {}", job.job_id(), monitoring::get_job_state_name(job.state()),
-                  format_size(job.input_bytes()), format_duration(job.elapsed_seconds()));
+                  format_input_size(job), format_duration(job.elapsed_seconds()));
   // A job that is known only from its manifest has no tasks, and may have been stopped for long.
   if (job.state() == proto::SUCCEEDED && job.elapsed_seconds() > 0 && job.maps().total() > 0) {
     line += fmt::format(", {:.2f} GB/s",
@@ -54,20 +55,50 @@ std::string format_task_counts(const proto::JobStatus& job) {
                      job.reduces().completed(), job.reduces().total(), job.reduces().attempts());
 }
 
-std::string format_failure_cost(const proto::JobStatus& job) {
-  const uint64_t rerun_count = job.maps().reruns() + job.reduces().reruns();
-  if (job.workers().lost() + rerun_count + job.rejected_stale_commits() +
-          job.coordinator_restarts() ==
-      0) {
-    return job.has_error() || job.stopped_seconds() > 0 ? "" : "none";
+// Returns an empty string if storage holds the records as they are.
+std::string format_stored_sizes(const proto::JobStatus& job) {
+  std::vector<std::string> parts;
+  if (job.has_stored_input_bytes() && job.stored_input_bytes() != job.input_bytes()) {
+    parts.push_back("input " + format_size(job.stored_input_bytes()));
   }
-  return fmt::format(
-      "workers lost {}, map reruns {}, reduce reruns {}, re-executed {}, stale commits rejected "
-      "{}, "
-      "coordinator restarts {}",
-      job.workers().lost(), job.maps().reruns(), job.reduces().reruns(),
-      format_size(job.reexecuted_bytes()), job.rejected_stale_commits(),
-      job.coordinator_restarts());
+  if (job.state() == proto::SUCCEEDED && job.has_stored_output_bytes() &&
+      job.stored_output_bytes() != job.input_bytes()) {
+    parts.push_back("output " + format_size(job.stored_output_bytes()));
+  }
+  return absl::StrJoin(parts, ", ");
+}
+
+std::string format_failure_cost(const proto::JobStatus& job) {
+  std::vector<std::string> parts;
+  const uint64_t rerun_count = job.maps().reruns() + job.reduces().reruns();
+  if (job.workers().lost() + rerun_count + job.rejected_stale_commits() > 0) {
+    parts.push_back(
+        fmt::format("workers lost {}, map reruns {}, reduce reruns {}, re-executed {}, stale "
+                    "commits rejected {}",
+                    job.workers().lost(), job.maps().reruns(), job.reduces().reruns(),
+                    format_size(job.reexecuted_bytes()), job.rejected_stale_commits()));
+  }
+  if (job.coordinator_restarts() > 0) {
+    parts.push_back(fmt::format("coordinator restarts {}", job.coordinator_restarts()));
+  }
+  const bool has_failed = job.has_error() || job.stopped_seconds() > 0;
+  return parts.empty() && !has_failed ? "none" : absl::StrJoin(parts, ", ");
+}
+
+std::string format_file(const std::string& url) { return url; }
+
+std::string format_file(const proto::BadFile& file) { return file.url() + ": " + file.message(); }
+
+template <typename Files>
+void add_file_warnings(const Files& files, std::string_view noun, std::string_view meaning,
+                       std::vector<std::string>& lines) {
+  for (int index = 0; index < std::min(files.size(), kMaxListedFiles); ++index) {
+    lines.push_back(fmt::format("warning: {}, {}: {}", noun, meaning, format_file(files[index])));
+  }
+  if (files.size() > kMaxListedFiles) {
+    lines.push_back(fmt::format("warning: {} more {}s; --json lists them all",
+                                files.size() - kMaxListedFiles, noun));
+  }
 }
 
 std::string format_error(const proto::JobError& error) {
@@ -78,6 +109,13 @@ std::string format_error(const proto::JobError& error) {
 }
 
 }  // namespace
+
+std::string format_input_size(const proto::JobStatus& job) {
+  if (!job.is_size_estimated()) return format_size(job.input_bytes());
+  return job.input_bytes() < job.stored_input_bytes()
+             ? format_size(job.stored_input_bytes()) + " stored"
+             : "about " + format_size(job.input_bytes());
+}
 
 Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms) {
   Progress progress{
@@ -104,13 +142,10 @@ std::vector<std::string> format_warnings(const proto::JobStatus& job, int64_t no
     lines.push_back(fmt::format("warning: deadline {} {}", format_timestamp(job.deadline_unix_ms()),
                                 has_passed ? "was missed" : "is at risk"));
   }
-  for (int index = 0; index < std::min(job.late_files_size(), kMaxListedLateFiles); ++index) {
-    lines.push_back("warning: late file, not in the output: " + job.late_files(index));
-  }
-  if (job.late_files_size() > kMaxListedLateFiles) {
-    lines.push_back(fmt::format("warning: {} more late files; --json lists them all",
-                                job.late_files_size() - kMaxListedLateFiles));
-  }
+  add_file_warnings(job.bad_files(), "bad file", "not sorted", lines);
+  add_file_warnings(job.omitted_files(), "omitted file", "not in the output", lines);
+  add_file_warnings(job.late_files(), "late file", "not in the output", lines);
+  add_file_warnings(job.removed_sources(), "removed file", "no longer in the input", lines);
   if (!job.input_warning().empty()) lines.push_back("warning: input: " + job.input_warning());
   return lines;
 }
@@ -124,6 +159,7 @@ std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now
   if (!client::has_ended(job))
     add_line("progress", format_progress(get_progress(job, now_unix_ms), 0));
   add_line("blocked", job.blocked_reason());
+  add_line("stored", format_stored_sizes(job));
   add_line("tasks", format_task_counts(job));
   add_line("phases", format_phase_times(job));
   add_line("bottleneck", format_bottleneck(job));
@@ -133,14 +169,7 @@ std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now
                                     format_duration(job.stopped_seconds())));
   }
   if (job.has_error()) add_line("error", format_error(job.error()));
-  if (job.state() == proto::SUCCEEDED && job.late_files_size() > 0) {
-    add_line("next step",
-             "repeat the command with a new --output, and add --exclude-sorted " + job.output());
-  } else if (job.state() == proto::FAILED && job.phase() == proto::DONE) {
-    add_line("next step", "none: the job was replaced or has expired, and its work is deleted");
-  } else if (job.error().retryable()) {
-    add_line("next step", "fix the cause and run the same command: finished work is kept");
-  }
+  for (const std::string& step : monitoring::list_next_steps(job)) add_line("next step", step);
   return lines;
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/units.h"
+#include "monitoring/next_steps.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::monitoring {
@@ -95,6 +96,7 @@ Json convert_to_json(const proto::JobStatus& status) {
       {"reexecuted_bytes", status.reexecuted_bytes()},
       {"shuffle_bytes", status.shuffle_bytes()},
       {"cleaned_up", status.cleaned_up()},
+      {"next_steps", list_next_steps(status)},
   };
 }
 

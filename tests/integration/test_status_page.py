@@ -1,11 +1,13 @@
 """The built-in status page, in headless Chromium."""
 
+import datetime
 import re
 
 import pytest
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
+from support.compressors import compress_gzip, create_compressed_job, make_compressible_records
 from support.gated_job import RANGE_COUNT, GatedJob
 from support.http_api import HttpApi
 from support.process import wait_until
@@ -25,17 +27,6 @@ fetchJson = async (path) => {
 };
 """
 
-
-# Applies a function, given as source code, to each later API response.
-EDIT_RESPONSES_SCRIPT = """
-const fetchOriginal = fetchJson;
-fetchJson = async (path) => {{
-  const body = await fetchOriginal(path);
-  await ({function})(body);
-  return body;
-}};
-"""
-
 PHONE_VIEWPORT = (390, 600)
 
 
@@ -43,10 +34,6 @@ PHONE_VIEWPORT = (390, 600)
 def page():
     with start_browser() as status_page:
         yield status_page
-
-
-def edit_responses(page, function_source):
-    page.driver.execute_script(EDIT_RESPONSES_SCRIPT.format(function=function_source))
 
 
 def test_page_follows_job_through_worker_loss(cluster, page):
@@ -197,7 +184,7 @@ def test_one_slow_response_does_not_delay_later_refreshes(cluster, storage, page
           if (window.hasResponded) delaysMs.push(delayMs);
           return setTimeoutOriginal(callback, delayMs);
         };""")
-    edit_responses(page, """async (body) => {
+    page.edit_responses("""async (body) => {
         if (!body.workers || window.hasResponded) return;
         await new Promise((resolve) => { window.releaseResponse = resolve; });
         window.hasResponded = true;
@@ -212,7 +199,7 @@ def test_one_slow_response_does_not_delay_later_refreshes(cluster, storage, page
 
 def test_slow_details_are_reported_and_do_not_stop_the_status(cluster, storage, page):
     open_finished_job(cluster, storage, page)
-    edit_responses(page, "(body) => body.timeline && new Promise(() => {})")
+    page.edit_responses("(body) => body.timeline && new Promise(() => {})")
     page.wait_for_text("#details-alert", "events are out of date by")
     page.wait_for_refresh()
 
@@ -229,7 +216,7 @@ def test_rejected_token_is_not_reported_as_an_outage(cluster, storage, page):
 def test_messages_and_problems_are_readable_at_any_width(cluster, storage, page, width):
     page.set_viewport(width, 800)
     open_finished_job(cluster, storage, page)
-    edit_responses(page, """(body) => body.workers?.forEach((worker) => {
+    page.edit_responses("""(body) => body.workers?.forEach((worker) => {
         worker.problem = 'its scratch disk fails: ' + '/long/path'.repeat(12);
     })""")
     page.wait_for_text("#workers", "its scratch disk fails")
@@ -279,7 +266,7 @@ def test_selection_survives_a_refresh(cluster, storage, page, selector):
     assert selected_text
 
     # New rows appear before the selected ones, and the selected worker moves to the end.
-    edit_responses(page, """(body) => {
+    page.edit_responses("""(body) => {
         body.events?.push({time: '2030-01-01T00:00:00Z', type: 'added', message: 'added'});
         body.jobs?.unshift({...body.jobs[0], job_id: 'added'});
         body.workers?.push({...body.workers[0], worker_id: 'added', state: 'lost'});
@@ -307,7 +294,7 @@ def test_worker_with_a_problem_is_not_shown_as_healthy(cluster, storage, page):
     open_finished_job(cluster, storage, page)
     get_color = "computedStyleMap().get('color').toString()"
     healthy_color = page.evaluate_on_element("#workers .badge", get_color)
-    edit_responses(page, "(body) => body.workers?.forEach((worker) => worker.problem = 'full')")
+    page.edit_responses("(body) => body.workers?.forEach((worker) => worker.problem = 'full')")
     page.wait_for_text("#workers", "full")
     assert page.evaluate_on_element("#workers .badge", get_color) != healthy_color
     assert page.get_text("#worker-caption") == "1 degraded"
@@ -320,13 +307,13 @@ def test_deadline_is_at_risk_only_until_it_passes(cluster, storage, page):
     page.wait_for_text("#job-alerts", "was missed")
     assert "missed" in page.get_text("#job-figures")
 
-    edit_responses(page, "(body) => body.jobs && (body.jobs[0].deadline = '2999-01-01T00:00:00Z')")
+    page.edit_responses("(body) => body.jobs && (body.jobs[0].deadline = '2999-01-01T00:00:00Z')")
     page.wait_for_text("#job-alerts", "is at risk")
 
 
 def test_shortened_lists_give_their_count(cluster, storage, page):
     open_finished_job(cluster, storage, page)
-    edit_responses(page, """(body) => {
+    page.edit_responses("""(body) => {
         const repeat = (entry, length) => Array.from({length}, () => structuredClone(entry));
         body.events &&= repeat(body.events[0], 1234);
         body.jobs &&= repeat({...body.jobs[0], late_files: repeat('late.dat', 25)}, 300);
@@ -350,3 +337,214 @@ def test_cancelled_job_keeps_its_progress(cluster, page):
 
     page.wait_for_text("#job-state", "cancelled")
     assert 40 <= int(re.match(r"(\d+)%", page.get_text("#job-figures dd"))[1]) < 100
+
+
+def test_compressed_sizes_are_shown_from_submission_on(cluster, storage, page):
+    api = HttpApi(cluster)
+    job = create_compressed_job(storage, make_compressible_records(100_000), ["gzip.gz"] * 2,
+                                "--compression", "zstd")
+    job_id = cluster.submit_job(job)
+    stored_bytes = sum(len(storage.read_file(path)) for path in storage.list_files("input"))
+    status = cluster.get_status(job_id)
+    assert status["is_size_estimated"] and status["stored_input_bytes"] == stored_bytes
+    stored_size = f"{stored_bytes / 1e6:.1f} MB"
+    page.open(api)
+    page.wait_for_figure("Input", rf"{stored_size}\sstored")
+
+    cluster.start(1)
+    status = cluster.wait_for_job(job_id)
+
+    output_bytes = sum(len(storage.read_file(path)) for path in storage.list_files("output")
+                       if "part-" in path)
+    assert not status["is_size_estimated"] and status["stored_output_bytes"] == output_bytes
+    page.wait_for_text("#job-state", "succeeded")
+    assert page.get_figure("Input") == f"10.0 MB\nuncompressed, {stored_size} stored"
+    assert page.get_figure("Output") == f"{output_bytes / 1e6:.1f} MB\nstored"
+
+
+def test_failed_job_on_compressed_input_has_a_size_and_a_next_step(cluster, storage, page):
+    api = HttpApi(cluster)
+    job = create_job(storage, make_records(1000))
+    storage.write_file("input/cut.gz", compress_gzip(make_records(50_000, seed=3).tobytes())[:-100])
+    cluster.start(1)
+    cluster.run_job(job, expected_status=1)
+    page.open(api)
+    page.wait_for_text("#job-state", "failed")
+    assert re.search(r"\d MB\sstored", page.get_figure("Input"))
+    assert re.search(r"\d MB", page.get_text("#jobs"))
+    assert page.get_text("#job-alerts .advice").startswith("Next step: ")
+
+
+def test_lost_workers_stay_listed_after_a_coordinator_restart(cluster, page):
+    api = HttpApi(cluster)
+    gated = GatedJob(cluster)
+    workers = gated.add_workers(4)
+    worker_ids = [cluster.get_worker_status(worker)["worker_id"] for worker in workers]
+    gated.run_to_gate()
+    workers[0].destroy()
+    gated.wait_for_events("worker_lost")
+    gated.wait_for_status(lambda status: status["maps"]["reruns"] > 0)
+    cluster.run_client("drain", worker_ids[3])  # Its reply waits for the state log.
+    api.coordinator.kill()
+    workers[1].destroy()
+    api.coordinator.start()
+    gated.run_to_success()
+
+    page.open(api)
+
+    page.wait_for_text("#worker-caption", "2 lost")
+    for index in (0, 1):
+        assert re.search(rf"{worker_ids[index]}\s+lost\s+{workers[index].address}",
+                         page.get_text("#workers"))
+    page.wait_for_text("#events", "coordinator_started")
+    assert "worker_joined" not in page.get_text("#events")
+    assert "1 coordinator restart" in page.get_figure("Workers lost")
+    page.driver.find_element(By.ID, "event-filter").send_keys("WORKER_LOST")
+    page.wait_for_text("#event-caption", "2, newest first; the filter hides")
+    assert page.count_elements("#events tr") == 3
+
+
+def test_summary_counts_a_coordinator_restart_as_a_failure(cluster):
+    gated = GatedJob(cluster)
+    gated.add_workers(1)
+    gated.run_to_gate()
+    cluster.coordinators[0].restart()
+    gated.run_to_success()
+    summary = cluster.run_command("status", *cluster.get_coordinator_option(), gated.job_id).stdout
+    assert re.search(rb"failures .*coordinator restarts 1\n", summary)
+
+
+def test_worker_that_is_lost_before_the_plan_has_an_event(cluster, storage, page):
+    api = HttpApi(cluster)
+    [worker] = cluster.start(1)
+    worker_id = cluster.get_worker_status(worker)["worker_id"]
+    # No job is planned for a draining worker, and a suspect one is not told to exit.
+    worker.pause()
+    wait_until(lambda: cluster.get_worker_status(worker)["state"] == "suspect", "it is suspect")
+    cluster.run_client("drain", worker_id)
+    job_id = cluster.submit_job(create_job(storage, make_records(1000)))
+    worker.kill()
+    page.open(api)
+    page.wait_for_text("#events", f"worker_lost\tworker_id={worker_id}")
+    assert cluster.get_status(job_id)["phase"] == "plan"
+
+
+def get_remaining_seconds(status):
+    if status["estimated_finish_time"] is None:
+        return 0
+    finish_time = datetime.datetime.fromisoformat(status["estimated_finish_time"])
+    return (finish_time - datetime.datetime.now(datetime.timezone.utc)).total_seconds()
+
+
+def test_deadline_warning_covers_blocked_and_queued_jobs(cluster, storage, page):
+    api = HttpApi(cluster)
+    job = create_job(storage, make_records(20_000), "--ranges", 200)
+    [worker] = cluster.start(1, faults="reduce.start=sleep:1000")
+    job_id = cluster.submit_job(job)
+    cluster.wait_for_status(job_id, lambda status: status["reduces"]["completed"] > 0)
+    # The new coordinator's estimate is based on the slow tasks alone, which take 100 s.
+    api.coordinator.restart()
+    cluster.wait_for_status(job_id, lambda status: get_remaining_seconds(status) > 60)
+    page.open(api)
+    worker.kill()
+    page.wait_for_text("#job-alerts", "Blocked: ")
+
+    urgent_job = job.replace(options=(*job.options, "--deadline", "40s"))
+    cluster.submit_job(urgent_job)
+    queued_job_id = cluster.submit_job(urgent_job.replace(output="queued"))
+    relaxed_job_id = cluster.submit_job(job.replace(output="relaxed", options=("--deadline", "4h")))
+
+    page.wait_for_text("#job-alerts", "is at risk")
+    assert page.get_figure("Finish").strip() == "no estimate"
+    page.open(api, f"#{queued_job_id}")
+    page.wait_for_text("#job-id", queued_job_id)
+    assert "is at risk" in page.get_text("#job-alerts")
+    assert "--priority" in page.get_text("#job-alerts .advice")
+    assert not cluster.get_status(relaxed_job_id)["deadline_at_risk"]
+
+
+def test_resumable_job_can_still_meet_its_deadline(cluster, storage, page):
+    api = HttpApi(cluster)
+    cluster.start(1, faults="output.write=enospc")
+    cluster.run_job(create_job(storage, make_records(1000), "--deadline", "4h"), expected_status=1)
+    page.open(api)
+    page.wait_for_figure("Deadline", "^in 3 h 5")
+    assert "finished work is kept" in page.get_text("#job-alerts .advice")
+
+
+def test_stalled_job_has_no_speed_and_its_phase_time_grows(cluster, page):
+    api = HttpApi(cluster)
+    gated = GatedJob(cluster, "query.start", 1)
+    [worker] = gated.add_workers(1)
+    gated.submit()
+    worker.wait_for_fault("query.start", "block")
+    page.open(api)
+
+    page.wait_for_figure("Progress", "phase rebalance")
+    page.wait_for_figure("Finish", r"^\d\d:\d\d:\d\d UTC\n.* left")
+    first_times = page.get_phase_times()
+    page.wait_for_refresh()
+    times = page.get_phase_times()
+    assert [phase for phase in times if times[phase] != first_times[phase]] == ["rebalance"]
+    page.wait_for_figure("Elapsed", r"\n0 B/s now")
+
+    phase_seconds = gated.run_to_success()["phase_seconds"]
+    assert phase_seconds["rebalance"] >= float(times["rebalance"].removesuffix(" s")) - 0.1
+
+
+def test_job_list_shows_problems_of_succeeded_jobs(cluster, storage, page):
+    api = HttpApi(cluster)
+    gated = GatedJob(cluster)
+    gated.job = gated.job.replace(options=(*gated.job.options, "--deadline", "1ms"))
+    gated.add_workers(1)
+    gated.run_to_gate()
+    storage.write_file("input/late.dat", make_records(10, seed=5).tobytes())
+    path = "input/scans-000001.dat"
+    storage.write_file(path, storage.read_file(path) + bytes(100))
+    gated.run_to_success()
+
+    page.open(api)
+
+    page.wait_for_text("#jobs", "deadline missed; 1 late file; 1 changed file")
+    assert storage.get_url(path) in page.get_text("#job-alerts [data-key=changed_files]")
+    advice = page.get_text("#job-alerts .advice")
+    for expected_text in ("every other output of this input", "whole input", "add workers"):
+        assert expected_text in advice
+
+
+def test_bad_omitted_and_removed_files_are_listed(cluster, storage, page):
+    open_finished_job(cluster, storage, page)
+    page.edit_responses("""(body) => body.jobs && Object.assign(body.jobs[0], {
+        bad_files: [{url: 'a.gz', message: 'truncated'}], removed_sources: ['c.dat'],
+        omitted_files: [{url: 'b.gz', message: 'corrupt'}]})""")
+    page.wait_for_text("#jobs", "1 bad file; 1 omitted file; 1 removed file")
+    for expected_text in ("a.gz: truncated", "b.gz: corrupt", "c.dat"):
+        assert expected_text in page.get_text("#job-alerts")
+
+
+def test_older_job_is_dated_marked_and_linked(cluster, storage, page):
+    api = HttpApi(cluster)
+    job = create_job(storage, make_records(1000))
+    replaced_job_id = cluster.submit_job(job)
+    cluster.run_client("cancel", replaced_job_id)
+    cluster.start(1)
+    successor = cluster.run_job(job)
+    current_job_id = cluster.run_job(job.replace(output="output-late-1"))["job_id"]
+    page.open(api)
+    page.wait_for_text("#events", "job_succeeded")
+    assert page.get_text("#job-links") == ""
+    ActionChains(page.driver).move_to_element(page.driver.find_element(By.ID, "timeline")).perform()
+    page.wait_for_text("#timeline-selection", "Worker ")
+    ActionChains(page.driver).move_to_element(page.driver.find_element(By.TAG_NAME, "h1")).perform()
+
+    page.evaluate_on_element(f"#jobs a[href='#{replaced_job_id}']", "click()")
+    page.wait_for_text("#job-links", f"Replaced by job {successor['job_id']}")
+    page.driver.find_element(By.CSS_SELECTOR, "#job-links a").click()
+
+    page.wait_for_text("#job-id", successor["job_id"])
+    page.wait_for_text("#timeline-selection", "Point at a task")
+    assert successor["submit_time"][:10] in page.get_text("#job-date")
+    assert page.get_text("#jobs [aria-current] a") == successor["job_id"]
+    assert f"Late files: job {current_job_id}" in page.get_text("#job-links")
+    page.driver.find_element(By.LINK_TEXT, "Show the current job").click()
+    page.wait_for_text("#job-id", current_job_id)

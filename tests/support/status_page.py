@@ -1,6 +1,7 @@
 """The status page in headless Chromium."""
 
 import contextlib
+import re
 import shutil
 
 from selenium import webdriver
@@ -24,6 +25,15 @@ for (let offset = 0; offset < pixels.byteLength; offset += 4) {
   count += pixels.getUint32(offset) === color;
 }
 return count;
+"""
+
+EDIT_RESPONSES_SCRIPT = """
+const fetchOriginal = fetchJson;
+fetchJson = async (path) => {{
+  const body = await fetchOriginal(path);
+  await ({function})(body);
+  return body;
+}};
 """
 
 
@@ -55,6 +65,26 @@ class StatusPage:
     def get_text(self, selector):
         is_visible = self.evaluate_on_element(selector, "checkVisibility()")
         return self.evaluate_on_element(selector, "innerText") if is_visible else ""
+
+    def get_figure(self, name):
+        """Returns the value and the caption of one of the job's figures, as two lines."""
+        return self.driver.execute_script("""
+            return [...document.querySelectorAll('#job-figures dt')]
+              .find((term) => term.textContent === arguments[0])?.nextSibling.innerText ?? '';
+        """, name)
+
+    def wait_for_figure(self, name, pattern):
+        return wait_until(lambda: re.search(pattern, self.get_figure(name)),
+                          f"figure name={name} matches pattern={pattern}")
+
+    def get_phase_times(self):
+        """Returns the displayed duration of each phase, by name."""
+        cells = [line for line in self.get_text("#phases").splitlines() if line]
+        return dict(zip(cells[::2], cells[1::2]))
+
+    def edit_responses(self, function_source):
+        """Applies a JavaScript function to the body of each later API response."""
+        self.driver.execute_script(EDIT_RESPONSES_SCRIPT.format(function=function_source))
 
     def wait_for_text(self, selector, expected_text):
         wait_until(lambda: expected_text in self.get_text(selector),

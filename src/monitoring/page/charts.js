@@ -19,6 +19,7 @@ const MAX_TICK_COUNT = 10;
 const AXIS_HEIGHT = 20;
 const LABELLED_ROW_HEIGHT = 14;
 const MAX_ENLARGED_ROW_COUNT = 12;
+const TIMELINE_HINT = 'Point at a task for its details.';
 
 function getColor(name) {
   return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
@@ -123,7 +124,7 @@ function describeBarAt(rows, x, y) {
   const row = rows.find(({top, height}) => y >= top && y < top + height);
   const candidates = row?.bars.filter(({left, width}) => x >= left && x <= left + width) ?? [];
   const bar = candidates.find(({top, height}) => y >= top && y <= top + height) ?? candidates[0];
-  if (!bar) return row ? `Worker ${row.workerId}` : 'Point at a task for its details.';
+  if (!bar) return row ? `Worker ${row.workerId}` : TIMELINE_HINT;
   const {kind, index, outcome, rerun, backup, start_unix_ms: startMs} = bar.attempt;
   return `Worker ${row.workerId}: ${kind} ${index}${rerun ? ' (rerun)' : ''}` +
     `${backup ? ' (backup)' : ''}, ${outcome}, ${formatDuration((bar.endMs - startMs) / 1000)}`;
@@ -164,7 +165,7 @@ function drawRangeSizes(sizes) {
   const mean = sizes.reduce((sum, size) => sum + size, 0) / sizes.length;
   const largest = sizes.reduce((a, b) => Math.max(a, b), 0);
   renderContent('range-caption', largest === 0 ? 'unknown' :
-    `${formatCount(sizes.length)} × ${formatBytes(mean)}, largest ${(largest / mean).toFixed(2)} × mean`);
+    `${formatCount(sizes.length)} × ${formatBytes(mean)} uncompressed, largest ${(largest / mean).toFixed(2)} × mean`);
   if (largest === 0) return;
 
   const getY = (size) => height * (1 - size / Math.max(largest, 1.3 * mean));

@@ -85,7 +85,7 @@ function renderOptionalContent(id, ...contents) {
 }
 
 // Each column is {heading, getContent, className}; `getRowKey` identifies an entry's row.
-function renderTable(id, columns, entries, getRowKey) {
+function renderTable(id, columns, entries, getRowKey, selectedEntry) {
   const createCell = ({heading, getContent, className = ''}, entry) => {
     const content = getContent(entry) ?? '';
     const cell = createElement('td', className, ...(content === '' ? [] : [content]));
@@ -94,6 +94,9 @@ function renderTable(id, columns, entries, getRowKey) {
   };
   renderContent(id,
     createElement('tr', 'headings', ...columns.map(({heading}) => createElement('th', '', heading))),
-    ...entries.map((entry) =>
-      setKey(createElement('tr', '', ...columns.map((column) => createCell(column, entry))), getRowKey(entry))));
+    ...entries.map((entry) => {
+      const row = createElement('tr', '', ...columns.map((column) => createCell(column, entry)));
+      if (entry === selectedEntry) row.setAttribute('aria-current', 'true');
+      return setKey(row, getRowKey(entry));
+    }));
 }

@@ -16,10 +16,14 @@ function getRequestedJobId() {
   return location.hash.slice(1);
 }
 
+function findCurrentJob(jobs) {
+  return jobs.find((job) => job.state === 'running') ?? jobs.at(-1);
+}
+
 // Returns undefined if there is no job, or if the requested one is unknown.
 function selectJob(jobs) {
   if (getRequestedJobId()) return jobs.find((job) => job.job_id === getRequestedJobId());
-  return jobs.find((job) => job.state === 'running') ?? jobs.at(-1);
+  return findCurrentJob(jobs);
 }
 
 function renderDataAge() {
@@ -85,9 +89,11 @@ function renderPage() {
   renderCoordinator(status, job);
   renderFailedJobs(status.jobs, job);
   renderWorkers(workers, status.workers.length);
-  renderJobs(status.jobs);
+  renderJobs(status.jobs, job, nowMs);
   if (!job) return;
+  if (getElement('job-id').textContent !== job.job_id) renderContent('timeline-selection', TIMELINE_HINT);
   renderJob(job, nowMs);
+  renderJobLinks(job, status.jobs, findCurrentJob(status.jobs));
   drawRangeSizes(details?.range_size_bytes ?? []);
   renderEvents(details?.events ?? []);
   const unhealthyWorkers = workers.filter(({state}) => state === 'lost' || state === 'suspect');
@@ -99,6 +105,6 @@ addEventListener('hashchange', () => {
   scrollTo(0, 0);
   renderPage();
 });
-getElement('worker-filter').addEventListener('input', renderPage);
+addEventListener('input', renderPage);
 setInterval(renderDataAge, AGE_REFRESH_INTERVAL_MS);
 statusPoller.setPath('api/status');

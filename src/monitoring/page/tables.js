@@ -24,6 +24,11 @@ function makeFigureColumn(heading, getContent) {
   return {heading, getContent, className: 'figure'};
 }
 
+// A figure from a worker's messages. A worker that never connected to this coordinator has none.
+function makeReportedColumn(heading, getContent) {
+  return makeFigureColumn(heading, (worker) => worker.memory_bytes > 0 ? getContent(worker) : '');
+}
+
 // A value of any length, which wraps.
 function makeTextColumn(heading, getContent) {
   return {heading, getContent, className: 'text'};
@@ -40,9 +45,9 @@ const WORKER_COLUMNS = [
   makeFigureColumn('Version', (worker) => worker.version),
   makeFigureColumn('Tasks', (worker) => formatCount(worker.running_task_count)),
   makeFigureColumn('Runs', (worker) => formatCount(worker.run_count)),
-  makeFigureColumn('Scratch used', (worker) => formatBytes(worker.scratch_used_bytes)),
-  makeFigureColumn('Scratch free', (worker) => formatBytes(worker.scratch_free_bytes)),
-  makeFigureColumn('Peak RSS', (worker) => formatBytes(worker.peak_rss_bytes)),
+  makeReportedColumn('Scratch used', (worker) => formatBytes(worker.scratch_used_bytes)),
+  makeReportedColumn('Scratch free', (worker) => formatBytes(worker.scratch_free_bytes)),
+  makeReportedColumn('Peak RSS', (worker) => formatBytes(worker.peak_rss_bytes)),
   makeFigureColumn('Heartbeat', (worker) => `${formatDuration(worker.heartbeat_age_seconds)} ago`),
   makeTextColumn('Problem', (worker) => worker.problem),
 ];
@@ -58,10 +63,12 @@ const JOB_COLUMNS = [
   makeColumn('State', (job) => createBadge(job.state)),
   makeFigureColumn('Submitted (UTC)', (job) => formatTime(job.submit_time)),
   makeFigureColumn('Elapsed', (job) => formatDuration(job.elapsed_seconds)),
-  makeFigureColumn('Input', (job) => formatBytes(job.input_bytes)),
+  makeFigureColumn('Input', (job) => {
+    const [size, caption] = describeInput(job);
+    return `${size} ${caption.split(',')[0]}`;
+  }),
   makeFigureColumn('Progress', formatProgress),
   makeTextColumn('Output', (job) => job.output),
-  makeTextColumn('Problem', (job) => job.error ? formatError(job.error) : job.blocked_reason),
 ];
 
 function renderWorkers(workers, totalCount) {
@@ -79,18 +86,26 @@ function renderWorkers(workers, totalCount) {
   renderTable('workers', WORKER_COLUMNS, sorted.slice(0, MAX_TABLE_ROW_COUNT), (worker) => worker.worker_id);
 }
 
-// Renders the last of `entries`, the newest first, with their count.
-function renderHistory(tableId, captionId, columns, entries, getRowKey) {
+// Renders the last of `entries`, the newest first, and returns a caption with their count.
+function renderHistory(tableId, columns, entries, getRowKey, selectedEntry) {
+  renderTable(tableId, columns, entries.slice(-MAX_TABLE_ROW_COUNT).reverse(), getRowKey, selectedEntry);
   const count = formatCount(entries.length);
-  renderContent(captionId,
-    entries.length > MAX_TABLE_ROW_COUNT ? `the newest ${MAX_TABLE_ROW_COUNT} of ${count}` : `${count}, newest first`);
-  renderTable(tableId, columns, entries.slice(-MAX_TABLE_ROW_COUNT).reverse(), getRowKey);
+  return entries.length > MAX_TABLE_ROW_COUNT ? `the newest ${MAX_TABLE_ROW_COUNT} of ${count}` : `${count}, newest first`;
 }
 
 function renderEvents(events) {
-  renderHistory('events', 'event-caption', EVENT_COLUMNS, events, (event) => `${event.time} ${event.message}`);
+  const filter = getElement('event-filter').value.trim().toLowerCase();
+  const matches = events.filter(({type, message}) => `${type} ${message}`.toLowerCase().includes(filter));
+  renderContent('event-caption',
+    renderHistory('events', EVENT_COLUMNS, matches, (event) => `${event.time} ${event.message}`),
+    filter ? `; the filter hides ${formatCount(events.length - matches.length)}` : '');
 }
 
-function renderJobs(jobs) {
-  renderHistory('jobs', 'job-caption', JOB_COLUMNS, jobs, (job) => job.job_id);
+function renderJobs(jobs, selectedJob, nowMs) {
+  const problemColumn = makeTextColumn('Problem', (job) => {
+    const text = summarizeProblems(job, nowMs).join('; ');
+    return text && createElement('span', job.error ? 'bad' : 'warning', text);
+  });
+  renderContent('job-caption',
+    renderHistory('jobs', [...JOB_COLUMNS, problemColumn], jobs, (job) => job.job_id, selectedJob));
 }

@@ -1,0 +1,65 @@
+#include "monitoring/next_steps.h"
+
+#include <fmt/format.h>
+
+namespace rangesort::monitoring {
+namespace {
+
+// Requires: `job` has failed or is prepared.
+std::string get_resumption_step(const proto::JobStatus& job) {
+  if (job.phase() == proto::DONE) {
+    return "the job was replaced or has expired, and its work is deleted: run the command again "
+           "unless a later job has this output";
+  }
+  if (job.state() == proto::PREPARED) return "run the same command without --prepare to finish";
+  if (!job.bad_files().empty()) {
+    return "repair the bad files, or skip them with --exclude or --max-bad-files, and run the "
+           "command again";
+  }
+  return job.error().retryable()
+             ? "fix the cause and run the same command: finished work is kept"
+             : "the job cannot be resumed: correct the input or the options, and submit it again";
+}
+
+// Requires: `job` has succeeded.
+std::vector<std::string> list_output_steps(const proto::JobStatus& job) {
+  std::vector<std::string> steps;
+  if (!job.omitted_files().empty()) steps.emplace_back("repair the omitted files");
+  if (!job.late_files().empty() || !job.omitted_files().empty()) {
+    // Excluding only this output would sort the files of an earlier round again.
+    steps.push_back(fmt::format(
+        "run rangesort-nightly again, or repeat the command with a new --output and with "
+        "--exclude-sorted for {} and for every other output of this input",
+        job.output()));
+  }
+  if (!job.changed_files().empty()) {
+    steps.emplace_back("to include the changed files, sort the whole input into a new output");
+  }
+  if (!job.removed_sources().empty()) {
+    steps.emplace_back(
+        "if a removed file was replaced, sort the whole input into a new output and delete the "
+        "earlier ones; if it was deleted by mistake, restore it");
+  }
+  if (!job.input_warning().empty() && job.changed_files().empty() &&
+      job.removed_sources().empty()) {
+    steps.emplace_back("run the same command, which checks the input again");
+  }
+  if (job.deadline_at_risk()) {
+    steps.emplace_back("to meet the next deadline, add workers, or --prepare the input earlier");
+  }
+  return steps;
+}
+
+}  // namespace
+
+std::vector<std::string> list_next_steps(const proto::JobStatus& job) {
+  if (job.state() == proto::SUCCEEDED) return list_output_steps(job);
+  if (job.state() == proto::FAILED || job.state() == proto::PREPARED) {
+    return {get_resumption_step(job)};
+  }
+  if (!job.deadline_at_risk()) return {};
+  if (job.state() == proto::QUEUED) return {"submit the job with a higher --priority"};
+  return {job.has_blocked_reason() ? "remove the cause that blocks the job" : "add workers"};
+}
+
+}  // namespace rangesort::monitoring
