@@ -74,6 +74,23 @@ groups:
         annotations:
           summary: "{{ $value }} input files arrived too late for job {{ $labels.job_id }}. See late_files."
 
+      # During the day, a bad file of a prepared job is usually an upload in progress.
+      - alert: RangesortInputNeedsAttention
+        expr: >-
+          rangesort_job_omitted_files + rangesort_job_changed_files + rangesort_job_removed_sources > 0
+          unless rangesort_job_prepared == 1 or rangesort_job_running == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Job {{ $labels.job_id }} has {{ $value }} omitted, changed or removed files. See its status."
+
+      # A job that was prepared at the start of a day is finished 25 hours later.
+      - alert: RangesortPreparedJobNotFinished
+        expr: rangesort_job_prepared == 1
+        for: 26h
+        labels: {severity: warning}
+        annotations:
+          summary: "Job {{ $labels.job_id }} is only prepared, and will expire. Submit it without --prepare."
+
       - alert: RangesortWorkersLost
         expr: sum(rangesort_workers{state=~"lost|suspect"}) > 0.1 * sum(rangesort_workers{state!="drained"})
         for: 5m

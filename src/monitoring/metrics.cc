@@ -127,6 +127,12 @@ void write_job_metrics(MetricWriter& writer, const std::vector<const Job*>& jobs
       [](const Job& job) { return proto::is_unfinished(job.state()) && job.deadline_at_risk(); });
   add_metric("job_late_files", "Input files that appeared after the listing.",
              &Job::late_files_size);
+  add_metric("job_omitted_files", "Bad input files that the job leaves out.",
+             &Job::omitted_files_size);
+  add_metric("job_changed_files", "Input files that changed after being read.",
+             &Job::changed_files_size);
+  add_metric("job_removed_sources", "Sorted files that the input no longer has.",
+             &Job::removed_sources_size);
   add_metric("job_lost_workers_total", "Workers lost during the job.",
              [](const Job& job) { return job.workers().lost(); });
   add_metric("job_reexecuted_bytes_total", "Bytes processed again because of failures.",

@@ -48,3 +48,18 @@ def test_several_leaders_but_not_a_takeover(tmp_path):
                 {'rangesort_leader{instance="a"}': "1 1 1 0 0 1 1 1",
                  'rangesort_leader{instance="b"}': "0 0 1 1 1 1 1 1"},
                 {"1m": False, "2m": False, "3m": False, "7m": True})
+
+
+def test_omitted_file_needs_attention_only_once_the_job_has_ended(tmp_path):
+    values_by_metric = {"omitted_files": "1 1 1", "changed_files": "0 0 0",
+                        "removed_sources": "0 0 0", "prepared": "1 0 0", "running": "0 1 0"}
+    check_alert(tmp_path, "RangesortInputNeedsAttention",
+                {f'rangesort_job_{name}{{job_id="a"}}': values
+                 for name, values in values_by_metric.items()},
+                {"0m": False, "1m": False, "2m": True})
+
+
+def test_prepared_job_is_reported_only_after_its_night(tmp_path):
+    check_alert(tmp_path, "RangesortPreparedJobNotFinished",
+                {'rangesort_job_prepared{job_id="a"}': f"1x{SCRAPE_COUNT}"},
+                {"25h": False, "27h": True})
