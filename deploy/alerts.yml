@@ -78,7 +78,7 @@ groups:
       - alert: RangesortInputNeedsAttention
         expr: >-
           rangesort_job_omitted_files + rangesort_job_changed_files + rangesort_job_removed_sources > 0
-          unless rangesort_job_prepared == 1 or rangesort_job_running == 1
+          unless rangesort_job_prepared + rangesort_job_running > 0
         labels: {severity: warning}
         annotations:
           summary: "Job {{ $labels.job_id }} has {{ $value }} omitted, changed or removed files. See its status."

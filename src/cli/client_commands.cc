@@ -114,7 +114,8 @@ Result<console::ExitStatus> run_submit(const CommandOptions& options) {
   if (!options.detach) {
     client.retry_without_limit();
     const Status status = monitor.wait_for_end();
-    return console::report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
+    return console::report_job(status, monitor.get_job(), options.client.json, kDetachedMessage,
+                               request.prepare());
   }
   if (options.client.json) {
     console::print_json(monitoring::convert_to_json(monitor.get_job()));

@@ -87,7 +87,10 @@ std::string format_failure_cost(const proto::JobStatus& job) {
 
 std::string format_file(const std::string& url) { return url; }
 
-std::string format_file(const proto::BadFile& file) { return file.url() + ": " + file.message(); }
+std::string format_file(const proto::BadFile& file) {
+  const bool has_url = file.message().find(file.url()) != std::string::npos;
+  return has_url ? file.message() : file.url() + ": " + file.message();
+}
 
 template <typename Files>
 void add_file_warnings(const Files& files, std::string_view noun, std::string_view meaning,
@@ -142,7 +145,9 @@ std::vector<std::string> format_warnings(const proto::JobStatus& job, int64_t no
     lines.push_back(fmt::format("warning: deadline {} {}", format_timestamp(job.deadline_unix_ms()),
                                 has_passed ? "was missed" : "is at risk"));
   }
-  add_file_warnings(job.bad_files(), "bad file", "not sorted", lines);
+  // Either all bad files are omitted, or none.
+  if (job.omitted_files().empty())
+    add_file_warnings(job.bad_files(), "bad file", "not sorted", lines);
   add_file_warnings(job.omitted_files(), "omitted file", "not in the output", lines);
   add_file_warnings(job.late_files(), "late file", "not in the output", lines);
   add_file_warnings(job.removed_sources(), "removed file", "no longer in the input", lines);

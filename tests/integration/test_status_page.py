@@ -378,13 +378,12 @@ def test_failed_job_on_compressed_input_has_a_size_and_a_next_step(cluster, stor
 def test_lost_workers_stay_listed_after_a_coordinator_restart(cluster, page):
     api = HttpApi(cluster)
     gated = GatedJob(cluster)
-    workers = gated.add_workers(4)
+    workers = gated.add_workers(3)
     worker_ids = [cluster.get_worker_status(worker)["worker_id"] for worker in workers]
     gated.run_to_gate()
     workers[0].destroy()
     gated.wait_for_events("worker_lost")
-    gated.wait_for_status(lambda status: status["maps"]["reruns"] > 0)
-    cluster.run_client("drain", worker_ids[3])  # Its reply waits for the state log.
+    gated.submit()  # The reply waits for the state log.
     api.coordinator.kill()
     workers[1].destroy()
     api.coordinator.start()
@@ -397,7 +396,7 @@ def test_lost_workers_stay_listed_after_a_coordinator_restart(cluster, page):
         assert re.search(rf"{worker_ids[index]}\s+lost\s+{workers[index].address}",
                          page.get_text("#workers"))
     page.wait_for_text("#events", "coordinator_started")
-    assert "worker_joined" not in page.get_text("#events")
+    assert not re.search("worker_joined|runs_adopted", page.get_text("#events"))
     assert "1 coordinator restart" in page.get_figure("Workers lost")
     page.driver.find_element(By.ID, "event-filter").send_keys("WORKER_LOST")
     page.wait_for_text("#event-caption", "2, newest first; the filter hides")
@@ -512,13 +511,25 @@ def test_job_list_shows_problems_of_succeeded_jobs(cluster, storage, page):
         assert expected_text in advice
 
 
-def test_bad_omitted_and_removed_files_are_listed(cluster, storage, page):
+def test_omitted_file_is_listed_once_with_its_cause(cluster, storage, page):
+    api = HttpApi(cluster)
+    cluster.start(1)
+    job = create_job(storage, make_records(1000), "--max-bad-files", 1)
+    storage.write_file("input/cut.dat", bytes(150))
+    cluster.run_job(job)
+    page.open(api)
+    page.wait_for_text("#jobs", "1 omitted file")
+    alerts = page.get_text("#job-alerts")
+    assert alerts.count("cut.dat") == 1 and "not a multiple" in alerts
+    assert "Next step: repair the omitted files" in alerts
+
+
+def test_bad_and_removed_files_are_listed(cluster, storage, page):
     open_finished_job(cluster, storage, page)
     page.edit_responses("""(body) => body.jobs && Object.assign(body.jobs[0], {
-        bad_files: [{url: 'a.gz', message: 'truncated'}], removed_sources: ['c.dat'],
-        omitted_files: [{url: 'b.gz', message: 'corrupt'}]})""")
-    page.wait_for_text("#jobs", "1 bad file; 1 omitted file; 1 removed file")
-    for expected_text in ("a.gz: truncated", "b.gz: corrupt", "c.dat"):
+        bad_files: [{url: 'a.gz', message: 'truncated'}], removed_sources: ['c.dat']})""")
+    page.wait_for_text("#jobs", "1 bad file; 1 removed file")
+    for expected_text in ("a.gz: truncated", "c.dat"):
         assert expected_text in page.get_text("#job-alerts")
 
 

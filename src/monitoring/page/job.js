@@ -31,6 +31,16 @@ function formatError({code, message}) {
   return `${code}: ${message}`;
 }
 
+// Returns the FILE_LISTS in which the job has files. Either all bad files are omitted, or none.
+function findFileLists(job) {
+  return FILE_LISTS.filter(({name}) => job[name].length > 0 && !(name === 'bad_files' && job.omitted_files.length > 0));
+}
+
+function formatFile(file) {
+  if (typeof file === 'string') return file;
+  return file.message.includes(file.url) ? file.message : `${file.url}: ${file.message}`;
+}
+
 // Returns a short text for each problem of the job.
 function summarizeProblems(job, nowMs) {
   const deadlineProblem = getDeadlineProblem(job, nowMs);
@@ -39,7 +49,7 @@ function summarizeProblems(job, nowMs) {
     job.error && formatError(job.error),
     job.blocked_reason,
     deadlineProblem && `deadline ${deadlineProblem}`,
-    ...FILE_LISTS.map(({name, noun}) => job[name].length > 0 && formatQuantity(job[name].length, noun)),
+    ...findFileLists(job).map(({name, noun}) => formatQuantity(job[name].length, noun)),
     !hasListedCause && job.input_warning,
   ].filter(Boolean);
 }
@@ -59,10 +69,10 @@ function renderAlerts(job, nowMs) {
       `The deadline, ${formatTime(job.deadline)} UTC, ${deadlineProblem === 'missed' ? 'was' : 'is'} ${deadlineProblem}.`);
   }
   if (job.input_warning) addAlert('input', 'warning', `Input: ${job.input_warning}`);
-  for (const {name, noun, meaning} of FILE_LISTS.filter((list) => job[list.name].length > 0)) {
+  for (const {name, noun, meaning} of findFileLists(job)) {
     const hiddenCount = job[name].length - MAX_LISTED_FILE_COUNT;
     addAlert(name, 'warning', `${formatQuantity(job[name].length, noun)}, ${meaning}:`,
-      ...job[name].slice(0, MAX_LISTED_FILE_COUNT).map((file) => file.url ? `${file.url}: ${file.message}` : file),
+      ...job[name].slice(0, MAX_LISTED_FILE_COUNT).map(formatFile),
       hiddenCount > 0 && `and ${formatCount(hiddenCount)} more, which "rangesort status --json" lists`);
   }
   if (job.next_steps.length > 0) {

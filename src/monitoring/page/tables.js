@@ -5,6 +5,8 @@
 const MAX_TABLE_ROW_COUNT = 200;
 // The API's worker states and "degraded", which is "alive" with a problem. The worst comes first.
 const WORKER_HEALTH_ORDER = ['lost', 'suspect', 'degraded', 'draining', 'alive', 'drained'];
+// Each worker causes one after a coordinator restart, which would bury the events before it.
+const ROUTINE_EVENT_TYPE = 'runs_adopted';
 
 function createBadge(state) {
   return createElement('span', `badge ${state}`, state);
@@ -95,10 +97,13 @@ function renderHistory(tableId, columns, entries, getRowKey, selectedEntry) {
 
 function renderEvents(events) {
   const filter = getElement('event-filter').value.trim().toLowerCase();
-  const matches = events.filter(({type, message}) => `${type} ${message}`.toLowerCase().includes(filter));
+  const matches = events.filter(({type, message}) =>
+    filter ? `${type} ${message}`.toLowerCase().includes(filter) : type !== ROUTINE_EVENT_TYPE);
+  const hiddenCount = formatCount(events.length - matches.length);
+  const note = filter ? `the filter hides ${hiddenCount}` : `filter by ${ROUTINE_EVENT_TYPE} for ${hiddenCount} more`;
   renderContent('event-caption',
     renderHistory('events', EVENT_COLUMNS, matches, (event) => `${event.time} ${event.message}`),
-    filter ? `; the filter hides ${formatCount(events.length - matches.length)}` : '');
+    matches.length < events.length ? `; ${note}` : '');
 }
 
 function renderJobs(jobs, selectedJob, nowMs) {

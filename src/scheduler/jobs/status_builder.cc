@@ -128,6 +128,10 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
     const std::string name = proto::get_phase_name(static_cast<proto::Phase>(phase_number));
     (*status.mutable_phase_seconds())[name] = duration_ms / 1000.0;
   }
+  // Rebalancing that needs no query ends at once, and is never logged as a phase.
+  if (job.phase_ms().contains(proto::REDUCE)) {
+    status.mutable_phase_seconds()->insert({proto::get_phase_name(proto::REBALANCE), 0});
+  }
   *status.mutable_activity_seconds() = job.task_seconds();
   std::pair<double, std::string> longest;
   for (const auto& [activity, seconds] : job.task_seconds()) {
