@@ -43,3 +43,20 @@ A mismatch during the maps could also have invalidated the counts and ranges and
 On S3, 1.0 listed the output three times in a commit. The check now lists it once, beside the input. The publisher lists again only if more time has passed since then than that listing took: any earlier, a second listing could at best halve the age of what it knows. With a few ranges it always lists; with thousands, only after a pause or a retry.
 
 Cleanup used to keep what the current manifest listed, and so deleted a finished job's files once another job's manifest stood at its URL. It now keeps what any commit record of the job lists. The record holds 8-byte hashes of the URLs, because it stays for as long as the job's history: 16 KB for 2,048 ranges.
+
+## Inode numbers
+
+Release 1.1 compared inode numbers between hosts, and between a staged file and its hard link. FUSE and CIFS mounts number inodes in the order of their lookups, so jobs failed after all their work. On unionfs, even two links of one file differ.
+
+A read now compares the size and both times. The difficult case is a staged file that an interrupted publication has linked, which updates its change time.
+
+| Option | Result |
+|---|---|
+| Compare only the modification time after the commit decision | Not built: it misses a replacement that restores that time. |
+| Accept an equal change time or an equal inode | Not built: a successor on another mount would rerun every linked range. |
+| Compare the content | Not built: the coordinator would read the whole output. |
+| Excuse another change time only if the file has a second link | Chosen. A replacement has one link. The publisher checks before it links, and removes the link if the file changed meanwhile. |
+
+An inode number is compared only between a path and an open descriptor on one mount, where it is stable.
+
+Storage without hard links stays refused. Copying the ranges would be easy, but such storage is usually a mounted bucket, which renames a directory one file at a time. A reader could then see the manifest before the ranges.

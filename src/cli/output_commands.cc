@@ -7,6 +7,7 @@
 #include "base/sizes.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "client/output_urls.h"
 #include "monitoring/status_json.h"
 #include "output/columns.h"
 #include "output/row_writer.h"
@@ -23,11 +24,7 @@ using Json = nlohmann::ordered_json;
 constexpr int kPipeBytes = kMiB;
 
 // Prints the outputs' warnings.
-Result<output::OutputReader> open_outputs(const std::vector<std::string>& arguments) {
-  std::vector<std::string> urls;
-  for (const std::string& argument : arguments) {
-    RS_ASSIGN_OR_RETURN(urls.emplace_back(), client::resolve_url_option("OUTPUT", argument));
-  }
+Result<output::OutputReader> open_outputs(const std::vector<std::string>& urls) {
   RS_ASSIGN_OR_RETURN(output::OutputReader reader, output::OutputReader::open(urls));
   for (const std::string& warning : reader.get_warnings()) {
     console::print_diagnostic_line("warning: " + warning);
@@ -135,7 +132,9 @@ Result<console::ExitStatus> write_json_records(const output::OutputReader& reade
 }  // namespace
 
 Result<console::ExitStatus> run_ranges(const CommandOptions& options) {
-  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs({options.job.output_url}));
+  RS_ASSIGN_OR_RETURN(const std::string url,
+                      client::resolve_url_option("OUTPUT", options.job.output_url));
+  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs({url}));
   RS_RETURN_IF_ERROR(reader.check_files());
   if (options.client.json) {
     print_ranges_json(reader);
@@ -155,7 +154,8 @@ Result<console::ExitStatus> run_read(const CommandOptions& options) {
     return make_error(StatusCode::kInvalidArgument,
                       "--columns requires --format csv or --format jsonl");
   }
-  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(options.read_urls));
+  RS_ASSIGN_OR_RETURN(const auto urls, client::resolve_output_urls("OUTPUT", options.read_urls));
+  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(urls));
   ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly unless it is a pipe.
   if (options.client.json) return write_json_records(reader, options.selection);
   RS_RETURN_IF_ERROR(is_raw ? write_raw_records(reader, options.selection)

@@ -1,6 +1,7 @@
 #include "client/job_options.h"
 
 #include "base/text_file.h"
+#include "client/output_urls.h"
 #include "input/directory_reader.h"
 #include "input/file_names.h"
 #include "output/columns.h"
@@ -32,7 +33,8 @@ Status add_listed_urls(const std::string& path, proto::JobRequest& request) {
   return make_error(StatusCode::kInvalidArgument, "--input-list {} holds no URL", path);
 }
 
-Result<proto::InputOptions> make_input_options(const JobOptions& options) {
+Result<proto::InputOptions> make_input_options(const JobOptions& options,
+                                               const std::string& output_url) {
   proto::InputOptions input_options;
   for (const std::string& text : options.exclude_patterns) {
     RS_ASSIGN_OR_RETURN(*input_options.add_exclude_patterns(),
@@ -42,10 +44,10 @@ Result<proto::InputOptions> make_input_options(const JobOptions& options) {
     RS_ASSIGN_OR_RETURN(*input_options.add_include_patterns(),
                         input::normalize_name_pattern("--include", text));
   }
-  for (const std::string& url : options.excluded_output_urls) {
-    RS_ASSIGN_OR_RETURN(*input_options.add_excluded_output_urls(),
-                        resolve_url_option("--exclude-sorted", url));
-  }
+  RS_ASSIGN_OR_RETURN(
+      const std::vector<std::string> excluded_urls,
+      resolve_output_urls("--exclude-sorted", options.excluded_output_urls, output_url));
+  input_options.mutable_excluded_output_urls()->Add(excluded_urls.begin(), excluded_urls.end());
   if (options.header_prefix.size() > options.header_bytes) {
     return make_error(StatusCode::kInvalidArgument,
                       "--header-prefix has size_bytes={} and needs --header-bytes of at least that",
@@ -83,9 +85,10 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   if (!options.input_list_file.empty()) {
     RS_RETURN_IF_ERROR(add_listed_urls(options.input_list_file, request));
   }
-  RS_ASSIGN_OR_RETURN(*request.mutable_input_options(), make_input_options(options));
   RS_ASSIGN_OR_RETURN(*request.mutable_output_url(),
                       resolve_url_option("--output", options.output_url));
+  RS_ASSIGN_OR_RETURN(*request.mutable_input_options(),
+                      make_input_options(options, request.output_url()));
   request.set_key(layout.format_specification());
   RS_ASSIGN_OR_RETURN(*request.mutable_columns(),
                       output::normalize_columns(options.columns, layout));

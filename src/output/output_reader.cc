@@ -7,6 +7,7 @@
 #include <iterator>
 #include <tuple>
 
+#include "base/parallel.h"
 #include "base/sizes.h"
 #include "output/manifest_warnings.h"
 #include "output/sources.h"
@@ -30,10 +31,13 @@ bool has_same_order(const sort::RecordLayout& left, const sort::RecordLayout& ri
 // Returns the warnings, without the late files that a later one of `outputs` holds.
 Result<std::vector<std::string>> check_merged_outputs(
     const std::vector<OutputReader::Output>& outputs) {
-  std::vector<OutputSources> sources;
-  for (const auto& [url, manifest] : outputs) {
-    RS_ASSIGN_OR_RETURN(sources.emplace_back(), read_sources(url, manifest));
-  }
+  std::vector<OutputSources> sources(outputs.size());
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(outputs.size(), kOutputConcurrency, [&](size_t index, size_t) -> Status {
+        RS_ASSIGN_OR_RETURN(sources[index],
+                            read_sources(outputs[index].url, outputs[index].manifest));
+        return absl::OkStatus();
+      }));
   RefusalList refusals;
   find_repeated_sources(sources, refusals);
   RS_RETURN_IF_ERROR(refusals.get_status());
@@ -54,10 +58,15 @@ Result<std::vector<std::string>> check_merged_outputs(
 }  // namespace
 
 Result<OutputReader> OutputReader::open(const std::vector<std::string>& output_urls) {
-  std::vector<Output> outputs;
+  std::vector<Output> outputs(output_urls.size());
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(outputs.size(), kOutputConcurrency, [&](size_t index, size_t) -> Status {
+        outputs[index].url = output_urls[index];
+        RS_ASSIGN_OR_RETURN(outputs[index].manifest, read_required_manifest(output_urls[index]));
+        return absl::OkStatus();
+      }));
   std::vector<sort::RecordLayout> layouts;
-  for (const std::string& url : output_urls) {
-    RS_ASSIGN_OR_RETURN(Manifest manifest, read_required_manifest(url));
+  for (const auto& [url, manifest] : outputs) {
     RS_ASSIGN_OR_RETURN(sort::RecordLayout layout,
                         sort::RecordLayout::parse(manifest.key, manifest.record_size));
     if (!layouts.empty() && !has_same_order(layouts.front(), layout)) {
@@ -67,7 +76,6 @@ Result<OutputReader> OutputReader::open(const std::vector<std::string>& output_u
                         url, manifest.key, manifest.record_size, outputs[0].url,
                         outputs[0].manifest.key, outputs[0].manifest.record_size);
     }
-    outputs.push_back({url, std::move(manifest)});
     layouts.push_back(std::move(layout));
   }
   std::vector<std::string> warnings;
@@ -107,21 +115,24 @@ Status OutputReader::read_records(const RecordSelection& selection,
   std::vector<RecordLocator> locators;
   locators.reserve(outputs_.size());
   for (const auto& [url, manifest] : outputs_) {
-    locators.emplace_back(files.emplace_back(url, manifest), layout_);
+    locators.emplace_back(files.emplace_back(url, manifest), layout_, outputs_.size());
   }
   RS_ASSIGN_OR_RETURN(const std::vector<SelectedInterval> intervals,
                       locate_selection(selection, layout_, locators));
   locators.clear();
+  RS_RETURN_IF_ERROR(visit_intervals(intervals, [&](size_t index) {
+    return files[intervals[index].output_index].open_ranges(intervals[index].positions);
+  }));
   const uint64_t record_count = count_records(intervals);
   std::vector<RecordStream> streams;
   streams.reserve(intervals.size());
   for (const auto& [output_index, positions] : intervals) {
-    RS_RETURN_IF_ERROR(files[output_index].open_ranges(positions));
     const uint64_t share_bytes =
         __uint128_t{kReadAheadBytes} * positions.get_count() / record_count;
     streams.emplace_back(files[output_index], positions,
                          std::max(share_bytes, kMinStreamReadAheadBytes),
                          /*checks_last_file=*/!selection.has_key());
+    RS_RETURN_IF_ERROR(streams.back().start_reads());
   }
   return merge_streams(layout_, streams, consume);
 }

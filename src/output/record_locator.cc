@@ -12,10 +12,18 @@ namespace {
 // Each round of a search reads kSearchFanOut - 1 blocks concurrently. Round trips decide the time
 // on an object store, and bytes on a disk. See journal/key-lookup.md.
 constexpr uint64_t kSearchFanOut = 4;
+// From this many outputs, their binary searches keep a store busy, with a third fewer reads.
+constexpr size_t kMinBinarySearchOutputCount = 8;
 // The blocks of several searches in the largest file.
 constexpr size_t kMaxCachedBlockCount = 128;
 
 }  // namespace
+
+RecordLocator::RecordLocator(OutputFiles& files, const sort::RecordLayout& layout,
+                             size_t output_count)
+    : files_(files),
+      layout_(layout),
+      fan_out_(output_count < kMinBinarySearchOutputCount ? kSearchFanOut : 2) {}
 
 Result<uint64_t> RecordLocator::find_lower_bound(std::string_view key_prefix,
                                                  RecordInterval positions) {
@@ -51,8 +59,8 @@ Result<uint64_t> RecordLocator::find_partition_point(const KeyPredicate& is_left
     candidates = search_cached_blocks(candidates, is_left);
     if (candidates.begin >= candidates.end) return candidates.end;
     std::vector<uint64_t> probes;
-    for (uint64_t part = 1; part < kSearchFanOut; ++part) {
-      probes.push_back(candidates.begin + candidates.get_count() / kSearchFanOut * part);
+    for (uint64_t part = 1; part < fan_out_; ++part) {
+      probes.push_back(candidates.begin + candidates.get_count() / fan_out_ * part);
     }
     RS_RETURN_IF_ERROR(load_blocks(probes));
   }

@@ -19,8 +19,8 @@ namespace rangesort::output {
 // and `layout` must outlive it. Not thread-safe.
 class RecordLocator {
  public:
-  RecordLocator(OutputFiles& files, const sort::RecordLayout& layout)
-      : files_(files), layout_(layout) {}
+  // `output_count` locators search at the same time.
+  RecordLocator(OutputFiles& files, const sort::RecordLayout& layout, size_t output_count);
 
   uint64_t get_record_count() const { return files_.get_manifest().record_count; }
 
@@ -46,6 +46,7 @@ class RecordLocator {
 
   OutputFiles& files_;
   const sort::RecordLayout& layout_;
+  const uint64_t fan_out_;
   std::map<uint64_t, std::vector<std::byte>> blocks_;  // By the position of the first record.
 };
 

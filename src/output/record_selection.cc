@@ -63,16 +63,6 @@ Result<std::vector<KeyCondition>> parse_conditions(const RecordSelection& select
   return conditions;
 }
 
-// Returns the part of `positions` whose keys start with `key_prefix`; if there is none, the empty
-// interval where it would be.
-Result<RecordInterval> find_prefix(RecordLocator& locator, std::string_view key_prefix,
-                                   RecordInterval positions) {
-  RS_ASSIGN_OR_RETURN(const uint64_t begin, locator.find_lower_bound(key_prefix, positions));
-  RS_ASSIGN_OR_RETURN(const uint64_t end,
-                      locator.find_upper_bound(key_prefix, {begin, positions.end}));
-  return RecordInterval{begin, end};
-}
-
 // Appends the parts of `positions` that `condition` selects. Their keys start with `key_prefix`,
 // which matches the fields before `field_index`. A value that matches no alternative of its field
 // is compared with the first, which is padded with NUL bytes.
@@ -120,7 +110,7 @@ Result<Intervals> locate_keys(std::span<const KeyCondition> conditions,
     }
     return absl::OkStatus();
   };
-  RS_RETURN_IF_ERROR(run_in_parallel(locators.size(), kStorageConcurrency, search_output));
+  RS_RETURN_IF_ERROR(run_in_parallel(locators.size(), kOutputConcurrency, search_output));
   Intervals intervals;
   for (size_t index = 0; index < matches.size(); ++index) {
     for (const RecordInterval positions : matches[index]) intervals.push_back({index, positions});
@@ -144,13 +134,15 @@ Result<std::vector<uint64_t>> find_field_boundary(Intervals candidates, uint64_t
     value.resize(first_field_size);
     Intervals below = candidates;
     Intervals above = candidates;
-    for (size_t index = 0; index < candidates.size(); ++index) {
+    RS_RETURN_IF_ERROR(visit_intervals(candidates, [&](size_t index) -> Status {
       const auto& [output_index, positions] = candidates[index];
-      RS_ASSIGN_OR_RETURN(const RecordInterval equal,
-                          find_prefix(locators[output_index], value, positions));
-      below[index].positions.end = equal.begin;
-      above[index].positions.begin = equal.end;
-    }
+      RecordLocator& locator = locators[output_index];
+      RS_ASSIGN_OR_RETURN(const uint64_t begin, locator.find_lower_bound(value, positions));
+      below[index].positions.end = begin;
+      RS_ASSIGN_OR_RETURN(above[index].positions.begin,
+                          locator.find_upper_bound(value, {begin, positions.end}));
+      return absl::OkStatus();
+    }));
     const uint64_t lower_rank = count_records(below);
     const uint64_t upper_rank = count_records(candidates) - count_records(above);
     if (lower_rank == upper_rank) {
@@ -188,6 +180,19 @@ Result<Intervals> locate_shard(Shard shard, const Intervals& whole, uint32_t fir
 }
 
 }  // namespace
+
+Status visit_intervals(std::span<const SelectedInterval> intervals,
+                       const std::function<Status(size_t interval_index)>& visit_interval) {
+  if (intervals.empty()) return absl::OkStatus();
+  const auto visit_output = [&](size_t output_index, size_t) -> Status {
+    for (const SelectedInterval& interval :
+         std::ranges::equal_range(intervals, output_index, {}, &SelectedInterval::output_index)) {
+      RS_RETURN_IF_ERROR(visit_interval(&interval - intervals.data()));
+    }
+    return absl::OkStatus();
+  };
+  return run_in_parallel(intervals.back().output_index + 1, kOutputConcurrency, visit_output);
+}
 
 uint64_t count_records(std::span<const SelectedInterval> intervals) {
   uint64_t record_count = 0;

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -13,6 +14,9 @@
 #include "sort/record_layout.h"
 
 namespace rangesort::output {
+
+// The outputs that are opened or searched at once: those of each hour of a day, or day of a month.
+inline constexpr size_t kOutputConcurrency = 32;
 
 struct Shard {
   uint32_t index = 0;  // From 0.
@@ -44,6 +48,11 @@ struct SelectedInterval {
 Result<std::vector<SelectedInterval>> locate_selection(const RecordSelection& selection,
                                                        const sort::RecordLayout& layout,
                                                        std::span<RecordLocator> locators);
+
+// Calls `visit_interval` with each index of `intervals`, which are in order of output. The calls
+// for different outputs are concurrent.
+Status visit_intervals(std::span<const SelectedInterval> intervals,
+                       const std::function<Status(size_t interval_index)>& visit_interval);
 
 uint64_t count_records(std::span<const SelectedInterval> intervals);
 

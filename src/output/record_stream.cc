@@ -32,11 +32,16 @@ RecordStream::RecordStream(const OutputFiles& files, RecordInterval positions,
   }
 }
 
+Status RecordStream::start_reads() {
+  while (read_position_ < read_end_ && pending_chunks_.size() < max_pending_count_) {
+    RS_RETURN_IF_ERROR(start_read());
+  }
+  return absl::OkStatus();
+}
+
 Result<RecordChunk> RecordStream::read_chunk() {
   while (true) {
-    while (read_position_ < read_end_ && pending_chunks_.size() < max_pending_count_) {
-      RS_RETURN_IF_ERROR(start_read());
-    }
+    RS_RETURN_IF_ERROR(start_reads());
     if (pending_chunks_.empty()) return RecordChunk{};
     PendingChunk pending = std::move(pending_chunks_.front());
     pending_chunks_.pop_front();

@@ -24,6 +24,11 @@ class RecordStream {
                bool checks_last_file);
   RecordStream(RecordStream&&) = default;
 
+  uint64_t get_record_count() const { return positions_.get_count(); }
+
+  // Starts the reads that fit in `read_ahead_bytes`, without waiting for any.
+  Status start_reads();
+
   // Returns no records at the end.
   Result<RecordChunk> read_chunk();
 

@@ -7,6 +7,7 @@
 
 #include "base/sizes.h"
 #include "sort/key_words.h"
+#include "sort/record_merger.h"
 
 namespace rangesort::output {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 // Copying less than this costs less than the system call that the consumer makes for a chunk.
 constexpr size_t kMinUncopiedBytes = 16 * kKiB;
 constexpr size_t kCopyBufferBytes = kMiB;
+// Finding the end of a sequence costs as much as merging about ten records one by one. Sequences
+// are that long if one stream has this share of the records. See journal/merged-reads.md.
+constexpr double kMinDominantFraction = 0.9;
 
 // Joins short sequences of records into chunks, and passes long ones on as they are.
 class ChunkAssembler {
@@ -121,10 +125,37 @@ class StreamMerger {
   std::vector<size_t> queue_;        // The unfinished streams; the last has the next record.
 };
 
+Status merge_single_records(const sort::RecordLayout& layout, std::span<RecordStream> streams,
+                            const RecordConsumer& consume) {
+  std::vector<RecordChunk> chunks(streams.size());
+  const std::unique_ptr<sort::RecordSource> merger = sort::make_record_merger(
+      layout, streams.size(), [&](size_t index) -> Result<std::span<const std::byte>> {
+        RS_ASSIGN_OR_RETURN(chunks[index], streams[index].read_chunk());
+        return chunks[index].records;
+      });
+  ChunkBuffers buffers;
+  while (true) {
+    RS_ASSIGN_OR_RETURN(const auto buffer, buffers.acquire_buffer(kCopyBufferBytes));
+    RS_ASSIGN_OR_RETURN(const size_t record_count, merger->read_records(buffer->get_span()));
+    if (record_count == 0) return absl::OkStatus();
+    RS_RETURN_IF_ERROR(
+        consume({buffer, buffer->get_span().first(record_count * layout.get_record_size())}));
+  }
+}
+
 }  // namespace
 
 Status merge_streams(const sort::RecordLayout& layout, std::span<RecordStream> streams,
                      const RecordConsumer& consume) {
+  double total_count = 0;
+  double max_count = 0;
+  for (const RecordStream& stream : streams) {
+    total_count += static_cast<double>(stream.get_record_count());
+    max_count = std::max(max_count, static_cast<double>(stream.get_record_count()));
+  }
+  if (max_count < kMinDominantFraction * total_count) {
+    return merge_single_records(layout, streams, consume);
+  }
   ChunkAssembler output(consume);
   return StreamMerger(layout, streams).merge_into(output);
 }

@@ -13,7 +13,7 @@ namespace rangesort::output {
 // Gets consecutive records in order, on the calling thread. An error stops the read.
 using RecordConsumer = std::function<Status(const RecordChunk& chunk)>;
 
-// Equal keys are in the order of `streams`. Long sequences from one stream are not copied.
+// Equal keys are in the order of `streams`. A stream with most of the records is rarely copied.
 Status merge_streams(const sort::RecordLayout& layout, std::span<RecordStream> streams,
                      const RecordConsumer& consume);
 

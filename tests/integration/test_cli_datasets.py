@@ -120,9 +120,10 @@ def test_read_fails_if_standard_output_is_full(records, output_url):
 
 
 def test_read_ends_silently_when_its_reader_exits(records, output_url):
-    with subprocess.Popen([BINARY, "read", output_url], stdout=subprocess.PIPE,
+    """Unlike the raw records, their hex digits exceed the capacity of the pipe."""
+    with subprocess.Popen([BINARY, "read", output_url, "--json"], stdout=subprocess.PIPE,
                           stderr=subprocess.PIPE) as process:
-        assert process.stdout.read(100) == records[0]
+        assert process.stdout.read(100).startswith(b'{"records":[{')
         process.stdout.close()
         assert process.stderr.read() == b""
     assert process.returncode == -signal.SIGPIPE

@@ -59,6 +59,11 @@ def test_installed_package_runs_the_nightly_job_without_root(install_package):
         root.chmod(0o755)
         install_package(root)
         assert "statically linked" in run_tool("file", root / "usr/bin/rangesort")
+        pages = list((root / "usr/share/doc/rangesort").rglob("*.md"))
+        assert pages and [
+            (page.name, link) for page in pages
+            for link in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())
+            if not (page.parent / link).exists()] == []
         home = root / "home"
         job = create_job(PosixStorage(home), make_records(100_000))
         if UNPRIVILEGED_PREFIX:

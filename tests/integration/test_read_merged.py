@@ -9,11 +9,13 @@ import numpy as np
 import pytest
 
 import rangesort
+from support.checker import check_output
 from support.cluster import REPOSITORY
 from support.gated_job import GatedJob
 from support.outputs import (HOT_PARCEL_ID, damage_range, get_output_url, make_skewed_records,
                              publish_records)
-from support.records import KEY, create_job, make_random_records, make_records, sort_records
+from support.records import (KEY, Job, create_job, make_random_records, make_records,
+                             sort_records)
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 
@@ -171,3 +173,26 @@ def test_merged_output_stays_usable_after_its_inputs_are_deleted(cluster, storag
         list(started_records)
     cluster.run_command("verify", weekly_url, "--output-only")
     check_refusal(cluster, [weekly_url, repeated_url], "input-0/scans-000000.dat")
+
+
+@pytest.mark.all_storages
+def test_glob_names_outputs_in_read_and_exclude_sorted(cluster, storage):
+    parts = [make_records(500, seed=seed) for seed in (1, 3, 5)]
+    cluster.start(1)
+    glob_url = storage.get_url("sorted/*/day*")
+    for index, records in enumerate(parts):
+        storage.write_file(f"input/scans-{index}.dat", records.tobytes())
+        job = Job(storage, records, output=f"sorted/03/day-{index}",
+                  options=("--exclude-sorted", glob_url) if index else ())
+        job_id = cluster.run_job(job)["job_id"]
+        check_output(job)
+    assert cluster.run_job(job)["job_id"] == job_id
+    storage.write_file("sorted/03/day.log", b"no output")
+    assert cluster.run_command("read", glob_url).stdout == sort_records(
+        np.concatenate(parts), job.key).tobytes()
+
+    result = cluster.run_command("read", storage.get_url("sorted/04*"), expected_status=2)
+    assert "matches no output" in result.stderr
+    storage.delete_file("sorted/03/day-1/_manifest.json")
+    assert "day-1 is not the output of a finished job" in cluster.run_command(
+        "read", glob_url, expected_status=2).stderr
