@@ -20,7 +20,7 @@ class DecodedBatch final : public Batch {
  public:
   DecodedBatch(Shape shape, std::span<std::byte> memory)
       : Batch(std::move(shape)),
-        free_space_(take_prefix(memory, get_record_count() * shape_.record_size)),
+        free_space_(take_prefix(memory, get_capacity() * shape_.record_size)),
         unused_memory_(memory),
         slices_(shape_.run_count),
         is_allocated_(shape_.run_count) {}
@@ -58,8 +58,10 @@ class DecodedBatch final : public Batch {
   }
 
   uint64_t count_records(size_t) const override {
-    return get_record_count() - free_space_.size() / shape_.record_size;
+    return get_capacity() - free_space_.size() / shape_.record_size;
   }
+
+  uint64_t get_capacity() const { return get_record_count() + shape_.max_count_error; }
 
   std::span<std::byte> free_space_;
   const std::span<std::byte> unused_memory_;
@@ -73,7 +75,8 @@ class StoredBatch final : public Batch {
  public:
   StoredBatch(Shape shape, std::span<std::byte> memory)
       : Batch(std::move(shape)), slices_(shape_.run_count) {
-    const size_t window_bytes = std::ranges::max(shape_.record_counts) * shape_.record_size;
+    const size_t window_bytes =
+        (std::ranges::max(shape_.record_counts) + shape_.max_count_error) * shape_.record_size;
     RS_CHECK(window_bytes <= memory.size());
     window_memory_ = memory.last(window_bytes);
     free_space_ = memory.first(memory.size() - window_bytes);
@@ -89,7 +92,7 @@ class StoredBatch final : public Batch {
   }
 
   Status start_slice(uint32_t run_id, std::span<const uint64_t> window_ends) override {
-    if (window_ends.back() > get_record_count()) {
+    if (window_ends.back() > get_record_count() + shape_.max_count_error) {
       return make_excess_error(get_record_count(), run_id);
     }
     RS_ASSIGN_OR_RETURN(std::byte* const copy, allocate_bytes(window_ends.size_bytes()));
@@ -226,9 +229,13 @@ Status Batch::add_block(std::span<const std::byte> block, const run::BlockHeader
 
 Status Batch::check_record_counts() const {
   for (size_t index = 0; index < shape_.record_counts.size(); ++index) {
-    if (const uint64_t count = count_records(index); count != shape_.record_counts[index]) {
-      return make_error(StatusCode::kDataLoss, "the slices have record_count={}, expected {}",
-                        count, shape_.record_counts[index]);
+    const uint64_t count = count_records(index);
+    const uint64_t expected_count = shape_.record_counts[index];
+    if (std::max(count, expected_count) - std::min(count, expected_count) >
+        shape_.max_count_error) {
+      return make_error(StatusCode::kDataLoss,
+                        "the slices have record_count={}, expected {} within max_count_error={}",
+                        count, expected_count, shape_.max_count_error);
     }
   }
   return {};

@@ -25,12 +25,13 @@ class Batch {
     uint32_t run_count = 0;
     uint32_t record_size = 0;
     std::vector<uint64_t> record_counts;  // By window; at least one.
+    uint64_t max_count_error = 0;         // Of each of them, and of their sum.
   };
 
   // What a batch of several windows needs for each window of each run, besides the blocks.
   static constexpr size_t kBytesPerSlice = 24;
 
-  // `memory` is 8-byte aligned, holds the records of the largest window, and outlives the batch.
+  // `memory` is 8-byte aligned, holds the largest window with its error, and outlives the batch.
   static std::unique_ptr<Batch> create(Shape shape, std::span<std::byte> memory);
 
   virtual ~Batch() = default;
@@ -56,8 +57,10 @@ class Batch {
                    const run::BlockAddress& address, uint64_t record_offset,
                    std::span<std::byte> workspace);
 
-  // Returns kDataLoss unless the slices fill each window exactly. Requires that all are delivered.
+  // Returns kDataLoss unless the slices match the shape. Requires that all are delivered.
   Status check_record_counts() const;
+  // Returns the exact size of a window. Requires: check_record_counts has succeeded.
+  virtual uint64_t count_records(size_t window_index) const = 0;
 
   // Returns the slices of a window, which are valid until the next call. Windows are fastest to
   // read in order. Requires: check_record_counts has succeeded, and `workspace` holds
@@ -72,7 +75,6 @@ class Batch {
 
   virtual Status store_block(std::span<const std::byte> block, const run::BlockAddress& address,
                              uint64_t record_offset, std::span<std::byte> workspace) = 0;
-  virtual uint64_t count_records(size_t window_index) const = 0;
 
   const Shape shape_;
 

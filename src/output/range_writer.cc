@@ -9,10 +9,10 @@ namespace {
 
 class RawRangeWriter final : public RangeWriter {
  public:
-  RawRangeWriter(std::unique_ptr<storage::PendingFile> file, uint64_t size_bytes)
-      : file_(std::move(file)), size_bytes_(size_bytes) {}
+  explicit RawRangeWriter(std::unique_ptr<storage::PendingFile> file) : file_(std::move(file)) {}
 
   Status append_records(const storage::FileSegment& records, std::span<std::byte>) override {
+    size_bytes_ += records.size_bytes;
     return file_->append_segment(records);
   }
   Status finish() override { return file_->finish(); }
@@ -21,7 +21,7 @@ class RawRangeWriter final : public RangeWriter {
 
  private:
   const std::unique_ptr<storage::PendingFile> file_;
-  const uint64_t size_bytes_;
+  uint64_t size_bytes_ = 0;
 };
 
 }  // namespace
@@ -32,10 +32,11 @@ Result<std::unique_ptr<RangeWriter>> RangeWriter::create(storage::Storage& stora
   if (options.compression == proto::COMPRESSION_ZSTD) {
     return create_zstd_range_writer(storage, options, buffer);
   }
-  const uint64_t size_bytes = options.record_count * options.record_size;
+  std::optional<uint64_t> size_bytes;
+  if (options.record_count) size_bytes = *options.record_count * options.record_size;
   RS_ASSIGN_OR_RETURN(std::unique_ptr<storage::PendingFile> file,
                       storage.create_pending_file(options.url, size_bytes, buffer));
-  return std::make_unique<RawRangeWriter>(std::move(file), size_bytes);
+  return std::make_unique<RawRangeWriter>(std::move(file));
 }
 
 }  // namespace rangesort::output

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -20,7 +21,8 @@ class RangeWriter {
     std::string url;
     proto::Compression compression = proto::COMPRESSION_NONE;
     uint32_t record_size = 0;
-    uint64_t record_count = 0;
+    // If absent, the last segment has is_last.
+    std::optional<uint64_t> record_count;
   };
 
   // `buffer` is as for Storage::create_pending_file. Compression needs kEncoderWorkspaceBytes more.

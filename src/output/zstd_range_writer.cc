@@ -79,7 +79,8 @@ class ZstdRangeWriter final : public RangeWriter {
   ZstdRangeWriter(const Options& options, std::unique_ptr<storage::PendingFile> file,
                   std::span<std::byte> workspace)
       : url_(options.url),
-        total_bytes_(options.record_count * options.record_size),
+        total_bytes_(options.record_count ? *options.record_count * options.record_size
+                                          : UINT64_MAX),
         file_(std::move(file)),
         content_(
             take_prefix(workspace, kMaxBlockBytes)
@@ -90,6 +91,7 @@ class ZstdRangeWriter final : public RangeWriter {
   Status append_records(const storage::FileSegment& records,
                         std::span<std::byte> spare_memory) override {
     appended_bytes_ += records.size_bytes;
+    if (records.is_last && total_bytes_ == UINT64_MAX) total_bytes_ = appended_bytes_;
     if (appended_bytes_ > total_bytes_) return check_appended_size();
     stop_token_ = records.stop_token;
     spare_memory_ = spare_memory.first(std::min(spare_memory.size(), kMaxSpareBytes));
@@ -218,7 +220,7 @@ class ZstdRangeWriter final : public RangeWriter {
   }
 
   const std::string url_;
-  const uint64_t total_bytes_;
+  uint64_t total_bytes_;  // UINT64_MAX while it is unknown.
   const std::unique_ptr<storage::PendingFile> file_;
   const std::span<std::byte> content_;  // One block of records.
   const std::span<std::byte> frame_;

@@ -1,1 +1,1 @@
-add_source_directory(partition sort)
+add_source_directory(partition run)

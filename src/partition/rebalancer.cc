@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "base/sizes.h"
 #include "base/status.h"
+#include "partition/query_evaluator.h"
 #include "sort/cut_message.h"
 
 namespace rangesort::partition {
@@ -14,8 +17,22 @@ namespace {
 
 constexpr uint64_t kMinSamplesPerGap = 64;
 constexpr uint64_t kMaxSamplesPerTarget = 512;
+// Bounds one call of try_finish_round to about 0.1 s, so that the coordinator keeps responding.
+constexpr uint64_t kMaxSamplesPerCall = 200'000;
+// A run's count of an interval errs by less than a stride, without bias. By Hoeffding's inequality,
+// the sum for n runs exceeds this factor times sqrt(n) strides with a probability below 1e-12.
+constexpr double kCountErrorFactor = 3.8;
+// The error may take this part of what the balance limit allows above the mean, and of a tenth of a
+// window. The rest is the tolerance of the cuts, and less of it costs rounds.
+constexpr double kMaxErrorFraction = 0.6;
+// The mean range exceeds its estimate by up to one stride, which must be small beside that rest.
+constexpr uint64_t kMinStridesPerSlack = 16;
+// Holders read the blocks of runs whose index is too sparse. They may hold this part of the
+// records.
+constexpr double kMaxUnindexedFraction = 0.005;
 // Each placement can reveal more large values, and costs about two rounds.
 constexpr int kMaxPlacementCount = 12;
+constexpr uint64_t kNoHint = UINT64_MAX;
 
 uint64_t get_distance(uint64_t left, uint64_t right) {
   return left > right ? left - right : right - left;
@@ -23,6 +40,11 @@ uint64_t get_distance(uint64_t left, uint64_t right) {
 
 uint64_t interpolate_rank(uint64_t lower, uint64_t upper, uint64_t index, uint64_t count) {
   return lower + static_cast<uint64_t>(__uint128_t{upper - lower} * index / count);
+}
+
+// Whether the ranges on both sides of `rank` are nonempty and within `limit`.
+bool are_sizes_valid(uint64_t previous, uint64_t rank, uint64_t next, uint64_t limit) {
+  return previous < rank && rank < next && std::max(rank - previous, next - rank) <= limit;
 }
 
 }  // namespace
@@ -35,96 +57,164 @@ uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count) {
   return std::max(limit, divide_rounding_up(record_count, range_count));
 }
 
-Rebalancer::Rebalancer(const Parameters& parameters, const proto::Partitioning& partitioning)
+Rebalancer::Rebalancer(const Parameters& parameters, std::vector<sort::Cut> hints)
     : parameters_(parameters),
-      balance_limit_(get_balance_limit(parameters.record_count, parameters.range_count)),
-      slack_(balance_limit_ - divide_rounding_up(parameters.record_count, parameters.range_count)),
       end_position_{std::string(parameters.key_size + 1, '\xff')},
-      predicted_boundary_indexes_(partitioning.boundary_cut_indexes().begin(),
-                                  partitioning.boundary_cut_indexes().end()),
-      ranks_{{sort::Cut{}, 0}, {end_position_, parameters.record_count}},
-      proposed_ranks_(partitioning.cuts_size()) {
-  for (const proto::Cut& cut : partitioning.cuts()) {
-    proposed_cuts_.push_back(sort::read_cut_message(cut));
+      proposed_cuts_(std::move(hints)),
+      counts_(kStrideClassCount) {
+  if (parameters.range_count == 1 && parameters.record_count <= parameters.window_capacity) {
+    proposed_cuts_.clear();
+    counts_ = {parameters.record_count};
+    round_kind_ = RoundKind::kHints;
+    try_finish_round();
   }
-  query_.mutable_count_query();
-  if (proposed_cuts_.empty()) finish_round();
 }
 
 bool Rebalancer::add_answer(const proto::TaskResult& answer) {
-  if (query_.has_count_query()) {
-    if (static_cast<size_t>(answer.counts_size()) != proposed_ranks_.size() ||
-        !std::ranges::is_sorted(answer.counts())) {
-      return false;
-    }
-    for (int index = 0; index < answer.counts_size(); ++index) {
-      proposed_ranks_[index] += answer.counts(index);
-    }
-    return true;
-  }
-  if (static_cast<size_t>(answer.samples_size()) != gaps_.size()) return false;
-  for (int index = 0; index < answer.samples_size(); ++index) {
-    for (const proto::Cut& cut : answer.samples(index).cuts()) {
-      if (cut.key().size() != parameters_.key_size) continue;
-      gaps_[index].samples.push_back(sort::read_cut_message(cut));
-    }
+  if (std::cmp_not_equal(answer.counts_size(), counts_.size())) return false;
+  for (int index = 0; index < answer.counts_size(); ++index) counts_[index] += answer.counts(index);
+  if (round_kind_ != RoundKind::kSamples) return true;
+  sample_answers_.push_back({CutDecoder(answer.samples(), parameters_.key_size), {}});
+  for (const Gap& gap : gaps_) {
+    sample_answers_.back().counts.push_back(answer.counts(static_cast<int>(gap.interval_index)));
   }
   return true;
 }
 
-void Rebalancer::finish_round() {
-  if (query_.has_count_query()) {
-    for (size_t index = 0; index < proposed_cuts_.size(); ++index) {
-      ranks_.emplace(std::move(proposed_cuts_[index]), proposed_ranks_[index]);
-    }
-    if (round_count_ == 0) choose_boundary_targets();
-    proposed_cuts_.clear();
-  } else {
-    for (Gap& gap : gaps_) propose_cuts(gap);
+bool Rebalancer::try_finish_round() {
+  switch (round_kind_) {
+    case RoundKind::kStrides:
+      choose_record_stride();
+      start_count_round(RoundKind::kHints);
+      return true;
+    case RoundKind::kHints:
+      store_ranks(ranks_);
+      for (const auto& cut : ranks_) hints_.insert(&cut);
+      set_limits();
+      choose_boundary_targets();
+      break;
+    case RoundKind::kSamples:
+      if (!try_propose_sampled_cuts()) return false;
+      break;
+    case RoundKind::kCounts:
+      store_ranks(ranks_);
+      break;
+    default:
+      store_ranks(exact_ranks_);
+      confirm_divided_values();
+      return true;
   }
-  ++round_count_;
-  if (proposed_cuts_.empty()) plan_next_round();
-  if (!proposed_cuts_.empty()) start_count_round();
+  if (proposed_cuts_.empty()) {
+    plan_next_round();
+  } else {
+    start_count_round(RoundKind::kCounts);
+  }
+  return true;
+}
+
+// Takes the smallest stride that nearly all indexes have, or else the largest whose error is
+// tolerable. If most runs would be read even then, exact counts cost little more.
+void Rebalancer::choose_record_stride() {
+  const auto [record_count, range_count, run_count] =
+      std::tuple(parameters_.record_count, parameters_.range_count, parameters_.run_count);
+  const uint64_t slack =
+      get_balance_limit(record_count, range_count) - divide_rounding_up(record_count, range_count);
+  const double max_error = kMaxErrorFraction * std::min(slack, parameters_.window_capacity / 10);
+  const auto error_stride_count =
+      std::min<uint64_t>(run_count, std::ceil(kCountErrorFactor * std::sqrt(run_count)));
+  uint64_t indexed_count = counts_[0];
+  for (uint64_t stride = 2;
+       indexed_count < (1 - kMaxUnindexedFraction) * record_count &&
+       stride * error_stride_count <= max_error && stride * kMinStridesPerSlack <= slack;
+       stride *= 2) {
+    indexed_count += counts_[std::countr_zero(stride)];
+    if (indexed_count < record_count / 2) continue;
+    record_stride_ = stride;
+    max_count_error_ = stride * error_stride_count;
+  }
+}
+
+void Rebalancer::store_ranks(RankTable& ranks) {
+  proposed_cuts_.push_back(end_position_);
+  ranks.emplace(sort::Cut{}, 0);
+  uint64_t rank = 0;
+  for (size_t index = 0; index < proposed_cuts_.size(); ++index) {
+    ranks.emplace(std::move(proposed_cuts_[index]), rank += counts_[index]);
+  }
+  proposed_cuts_.clear();
+}
+
+void Rebalancer::set_limits() {
+  end_rank_ = ranks_.at(end_position_);
+  const uint64_t mean = divide_rounding_up(end_rank_, parameters_.range_count);
+  const uint64_t limit = get_balance_limit(parameters_.record_count, parameters_.range_count);
+  balance_limit_ = std::max((limit - max_count_error_) / record_stride_, mean);
+  slack_ = balance_limit_ - mean;
+  window_capacity_ = (parameters_.window_capacity - max_count_error_) / record_stride_;
+}
+
+// Divides the remaining records equally at each step, and takes the nearest hint within half a
+// range. A boundary without one has the tolerance kNoHint.
+std::vector<Rebalancer::Target> Rebalancer::choose_nearest_hints() const {
+  std::vector<Target> targets{{0, 0}};
+  auto hint = ranks_.begin();
+  for (uint64_t remaining_count = parameters_.range_count; remaining_count > 1; --remaining_count) {
+    const uint64_t size = (end_rank_ - targets.back().rank) / remaining_count;
+    const uint64_t rank = targets.back().rank + size;
+    while (std::next(hint) != ranks_.end() && std::next(hint)->second <= rank) ++hint;
+    uint64_t nearest = hint->second;
+    if (std::next(hint) != ranks_.end() && std::next(hint)->second - rank < rank - nearest) {
+      nearest = std::next(hint)->second;
+    }
+    targets.push_back(get_distance(nearest, rank) <= size / 2 ? Target{nearest, 0}
+                                                              : Target{rank, kNoHint});
+  }
+  targets.push_back({end_rank_, 0});
+  return targets;
 }
 
 void Rebalancer::choose_boundary_targets() {
-  std::vector<uint64_t> ranks{0};
-  for (const uint32_t index : predicted_boundary_indexes_) ranks.push_back(proposed_ranks_[index]);
-  ranks.push_back(parameters_.record_count);
+  boundary_targets_ = choose_nearest_hints();
+  const auto get_size = [&](size_t lower, size_t upper) {
+    return boundary_targets_[upper].rank - boundary_targets_[lower].rank;
+  };
   const size_t range_count = parameters_.range_count;
-  RS_CHECK(ranks.size() == range_count + 1);
-  for (const uint64_t rank : ranks) boundary_targets_.push_back({rank, 0});
-
-  const double mean = static_cast<double>(parameters_.record_count) / range_count;
+  const double mean = static_cast<double>(end_rank_) / range_count;
   const auto has_capacity = [&](size_t lower, size_t upper) {
-    const double average = static_cast<double>(ranks[upper] - ranks[lower]) / (upper - lower);
+    const uint64_t size = get_size(lower, upper);
+    if (upper - lower == 1) return size > 0 && size <= balance_limit_;
+    const double average = static_cast<double>(size) / (upper - lower);
     return upper - lower == range_count ||
            (average >= std::max(1.0, mean / 2) && average <= mean + 0.4 * (balance_limit_ - mean));
   };
-  std::vector<std::pair<size_t, size_t>> boundary_intervals;
-  for (size_t index = 0; index < range_count;) {
-    const uint64_t size = ranks[index + 1] - ranks[index];
-    size_t lower = index;
-    size_t upper = ++index;
-    if (size > 0 && size <= balance_limit_) continue;
+  const auto find_next_hint = [&](size_t index) {
     do {
-      lower -= lower > 0 ? 1 : 0;
-      upper += upper < range_count ? 1 : 0;
-      while (!boundary_intervals.empty() && boundary_intervals.back().second > lower) {
-        lower = std::min(lower, boundary_intervals.back().first);
+      ++index;
+    } while (boundary_targets_[index].tolerance == kNoHint);
+    return index;
+  };
+  std::vector<std::pair<size_t, size_t>> boundary_intervals;
+  for (size_t upper = 0; upper < range_count;) {
+    size_t lower = std::exchange(upper, find_next_hint(upper));
+    while (!has_capacity(lower, upper)) {
+      // The previous interval ends at `lower`, and is absorbed whole.
+      if (lower > 0) {
+        lower = boundary_intervals.back().first;
         boundary_intervals.pop_back();
       }
-    } while (!has_capacity(lower, upper));
+      if (upper < range_count) upper = find_next_hint(upper);
+    }
     boundary_intervals.emplace_back(lower, upper);
-    index = upper;
   }
   for (const auto& [lower, upper] : boundary_intervals) {
-    const uint64_t size = ranks[upper] - ranks[lower];
+    const uint64_t size = get_size(lower, upper);
     const uint64_t count = upper - lower;
     const uint64_t tolerance = get_tolerance(size / count, divide_rounding_up(size, count));
     for (size_t index = 1; index < count; ++index) {
       boundary_targets_[lower + index] = {
-          interpolate_rank(ranks[lower], ranks[upper], index, count), tolerance};
+          interpolate_rank(boundary_targets_[lower].rank, boundary_targets_[upper].rank, index,
+                           count),
+          tolerance};
     }
   }
 }
@@ -144,14 +234,17 @@ void Rebalancer::plan_next_round() {
     for (const RankedCut boundary : boundaries) {
       if (is_inside_value(boundary->first)) propose_value_edges(boundary->first);
     }
-    if (!proposed_cuts_.empty()) return;
-    move_boundaries_to_value_edges(boundaries);
+    if (!proposed_cuts_.empty()) return start_count_round(RoundKind::kCounts);
+    move_boundaries_to_value_edges(
+        boundaries, [&](RankedCut previous, RankedCut edge, RankedCut next) {
+          return are_sizes_valid(previous->second, edge->second, next->second, balance_limit_);
+        });
     if (best_boundaries_.empty() ||
         list_divided_value_sizes(boundaries) > list_divided_value_sizes(best_boundaries_)) {
       best_boundaries_ = boundaries;
     }
   } while (move_targets_out_of_values(boundaries));
-  build_ranges(best_boundaries_);
+  confirm_divided_values();
 }
 
 // Returns the sizes in increasing order, followed by UINT64_MAX, so that a greater list is better.
@@ -221,7 +314,7 @@ void Rebalancer::find_gaps(const std::vector<RankedCut>& cuts, std::vector<Ranke
         std::ranges::lower_bound(cuts, target.rank, {}, &RankTable::value_type::second);
     targets_by_upper_index[upper - cuts.begin()].push_back(target);
   }
-  const uint64_t capacity = parameters_.window_capacity;
+  const uint64_t capacity = window_capacity_;
   for (size_t index = 1; index < cuts.size(); ++index) {
     const uint64_t lower = cuts[index - 1]->second;
     const uint64_t upper = cuts[index]->second;
@@ -239,11 +332,12 @@ void Rebalancer::find_gaps(const std::vector<RankedCut>& cuts, std::vector<Ranke
   }
 }
 
-// Prefers a cut between values. Returns null if no cut is within the tolerance.
+// Prefers a cut between values, and then a hint. Returns null if no cut is within the tolerance.
 Rebalancer::RankedCut Rebalancer::find_nearest_cut(const std::vector<RankedCut>& cuts,
                                                    const Target& target) const {
   const auto get_cost = [&](RankedCut cut) {
-    return std::pair(is_inside_value(cut->first), get_distance(cut->second, target.rank));
+    return std::tuple(is_inside_value(cut->first), !hints_.contains(cut),
+                      get_distance(cut->second, target.rank));
   };
   RankedCut nearest = nullptr;
   for (auto cut = std::ranges::lower_bound(cuts, target.rank - target.tolerance, {},
@@ -262,26 +356,52 @@ void Rebalancer::start_sample_round() {
   for (const Gap& gap : gaps_) {
     const uint64_t size = gap.upper->second - gap.lower->second;
     const uint64_t tolerance = std::ranges::min(gap.targets, {}, &Target::tolerance).tolerance;
-    sample_counts.push_back(std::clamp(size / (tolerance / 8 + 1), kMinSamplesPerGap,
-                                       kMaxSamplesPerTarget * gap.targets.size()));
+    sample_counts.push_back(
+        std::clamp(size / (tolerance / 8 + 1), kMinSamplesPerGap,
+                   std::min(kMaxSamplesPerTarget * gap.targets.size(), kMaxSamplesPerCall)));
     total_count += sample_counts.back();
   }
   const uint64_t divisor = divide_rounding_up(total_count, max_count);
   query_.Clear();
+  query_.set_record_stride(record_stride_);
+  std::vector<sort::Cut> cuts;
   for (size_t index = 0; index < gaps_.size(); ++index) {
-    const Gap& gap = gaps_[index];
-    proto::SampleQuery::Item& item = *query_.mutable_sample_query()->add_items();
-    *item.mutable_interval() = create_interval(gap.lower, gap.upper);
-    item.set_stride(
+    Gap& gap = gaps_[index];
+    if (gap.lower != (index == 0 ? &*ranks_.begin() : gaps_[index - 1].upper)) {
+      cuts.push_back(gap.lower->first);
+      query_.add_sample_strides(0);
+    }
+    gap.interval_index = cuts.size();
+    query_.add_sample_strides(
         divide_rounding_up(gap.upper->second - gap.lower->second,
                            std::max(sample_counts[index] / divisor, kMinSamplesPerGap)));
+    if (gap.upper->first != end_position_) cuts.push_back(gap.upper->first);
   }
+  query_.mutable_sample_strides()->Resize(static_cast<int>(cuts.size() + 1), 0);
+  query_.set_cuts(encode_cuts(cuts));
+  counts_.assign(cuts.size() + 1, 0);
+  finished_gap_count_ = 0;
+  round_kind_ = RoundKind::kSamples;
 }
 
-void Rebalancer::propose_cuts(Gap& gap) {
-  std::vector<sort::Cut>& samples = gap.samples;
-  if (samples.empty()) return;
-  std::ranges::sort(samples);
+bool Rebalancer::try_propose_sampled_cuts() {
+  std::vector<sort::Cut> samples;
+  for (uint64_t sample_count = 0; finished_gap_count_ < gaps_.size(); ++finished_gap_count_) {
+    if (sample_count >= kMaxSamplesPerCall) return false;
+    samples.clear();
+    // Any cut is a valid proposal, so the rest of a malformed answer is only left out.
+    for (SampleAnswer& answer : sample_answers_) {
+      answer.samples.read_cuts(answer.counts[finished_gap_count_], samples);
+    }
+    std::ranges::sort(samples);
+    if (!samples.empty()) propose_cuts(gaps_[finished_gap_count_], samples);
+    sample_count += samples.size();
+  }
+  sample_answers_.clear();
+  return true;
+}
+
+void Rebalancer::propose_cuts(const Gap& gap, const std::vector<sort::Cut>& samples) {
   const uint64_t size = gap.upper->second - gap.lower->second;
   const double stride = static_cast<double>(size) / samples.size();
   const auto get_value = [&](const sort::Cut& position) {
@@ -300,7 +420,7 @@ void Rebalancer::propose_cuts(Gap& gap) {
     const size_t match_count = std::ranges::upper_bound(samples, get_value(sample), {}, get_value) -
                                std::ranges::lower_bound(samples, get_value(sample), {}, get_value);
     sort::Cut value_start = get_value_start(sample.key, parameters_.value_size);
-    if (match_count * stride <= tolerance && !ranks_.contains(value_start)) {
+    if ((match_count - 1) * stride <= tolerance && !ranks_.contains(value_start)) {
       proposed_cuts_.push_back(std::move(value_start));
       return;
     }
@@ -312,7 +432,9 @@ void Rebalancer::propose_cuts(Gap& gap) {
   for (const Target& target : gap.targets) {
     const double index = (target.rank - gap.lower->second) / stride;
     propose_sample(index + 0.5, target.tolerance);
-    if (samples.size() < size && 3 * error * stride > target.tolerance) {
+    // Where targets are denser than the error, the cuts for the neighbors enclose this one.
+    if (samples.size() < size && 3 * error * stride > target.tolerance &&
+        3 * error * gap.targets.size() < samples.size()) {
       propose_sample(index - 1.5 * error, target.tolerance);
       propose_sample(index + 1.5 * error + 1, target.tolerance);
     }
@@ -326,18 +448,19 @@ void Rebalancer::propose_value_edges(const sort::Cut& position) {
   }
 }
 
-void Rebalancer::start_count_round() {
+void Rebalancer::start_count_round(RoundKind kind) {
   std::ranges::sort(proposed_cuts_);
   proposed_cuts_.erase(std::unique(proposed_cuts_.begin(), proposed_cuts_.end()),
                        proposed_cuts_.end());
-  proposed_ranks_.assign(proposed_cuts_.size(), 0);
+  counts_.assign(proposed_cuts_.size() + 1, 0);
   query_.Clear();
-  for (const sort::Cut& cut : proposed_cuts_) {
-    *query_.mutable_count_query()->add_cuts() = sort::make_cut_message(cut);
-  }
+  query_.set_record_stride(kind == RoundKind::kExactCounts ? 1 : record_stride_);
+  query_.set_cuts(encode_cuts(proposed_cuts_));
+  round_kind_ = kind;
 }
 
-void Rebalancer::move_boundaries_to_value_edges(std::vector<RankedCut>& boundaries) const {
+void Rebalancer::move_boundaries_to_value_edges(std::vector<RankedCut>& boundaries,
+                                                const MoveCheck& can_move) const {
   // Moving one boundary can let an adjacent one move, so repeat until none moves.
   for (bool moved = true; moved;) {
     moved = false;
@@ -347,11 +470,8 @@ void Rebalancer::move_boundaries_to_value_edges(std::vector<RankedCut>& boundari
       RankedCut edges[] = {&*ranks_.find(get_value_start(position.key, parameters_.value_size)),
                            &*ranks_.find(get_position_after_value(position))};
       if (edges[1]->second - rank < rank - edges[0]->second) std::swap(edges[0], edges[1]);
-      const uint64_t previous = boundaries[index - 1]->second;
-      const uint64_t next = boundaries[index + 1]->second;
       const auto* edge = std::ranges::find_if(edges, [&](RankedCut cut) {
-        return previous < cut->second && cut->second < next &&
-               std::max(cut->second - previous, next - cut->second) <= balance_limit_;
+        return can_move(boundaries[index - 1], cut, boundaries[index + 1]);
       });
       if (edge == std::end(edges)) continue;
       boundaries[index] = *edge;
@@ -360,21 +480,48 @@ void Rebalancer::move_boundaries_to_value_edges(std::vector<RankedCut>& boundari
   }
 }
 
-void Rebalancer::build_ranges(const std::vector<RankedCut>& boundaries) {
+// Counts exactly wherever only the error may keep a boundary inside a value.
+void Rebalancer::confirm_divided_values() {
+  const uint64_t limit = get_balance_limit(parameters_.record_count, parameters_.range_count);
+  const auto can_move = [&](RankedCut previous, RankedCut edge, RankedCut next) {
+    if (edge->first <= previous->first || edge->first >= next->first ||
+        std::max(edge->second - previous->second, next->second - edge->second) * record_stride_ >
+            limit + max_count_error_) {
+      return false;
+    }
+    if (std::ranges::all_of(std::array{previous, edge, next},
+                            [&](RankedCut cut) { return exact_ranks_.contains(cut->first); })) {
+      return are_sizes_valid(exact_ranks_.at(previous->first), exact_ranks_.at(edge->first),
+                             exact_ranks_.at(next->first), limit);
+    }
+    for (const RankedCut cut : {previous, edge, next}) {
+      if (cut->first.key.size() == parameters_.key_size) proposed_cuts_.push_back(cut->first);
+    }
+    return false;
+  };
+  if (record_stride_ > 1) move_boundaries_to_value_edges(best_boundaries_, can_move);
+  if (!proposed_cuts_.empty()) return start_count_round(RoundKind::kExactCounts);
+  build_ranges();
+}
+
+void Rebalancer::build_ranges() {
+  round_kind_ = RoundKind::kNone;
+  const std::vector<RankedCut>& boundaries = best_boundaries_;
   auto cut = ranks_.begin();
   for (size_t index = 1; index < boundaries.size(); ++index) {
     const uint64_t size = boundaries[index]->second - boundaries[index - 1]->second;
-    RS_CHECK(size > 0 && size <= balance_limit_);
+    RS_CHECK(!exact_ranks_.empty() || (size > 0 && size <= balance_limit_));
     proto::Range& range = ranges_.emplace_back();
+    range.set_max_count_error(max_count_error_);
     while (&*cut != boundaries[index]) {
       const RankedCut lower = &*cut;
       do {
         ++cut;
       } while (&*cut != boundaries[index] &&
-               std::next(cut)->second - lower->second <= parameters_.window_capacity);
+               std::next(cut)->second - lower->second <= window_capacity_);
       proto::Window& window = *range.add_windows();
       *window.mutable_interval() = create_interval(lower, &*cut);
-      window.set_record_count(cut->second - lower->second);
+      window.set_record_count((cut->second - lower->second) * record_stride_);
     }
   }
 }

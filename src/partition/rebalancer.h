@@ -1,11 +1,15 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <span>
 #include <vector>
 
 #include "partition/boundary_placement.h"
+#include "partition/cut_list.h"
 #include "partition/value_bounds.h"
 #include "proto/job.pb.h"
 #include "proto/worker.pb.h"
@@ -18,15 +22,19 @@ inline constexpr uint64_t kMinBalancedRecordCount = 10'000;
 // Returns the largest number of records that one of `range_count` ranges may hold.
 uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count);
 
-// Finds ranges within the balance limit and windows within a reducer's memory, whatever the first
-// sample was, by asking the holders of the sorted runs for exact counts and for further samples.
+// Finds ranges within the balance limit and windows within a reducer's memory, whatever the hints
+// are, by asking the holders of the sorted runs for counts and samples.
 //
-// It keeps the exact rank of every cut counted so far. A predicted boundary stays where it is
-// unless a range next to it is empty or too large; then the boundaries of the smallest
-// interval of ranges with enough capacity get evenly spaced target ranks. Each round samples the
-// intervals in which a target has no cut near enough, proposes cuts there, and counts them. A
-// boundary inside a value moves to that value's edge if the limit allows; if other boundaries must
-// move for that, they get new targets. Measurements: journal/rebalancing.md.
+// The first round chooses a record stride. Later ones see only every stride-th record of each run,
+// which holders find in the key index. Ranks and limits are in those records, and the limits leave
+// room for the error. If the indexes are too sparse for that, the stride is 1.
+//
+// It keeps the rank of every cut counted so far. A boundary stays at a hint unless a range next to
+// it is empty or too large; then the boundaries of the smallest interval of ranges with enough
+// capacity get evenly spaced target ranks. Each round samples the intervals in which a target has
+// no cut near enough, proposes cuts there, and counts them. A boundary inside a value moves to that
+// value's edge if the limit allows; if other boundaries must move for that, they get new targets.
+// Measurements: journal/rebalancing.md and journal/rebalancing-at-scale.md.
 class Rebalancer {
  public:
   struct Parameters {
@@ -39,21 +47,27 @@ class Rebalancer {
     uint64_t max_samples_per_round;
   };
 
-  Rebalancer(const Parameters& parameters, const proto::Partitioning& partitioning);
+  // `hints` are increasing cuts at which blocks of many runs end. There may be none.
+  Rebalancer(const Parameters& parameters, std::vector<sort::Cut> hints);
 
-  bool is_finished() const { return !ranges_.empty(); }
-  const std::vector<proto::Range>& get_ranges() const { return ranges_; }
+  bool is_finished() const { return round_kind_ == RoundKind::kNone; }
+  uint64_t get_record_stride() const { return record_stride_; }
+  // Requires: is_finished().
+  std::vector<proto::Range> take_ranges() { return std::move(ranges_); }
 
-  // Returns the current round's count or sample query, without run ids. Requires: !is_finished().
-  const proto::Task& get_query() const { return query_; }
+  // Returns the current round's query, without run ids and seed. Requires: !is_finished().
+  const proto::Query& get_query() const { return query_; }
 
   // Adds one holder's answer. Returns false, and adds nothing, if it does not fit the query.
   bool add_answer(const proto::TaskResult& answer);
 
-  // Starts the next round. Requires: the answers added cover every run exactly once.
-  void finish_round();
+  // Does a bounded part of the work that starts the next round, and returns true if none remains.
+  // Requires: the answers added cover every run exactly once.
+  bool try_finish_round();
 
  private:
+  enum class RoundKind { kStrides, kHints, kSamples, kCounts, kExactCounts, kNone };
+
   using RankTable = std::map<sort::Cut, uint64_t>;
   using RankedCut = const RankTable::value_type*;
 
@@ -67,10 +81,22 @@ class Rebalancer {
     RankedCut lower;
     RankedCut upper;
     std::vector<Target> targets;
-    std::vector<sort::Cut> samples;
+    size_t interval_index = 0;  // In the query.
   };
 
+  struct SampleAnswer {
+    CutDecoder samples;
+    std::vector<uint32_t> counts;  // By gap.
+  };
+
+  using MoveCheck = std::function<bool(RankedCut previous, RankedCut edge, RankedCut next)>;
+
+  void choose_record_stride();
+  void store_ranks(RankTable& ranks);
+  void set_limits();
+  std::vector<Target> choose_nearest_hints() const;
   void choose_boundary_targets();
+  bool try_propose_sampled_cuts();
   void plan_next_round();
   std::vector<uint64_t> list_divided_value_sizes(const std::vector<RankedCut>& boundaries) const;
   std::vector<ValueRanks> list_counted_values() const;
@@ -79,31 +105,41 @@ class Rebalancer {
   void find_gaps(const std::vector<RankedCut>& cuts, std::vector<RankedCut>& boundaries);
   RankedCut find_nearest_cut(const std::vector<RankedCut>& cuts, const Target& target) const;
   void start_sample_round();
-  void propose_cuts(Gap& gap);
+  void propose_cuts(const Gap& gap, const std::vector<sort::Cut>& samples);
   void propose_value_edges(const sort::Cut& position);
-  void start_count_round();
-  void move_boundaries_to_value_edges(std::vector<RankedCut>& boundaries) const;
-  void build_ranges(const std::vector<RankedCut>& boundaries);
+  void start_count_round(RoundKind kind);
+  void move_boundaries_to_value_edges(std::vector<RankedCut>& boundaries,
+                                      const MoveCheck& can_move) const;
+  void confirm_divided_values();
+  void build_ranges();
   bool is_inside_value(const sort::Cut& position) const;
   sort::Cut get_position_after_value(const sort::Cut& position) const;
   proto::Interval create_interval(RankedCut lower, RankedCut upper) const;
 
   Parameters parameters_;
-  uint64_t balance_limit_;
-  uint64_t slack_;          // The balance limit minus the mean range size.
+  uint64_t record_stride_ = 1;
+  uint64_t max_count_error_ = 0;  // In records: of a difference of ranks times the stride.
+  uint64_t end_rank_ = 0;
+  uint64_t balance_limit_ = 0;
+  uint64_t slack_ = 0;  // The balance limit minus the mean range size.
+  uint64_t window_capacity_ = 0;
   sort::Cut end_position_;  // After every record; Cut{} is before every record.
-  std::vector<uint32_t> predicted_boundary_indexes_;
   RankTable ranks_;
+  RankTable
+      exact_ranks_;  // Of all records, around the boundaries that may needlessly divide a value.
+  absl::flat_hash_set<RankedCut> hints_;
   std::vector<Target> boundary_targets_;
   std::vector<RankedCut> best_boundaries_;
-  uint64_t round_count_ = 0;
   int placement_count_ = 0;
   size_t placed_value_count_ = 0;  // The number of counted values at the last placement.
 
-  proto::Task query_;
+  RoundKind round_kind_ = RoundKind::kStrides;
+  proto::Query query_;
   std::vector<sort::Cut> proposed_cuts_;
-  std::vector<uint64_t> proposed_ranks_;
+  std::vector<uint64_t> counts_;  // The sums of the answers.
   std::vector<Gap> gaps_;
+  std::vector<SampleAnswer> sample_answers_;
+  size_t finished_gap_count_ = 0;
   std::vector<proto::Range> ranges_;
 };
 

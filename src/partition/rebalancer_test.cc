@@ -58,33 +58,43 @@ constexpr Distribution kDistributions[] = {
 struct Outcome {
   std::vector<uint64_t> boundaries{0};
   int round_count = 0;
+  uint64_t record_stride = 0;
+  int exact_round_count = 0;
 };
 
+std::vector<sort::Cut> choose_hints(const ModelJob& job, SampleKind sample_kind) {
+  return sort::read_cut_messages(job.choose_partitioning(sample_kind).cuts());
+}
+
 // Checks that the windows fit, and that together they hold each record once.
-Outcome run_rebalancer(const ModelJob& job, SampleKind sample_kind,
-                       const partition::Rebalancer::Parameters& parameters, Random& random) {
-  const proto::Partitioning partitioning = job.choose_partitioning(sample_kind);
-  partition::Rebalancer rebalancer(parameters, partitioning);
+Outcome run_rebalancer(const ModelJob& job, std::vector<sort::Cut> hints,
+                       const partition::Rebalancer::Parameters& parameters, uint64_t index_stride,
+                       Random& random) {
+  partition::Rebalancer rebalancer(parameters, std::move(hints));
   Outcome outcome;
   for (; !rebalancer.is_finished() && outcome.round_count < 1000; ++outcome.round_count) {
-    job.run_query_round(rebalancer, partitioning, random);
+    outcome.exact_round_count += rebalancer.get_query().record_stride() == 1 ? 1 : 0;
+    job.run_query_round(rebalancer, index_stride, random);
   }
+  outcome.record_stride = rebalancer.get_record_stride();
+  const std::vector<proto::Range> ranges = rebalancer.take_ranges();
   uint64_t rank = 0;
-  for (const proto::Range& range : rebalancer.get_ranges()) {
+  for (const proto::Range& range : ranges) {
+    EXPECT_EQ(range.max_count_error() == 0, outcome.record_stride == 1);
     for (const proto::Window& window : range.windows()) {
       const proto::Interval& interval = window.interval();
-      EXPECT_LE(window.record_count(), parameters.window_capacity);
+      EXPECT_LE(window.record_count() + range.max_count_error(), parameters.window_capacity);
       EXPECT_EQ(interval.has_lower() ? job.get_rank(interval.lower()) : 0, rank);
-      rank += window.record_count();
-      EXPECT_EQ(interval.has_upper() ? job.get_rank(interval.upper()) : parameters.record_count,
-                rank);
+      const uint64_t start = std::exchange(
+          rank, interval.has_upper() ? job.get_rank(interval.upper()) : parameters.record_count);
+      EXPECT_NEAR(rank - start, window.record_count(), range.max_count_error());
     }
     EXPECT_GT(rank, outcome.boundaries.back());
     EXPECT_LE(rank - outcome.boundaries.back(),
               partition::get_balance_limit(parameters.record_count, parameters.range_count));
     outcome.boundaries.push_back(rank);
   }
-  EXPECT_EQ(rebalancer.get_ranges().size(), parameters.range_count);
+  EXPECT_EQ(ranges.size(), parameters.range_count);
   EXPECT_EQ(rank, parameters.record_count);
   return outcome;
 }
@@ -113,7 +123,8 @@ bool can_keep_values_whole(const KeySequence& sorted, uint64_t range_count, uint
   return rank + limit >= sorted.get_size() && max_range_count >= range_count;
 }
 
-void check_divided_values(const KeySequence& sorted, const std::vector<uint64_t>& boundaries) {
+void check_divided_values(const KeySequence& sorted, const Outcome& outcome) {
+  const std::vector<uint64_t>& boundaries = outcome.boundaries;
   const uint64_t range_count = boundaries.size() - 1;
   const uint64_t limit = partition::get_balance_limit(sorted.get_size(), range_count);
   for (size_t index = 1; index < range_count; ++index) {
@@ -127,6 +138,7 @@ void check_divided_values(const KeySequence& sorted, const std::vector<uint64_t>
       ASSERT_FALSE(previous < edge && edge < next && edge - previous <= limit &&
                    next - edge <= limit);
     }
+    if (outcome.record_stride > 1) continue;  // Other boundaries move only by estimates.
     ASSERT_FALSE(can_keep_values_whole(sorted, range_count, limit, end - start));
   }
 }
@@ -145,15 +157,17 @@ class RebalancerPropertyTest : public testing::TestWithParam<Distribution> {
   }
 
   static void check_job(const ModelJob& job, const partition::Rebalancer::Parameters& parameters,
-                        int max_round_count, Random& random) {
+                        int max_round_count, Random& random, uint64_t index_stride = 1) {
     for (const SampleKind kind :
          {SampleKind::kReal, SampleKind::kUseless, SampleKind::kMisleading}) {
       SCOPED_TRACE(fmt::format("sample_kind={} record_count={} range_count={}",
                                static_cast<int>(kind), parameters.record_count,
                                parameters.range_count));
-      const Outcome outcome = run_rebalancer(job, kind, parameters, random);
+      const Outcome outcome =
+          run_rebalancer(job, choose_hints(job, kind), parameters, index_stride, random);
       ASSERT_LE(outcome.round_count, max_round_count);
-      check_divided_values(job.get_sorted_input(), outcome.boundaries);
+      ASSERT_EQ(outcome.record_stride, outcome.round_count == 0 ? 1 : index_stride);
+      check_divided_values(job.get_sorted_input(), outcome);
     }
   }
 };
@@ -165,6 +179,8 @@ TEST_P(RebalancerPropertyTest, BalancesRangesAndKeepsValuesWhole) {
     const std::vector<partition::WorkerCapacity> workers(1 + random() % 8, {16 * kMiB, 1});
     const ModelJob job = create_job(random, 30'000, 20, 1 + random() % 60, workers);
     check_job(job, job.get_rebalancer_parameters(), 40, random);
+    if (seed % 2 == 0)
+      check_job(job, job.get_rebalancer_parameters(), 40, random, /*index_stride=*/32);
   }
 }
 
@@ -202,34 +218,69 @@ ModelJob create_uniform_job(Random& random) {
   return {std::move(input), 8, {4, {16 * kMiB, 1}}};
 }
 
-TEST(RebalancerTest, KeepsPredictedBoundariesOfRepresentativeSample) {
+TEST(RebalancerTest, PlacesEveryBoundaryAtAHintOfRepresentativeSample) {
   Random random(1);
   const ModelJob job = create_uniform_job(random);
-  const Outcome outcome =
-      run_rebalancer(job, SampleKind::kReal, job.get_rebalancer_parameters(), random);
-  const proto::Partitioning partitioning = job.choose_partitioning(SampleKind::kReal);
-  std::vector<uint64_t> expected_boundaries{0};
-  for (const uint32_t index : partitioning.boundary_cut_indexes()) {
-    expected_boundaries.push_back(job.get_rank(partitioning.cuts(index)));
+  const std::vector<sort::Cut> hints = choose_hints(job, SampleKind::kReal);
+  std::vector<uint64_t> hint_ranks{0};
+  for (const sort::Cut& hint : hints)
+    hint_ranks.push_back(job.get_rank(sort::make_cut_message(hint)));
+  hint_ranks.push_back(800'000);
+  for (const uint64_t index_stride : {1, 32}) {
+    const Outcome outcome =
+        run_rebalancer(job, hints, job.get_rebalancer_parameters(), index_stride, random);
+    EXPECT_TRUE(std::ranges::includes(hint_ranks, outcome.boundaries));
+    EXPECT_EQ(outcome.round_count, 2);
   }
-  expected_boundaries.push_back(800'000);
-  EXPECT_EQ(outcome.boundaries, expected_boundaries);
-  EXPECT_EQ(outcome.round_count, 1);
+}
+
+TEST(RebalancerTest, NeedsOnlyKeyIndexesWithoutHintsOrWithThoseOfAnotherRangeCount) {
+  Random random(1);
+  const ModelJob job = create_uniform_job(random);
+  partition::Rebalancer::Parameters parameters = job.get_rebalancer_parameters();
+  for (const auto& hints : {choose_hints(job, SampleKind::kReal), {}}) {
+    for (parameters.range_count = 1; parameters.range_count < 40; ++parameters.range_count) {
+      const Outcome outcome = run_rebalancer(job, hints, parameters, /*index_stride=*/32, random);
+      EXPECT_EQ(outcome.exact_round_count, 0) << parameters.range_count;
+      EXPECT_LE(outcome.round_count, 6) << parameters.range_count;
+    }
+  }
+}
+
+TEST(RebalancerTest, CountsExactlyIfKeyIndexesAreTooSparse) {
+  Random random(1);
+  const ModelJob job = create_uniform_job(random);
+  EXPECT_EQ(run_rebalancer(job, {}, job.get_rebalancer_parameters(), /*index_stride=*/4096, random)
+                .record_stride,
+            1U);
 }
 
 TEST(RebalancerTest, RejectsAnswersThatDoNotFitTheQuery) {
   Random random(1);
   const ModelJob job = create_uniform_job(random);
-  const proto::Partitioning partitioning = job.choose_partitioning(SampleKind::kUseless);
-  partition::Rebalancer rebalancer(job.get_rebalancer_parameters(), partitioning);
-  proto::TaskResult answer;
-  answer.add_counts(1);
-  EXPECT_FALSE(rebalancer.add_answer(answer)) << "too few counts";
-  answer.mutable_counts()->Resize(partitioning.cuts_size(), 0);
-  EXPECT_FALSE(rebalancer.add_answer(answer)) << "decreasing counts";
-  job.run_query_round(rebalancer, partitioning, random);
-  ASSERT_TRUE(rebalancer.get_query().has_sample_query());
-  EXPECT_FALSE(rebalancer.add_answer(answer)) << "no samples";
+  partition::Rebalancer rebalancer(job.get_rebalancer_parameters(),
+                                   choose_hints(job, SampleKind::kUseless));
+  while (!rebalancer.is_finished()) {
+    EXPECT_FALSE(rebalancer.add_answer({})) << "too few counts";
+    job.run_query_round(rebalancer, /*index_stride=*/1, random);
+  }
+}
+
+TEST(QueryEvaluatorTest, RefusesMalformedQueries) {
+  const auto is_valid = [](const std::string& cuts, uint64_t record_stride, int stride_count) {
+    proto::Query query;
+    query.set_cuts(cuts);
+    query.set_record_stride(record_stride);
+    query.mutable_sample_strides()->Resize(stride_count, 1);
+    return partition::QueryEvaluator::create(query, kKeySize).ok();
+  };
+  const std::string cut = partition::encode_cuts({{sort::Cut{encode_key(7)}}});
+  EXPECT_TRUE(is_valid(cut, 4, 2));
+  EXPECT_FALSE(is_valid(cut, 3, 2));
+  EXPECT_FALSE(is_valid(cut, 4, 1));
+  EXPECT_FALSE(is_valid(cut.substr(0, cut.size() - 1), 4, 2));
+  EXPECT_FALSE(is_valid(partition::encode_cuts({{sort::Cut{encode_key(7) + "x"}}}), 4, 2));
+  EXPECT_FALSE(is_valid(cut + partition::encode_cuts({{sort::Cut{encode_key(6)}}}), 4, 3));
 }
 
 TEST(RebalancerTest, BalanceLimitIsBelow110PercentFrom10000RecordsPerRange) {

@@ -12,7 +12,9 @@
 #include "base/sizes.h"
 #include "partition/key_sample.h"
 #include "partition/planner.h"
+#include "partition/query_evaluator.h"
 #include "partition/rebalancer.h"
+#include "run/block_hash.h"
 #include "sort/cut_message.h"
 
 namespace rangesort::test_partitioning {
@@ -91,6 +93,42 @@ class KeySequence {
   std::vector<uint64_t> starts_{0};
 };
 
+class ModelRun final : public partition::QueriedRun {
+ public:
+  ModelRun(const KeySequence& keys, uint32_t run_id, uint64_t index_stride)
+      : keys_(keys), run_id_(run_id), index_stride_(index_stride) {}
+
+  uint64_t get_record_count() const override { return keys_.get_size(); }
+  run::OrdinalSequence get_indexed_ordinals() const override {
+    return {run::hash_with_context({}, {run_id_, keys_.get_key(0)}), index_stride_};
+  }
+
+  uint64_t locate_cut(const sort::Cut& cut) const {
+    const uint64_t key = decode_key(cut.key);
+    if (run_id_ != cut.run_id) return keys_.count_keys_below(run_id_ < cut.run_id ? key + 1 : key);
+    return std::clamp(cut.ordinal, keys_.count_keys_below(key), keys_.count_keys_below(key + 1));
+  }
+
+  Result<std::vector<uint64_t>> locate_cuts(std::span<const sort::Cut> cuts) override {
+    std::vector<uint64_t> ordinals;
+    for (const sort::Cut& cut : cuts) ordinals.push_back(locate_cut(cut));
+    return ordinals;
+  }
+
+  Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
+                        std::vector<sort::Cut>& samples) override {
+    for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
+      samples.push_back({encode_key(keys_.get_key(ordinal)), run_id_, ordinal});
+    }
+    return {};
+  }
+
+ private:
+  const KeySequence& keys_;
+  const uint32_t run_id_;
+  const uint64_t index_stride_;
+};
+
 enum class SampleKind {
   kReal,
   kUseless,     // Every key is the same.
@@ -145,61 +183,37 @@ class ModelJob {
   }
 
   // Adds every holder's answer to the current query, and finishes the round.
-  void run_query_round(partition::Rebalancer& rebalancer, const proto::Partitioning& partitioning,
+  void run_query_round(partition::Rebalancer& rebalancer, uint64_t index_stride,
                        std::mt19937_64& random) const {
-    const proto::Task& query = rebalancer.get_query();
-    const auto& cuts = query.count_query().cuts();
+    proto::Query query = rebalancer.get_query();
     for (size_t holder = 0; holder < holder_count_; ++holder) {
+      query.set_seed(random());
+      auto evaluator = partition::QueryEvaluator::create(query, kKeySize).value();
+      for (uint32_t run_id = holder; run_id < runs_.size(); run_id += holder_count_) {
+        ModelRun run(runs_[run_id], run_id, index_stride);
+        RS_CHECK(evaluator.add_run(run).ok());
+      }
       proto::TaskResult answer;
-      if (query.has_count_query()) {
-        for (const proto::Cut& cut : cuts.empty() ? partitioning.cuts() : cuts) {
-          answer.add_counts(count_in_runs(cut, holder, holder_count_));
-        }
-      }
-      for (const proto::SampleQuery::Item& item : query.sample_query().items()) {
-        append_samples(item, holder, random() % item.stride(),
-                       *answer.add_samples()->mutable_cuts());
-      }
+      evaluator.write_answer(answer);
       RS_CHECK(rebalancer.add_answer(answer));
     }
-    rebalancer.finish_round();
+    while (!rebalancer.try_finish_round()) {
+    }
   }
 
-  uint64_t get_rank(const proto::Cut& cut) const { return count_in_runs(cut, 0, 1); }
+  uint64_t get_rank(const proto::Cut& cut) const {
+    uint64_t rank = 0;
+    for (uint32_t run_id = 0; run_id < runs_.size(); ++run_id) {
+      rank += ModelRun(runs_[run_id], run_id, 1).locate_cut(sort::read_cut_message(cut));
+    }
+    return rank;
+  }
 
  private:
   uint64_t get_sampled_key(SampleKind kind, uint64_t record_index) const {
     if (kind == SampleKind::kReal) return input_.get_key(record_index);
     return sorted_input_.get_key(kind == SampleKind::kUseless ? input_.get_size() / 2
                                                               : record_index / 10);
-  }
-
-  uint64_t locate_cut(const proto::Cut& cut, size_t run_id) const {
-    const uint64_t key = decode_key(cut.key());
-    const KeySequence& run = runs_[run_id];
-    if (run_id != cut.run_id()) return run.count_keys_below(run_id < cut.run_id() ? key + 1 : key);
-    return std::clamp(cut.ordinal(), run.count_keys_below(key), run.count_keys_below(key + 1));
-  }
-
-  uint64_t count_in_runs(const proto::Cut& cut, size_t first_run_id, size_t step) const {
-    uint64_t count = 0;
-    for (size_t id = first_run_id; id < runs_.size(); id += step) count += locate_cut(cut, id);
-    return count;
-  }
-
-  void append_samples(const proto::SampleQuery::Item& item, size_t holder, uint64_t offset,
-                      google::protobuf::RepeatedPtrField<proto::Cut>& samples) const {
-    const proto::Interval& interval = item.interval();
-    for (uint32_t id = holder; id < runs_.size(); id += holder_count_) {
-      uint64_t ordinal = offset + (interval.has_lower() ? locate_cut(interval.lower(), id) : 0);
-      const uint64_t end =
-          interval.has_upper() ? locate_cut(interval.upper(), id) : runs_[id].get_size();
-      for (; ordinal < end; ordinal += item.stride()) {
-        *samples.Add() =
-            sort::make_cut_message({encode_key(runs_[id].get_key(ordinal)), id, ordinal});
-      }
-      offset = ordinal - end;
-    }
   }
 
   const sort::RecordLayout layout_ = make_layout();

@@ -35,6 +35,9 @@ struct KeyIndexShape {
 
 // The index takes at most this part of the run's blocks, so reading it costs 1% of a pass.
 inline constexpr uint64_t kKeyIndexSizeDivisor = 100;
+// It is collected in this part of a map's staging memory: 75,000 keys of 28 bytes in a large slot,
+// which is enough for 400 TB.
+inline constexpr size_t kKeyIndexStagingDivisor = 8;
 
 class KeyIndexWriter {
  public:

@@ -13,10 +13,6 @@
 namespace rangesort::run {
 namespace {
 
-// The key index is collected in this part of the staging memory: 75,000 keys of 28 bytes in a large
-// slot, which is enough for 400 TB.
-constexpr size_t kKeyIndexStagingDivisor = 8;
-
 uint64_t get_max_block_count(const RunPlan& plan, uint64_t record_count) {
   const uint64_t records_per_block = kMaxBlockRecordBytes / plan.layout.get_record_size();
   return std::min(record_count, record_count / records_per_block + plan.partition_cuts.size() + 1);

@@ -98,10 +98,6 @@ struct FailurePolicy {
   // While most workers are stalled or unreachable alike, moving work would only add load, so
   // timeouts do not run. After this long they do, because a healthy minority may exist.
   Duration widespread_fault_timeout = Minutes(5);
-  // The last queries of a round lag after this long plus `stall_duration_factor` slowest answers.
-  Duration min_query_timeout = Seconds(5);
-  // More unanswered queries than one per this many workers indicate load, not a slow holder.
-  size_t workers_per_lagging_query = 20;
 
   // Optional work: backup attempts, and reruns of runs that may still be read.
 

@@ -1,1 +1,1 @@
-add_source_directory(worker fetch tools)
+add_source_directory(worker fetch partition tools)

@@ -1,100 +1,107 @@
 #include "worker/query_task.h"
 
-#include <algorithm>
-#include <functional>
+#include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "base/fault_injection.h"
+#include "partition/query_evaluator.h"
 #include "run/run_reader.h"
-#include "sort/cut_message.h"
 
 namespace rangesort::worker {
 namespace {
 
-using RunVisitor =
-    std::function<Status(const run::RunReader& reader, std::span<const run::RunPosition> positions,
-                         std::span<std::byte> workspace)>;
+// Answers from the run's key index if that has every record of `record_stride`, and otherwise from
+// its blocks. The answers are equal.
+class StoredRun final : public partition::QueriedRun {
+ public:
+  StoredRun(const run::RunReader& reader, uint32_t run_id, uint32_t key_size,
+            uint64_t record_stride, std::span<std::byte> workspace)
+      : reader_(reader),
+        run_id_(run_id),
+        key_size_(key_size),
+        uses_key_index_(record_stride >= reader.get_indexed_ordinals().stride),
+        workspace_(workspace) {}
 
-// Calls `visit_run` with the positions of `cuts` in each run.
-Status visit_runs(const google::protobuf::RepeatedField<uint32_t>& run_ids,
-                  std::span<const sort::Cut> cuts, uint64_t plan_hash, fetch::RunSource& runs,
-                  TaskContext& context, const RunVisitor& visit_run) {
-  RS_RETURN_IF_ERROR(inject_fault("query.start"));
-  if (!std::ranges::is_sorted(cuts)) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "the query's cuts are not increasing: cut_count={}", cuts.size());
+  uint64_t get_record_count() const override { return reader_.get_end_position().ordinal; }
+  run::OrdinalSequence get_indexed_ordinals() const override {
+    return reader_.get_indexed_ordinals();
   }
-  std::vector<std::byte> workspace(run::kRunWorkspaceBytes);
-  context.set_activity(Activity::kScratchRead);
-  for (const uint32_t run_id : run_ids) {
-    std::shared_ptr<const run::RunReader> reader;
-    Status status = [&]() -> Status {
-      RS_ASSIGN_OR_RETURN(reader, runs.get_run_reader(plan_hash, run_id));
-      RS_ASSIGN_OR_RETURN(const auto positions, reader->locate_cuts(cuts, workspace));
-      return visit_run(*reader, positions, workspace);
-    }();
-    if (!status.ok()) {
-      if (!absl::IsUnavailable(status)) {
-        runs.report_lost_run(plan_hash, run_id, reader.get(), status);
-      }
-      return attach_failure_cause(status, ErrorSource::kStoredRun);
+
+  Result<std::vector<uint64_t>> locate_cuts(std::span<const sort::Cut> cuts) override {
+    std::vector<uint64_t> ordinals;
+    ordinals.reserve(cuts.size() + 1);
+    if (!uses_key_index_) {
+      RS_ASSIGN_OR_RETURN(const auto positions, reader_.locate_cuts(cuts, workspace_));
+      for (const run::RunPosition& position : positions) ordinals.push_back(position.ordinal);
+      return ordinals;
     }
-    RS_RETURN_IF_ERROR(context.set_progress(context.get_progress() + 1.0 / run_ids.size()));
+    RS_ASSIGN_OR_RETURN(keys_, reader_.read_indexed_keys(workspace_));
+    const run::OrdinalSequence indexed = get_indexed_ordinals();
+    const uint64_t key_count = keys_.size() / key_size_;
+    uint64_t index = 0;
+    for (const sort::Cut& cut : cuts) {
+      const std::tuple<std::string_view, uint32_t, uint64_t> limit(cut.key, cut.run_id,
+                                                                   cut.ordinal);
+      while (index < key_count &&
+             std::tuple(get_key(index), run_id_, indexed.get_ordinal(index)) < limit) {
+        ++index;
+      }
+      ordinals.push_back(std::min(indexed.get_ordinal(index), get_record_count()));
+    }
+    return ordinals;
   }
-  return absl::OkStatus();
-}
+
+  Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
+                        std::vector<sort::Cut>& samples) override {
+    if (!uses_key_index_) {
+      return reader_.sample_records(first_ordinal, end_ordinal, stride, samples, workspace_)
+          .status();
+    }
+    for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
+      samples.push_back(
+          {std::string(get_key(ordinal / get_indexed_ordinals().stride)), run_id_, ordinal});
+    }
+    return {};
+  }
+
+ private:
+  std::string_view get_key(uint64_t index) const { return {&keys_[index * key_size_], key_size_}; }
+
+  const run::RunReader& reader_;
+  const uint32_t run_id_;
+  const uint32_t key_size_;
+  const bool uses_key_index_;
+  const std::span<std::byte> workspace_;
+  std::string keys_;  // From locate_cuts on.
+};
 
 }  // namespace
 
-Status execute_count_query(const proto::CountQuery& query, const run::RunPlan& plan,
-                           fetch::RunSource& runs, TaskContext& context,
-                           proto::TaskResult& result) {
-  const std::vector<sort::Cut> query_cuts = sort::read_cut_messages(query.cuts());
-  const std::vector<sort::Cut>& cuts = query_cuts.empty() ? plan.partition_cuts : query_cuts;
-  auto& counts = *result.mutable_counts();
-  counts.Resize(cuts.size(), 0);
-  return visit_runs(query.run_ids(), cuts, plan.plan_hash, runs, context,
-                    [&](const run::RunReader&, std::span<const run::RunPosition> positions, auto) {
-                      for (size_t index = 0; index < positions.size(); ++index) {
-                        counts[index] += positions[index].ordinal;
-                      }
-                      return absl::OkStatus();
-                    });
-}
-
-Status execute_sample_query(const proto::SampleQuery& query, const run::RunPlan& plan,
-                            fetch::RunSource& runs, TaskContext& context,
-                            proto::TaskResult& result) {
-  std::vector<sort::Cut> cuts;
-  std::vector<uint64_t> offsets;  // For each item, that of the first sample in the next slice.
-  for (const proto::SampleQuery::Item& item : query.items()) {
-    if (item.stride() == 0) return make_error(StatusCode::kInvalidArgument, "stride=0 in a query");
-    if (item.interval().has_lower())
-      cuts.push_back(sort::read_cut_message(item.interval().lower()));
-    if (item.interval().has_upper())
-      cuts.push_back(sort::read_cut_message(item.interval().upper()));
-    offsets.push_back(item.seed() % item.stride());
-    result.add_samples();
-  }
-  const auto sample_run = [&](const run::RunReader& reader,
-                              std::span<const run::RunPosition> positions,
-                              std::span<std::byte> workspace) -> Status {
-    auto position = positions.begin();
-    for (int index = 0; index < query.items_size(); ++index) {
-      const proto::SampleQuery::Item& item = query.items(index);
-      const uint64_t begin = item.interval().has_lower() ? position++->ordinal : 0;
-      const uint64_t end =
-          item.interval().has_upper() ? position++->ordinal : reader.get_end_position().ordinal;
-      std::vector<sort::Cut> samples;
-      RS_ASSIGN_OR_RETURN(offsets[index], reader.sample_records(begin + offsets[index], end,
-                                                                item.stride(), samples, workspace));
-      for (const sort::Cut& sample : samples) {
-        *result.mutable_samples(index)->add_cuts() = sort::make_cut_message(sample);
+Status execute_query(const proto::Query& query, const run::RunPlan& plan, fetch::RunSource& runs,
+                     TaskContext& context, proto::TaskResult& result) {
+  RS_RETURN_IF_ERROR(inject_fault("query.start"));
+  const uint32_t key_size = plan.layout.get_key_size();
+  RS_ASSIGN_OR_RETURN(auto evaluator, partition::QueryEvaluator::create(query, key_size));
+  std::vector<std::byte> workspace(run::kRunWorkspaceBytes);
+  context.set_activity(Activity::kScratchRead);
+  for (const uint32_t run_id : query.run_ids()) {
+    std::shared_ptr<const run::RunReader> reader;
+    const Status status = [&]() -> Status {
+      RS_ASSIGN_OR_RETURN(reader, runs.get_run_reader(plan.plan_hash, run_id));
+      StoredRun run(*reader, run_id, key_size, query.record_stride(), workspace);
+      return evaluator.add_run(run);
+    }();
+    if (!status.ok()) {
+      if (!absl::IsUnavailable(status)) {
+        runs.report_lost_run(plan.plan_hash, run_id, reader.get(), status);
       }
+      return attach_failure_cause(status, ErrorSource::kStoredRun);
     }
-    return absl::OkStatus();
-  };
-  return visit_runs(query.run_ids(), cuts, plan.plan_hash, runs, context, sample_run);
+    RS_RETURN_IF_ERROR(context.set_progress(context.get_progress() + 1.0 / query.run_ids_size()));
+  }
+  evaluator.write_answer(result);
+  return {};
 }
 
 }  // namespace rangesort::worker

@@ -33,12 +33,12 @@ class RangeMerger {
         checker_(job.plan->layout) {
     const uint32_t key_size = job.plan->layout.get_key_size();
     const uint32_t run_count = job.locations->get_run_count();
-    limits_ = {
-        .memory_bytes = record_size_ * get_window_capacity(context.get_memory().memory_bytes,
-                                                           record_size_, key_size, run_count),
-        .run_count = run_count,
-        .max_window_count = fetch::get_max_window_count(key_size),
-        .stored_fraction = task.stored_fraction() > 0 ? task.stored_fraction() : 1};
+    memory_bytes_ = record_size_ * get_window_capacity(context.get_memory().memory_bytes,
+                                                       record_size_, key_size, run_count);
+    limits_ = {.memory_bytes = memory_bytes_ - record_size_ * task.range().max_count_error(),
+               .run_count = run_count,
+               .max_window_count = fetch::get_max_window_count(key_size),
+               .stored_fraction = task.stored_fraction() > 0 ? task.stored_fraction() : 1};
     for (const proto::Window& window : task.range().windows()) {
       window_sizes_bytes_.push_back(window.record_count() * record_size_);
       unwritten_bytes_ += window_sizes_bytes_.back();
@@ -79,7 +79,11 @@ class RangeMerger {
     const auto sizes_bytes = std::span(window_sizes_bytes_).first(end_index).subspan(begin_index);
     const bool is_one_window =
         std::reduce(sizes_bytes.begin(), sizes_bytes.end()) <= limits_.memory_bytes;
-    fetch::Batch::Shape shape{job_.plan->plan_hash, limits_.run_count, record_size_, {0}};
+    fetch::Batch::Shape shape{job_.plan->plan_hash,
+                              limits_.run_count,
+                              record_size_,
+                              {0},
+                              task_.range().max_count_error()};
     proto::Interval& interval = *cuts.mutable_interval();
     for (size_t index = begin_index; index < end_index; ++index) {
       const proto::Window& window = task_.range().windows(static_cast<int>(index));
@@ -107,7 +111,7 @@ class RangeMerger {
     const std::span<std::byte> staging = take_prefix(memory, get_staging_bytes(memory.size()));
     proto::FetchRequest cuts;
     fetch::Batch::Shape shape = describe_batch(begin_index, end_index, cuts);
-    if (shape.record_counts.size() > 1) memory = memory.first(limits_.memory_bytes);
+    if (shape.record_counts.size() > 1) memory = memory.first(memory_bytes_);
     const std::unique_ptr<fetch::Batch> batch = fetch::Batch::create(std::move(shape), memory);
     context_.set_remaining_bytes(2 * unwritten_bytes_);  // The passes are fetch and merge.
     context_.set_activity(Activity::kFetch);
@@ -126,13 +130,20 @@ class RangeMerger {
     if (const std::optional<double> fraction = batch->get_overflow_fraction()) {
       limits_.stored_fraction = std::max(limits_.stored_fraction, *fraction);
     }
-    if (result == fetch::FetchResult::kComplete) RS_RETURN_IF_ERROR(merge_batch(*batch, staging));
+    if (result == fetch::FetchResult::kComplete) {
+      RS_RETURN_IF_ERROR(
+          merge_batch(*batch, /*is_last=*/end_index == window_sizes_bytes_.size(), staging));
+    }
     return result;
   }
 
   // Appends the batch as one segment, which the storage can have produced again.
-  Status merge_batch(fetch::Batch& batch, std::span<std::byte> workspace) {
-    const uint64_t size_bytes = batch.get_record_count() * record_size_;
+  Status merge_batch(fetch::Batch& batch, bool is_last, std::span<std::byte> workspace) {
+    const uint64_t estimated_bytes = batch.get_record_count() * record_size_;
+    uint64_t size_bytes = 0;
+    for (size_t index = 0; index < batch.get_shape().record_counts.size(); ++index) {
+      size_bytes += batch.count_records(index) * record_size_;
+    }
     const RangeChecker::State initial_state = checker_.get_state();
     std::unique_ptr<sort::RecordSource> merger;
     size_t window_index = 0;
@@ -143,14 +154,14 @@ class RangeMerger {
       if (offset_bytes == 0) {
         window_index = window_end_bytes = 0;
         checker_.restore_state(initial_state);
-        context_.set_remaining_bytes(2 * unwritten_bytes_ - size_bytes);
+        context_.set_remaining_bytes(2 * (unwritten_bytes_ - estimated_bytes) + size_bytes);
       }
       for (; offset_bytes == window_end_bytes; ++window_index) {
         merger.reset();
         RS_ASSIGN_OR_RETURN(const fetch::SliceList slices,
                             batch.read_window(window_index, workspace));
         merger = sort::make_record_merger(job_.plan->layout, slices, workspace);
-        window_end_bytes += batch.get_shape().record_counts[window_index] * record_size_;
+        window_end_bytes += batch.count_records(window_index) * record_size_;
       }
       RS_ASSIGN_OR_RETURN(
           const size_t record_count,
@@ -171,9 +182,9 @@ class RangeMerger {
       return size;
     };
     const Status write_status = writer_.append_records(
-        {size_bytes, produce_bytes, context_.get_stop_token()}, batch.get_unused_memory());
+        {size_bytes, produce_bytes, context_.get_stop_token(), is_last}, batch.get_unused_memory());
     RS_RETURN_IF_ERROR(merge_status);
-    unwritten_bytes_ -= size_bytes;
+    unwritten_bytes_ -= estimated_bytes;
     return attach_failure_cause(write_status, ErrorSource::kOutput);
   }
 
@@ -184,6 +195,7 @@ class RangeMerger {
   output::RangeWriter& writer_;
   const uint32_t record_size_;
   std::vector<uint64_t> window_sizes_bytes_;
+  uint64_t memory_bytes_ = 0;  // For the records and blocks of a batch.
   BatchLimits limits_;
   uint64_t unwritten_bytes_ = 0;  // Of the current batch and the later ones.
   RangeChecker checker_;
@@ -196,8 +208,6 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
                            proto::TaskResult& result) {
   const std::string& url = task.output_url();
   RS_RETURN_IF_ERROR(inject_fault("reduce.start", url));
-  uint64_t record_count = 0;
-  for (const proto::Window& window : task.range().windows()) record_count += window.record_count();
   RS_ASSIGN_OR_RETURN(
       const TaskArena::Lease output_buffer,
       resources.arena.acquire_output_buffer(context.get_memory(), context.get_stop_token()));
@@ -207,9 +217,9 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   RS_ASSIGN_OR_RETURN(
       const std::unique_ptr<output::RangeWriter> writer,
       attach_failure_cause(
-          output::RangeWriter::create(
-              *storage, {url, task.compression(), job.plan->layout.get_record_size(), record_count},
-              output_buffer->get_span()),
+          output::RangeWriter::create(*storage,
+                                      {url, task.compression(), job.plan->layout.get_record_size()},
+                                      output_buffer->get_span()),
           ErrorSource::kOutput));
 
   RangeMerger merger(task, job, resources, context, *writer);

@@ -15,7 +15,7 @@ namespace rangesort::worker {
 namespace {
 
 bool needs_job(const proto::Task& task) {
-  return task.has_map() || task.has_reduce() || task.has_count_query() || task.has_sample_query();
+  return task.has_map() || task.has_reduce() || task.has_query();
 }
 
 const storage::ExtentList& get_input_extents(const proto::Task& task) {
@@ -84,11 +84,8 @@ Status TaskExecutor::execute_task(RunningTask& running, proto::TaskResult& resul
   }
   const ActiveJob& job = *running.job;
   if (task.has_map()) return execute_map_task(task.map(), job, resources_, context, result);
-  if (task.has_count_query()) {
-    return execute_count_query(task.count_query(), *job.plan, resources_.runs, context, result);
-  }
-  if (task.has_sample_query()) {
-    return execute_sample_query(task.sample_query(), *job.plan, resources_.runs, context, result);
+  if (task.has_query()) {
+    return execute_query(task.query(), *job.plan, resources_.runs, context, result);
   }
   // Reducers on all hosts wait for this host's serving threads, so those get the CPU first. On
   // Linux, nice(2) applies to the calling thread.

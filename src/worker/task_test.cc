@@ -195,7 +195,7 @@ TEST_F(TaskTest, FailureCauseNamesWhatFailed) {
   start_worker();
   const proto::Extent extent = write_input(10, Content::kRandom);
   proto::Task query;
-  query.mutable_count_query()->add_run_ids(0);
+  query.mutable_query()->add_run_ids(0);
   EXPECT_EQ(run_task(query).failure().cause(), Failure::RUN_MISSING);
   ASSERT_FALSE(run_task(make_map(extent)).has_failure());
   announce_run();

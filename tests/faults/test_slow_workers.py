@@ -63,6 +63,24 @@ def test_stuck_task_gets_a_backup_attempt(cluster, point):
     assert status["workers"] == {"alive": 3, "lost": 0}
 
 
+def test_failed_query_is_repeated_without_recomputing_runs(cluster):
+    gated = GatedJob(cluster)
+    [holder] = gated.add_workers(1, faults="query.start=eio@1")
+    gated.add_workers(2)
+    status = gated.run_to_success()
+    assert holder.count_faults("query.start") == 1
+    assert status["maps"]["reruns"] == 0
+
+
+def test_runs_of_a_holder_whose_queries_keep_failing_are_recomputed(cluster):
+    gated = GatedJob(cluster)
+    [holder] = gated.add_workers(1, faults="query.start=eio")
+    gated.add_workers(2)
+    status = gated.run_to_success()
+    assert holder.count_faults("query.start") >= 3
+    assert status["maps"]["reruns"] > 0
+
+
 def test_heartbeats_continue_during_a_long_write_on_a_saturated_core(cluster):
     prefix = ("taskset", "--cpu-list", str(max(os.sched_getaffinity(0))))
     gated = GatedJob(cluster, "scratch.write", 1)

@@ -27,6 +27,8 @@ struct CostModel {
   double page_cache_bytes = 5e9;  // What 32 GB leave after the worker and the kernel.
   double link_rate = 1e9;         // In each direction.
   double stored_fraction = 1;     // The size of runs, divided by that of their records.
+  // Keys are uneven in a way that the sample misses: it sees only the lower half of the order.
+  bool has_biased_sample = false;
 
   uint32_t disk_count = 4;
   double disk_rate = 150e6;  // Of one disk.
@@ -47,6 +49,9 @@ struct CostModel {
   double exchange_cpu_cost = 1.2e-9;  // Per stored byte, at both ends together.
   double fetch_request_cpu_seconds = 0.35e-3;
   double slice_cpu_seconds = 10e-6;
+  double edge_cpu_seconds =
+      40e-6;  // For each end of a slice that is no hint, and so divides a block.
+  double query_step_cpu_seconds = 15e-9;  // For each cut and each indexed key of a run.
 
   // Constants of src/fetch and src/run. They vary only to evaluate a change to those.
   uint64_t max_read_bytes = 2 * kMiB;
@@ -54,7 +59,6 @@ struct CostModel {
   uint64_t max_load_bytes = 8 * kMiB;
   uint32_t max_load_range_count = 128;
   uint32_t max_waiting_request_count = 256;
-  bool has_free_queries = false;  // As if rebalancing needed no reads from the disks.
 
   // Fetches are simulated in detail at the holders of this many hosts, which represent all.
   uint32_t sampled_host_count = 32;

@@ -117,9 +117,17 @@ void CostModelHolder::advance_sweep() {
   is_sweeping_ = false;
 }
 
-double CostModelHolder::reserve_query(std::span<const KeyInterval> intervals,
-                                      double max_read_count) {
-  if (is_fully_cached() || costs_.has_free_queries) return 0;
+// The indexes stay in the page cache if they fit.
+double CostModelHolder::reserve_index_reads(double size_bytes) {
+  if (is_fully_cached() || (query_read_bytes_ > 0 && size_bytes < costs_.page_cache_bytes))
+    return 0;
+  query_read_bytes_ += size_bytes;
+  return host_.disks.reserve_time(loop_,
+                                  costs_.compute_read_seconds(size_bytes, size_bytes / run_count_));
+}
+
+double CostModelHolder::reserve_block_reads(std::span<const KeyInterval> intervals) {
+  if (is_fully_cached()) return 0;
   uint64_t stripe_count = 0;
   uint64_t unread_index = 0;
   for (const KeyInterval& interval : intervals) {
@@ -127,8 +135,7 @@ double CostModelHolder::reserve_query(std::span<const KeyInterval> intervals,
     unread_index = std::max(unread_index, get_stripe_index(interval.upper) + 1);
     stripe_count += unread_index - begin_index;
   }
-  const double read_count =
-      std::min(max_read_count, static_cast<double>(stripe_count * run_count_));
+  const auto read_count = static_cast<double>(stripe_count * run_count_);
   const double size_bytes =
       std::min(stored_bytes_, read_count * static_cast<double>(get_read_bytes()));
   query_read_bytes_ += size_bytes;

@@ -72,7 +72,9 @@ class CostModelHolder {
   // Calls `on_loaded` once the page cache has had `interval` of every run, possibly at once.
   void load_interval(KeyInterval interval, Action on_loaded);
   // Returns the time at which a query has read the increasing `intervals` of one run after another.
-  double reserve_query(std::span<const KeyInterval> intervals, double max_read_count);
+  double reserve_block_reads(std::span<const KeyInterval> intervals);
+  // The same for the key indexes, which have `size_bytes` together.
+  double reserve_index_reads(double size_bytes);
 
   const ReadTotals& get_sweep_totals() const { return sweep_totals_; }
   double get_query_read_bytes() const { return query_read_bytes_; }

@@ -5,6 +5,7 @@
 
 #include "base/memory_layout.h"
 #include "fetch/fetch_protocol.h"
+#include "partition/query_evaluator.h"
 #include "sort/extent_digester.h"
 #include "worker/batch_planner.h"
 
@@ -23,22 +24,51 @@ std::string create_key(uint64_t position) {
   return key;
 }
 
-uint64_t get_position(const proto::Cut& cut) {
-  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(cut.key().data()));
+uint64_t get_position(const std::string& key) {
+  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(key.data()));
 }
 
-double get_key_fraction(const proto::Cut& cut) {
-  return std::ldexp(static_cast<double>(get_position(cut)), -64);
+double get_key_fraction(const std::string& key) {
+  return std::ldexp(static_cast<double>(get_position(key)), -64);
 }
 
 KeyInterval convert_interval(const proto::Interval& interval) {
-  return {interval.has_lower() ? get_key_fraction(interval.lower()) : 0,
-          interval.has_upper() ? get_key_fraction(interval.upper()) : 1};
+  return {interval.has_lower() ? get_key_fraction(interval.lower().key()) : 0,
+          interval.has_upper() ? get_key_fraction(interval.upper().key()) : 1};
 }
 
-uint64_t count_left(uint64_t position, uint64_t record_count) {
-  return static_cast<uint64_t>(__uint128_t{position} * record_count >> 64);
-}
+// Stands for all runs of one query.
+class UniformRun final : public partition::QueriedRun {
+ public:
+  UniformRun(EventLoop& loop, uint64_t record_count, const run::OrdinalSequence& indexed_ordinals)
+      : loop_(loop), record_count_(record_count), indexed_ordinals_(indexed_ordinals) {}
+
+  uint64_t get_record_count() const override { return record_count_; }
+  run::OrdinalSequence get_indexed_ordinals() const override { return indexed_ordinals_; }
+
+  Result<std::vector<uint64_t>> locate_cuts(std::span<const sort::Cut> cuts) override {
+    std::vector<uint64_t> ordinals;
+    for (const sort::Cut& cut : cuts) {
+      ordinals.push_back(
+          static_cast<uint64_t>(__uint128_t{get_position(cut.key)} * record_count_ >> 64));
+    }
+    return ordinals;
+  }
+
+  Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
+                        std::vector<sort::Cut>& samples) override {
+    for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
+      samples.push_back({create_key(static_cast<uint64_t>(
+          ((__uint128_t{ordinal} << 64) + loop_.draw_bits()) / record_count_))});
+    }
+    return {};
+  }
+
+ private:
+  EventLoop& loop_;
+  const uint64_t record_count_;
+  const run::OrdinalSequence indexed_ordinals_;
+};
 
 }  // namespace
 
@@ -95,7 +125,8 @@ void CostModelWorker::start_task(const MessagePointer& message) {
   if (task.has_map() || task.has_sample()) plan_read_steps(*running);
   if (task.has_reduce()) plan_reduce_steps(*running);
   for (const Step& step : running->steps) running->total_bytes += step.size_bytes;
-  schedule_step(running, task.attempt().kind() == proto::QUERY_TASK ? reserve_query(task) : 0);
+  schedule_step(running,
+                task.attempt().kind() == proto::QUERY_TASK ? reserve_query(task.query()) : 0);
 }
 
 void CostModelWorker::plan_read_steps(RunningTask& running) {
@@ -125,7 +156,6 @@ void CostModelWorker::plan_reduce_steps(RunningTask& running) {
   const auto& windows = task.reduce().range().windows();
   std::vector<uint64_t> sizes_bytes;
   for (const proto::Window& window : windows) {
-    running.record_count += window.record_count();
     sizes_bytes.push_back(window.record_count() * CostModel::kRecordSize);
   }
   const uint32_t run_count = context_message_->job_context().run_count();
@@ -151,23 +181,37 @@ void CostModelWorker::plan_reduce_steps(RunningTask& running) {
   }
 }
 
-// The cuts of the partitioning are in the runs' indexes. Any other needs the records around it.
-double CostModelWorker::reserve_query(const proto::Task& task) {
-  std::vector<KeyInterval> intervals;
-  for (const proto::Cut& cut : task.count_query().cuts())
-    intervals.push_back({get_key_fraction(cut), get_key_fraction(cut)});
-  if (task.has_count_query()) return holder_.reserve_query(intervals, /*max_read_count=*/INFINITY);
-  double sample_count = 0;
-  const auto record_count = static_cast<double>(count_sampled_records(task.sample_query()));
-  for (const proto::SampleQuery::Item& item : task.sample_query().items()) {
-    const KeyInterval interval = intervals.emplace_back(convert_interval(item.interval()));
-    sample_count +=
-        (interval.upper - interval.lower) * record_count / static_cast<double>(item.stride());
+// Returns the time at which the query has read the key indexes, or the records around each cut that
+// is no hint.
+double CostModelWorker::reserve_query(const proto::Query& query) {
+  if (query.record_stride() == 0) return 0;
+  const std::vector<sort::Cut> cuts =
+      partition::QueryEvaluator::create(query, CostModel::kKeySize)->get_cuts();
+  const double key_count = static_cast<double>(count_records(query)) / index_stride_;
+  const double cpu_end_time_ms =
+      reserve_processor((key_count + static_cast<double>(cuts.size()) * query.run_ids_size()) *
+                            costs_.query_step_cpu_seconds,
+                        0);
+  if (query.record_stride() >= index_stride_) {
+    return std::max(cpu_end_time_ms, holder_.reserve_index_reads(key_count * CostModel::kKeySize));
   }
-  return holder_.reserve_query(intervals, sample_count);
+  std::vector<KeyInterval> intervals;
+  for (const sort::Cut& cut : cuts) {
+    const double fraction = get_key_fraction(cut.key);
+    if (!is_hint(fraction)) intervals.push_back({fraction, fraction});
+  }
+  if (!query.sample_strides().empty()) intervals = {{0, 1}};
+  return std::max(cpu_end_time_ms, holder_.reserve_block_reads(intervals));
 }
 
-uint64_t CostModelWorker::count_sampled_records(const proto::SampleQuery& query) const {
+bool CostModelWorker::is_hint(double key_fraction) const {
+  return key_fraction == 0 || key_fraction == 1 ||
+         std::ranges::binary_search(
+             context_message_->job_context().partitioning().cuts(), key_fraction, {},
+             [](const proto::Cut& cut) { return get_key_fraction(cut.key()); });
+}
+
+uint64_t CostModelWorker::count_records(const proto::Query& query) const {
   uint64_t record_count = 0;
   for (const uint32_t run_id : query.run_ids()) record_count += run_sizes_.at(run_id);
   return record_count;
@@ -258,10 +302,13 @@ void CostModelWorker::receive_fetch_response(const TaskReference& reference) {
   const double share = 1.0 / static_cast<double>(running->fetch_holder_count);
   const double size_bytes = share * running->steps[running->step_index].size_bytes;
   const double stored_bytes = size_bytes * costs_.stored_fraction;
+  const KeyInterval& interval = running->steps[running->step_index].interval;
+  const int edge_count = (is_hint(interval.lower) ? 0 : 1) + (is_hint(interval.upper) ? 0 : 1);
   const double cpu_seconds =
       stored_bytes * costs_.exchange_cpu_cost +
       share * (cluster_.holder_count * costs_.fetch_request_cpu_seconds +
-               context_message_->job_context().run_count() * costs_.slice_cpu_seconds);
+               context_message_->job_context().run_count() *
+                   (costs_.slice_cpu_seconds + edge_count * costs_.edge_cpu_seconds));
   const double end_time_ms =
       std::max({host_.inbound_link.reserve_time(loop_, stored_bytes / costs_.link_rate),
                 host_.outbound_link.reserve_time(loop_, stored_bytes / costs_.link_rate),
@@ -308,10 +355,21 @@ void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult&
   if (task.has_sample()) {
     result.set_stored_fraction(costs_.stored_fraction);
     for (uint64_t index = 0; index < running.record_count; ++index) {
-      result.mutable_sampled_keys()->append(create_key(loop_.draw_bits()));
+      result.mutable_sampled_keys()->append(
+          create_key(loop_.draw_bits() >> (costs_.has_biased_sample ? 1 : 0)));
     }
   } else if (task.has_map()) {
     add_run(task.attempt().index(), running.record_count);
+    // As KeyIndexWriter, for keys that do not compress.
+    const double index_bytes = std::min<double>(
+        costs_.stored_fraction *
+            static_cast<double>(running.record_count * CostModel::kRecordSize) /
+            run::kKeyIndexSizeDivisor,
+        static_cast<double>(get_staging_bytes(task.memory_bytes()) / run::kKeyIndexStagingDivisor));
+    index_stride_ = std::max(
+        index_stride_,
+        std::bit_ceil(static_cast<uint64_t>(
+            static_cast<double>(running.record_count * CostModel::kKeySize) / index_bytes)));
     result.mutable_run()->set_stored_bytes(
         std::llround(static_cast<double>(running.record_count * CostModel::kRecordSize) *
                      costs_.stored_fraction));
@@ -321,32 +379,19 @@ void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult&
   } else if (task.has_reduce()) {
     proto::RangeFile& file = *result.mutable_range_file();
     file.set_url(task.reduce().output_url());
-    file.set_record_count(running.record_count);
+    const auto& windows = task.reduce().range().windows();
+    const auto count_left = [&](double key_fraction) {
+      return std::llround(key_fraction * static_cast<double>(cluster_.record_count));
+    };
+    file.set_record_count(count_left(convert_interval(windows.rbegin()->interval()).upper) -
+                          count_left(convert_interval(windows.begin()->interval()).lower));
     file.set_first_key(create_key(task.attempt().index()));
     file.set_last_key(file.first_key());
-  } else if (task.has_count_query()) {
-    const auto& cuts = task.count_query().cuts();
-    std::map<uint64_t, uint64_t> run_counts;  // By size.
-    for (const uint32_t run_id : task.count_query().run_ids()) ++run_counts[run_sizes_.at(run_id)];
-    for (const proto::Cut& cut :
-         cuts.empty() ? context_message_->job_context().partitioning().cuts() : cuts) {
-      uint64_t count = 0;
-      for (const auto& [size, run_count] : run_counts)
-        count += run_count * count_left(get_position(cut), size);
-      result.add_counts(count);
-    }
-  }
-  const uint64_t record_count = count_sampled_records(task.sample_query());
-  for (const proto::SampleQuery::Item& item : task.sample_query().items()) {
-    const proto::Interval& interval = item.interval();
-    const uint64_t lower = interval.has_lower() ? get_position(interval.lower()) : 0;
-    const uint64_t width =
-        (interval.has_upper() ? get_position(interval.upper()) : UINT64_MAX) - lower;
-    proto::TaskResult::CutList& samples = *result.add_samples();
-    for (uint64_t rank = item.seed() % item.stride(); rank < count_left(width, record_count);
-         rank += item.stride()) {
-      samples.add_cuts()->set_key(create_key(lower + loop_.draw_bits() % width));
-    }
+  } else if (task.has_query()) {
+    auto evaluator = partition::QueryEvaluator::create(task.query(), CostModel::kKeySize).value();
+    UniformRun run(loop_, count_records(task.query()), {id_ * 0x9e3779b97f4a7c15, index_stride_});
+    RS_CHECK(evaluator.add_run(run).ok());
+    evaluator.write_answer(result);
   }
 }
 

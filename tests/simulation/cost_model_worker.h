@@ -13,6 +13,7 @@ namespace rangesort::simulation {
 struct CostModelCluster {
   EventLoop& loop;
   const CostModel& costs;
+  uint64_t record_count = 0;        // Of the input.
   std::set<uint32_t> missing_runs;  // Those without a holder.
   uint32_t holder_count = 0;
   std::vector<CostModelHolder*> sampled_holders;
@@ -74,8 +75,9 @@ class CostModelWorker {
   void start_task(const MessagePointer& message);
   void plan_read_steps(RunningTask& running);
   void plan_reduce_steps(RunningTask& running);
-  double reserve_query(const proto::Task& task);
-  uint64_t count_sampled_records(const proto::SampleQuery& query) const;
+  double reserve_query(const proto::Query& query);
+  bool is_hint(double key_fraction) const;
+  uint64_t count_records(const proto::Query& query) const;
   void schedule_step(const TaskReference& reference, double start_time_ms);
   void run_step(const std::shared_ptr<RunningTask>& running);
   double reserve_step(const Step& step, uint64_t memory_bytes);
@@ -97,6 +99,7 @@ class CostModelWorker {
   MessagePointer context_message_;
   std::map<std::string, std::shared_ptr<RunningTask>> tasks_;
   std::map<uint32_t, uint64_t> run_sizes_;
+  uint64_t index_stride_ = 1;  // The largest among its runs.
   CostModelHolder holder_;
 };
 

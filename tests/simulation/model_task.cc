@@ -5,6 +5,8 @@
 #include "base/s3_url.h"
 #include "fetch/fetch_protocol.h"
 #include "output/checksum_staging.h"
+#include "partition/query_evaluator.h"
+#include "sort/cut_message.h"
 #include "worker/batch_planner.h"
 
 namespace rangesort::simulation {
@@ -21,6 +23,33 @@ constexpr uint64_t kCompressionRatio = 6;
 constexpr int64_t kStorageRetryMs = 30'000;
 // A store may apply a PUT this long after its client has gone.
 constexpr int64_t kMaxLateUploadMs = 3000;
+
+class QueriedModelRun final : public partition::QueriedRun {
+ public:
+  QueriedModelRun(const ModelRun& run, uint32_t run_id) : run_(run), run_id_(run_id) {}
+
+  uint64_t get_record_count() const override { return run_.records.size(); }
+
+  Result<std::vector<uint64_t>> locate_cuts(std::span<const sort::Cut> cuts) override {
+    std::vector<uint64_t> ordinals;
+    for (const sort::Cut& cut : cuts) {
+      ordinals.push_back(run_.count_left(ModelCut(sort::make_cut_message(cut))));
+    }
+    return ordinals;
+  }
+
+  Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
+                        std::vector<sort::Cut>& samples) override {
+    for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
+      samples.push_back({get_key(run_.records[ordinal]), run_id_, ordinal});
+    }
+    return {};
+  }
+
+ private:
+  const ModelRun& run_;
+  const uint32_t run_id_;
+};
 
 }  // namespace
 
@@ -130,40 +159,18 @@ Status ModelTask::run_map() {
 }
 
 Status ModelTask::run_query() {
-  const auto& run_ids =
-      task_.has_count_query() ? task_.count_query().run_ids() : task_.sample_query().run_ids();
+  const auto& run_ids = task_.query().run_ids();
   RS_RETURN_IF_ERROR(wait_for_work(
       {worker_.get_hardware().disk.reserve_work(0, 10 * kDiskSeekMs * run_ids.size())}, 0));
   RS_RETURN_IF_ERROR(sleep_for(world_.loop.draw_integer(0, 50)));
-  std::vector<const ModelRun*> runs;
+  auto evaluator = partition::QueryEvaluator::create(task_.query(), get_key(0).size()).value();
   for (const uint32_t run_id : run_ids) {
-    if (runs.emplace_back(worker_.find_run(job_->get_plan_hash(), run_id)) == nullptr) {
-      return fail_task(proto::TaskFailure::RUN_MISSING, "a run is missing");
-    }
+    const ModelRun* run = worker_.find_run(job_->get_plan_hash(), run_id);
+    if (run == nullptr) return fail_task(proto::TaskFailure::RUN_MISSING, "a run is missing");
+    QueriedModelRun queried_run(*run, run_id);
+    RS_CHECK(evaluator.add_run(queried_run).ok());
   }
-  if (task_.has_count_query()) {
-    const auto& cuts = task_.count_query().cuts();
-    for (const proto::Cut& cut : cuts.empty() ? job_->context->partitioning().cuts() : cuts) {
-      const ModelCut model_cut(cut);
-      uint64_t count = 0;
-      for (const ModelRun* run : runs) count += run->count_left(model_cut);
-      result_.add_counts(count);
-    }
-  }
-  for (const proto::SampleQuery::Item& item : task_.sample_query().items()) {
-    proto::TaskResult::CutList& samples = *result_.add_samples();
-    const ModelInterval interval(item.interval());
-    uint64_t position = 0;
-    for (const ModelRun* run : runs) {
-      for (const Record& record : run->find_slice(interval)) {
-        if (position++ % item.stride() != item.seed() % item.stride()) continue;
-        proto::Cut& cut = *samples.add_cuts();
-        cut.set_key(get_key(record));
-        cut.set_run_id(run->summary.run_id());
-        cut.set_ordinal(&record - run->records.data());
-      }
-    }
-  }
+  evaluator.write_answer(result_);
   return {};
 }
 

@@ -103,7 +103,7 @@ class Projection {
             {"peak_rss_bytes", usage.ru_maxrss * 1024}};
   }
 
-  scheduler::Submission create_submission() const {
+  scheduler::Submission create_submission() {
     scheduler::Submission submission{.job_id = "job",
                                      .staging_url = "s3://bucket/output/_data/job"};
     submission.request.set_output_url("s3://bucket/output");
@@ -117,6 +117,7 @@ class Projection {
       const auto size_bytes =
           static_cast<uint64_t>(scenario_.input_bytes) / scenario_.input_file_count;
       file.set_size_bytes(size_bytes - size_bytes % CostModel::kRecordSize);
+      cluster_.record_count += size_bytes / CostModel::kRecordSize;
     }
     return submission;
   }
@@ -207,7 +208,7 @@ int main(int argc, char** argv) {
   app.add_option("--max-load-bytes", costs.max_load_bytes);
   app.add_option("--max-load-ranges", costs.max_load_range_count);
   app.add_option("--max-waiting-requests", costs.max_waiting_request_count);
-  app.add_flag("--free-queries", costs.has_free_queries, "Rebalancing reads no disk");
+  app.add_flag("--biased-sample", costs.has_biased_sample, "The sample misses half of the keys");
   app.add_option("--sampled-hosts", costs.sampled_host_count);
   CLI11_PARSE(app, argc, argv);
   const nlohmann::ordered_json result = Projection(scenario).run_job();

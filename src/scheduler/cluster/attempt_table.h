@@ -11,7 +11,7 @@
 
 namespace rangesort::scheduler {
 
-// Identifies the attempts that one task set or query round waits for. 0: nothing waits.
+// Identifies the attempts that one task set waits for. 0: nothing waits.
 using GroupId = uint64_t;
 
 struct Attempt {
@@ -33,8 +33,7 @@ struct Attempt {
   bool is_stalled = false;  // Its task no longer counts on it, although it may still finish first.
   bool awaits_budget_for_abort = false;  // Its worker is isolated.
   int timeline_index = -1;
-  uint64_t repeated_bytes = 0;    // The task's size, if it has run before.
-  std::vector<uint32_t> run_ids;  // Of a query.
+  uint64_t repeated_bytes = 0;  // The task's size, if it has run before.
 
   bool is_aborted() const { return group_id == 0; }
 };

@@ -75,20 +75,15 @@ void ServingMonitor::update_verdicts(const std::vector<WorkerIndex>& holder_inde
     if (now - std::max(holder.last_delivery_time, last_widespread_stall_time_) >
             policy.stall_timeout ||
         now - holder.last_delivery_time > policy.widespread_fault_timeout) {
-      report_stall(index, holder.last_delivery_time);
+      report_delay(index, holder.last_delivery_time, /*is_stall=*/true);
     }
     is_delaying_reducers_ |= !is_stalled(index);
   }
 }
 
-void ServingMonitor::mark_slow(WorkerIndex index) {
-  holders_[index].slow_rate = 0;
-  holders_[index].slow_until = context_.get_now() + context_.get_policy().verdict_lifetime;
-}
-
 // Idle disks show no symptom, so a stall of all of them can look like one of a few. If the holders
 // that took over their runs deliver nothing either, moving those runs again would not help.
-void ServingMonitor::report_stall(WorkerIndex index, Instant start_time) {
+void ServingMonitor::report_delay(WorkerIndex index, Instant start_time, bool is_stall) {
   const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   if (unconfirmed_stall_time_ && start_time >= *unconfirmed_stall_time_ &&
@@ -96,7 +91,9 @@ void ServingMonitor::report_stall(WorkerIndex index, Instant start_time) {
     return;
   }
   if (!unconfirmed_stall_time_) unconfirmed_stall_time_ = now;
-  holders_[index].stalled_until = now + policy.verdict_lifetime;
+  Holder& holder = holders_[index];
+  if (!is_stall) holder.slow_rate = 0;
+  (is_stall ? holder.stalled_until : holder.slow_until) = now + policy.verdict_lifetime;
 }
 
 std::optional<double> ServingMonitor::get_slow_rate(WorkerIndex index) const {

@@ -18,10 +18,8 @@ class ServingMonitor {
   void remove_worker(WorkerIndex index) { holders_.erase(index); }
   // `holder_indexes` are the workers that hold runs and send heartbeats.
   void update_verdicts(const std::vector<WorkerIndex>& holder_indexes);
-  // Verdicts from other evidence: a query that lags behind those of the other holders.
-  void mark_slow(WorkerIndex index);
-  // The holder has delivered nothing since `start_time`.
-  void report_stall(WorkerIndex index, Instant start_time);
+  // The holder has delivered nothing since `start_time`. It becomes stalled, or else slow.
+  void report_delay(WorkerIndex index, Instant start_time, bool is_stall);
   // Some holder has read its disk.
   void record_delivery() { unconfirmed_stall_time_.reset(); }
 

@@ -109,6 +109,7 @@ TaskSet* JobExecution::find_task_set(proto::TaskKind kind) {
   if (kind == proto::MEASURE_TASK && measuring_) return &measuring_->get_tasks();
   if (kind == proto::SAMPLE_TASK && sampling_) return &sampling_->get_tasks();
   if (kind == proto::MAP_TASK && maps_) return &maps_->get_tasks();
+  if (kind == proto::QUERY_TASK && rebalancing_) return rebalancing_->find_tasks();
   if (kind == proto::REDUCE_TASK && reduces_) return &reduces_->get_tasks();
   return kind == proto::DIGEST_TASK ? recheck_.find_tasks() : nullptr;
 }
@@ -116,7 +117,7 @@ TaskSet* JobExecution::find_task_set(proto::TaskKind kind) {
 std::vector<TaskSet*> JobExecution::list_task_sets() {
   std::vector<TaskSet*> task_sets;
   for (const proto::TaskKind kind : {proto::MEASURE_TASK, proto::SAMPLE_TASK, proto::MAP_TASK,
-                                     proto::REDUCE_TASK, proto::DIGEST_TASK}) {
+                                     proto::QUERY_TASK, proto::REDUCE_TASK, proto::DIGEST_TASK}) {
     if (TaskSet* tasks = find_task_set(kind)) task_sets.push_back(tasks);
   }
   return task_sets;
@@ -162,7 +163,6 @@ void JobExecution::handle_worker_disconnected(const Worker& worker) {
 void JobExecution::handle_attempt_end(const Attempt& attempt, const proto::TaskResult* result) {
   job_.statistics.record_end(attempt, result);
   const proto::Attempt& identity = attempt.identity;
-  if (rebalancing_) rebalancing_->handle_attempt_end(attempt, result);
   TaskSet* tasks = find_task_set(identity.kind());
   if (tasks == nullptr || !tasks->owns_attempt(attempt)) return;
   if (result == nullptr) return tasks->handle_loss(attempt);
@@ -183,11 +183,15 @@ void JobExecution::handle_attempt_end(const Attempt& attempt, const proto::TaskR
   tasks->handle_success(attempt);
   if (identity.kind() == proto::MEASURE_TASK && measuring_) measuring_->handle_result(*result);
   if (identity.kind() == proto::SAMPLE_TASK && sampling_) sampling_->handle_result(*result);
+  if (identity.kind() == proto::QUERY_TASK && rebalancing_) rebalancing_->handle_result(*result);
   if (identity.kind() == proto::DIGEST_TASK) recheck_.handle_digests(*result);
 }
 
 void JobExecution::handle_final_failure(const Attempt& attempt, const proto::TaskFailure& failure) {
   const uint32_t index = attempt.identity.index();
+  if (attempt.identity.kind() == proto::QUERY_TASK && rebalancing_) {
+    return rebalancing_->handle_final_failure(index, failure);
+  }
   proto::JobError error = proto::convert_to_job_error(
       failure, job_.cluster.workers.get_worker(attempt.worker_index).get_id());
   if (attempt.identity.kind() == proto::DIGEST_TASK
@@ -244,7 +248,7 @@ bool JobExecution::needs_worker(const Worker& worker) const {
 
 double JobExecution::compute_progress() {
   return compute_job_progress(job_.job, maps_ ? maps_->get_tasks().sum_progress() : 0,
-                              /*rebalanced_fraction=*/0,
+                              rebalancing_ ? rebalancing_->get_progress() : 0,
                               reduces_ ? reduces_->get_tasks().sum_progress() : 0);
 }
 

@@ -1,34 +1,39 @@
 #include "scheduler/jobs/rebalance_stage.h"
 
 #include <algorithm>
-#include <map>
-#include <random>
+#include <cmath>
 
 #include "base/sizes.h"
+#include "sort/cut_message.h"
 
 namespace rangesort::scheduler {
 namespace {
 
 // Bounds the answer of one holder, which builds it outside its arena.
 constexpr uint64_t kSampleBytesPerHolder = 2 * kMiB;
-// These two bound the coordinator's memory. Each holder gets its own copy of a query.
+// Bounds the coordinator's work for a round to about a second. It keeps samples in a fifth of this.
 constexpr uint64_t kMaxSampleBytes = 256 * kMiB;
-constexpr size_t kMaxCutsInFlight = 2'000'000;
-// The size of a proto::Cut in memory, without its key.
+// The size of a sort::Cut in memory, without its key.
 constexpr uint64_t kCutOverheadBytes = 64;
+// Each holder gets its own copy of a query, which the coordinator keeps until it is sent.
+constexpr uint64_t kMaxQueryBytesInFlight = 64 * kMiB;
+// Progress is a half after this many rounds. Good hints need two, and useless ones about seven.
+constexpr double kHalfProgressRoundCount = 3;
 
+// With the hints, this is all that rebalancing takes from the job.
 partition::Rebalancer::Parameters create_parameters(const JobContext& job) {
   const proto::Plan& plan = job.job.plan();
+  const uint32_t run_count = plan.split_ends_size();
   const uint64_t holder_count =
-      std::min<uint64_t>(job.cluster.workers.get_connected_count(), plan.split_ends_size());
+      std::min<uint64_t>(job.cluster.workers.get_connected_count(), run_count);
   const uint64_t sample_bytes = std::min(holder_count * kSampleBytesPerHolder, kMaxSampleBytes);
-  return {job.input.get_record_count(),
-          plan.range_count(),
-          plan.window_capacity(),
-          static_cast<uint32_t>(plan.split_ends_size()),
-          job.layout.get_key_size(),
-          job.layout.get_first_field_size(),
-          sample_bytes / (job.layout.get_key_size() + kCutOverheadBytes)};
+  return {.record_count = job.input.get_record_count(),
+          .range_count = plan.range_count(),
+          .window_capacity = plan.window_capacity(),
+          .run_count = run_count,
+          .key_size = job.layout.get_key_size(),
+          .value_size = job.layout.get_first_field_size(),
+          .max_samples_per_round = sample_bytes / (job.layout.get_key_size() + kCutOverheadBytes)};
 }
 
 }  // namespace
@@ -36,134 +41,161 @@ partition::Rebalancer::Parameters create_parameters(const JobContext& job) {
 RebalanceStage::RebalanceStage(JobContext& job, MapStage& maps)
     : job_(job),
       maps_(maps),
-      rebalancer_(create_parameters(job), job.job.partitioning()),
-      group_id_(job.cluster.attempts.create_group()),
-      queries_(job.cluster.attempts.get_group(group_id_)) {
-  start_round();
+      parameters_(create_parameters(job)),
+      rebalancer_(parameters_, sort::read_cut_messages(job.job.partitioning().cuts())) {
+  if (!rebalancer_.is_finished()) start_round();
 }
 
-RebalanceStage::~RebalanceStage() { job_.cluster.attempts.delete_group(group_id_); }
+double RebalanceStage::get_progress() const {
+  const double round_count =
+      finished_round_count_ + static_cast<double>(answered_run_count_) / parameters_.run_count;
+  return 1 - std::exp2(-round_count / kHalfProgressRoundCount);
+}
 
 void RebalanceStage::start_round() {
-  if (rebalancer_.is_finished()) return;
-  ++round_count_;
-  answer_count_ = 0;
-  slowest_answer_ = {};
-  for (int run_id = 0; run_id < job_.job.plan().split_ends_size(); ++run_id) {
-    unqueried_run_ids_.insert(unqueried_run_ids_.end(), run_id);
+  for (uint32_t run_id = 0; run_id < parameters_.run_count; ++run_id) {
+    ungrouped_run_ids_.insert(ungrouped_run_ids_.end(), run_id);
   }
+  const auto find_holder = [this](uint32_t index) { return groups_.at(index).holder; };
+  tasks_.emplace(
+      job_.context, job_.cluster, parameters_.run_count,
+      TaskSet::Policy{.job_id = job_.job.job_id(),
+                      .kind = proto::QUERY_TASK,
+                      .fill_task =
+                          [this](proto::Task& task) {
+                            const uint32_t index = task.attempt().index();
+                            const std::vector<uint32_t>& run_ids = groups_.at(index).run_ids;
+                            proto::Query& query = *task.mutable_query() = rebalancer_.get_query();
+                            query.mutable_run_ids()->Add(run_ids.begin(), run_ids.end());
+                            // With equal seeds, the holders' rounding errors would add up instead
+                            // of cancelling.
+                            query.set_seed(uint64_t{finished_round_count_} << 32 | index);
+                          },
+                      .rate_worker =
+                          [find_holder](const Worker& worker, uint32_t index) {
+                            return worker.index == find_holder(index) ? Rating::kPreferred
+                                                                      : Rating::kUnable;
+                          },
+                      .find_required_worker = find_holder});
 }
 
 void RebalanceStage::advance() {
-  if (!rebalancer_.is_finished()) return send_queries();
-  proto::JobRecord update;
-  size_t window_count = 0;
-  for (const proto::Range& range : rebalancer_.get_ranges()) {
-    *update.add_ranges() = range;
-    window_count += range.windows_size();
+  if (answered_run_count_ == parameters_.run_count) {
+    tasks_.reset();
+    if (!rebalancer_.try_finish_round()) return;
+    ++finished_round_count_;
+    answered_run_count_ = 0;
+    if (!rebalancer_.is_finished()) start_round();
   }
-  job_.context.update_job(job_.job, std::move(update));
-  job_.context.record_event(job_.job, "rebalanced",
-                            fmt::format("query_rounds={} ranges={} windows={}", round_count_,
-                                        job_.job.ranges_size(), window_count));
+  if (!tasks_) return log_ranges();
+  std::vector<uint32_t> outdated_indexes;
+  for (const auto& [index, group] : groups_) {
+    const auto has_moved = [&, holder = group.holder](uint32_t run_id) {
+      return maps_.get_runs().find_best_holder(run_id) != holder;
+    };
+    if (!tasks_->is_running(index) && std::ranges::any_of(group.run_ids, has_moved)) {
+      outdated_indexes.push_back(index);
+    }
+  }
+  for (const uint32_t index : outdated_indexes) dissolve_group(index);
+  create_groups();
+  tasks_->assign_tasks();
 }
 
-void RebalanceStage::send_queries() {
-  Cluster& cluster = job_.cluster;
-  const proto::Task& query = rebalancer_.get_query();
-  const size_t cut_count = query.count_query().cuts_size() + 2 * query.sample_query().items_size();
-  const size_t max_query_count = 2 + kMaxCutsInFlight / (cut_count + 1);
-  if (2 * queries_.size() > max_query_count) return;
+void RebalanceStage::log_ranges() {
+  proto::JobRecord update;
+  size_t window_count = 0;
+  for (proto::Range& range : rebalancer_.take_ranges()) {
+    window_count += range.windows_size();
+    *update.add_ranges() = std::move(range);
+  }
+  job_.context.update_job(job_.job, std::move(update));
+  job_.context.record_event(
+      job_.job, "rebalanced",
+      fmt::format("query_rounds={} record_stride={} ranges={} windows={}", finished_round_count_,
+                  rebalancer_.get_record_stride(), parameters_.range_count, window_count));
+}
+
+void RebalanceStage::create_groups() {
+  const proto::Query& query = rebalancer_.get_query();
+  const size_t max_group_count =
+      2 + kMaxQueryBytesInFlight / (query.cuts().size() + 2 * query.sample_strides().size() + 1);
+  // Waiting until half are answered keeps the number of passes over the runs small.
+  if (2 * groups_.size() > max_group_count) return;
   std::map<WorkerIndex, std::vector<uint32_t>> runs_by_holder;
-  std::erase_if(unqueried_run_ids_, [&](uint32_t run_id) {
+  std::erase_if(ungrouped_run_ids_, [&](uint32_t run_id) {
     const std::optional<WorkerIndex> holder = maps_.get_runs().find_best_holder(run_id);
-    const bool has_capacity = queries_.size() + runs_by_holder.size() < max_query_count;
+    const bool has_capacity = groups_.size() + runs_by_holder.size() < max_group_count;
     if (!holder || !(has_capacity || runs_by_holder.contains(*holder))) return false;
     runs_by_holder[*holder].push_back(run_id);
     return true;
   });
   for (auto& [holder, run_ids] : runs_by_holder) {
-    proto::Task task = query;
-    task.mutable_attempt()->set_attempt_id(cluster.attempts.create_attempt_id());
-    task.mutable_attempt()->set_job_id(job_.job.job_id());
-    task.mutable_attempt()->set_kind(proto::QUERY_TASK);
-    task.mutable_attempt()->set_index(++query_count_);
-    if (task.has_count_query()) {
-      task.mutable_count_query()->mutable_run_ids()->Add(run_ids.begin(), run_ids.end());
-    } else {
-      task.mutable_sample_query()->mutable_run_ids()->Add(run_ids.begin(), run_ids.end());
-      // With equal offsets, the holders' rounding errors would add up instead of cancelling.
-      std::mt19937_64 random(query_count_);
-      for (auto& item : *task.mutable_sample_query()->mutable_items()) item.set_seed(random());
-    }
-    cluster.attempts.start_attempt(group_id_, cluster.workers.get_worker(holder), std::move(task))
-        .run_ids = std::move(run_ids);
+    const uint32_t index = run_ids.front();
+    groups_[index] = {holder, std::move(run_ids)};
+    tasks_->set_need(index, Need::kRequired);
   }
 }
 
-void RebalanceStage::report_lagging_query(const Attempt& attempt) {
-  const FailurePolicy& policy = job_.context.get_policy();
-  if (!job_.cluster.is_responsive(attempt.worker_index)) return;
-  // After a pause of the holder or of the coordinator, the answer needs time to arrive.
-  const Duration age =
-      job_.context.get_now() -
-      std::max(attempt.start_time, job_.cluster.health.get_responsive_since(attempt.worker_index));
-  // If the holder that replaces a lagging one lags too, all disks may have stalled.
-  if (unconfirmed_lag_time_ && attempt.start_time >= *unconfirmed_lag_time_ &&
-      age <= policy.widespread_fault_timeout)
-    return;
-  const Duration excess_time = age - policy.stall_duration_factor * slowest_answer_;
-  ServingMonitor& serving = job_.cluster.health.get_serving();
-  if (age > policy.widespread_fault_timeout ||
-      (queries_.size() <= answer_count_ && excess_time > policy.stall_timeout)) {
-    serving.report_stall(attempt.worker_index, job_.context.get_now() - age);
-  } else if (answer_count_ > 0 && excess_time > policy.min_query_timeout &&
-             queries_.size() <= 1 + answer_count_ / policy.workers_per_lagging_query) {
-    if (!unconfirmed_lag_time_) unconfirmed_lag_time_ = job_.context.get_now();
-    serving.mark_slow(attempt.worker_index);
-  }
+void RebalanceStage::dissolve_group(uint32_t task_index) {
+  tasks_->set_need(task_index, Need::kNone);
+  const RunGroup group = std::move(groups_.extract(task_index).mapped());
+  ungrouped_run_ids_.insert(group.run_ids.begin(), group.run_ids.end());
+}
+
+// A backup needs other copies of the runs, which the holder's health causes. They cost maps, so a
+// query is late only once it has taken as long as a map, and far longer than the others.
+void RebalanceStage::report_late_holder(const Attempt& attempt) {
+  const auto get_median = [](TaskSet& tasks) {
+    return tasks.get_stragglers().get_median_duration().value_or(Duration());
+  };
+  const Duration age = job_.context.get_now() - attempt.start_time;
+  const bool is_late = tasks_->is_awaiting_backup(attempt.identity.index()) &&
+                       age > get_median(maps_.get_tasks()) &&
+                       age > job_.context.get_policy().slow_rate_factor * get_median(*tasks_);
+  if (!attempt.is_stalled && !is_late) return;
+  job_.cluster.health.get_serving().report_delay(attempt.worker_index, attempt.start_time,
+                                                 attempt.is_stalled);
 }
 
 void RebalanceStage::handle_tick() {
-  const RunTable& runs = maps_.get_runs();
-  std::vector<Attempt*> replaceable_queries;
-  for (const auto& [index, attempts] : queries_) {
-    Attempt& attempt = *attempts[0];
-    report_lagging_query(attempt);
-    const Availability availability = job_.cluster.health.get_health(attempt.worker_index).runs;
-    if (std::ranges::all_of(attempt.run_ids, [&](uint32_t run_id) {
-          return runs.get_availability(run_id) < availability;
+  if (!tasks_) return;
+  tasks_->handle_tick();
+  std::vector<uint32_t> replaceable_indexes;
+  for (const auto& [index, group] : groups_) {
+    for (const Attempt* attempt : job_.cluster.attempts.get_attempts_on(group.holder)) {
+      if (tasks_->owns_attempt(*attempt) && job_.cluster.is_responsive(group.holder)) {
+        report_late_holder(*attempt);
+      }
+    }
+    const Availability availability = job_.cluster.health.get_health(group.holder).runs;
+    if (std::ranges::all_of(group.run_ids, [&](uint32_t run_id) {
+          return maps_.get_runs().get_availability(run_id) < availability;
         })) {
-      replaceable_queries.push_back(&attempt);
+      replaceable_indexes.push_back(index);
     }
   }
-  for (Attempt* attempt : replaceable_queries) {
-    unqueried_run_ids_.insert(attempt->run_ids.begin(), attempt->run_ids.end());
-    job_.cluster.attempts.abort_attempt(*attempt);
-  }
+  for (const uint32_t index : replaceable_indexes) dissolve_group(index);
 }
 
-void RebalanceStage::handle_attempt_end(const Attempt& attempt, const proto::TaskResult* result) {
-  if (attempt.group_id != group_id_) return;
-  if (result == nullptr || result->has_failure() || !rebalancer_.add_answer(*result)) {
-    unqueried_run_ids_.insert(attempt.run_ids.begin(), attempt.run_ids.end());
-    const bool has_known_cause = result == nullptr ||
-                                 result->failure().cause() == proto::TaskFailure::RUN_MISSING ||
-                                 result->failure().cause() == proto::TaskFailure::ABORTED;
-    if (has_known_cause) return;
-    for (const uint32_t run_id : attempt.run_ids) {
-      maps_.handle_run_lost(job_.cluster.workers.get_worker(attempt.worker_index), run_id,
-                            result->failure().message());
-    }
-    return;
+void RebalanceStage::handle_result(const proto::TaskResult& result) {
+  const uint32_t index = result.attempt().index();
+  if (!rebalancer_.add_answer(result)) {
+    proto::TaskFailure failure;
+    failure.set_message("the answer does not fit the query");
+    return handle_final_failure(index, failure);
   }
-  ++answer_count_;
-  unconfirmed_lag_time_.reset();
   job_.cluster.health.get_serving().record_delivery();
-  slowest_answer_ = std::max(slowest_answer_, job_.context.get_now() - attempt.start_time);
-  if (queries_.empty() && unqueried_run_ids_.empty()) {
-    rebalancer_.finish_round();
-    start_round();
+  tasks_->set_need(index, Need::kNone);
+  answered_run_count_ += groups_.extract(index).mapped().run_ids.size();
+}
+
+void RebalanceStage::handle_final_failure(uint32_t task_index, const proto::TaskFailure& failure) {
+  // The holder has named the missing run, and the others are intact.
+  if (failure.cause() == proto::TaskFailure::RUN_MISSING) return;
+  const RunGroup& group = groups_.at(task_index);
+  for (const uint32_t run_id : group.run_ids) {
+    maps_.handle_run_lost(job_.cluster.workers.get_worker(group.holder), run_id, failure.message());
   }
 }
 

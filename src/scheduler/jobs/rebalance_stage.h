@@ -1,48 +1,56 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "partition/rebalancer.h"
 #include "scheduler/jobs/map_stage.h"
 
 namespace rangesort::scheduler {
 
-// Runs a Rebalancer's rounds on the holders, so that each run is answered exactly once per round,
-// and logs the ranges. The runs of a holder that fails are queried wherever they are next
-// available. Requires: every run is recorded.
+// Runs a Rebalancer's rounds on the holders, and logs the ranges. In each round, a task queries the
+// runs of one holder, and every run is answered exactly once. Requires: every run is recorded.
 class RebalanceStage {
  public:
   RebalanceStage(JobContext& job, MapStage& maps);
-  RebalanceStage(const RebalanceStage&) = delete;
-  RebalanceStage& operator=(const RebalanceStage&) = delete;
-  // Aborts all queries.
-  ~RebalanceStage();
+
+  // Returns null between rounds.
+  TaskSet* find_tasks() { return tasks_ ? &*tasks_ : nullptr; }
+  // Returns a fraction that never decreases. The number of rounds is not known in advance.
+  double get_progress() const;
 
   void advance();
-  // Withdraws queries whose runs now have a better holder, and reports a holder that lags.
   void handle_tick();
-  // `result` is null if the session ended.
-  void handle_attempt_end(const Attempt& attempt, const proto::TaskResult* result);
+  void handle_result(const proto::TaskResult& result);
+  // Call if a query cannot succeed on its holder, whose runs are then recomputed.
+  void handle_final_failure(uint32_t task_index, const proto::TaskFailure& failure);
 
  private:
+  struct RunGroup {
+    WorkerIndex holder = 0;
+    std::vector<uint32_t> run_ids;
+  };
+
   void start_round();
-  void send_queries();
-  void report_lagging_query(const Attempt& attempt);
+  void create_groups();
+  void dissolve_group(uint32_t task_index);
+  void report_late_holder(const Attempt& attempt);
+  void log_ranges();
 
   JobContext& job_;
   MapStage& maps_;
+  const partition::Rebalancer::Parameters parameters_;
   partition::Rebalancer rebalancer_;
-  const GroupId group_id_;
-  const AttemptTable::Group& queries_;  // Each has its own index.
-  std::set<uint32_t> unqueried_run_ids_;
-  uint32_t round_count_ = 0;
-  uint32_t query_count_ = 0;
-  // Of this round.
-  size_t answer_count_ = 0;
-  std::optional<Instant> unconfirmed_lag_time_;  // Of the first slow verdict since the last answer.
-  Duration slowest_answer_{};
+  uint32_t finished_round_count_ = 0;
+
+  // Of the current round.
+  std::optional<TaskSet> tasks_;
+  std::map<uint32_t, RunGroup> groups_;  // Unanswered. The task index is the first run id.
+  std::set<uint32_t> ungrouped_run_ids_;
+  uint32_t answered_run_count_ = 0;
 };
 
 }  // namespace rangesort::scheduler

@@ -103,6 +103,7 @@ void TaskSet::assign_tasks() {
       cluster_.workers.is_awaiting_workers()) {
     return;
   }
+  if (policy_.find_required_worker) return assign_tasks_to_required_workers();
   std::vector<const Worker*> candidates = slots_.list_candidates();
   std::erase_if(candidates, [&](const Worker* worker) {
     return context_.get_now() < cluster_.health.get_history(worker->index, policy_.kind).retry_time;
@@ -114,6 +115,17 @@ void TaskSet::assign_tasks() {
           try_assign_required_task(*worker, best_ratings) || try_assign_optional_task(*worker);
       return !is_assigned || !slots_.has_free_slot(*worker);
     });
+  }
+  searched_capacity_version_ = cluster_.capacity_version;
+}
+
+void TaskSet::assign_tasks_to_required_workers() {
+  for (const uint32_t task_index : std::set(required_queue_)) {
+    const WorkerIndex index = policy_.find_required_worker(task_index);
+    if (!is_running(task_index) && cluster_.is_responsive(index) &&
+        context_.get_now() >= cluster_.health.get_history(index, policy_.kind).retry_time) {
+      start_attempt(cluster_.workers.get_worker(index), task_index);
+    }
   }
   searched_capacity_version_ = cluster_.capacity_version;
 }

@@ -42,6 +42,8 @@ class TaskSet {
     std::function<void(Attempt&, bool is_backup)> handle_start = [](auto&, bool) {};
     // Returns false if the budget does not cover an optional attempt, and otherwise charges it.
     std::function<bool(uint32_t task_index)> try_charge_budget = [](uint32_t) { return true; };
+    // If set, each task runs only on this worker, even if it drains, and takes no slot.
+    std::function<WorkerIndex(uint32_t task_index)> find_required_worker;
   };
 
   TaskSet(Context& context, Cluster& cluster, uint32_t task_count, Policy policy);
@@ -56,6 +58,9 @@ class TaskSet {
     return task_index < needs_.size() ? needs_[task_index] : Need::kNone;
   }
   bool is_running(uint32_t task_index) const { return attempts_.contains(task_index); }
+  bool is_awaiting_backup(uint32_t task_index) const {
+    return optional_queue_.contains(task_index);
+  }
   size_t get_required_count() const { return required_count_; }
   proto::TaskKind get_kind() const { return policy_.kind; }
   bool has_queued_tasks() const { return !required_queue_.empty() || !optional_queue_.empty(); }
@@ -102,6 +107,7 @@ class TaskSet {
   bool needs_required_attempt(uint32_t task_index) const;
   void update_queues(uint32_t task_index);
   Rating rate_worker(const Worker& worker, uint32_t task_index) const;
+  void assign_tasks_to_required_workers();
   bool try_assign_required_task(const Worker& worker, std::map<uint32_t, Rating>& best_ratings);
   bool try_assign_optional_task(const Worker& worker);
   void abort_isolated_attempts();
