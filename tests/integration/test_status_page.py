@@ -210,6 +210,8 @@ def test_rejected_token_is_not_reported_as_an_outage(cluster, storage, page):
     api.coordinator.restart()
     page.wait_for_text("#connection-alert", "rejects the token")
     assert "does not answer" not in page.get_text("#connection-alert")
+    assert "rejects the token" in page.driver.execute_script(
+        "return fetchJson('api/status').catch((error) => error.message)")
 
 
 @pytest.mark.parametrize("width", [390, 768, 1280])

@@ -11,7 +11,11 @@ const DURATION_SAMPLE_COUNT = 3;
 // The coordinator answers within 2 s even if its scheduler does not.
 const MAX_RESPONSE_DELAY_MS = 2500;
 
+// The browser discards a rejected token, so any later request would wait for its password dialog.
+let tokenError = null;
+
 async function fetchJson(path) {
+  if (tokenError) throw tokenError;
   // fetch() rejects a URL with credentials, which the page's own URL may have.
   const url = new URL(path, location.origin + location.pathname);
   const options = {headers: {'X-Requested-With': 'fetch'}, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)};
@@ -20,7 +24,8 @@ async function fetchJson(path) {
   });
   if (response.ok) return response.json();
   if (response.status === 401) {
-    throw new Error('The coordinator rejects the token (HTTP 401): reload the page and enter the current one.');
+    tokenError = new Error('The coordinator rejects the token (HTTP 401): reload the page and enter the current one.');
+    throw tokenError;
   }
   // The response of a proxy may not be JSON.
   const body = await response.json().catch(() => ({}));
@@ -60,6 +65,7 @@ class Poller {
 
   // Returns why `value` is out of date, or null.
   getStaleReason() {
+    if (tokenError) return tokenError.message;
     const isOverdue = Date.now() - this.#valueTimeMs > this.#intervalMs + MAX_RESPONSE_DELAY_MS;
     return this.error ?? (this.#path !== null && isOverdue ? 'The coordinator has not answered yet.' : null);
   }
