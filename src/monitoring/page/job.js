@@ -17,7 +17,7 @@ function isUnfinished(job) {
 }
 
 function isResumable(job) {
-  return (job.state === 'failed' || job.state === 'prepared') && job.phase !== 'done';
+  return job.state === 'failed' && job.phase !== 'done';
 }
 
 // Returns 'at risk', 'missed' or null.
@@ -95,7 +95,8 @@ function renderJobLinks(job, jobs, currentJob) {
 }
 
 function describeDeadline(job, nowMs) {
-  if (!job.deadline) return ['none', ''];
+  // The command that finishes a prepared job sets its deadline.
+  if (!job.deadline || job.state === 'prepared') return ['none', ''];
   const secondsAfter = (timeMs) => (Date.parse(job.deadline) - timeMs) / 1000;
   const caption = `${formatTime(job.deadline)} UTC`;
   if (job.estimated_finish_time) {
