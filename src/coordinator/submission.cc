@@ -42,13 +42,23 @@ Status check_absolute_url(const std::string& url) {
                     "url={} must be an absolute path or s3://bucket/prefix", url);
 }
 
-void inspect_input(scheduler::Submission& submission) {
+void inherit_columns(const std::set<std::string>& columns, const sort::RecordLayout& layout,
+                     scheduler::Submission& submission) {
+  if (columns.empty() || !submission.request.columns().empty()) return;
+  const Result<std::string> inherited = output::normalize_columns(*columns.begin(), layout);
+  if (columns.size() == 1 && inherited.ok()) return submission.request.set_columns(*inherited);
+  submission.notices.emplace_back(
+      "the columns of the earlier outputs differ or do not fit the key; choose with --columns");
+}
+
+void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& submission) {
   Result<input::InputListing> listing = input::inspect_inputs(submission.request);
   if (!listing.ok()) {
     submission.inputs = listing.status();
     return;
   }
   submission.notices = std::move(listing->notices);
+  inherit_columns(listing->columns, layout, submission);
   submission.provenance = std::move(listing->provenance);
   submission.is_listing_complete = listing->is_complete;
   if (listing->refusal.ok()) {
@@ -191,7 +201,7 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
                       get_message(status));
   }
   release_free_memory();
-  inspect_input(submission);
+  inspect_input(layout, submission);
   RS_RETURN_IF_ERROR(repin_equal_files(digests, submission));
   RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission)));
   RS_RETURN_IF_ERROR(inject_fault("coordinator.after_inspection", request.output_url()));

@@ -13,6 +13,7 @@
 #include "input/file_names.h"
 #include "input/record_framing.h"
 #include "proto/input_file.h"
+#include "storage/extents.h"
 
 namespace rangesort::input {
 namespace {
@@ -59,6 +60,26 @@ std::vector<Status> inspect_files(std::span<const proto::InputFile* const> files
   return errors;
 }
 
+// A restored object keeps its storage class, so only a read tells whether it is available.
+void check_archived_files(InputSelection& selection) {
+  std::vector<const proto::InputFile*> files;
+  for (const auto& [file, identity] : selection.files) {
+    if (file.is_archived() && proto::get_stored_bytes(file) > 0) files.push_back(&file);
+  }
+  std::vector<Status> errors(files.size());
+  run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
+    std::byte first_byte{};
+    errors[index] = storage::read_stored_range(*files[index], 0, {&first_byte, 1});
+    return absl::IsUnavailable(errors[index]) ? errors[index] : Status();
+  }).IgnoreError();  // The maps wait for the end of an outage.
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (!absl::IsPermissionDenied(errors[index])) continue;
+    selection.refusals.add_refusal(files[index]->url(),
+                                   "is archived; restore it, or skip it with --exclude ({})",
+                                   get_message(errors[index]));
+  }
+}
+
 }  // namespace
 
 void check_files(const proto::JobRequest& request, InputSelection& selection) {
@@ -73,6 +94,7 @@ void check_files(const proto::JobRequest& request, InputSelection& selection) {
     skipped.set_reason(proto::SkippedFile::UNFINISHED);
     return true;
   });
+  check_archived_files(selection);
   std::vector<const proto::InputFile*> uneven_files;
   std::vector<const proto::InputFile*> record_files;
   for (const auto& [file, identity] : selection.files) {

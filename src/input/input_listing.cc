@@ -220,6 +220,9 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request) {
   settle_bad_files(request, selection, listing);
   report_unused_patterns(request.input_options(), selection, listing);
   record_skipped_files(selection, listing);
+  for (const ListedOutput& output : selection.outputs) {
+    if (!output.manifest.columns.empty()) listing.columns.insert(output.manifest.columns);
+  }
   listing.files.reserve(selection.files.size());
   for (ListedFile& listed : selection.files) {
     listing.total_bytes += listed.file.size_bytes();

@@ -22,6 +22,7 @@ proto::InputFile make_input_file(const FileInfo& file) {
   input_file.set_url(file.url);
   input_file.set_size_bytes(file.size_bytes);
   input_file.set_version(file.version);
+  input_file.set_is_archived(file.is_archived);
   return input_file;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -28,12 +29,9 @@ bool is_hidden(std::string_view name) { return name.starts_with('.') || name.sta
 class DirectoryWalker {
  public:
   Result<std::vector<FileInfo>> list_files(const std::string& path) {
-    struct stat attributes {};
-    if (stat_uncached(path, attributes) == 0) {
-      RS_RETURN_IF_ERROR(visit_directory(path, {attributes.st_dev, attributes.st_ino}));
-    } else if (errno != ENOENT && errno != ENOTDIR) {
-      return make_errno_error(errno, "stat", path);
-    }
+    const DirectoryEntry root = inspect_path(path);
+    if (root.type == Type::kUnknown && !absl::IsNotFound(root.error)) return root.error;
+    if (root.type == Type::kDirectory) RS_RETURN_IF_ERROR(visit_directory(path, root.identity));
     std::ranges::sort(files_, {}, &FileInfo::url);
     return std::move(files_);
   }
@@ -80,7 +78,13 @@ DirectoryEntry inspect_path(std::string path) {
   if (S_ISREG(attributes.st_mode)) {
     return {Type::kFile, make_file_info(std::move(path), attributes), identity};
   }
-  if (S_ISDIR(attributes.st_mode)) return {Type::kDirectory, {.url = std::move(path)}, identity};
+  if (S_ISDIR(attributes.st_mode)) {
+    const Result<std::string> real_path = normalize_url(path);
+    if (!real_path.ok()) return {.file = {.url = std::move(path)}, .error = real_path.status()};
+    return {Type::kDirectory,
+            {.url = std::move(path)},
+            {attributes.st_dev, XXH3_64bits(real_path->data(), real_path->size())}};
+  }
   error = make_storage_error(StatusCode::kInvalidArgument, path, "not a regular file");
   return {Type::kSpecial, {.url = std::move(path)}, identity, std::move(error)};
 }

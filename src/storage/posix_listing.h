@@ -14,7 +14,8 @@
 
 namespace rangesort::storage {
 
-// Device and inode number.
+// Device and inode number. A directory has a hash of its real path instead of the latter, which
+// repeats where one mount shows several file systems or subvolumes.
 using FileIdentity = std::pair<dev_t, ino_t>;
 
 // A path and what it leads to, with symbolic links followed.

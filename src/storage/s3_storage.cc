@@ -46,8 +46,10 @@ std::string decode_form_value(std::string_view text) {
 }
 
 Result<FileInfo> parse_file_info(const std::string& url, const std::string& size,
-                                 const std::string& etag) {
-  FileInfo file{.url = url, .version = parse_version(etag)};
+                                 const std::string& etag, std::string_view storage_class) {
+  FileInfo file{.url = url,
+                .version = parse_version(etag),
+                .is_archived = storage_class == "GLACIER" || storage_class == "DEEP_ARCHIVE"};
   if (!absl::SimpleAtoi(size, &file.size_bytes)) {
     return make_storage_error(StatusCode::kUnavailable, url, "the reply has no valid size");
   }
@@ -66,9 +68,10 @@ Result<std::vector<FileInfo>> parse_listed_keys(const S3Response& page, const st
   };
   std::vector<FileInfo> keys;
   for (const pugi::xml_node entry : page.xml.document_element().children("Contents")) {
-    RS_ASSIGN_OR_RETURN(FileInfo file,
-                        parse_file_info(make_url(entry.child_value("Key")),
-                                        entry.child_value("Size"), entry.child_value("ETag")));
+    RS_ASSIGN_OR_RETURN(
+        FileInfo file,
+        parse_file_info(make_url(entry.child_value("Key")), entry.child_value("Size"),
+                        entry.child_value("ETag"), entry.child_value("StorageClass")));
     const bool is_directory_marker = file.url.ends_with('/') && file.size_bytes == 0;
     if (!is_directory_marker) keys.push_back(std::move(file));
   }
@@ -145,7 +148,8 @@ Result<FileInfo> S3Storage::get_file_info(const std::string& url) {
   }
   RS_RETURN_IF_ERROR(response.status());
   return parse_file_info(url, response->http.get_header("content-length"),
-                         response->http.get_header("etag"));
+                         response->http.get_header("etag"),
+                         response->http.get_header("x-amz-storage-class"));
 }
 
 Status S3Storage::read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) {

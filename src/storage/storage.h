@@ -26,6 +26,7 @@ struct FileInfo {
   uint64_t size_bytes = 0;
   std::string version;  // See base/file_version.h.
   uint32_t link_count = 1;
+  bool is_archived = false;  // In an S3 storage class that can be read only after a restore.
 };
 
 // Selects the keys of an object store that start with `url_prefix`, which may end within a name.

@@ -9,7 +9,7 @@ import pytest
 from support.checker import check_output
 from support.namespace import Namespace
 from support.process import wait_until
-from support.records import create_job, make_records
+from support.records import Job, create_job, make_records
 
 RANGE_COUNT = 4
 
@@ -19,20 +19,20 @@ def job(storage):
     return create_job(storage, make_records(20_000), "--ranges", RANGE_COUNT)
 
 
-def mount_storage(cluster):
+def mount_storage(cluster, namespace=None, options="nonempty"):
     """Returns the prefix of commands that see the storage through a FUSE mount of their own.
 
     unionfs numbers inodes in the order of their lookups, and each hard link gets another number.
     """
     if not os.access("/dev/fuse", os.R_OK | os.W_OK):
         pytest.skip("this user cannot open /dev/fuse")
-    namespace = cluster.enter_context(Namespace("mount"))
+    namespace = namespace or cluster.enter_context(Namespace("mount"))
     root = cluster.storage.root
     branch = cluster.directory / f"branch-{namespace.pid}"
     branch.mkdir()
-    namespace.run_command("mount", "--bind", root, branch)
+    namespace.run_command("mount", "--rbind", root, branch)
     daemon = cluster.enter_context(subprocess.Popen(
-        [*namespace.prefix, "unionfs", "-f", "-o", "nonempty", f"{branch}=RW", root]))
+        [*namespace.prefix, "unionfs", "-f", "-o", options, f"{branch}=RW", root]))
     cluster.callback(daemon.kill)
     wait_until(lambda: namespace.resolve_path(root).stat().st_dev != root.stat().st_dev,
                "unionfs is mounted")
@@ -100,6 +100,24 @@ def test_staged_file_replaced_between_two_system_calls_is_recomputed(cluster, st
     replace_with_same_time(*storage.root.glob(".output.*/part-*.dat"))
     gate.open()
     assert cluster.wait_for_job(job_id)["reduces"]["reruns"] == 1
+    check_output(job)
+
+
+def test_subdirectory_with_the_inode_number_of_its_parent_is_read(cluster, storage):
+    """The roots of two file systems below one mount, as with btrfs subvolumes over NFS."""
+    namespace = cluster.enter_context(Namespace("mount"))
+    root = namespace.resolve_path(storage.root)
+    records = make_records(1000)
+    for path, part in (("input", records[:400]), ("input/depot", records[400:])):
+        (root / path).mkdir()
+        namespace.run_command("mount", "-t", "tmpfs", "tmpfs", storage.root / path)
+        (root / path / "a.dat").write_bytes(part.tobytes())
+    cluster.prefix = mount_storage(cluster, namespace, "nonempty,use_ino")
+    if not (root / "input").samefile(root / "input/depot"):
+        pytest.skip("this kernel numbers the inodes of all tmpfs mounts together")
+    cluster.start(1)
+    job = Job(storage, records)
+    cluster.run_job(job)
     check_output(job)
 
 

@@ -156,6 +156,23 @@ def test_unusable_listing_is_refused(cluster, storage, proxy, pattern, replaceme
 
 
 @on_s3
+def test_archived_object_is_refused_until_it_is_restored(cluster, storage, proxy):
+    def list_as_archived(request):
+        request.send_reply(Reply(200, request.fetch_reply().body.replace(b"STANDARD", b"GLACIER")))
+
+    job = create_job(storage, make_records(1000), file_count=40)
+    proxy.add_rule(r"^GET .*prefix=input", itertools.repeat(list_as_archived))
+    rule = proxy.add_rule(r"^GET \S*/scans-000039.dat",
+                          itertools.repeat(make_error_action(403, "InvalidObjectState")))
+    cluster.start(1)
+    message = cluster.run_job(job, expected_status=2)["error"]["message"]
+    assert "scans-000039.dat: is archived" in message and message.count("is archived") == 1
+    proxy.rules.remove(rule)
+    cluster.run_job(job)
+    check_output(job)
+
+
+@on_s3
 def test_output_without_hard_links_is_refused_before_any_map(cluster, storage, tmp_path):
     """The state is on S3, and the output on a file system such as exFAT or a bucket mount."""
     cluster.start_coordinator(prefix=("strace", "--follow-forks", "--seccomp-bpf", "--trace=link",

@@ -196,3 +196,19 @@ def test_glob_names_outputs_in_read_and_exclude_sorted(cluster, storage):
     storage.delete_file("sorted/03/day-1/_manifest.json")
     assert "day-1 is not the output of a finished job" in cluster.run_command(
         "read", glob_url, expected_status=2).stderr
+
+
+def test_sort_of_outputs_keeps_their_common_columns(cluster, storage):
+    cluster.start(1)
+    for index, columns in enumerate(["depot=28:8:text", "depot=28:8:text", "site=28:4"]):
+        cluster.run_job(create_job(storage, make_records(100, seed=2 * index), "--columns", columns,
+                                   directory=f"input-{index}", output=f"day-{index}"))
+    for name, inputs, options, expected_columns in [
+            ("equal", ("day-0", "day-1"), (), "depot=28:8:text"),
+            ("chosen", ("day-0", "day-1"), ("--columns", "a=30:2:text"), "a=30:2:text"),
+            ("different", ("day-0", "day-2"), (), "")]:
+        job = Job(storage, make_records(1), inputs, name, options=options)
+        result = cluster.run_command("submit", *cluster.get_coordinator_option(),
+                                     *job.get_options())
+        assert rangesort.SortedOutput(get_output_url(job)).manifest.columns == expected_columns
+        assert ("choose with --columns" in result.stderr) == (name == "different")
