@@ -21,8 +21,9 @@ class DataLossError(Exception):
 
 
 @contextlib.contextmanager
-def open_document(directory: Directory, path: str,
-                  max_format_version: int) -> Iterator[tuple[dict[str, Any], bool]]:
+def open_document(directory: Directory, path: str, max_format_version: int,
+                  max_size_bytes: int = MAX_DOCUMENT_BYTES,
+                  ) -> Iterator[tuple[dict[str, Any], bool]]:
     """Yields the document, and whether it ends with its own checksum.
 
     An error from a missing or invalid member, also in the body, becomes DataLossError. Raises
@@ -30,9 +31,9 @@ def open_document(directory: Directory, path: str,
     """
     url = f"{directory.url}/{path}"
     size_bytes = directory.get_size(path)
-    if size_bytes > MAX_DOCUMENT_BYTES:
+    if size_bytes > max_size_bytes:
         raise DataLossError(
-            f"file={url}: size_bytes={size_bytes} exceeds max_size_bytes={MAX_DOCUMENT_BYTES}")
+            f"file={url}: size_bytes={size_bytes} exceeds max_size_bytes={max_size_bytes}")
     content = directory.read_range(path, 0, size_bytes)
     try:
         document = json.loads(content)

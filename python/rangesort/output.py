@@ -33,18 +33,21 @@ class SortedOutput:
     `more_urls`. Equal keys are in the order of the arguments.
 
     Raises FileNotFoundError if a URL holds no manifest, and ValueError if the outputs differ in
-    key or record size, or hold a source file twice. Issues OutputWarning if they may lack input
-    records. Open it again in each process.
+    key or record size, or hold a source file twice and `duplicate_files` is not "keep". Issues
+    OutputWarning if they may lack input records. Open it again in each process.
     """
 
-    def __init__(self, url: str | os.PathLike[str], *more_urls: str | os.PathLike[str]) -> None:
+    def __init__(self, url: str | os.PathLike[str], *more_urls: str | os.PathLike[str],
+                 duplicate_files: str = "refuse") -> None:
+        if duplicate_files not in ("refuse", "keep"):
+            raise ValueError(f'duplicate_files={duplicate_files!r} is not "refuse" or "keep"')
         self.url = os.fspath(url)
         self._outputs = [OutputFiles(os.fspath(item)) for item in (url, *more_urls)]
         self.manifests = tuple(output.manifest for output in self._outputs)
         self._layout = self._outputs[0].layout
         for output in self._outputs[1:]:
             _check_same_order(self._outputs[0], output)
-        for message in (_check_merged_outputs(self._outputs) if more_urls
+        for message in (_check_merged_outputs(self._outputs, duplicate_files) if more_urls
                         else get_manifest_warnings(self.url, self.manifest)):
             warnings.warn(message, OutputWarning, stacklevel=2)
 
@@ -134,19 +137,21 @@ class SortedOutput:
                              MAX_ARRAY_BYTES // self._layout.record_size)
 
 
-def _check_merged_outputs(outputs: list[OutputFiles]) -> list[str]:
-    """Returns the warnings, without the late files that a later one of `outputs` holds."""
+def _check_merged_outputs(outputs: list[OutputFiles], duplicate_files: str) -> list[str]:
+    """Returns the warnings, without the late and omitted files that a later one of `outputs` holds."""
     sources = [OutputSources(output.directory, output.manifest) for output in outputs]
-    messages = check_disjoint_sources(sources)
+    messages = [] if duplicate_files == "keep" else check_disjoint_sources(sources)
     for output in outputs:
-        late_files = dict.fromkeys(output.manifest.late_files)
-        for other, other_sources in zip(outputs, sources):
-            if late_files and other.manifest.submit_time >= output.manifest.submit_time:
-                for file in other_sources.files:
-                    late_files.pop(file.url, None)
-        messages += get_manifest_warnings(
-            output.directory.url,
-            dataclasses.replace(output.manifest, late_files=tuple(late_files)))
+        manifest = output.manifest
+        if manifest.late_files or manifest.omitted_files:
+            held_urls = {file.url for other, other_sources in zip(outputs, sources)
+                         if other.manifest.submit_time >= manifest.submit_time
+                         for file in other_sources.files}
+            manifest = dataclasses.replace(
+                manifest,
+                late_files=tuple(url for url in manifest.late_files if url not in held_urls),
+                omitted_files=tuple(url for url in manifest.omitted_files if url not in held_urls))
+        messages += get_manifest_warnings(output.directory.url, manifest)
     return messages
 
 

@@ -1,29 +1,21 @@
-"""The source files of an output. See "Sources" in docs/formats.md."""
+"""The source files of an output. See "Duplicates" in docs/input.md."""
 
 import collections
-import dataclasses
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 from rangesort.documents import DataLossError, decode_url, open_document
+from rangesort.duplicates import HEAD_RECORD_COUNT, SourceFile, find_duplicates
 from rangesort.manifest import CHECKSUM_MODULUS, Manifest, read_manifest
 from rangesort.storage import Directory, open_directory
 
 INPUT_LIST_FORMAT_VERSION = 1
+MAX_INPUT_LIST_BYTES = 630 * 2**20  # As in the rangesort program.
 # Bounds the recursion through outputs of release 1.0: one merge a day for over a year.
 MAX_GENERATION_COUNT = 400
 MAX_SHOWN_REFUSAL_COUNT = 20
 RANGE_URL = re.compile(r"(.*?)(?:/_data/[^/]+)?/part-\d{5}[^/]*\.dat[^/]*", re.DOTALL)
-
-
-@dataclasses.dataclass(frozen=True)
-class SourceFile:
-    url: str
-    size_bytes: int
-    version: str
-    checksum: int | None
-    first_record_checksum: int | None
 
 
 class OutputSources:
@@ -31,24 +23,30 @@ class OutputSources:
 
     def __init__(self, directory: Directory, manifest: Manifest) -> None:
         self.output_url = directory.url
-        self.files: list[SourceFile] = []
+        # The files that one job has accepted together. Release 1.0 did not compare two groups.
+        self.groups: list[list[SourceFile]] = []
         # Earlier outputs whose sources cannot be found. Their range files stand in for them.
         self.unknown_urls: list[str] = []
         self._add_output(directory, manifest, generation=0)
+        self.files = [file for group in self.groups for file in group]
+
+    def _add_group(self, files: Iterable[SourceFile]) -> None:
+        self.groups.append([file for file in files if file.record_count > 0])
 
     def _add_output(self, directory: Directory, manifest: Manifest, generation: int) -> None:
         try:
-            with open_document(directory, manifest.input_list,
-                               INPUT_LIST_FORMAT_VERSION) as (document, has_valid_checksum):
+            with open_document(directory, manifest.input_list, INPUT_LIST_FORMAT_VERSION,
+                               MAX_INPUT_LIST_BYTES) as (document, has_valid_checksum):
                 if not has_valid_checksum and {"list_checksum", "inherited_sources"} & {*document}:
                     raise ValueError("list_checksum does not match the content: the file was "
                                      "damaged, edited or reformatted")
-                files = [_parse_file(entry) for entry in document["files"]]
+                files = [_parse_file(entry, manifest.record_size) for entry in document["files"]]
                 _check_checksum_sum(files, manifest)
                 if "inherited_sources" in document:
-                    self.files += [file for file, entry in zip(files, document["files"])
-                                   if "output" not in entry]
-                    self.files += map(_parse_file, document["inherited_sources"])
+                    self._add_group([*(file for file, entry in zip(files, document["files"])
+                                       if "output" not in entry),
+                                     *(_parse_file(entry, manifest.record_size)
+                                       for entry in document["inherited_sources"])])
                     self.unknown_urls += map(decode_url, document["unknown_sources"])
                     return
         except FileNotFoundError as error:
@@ -57,7 +55,8 @@ class OutputSources:
         files_by_output: dict[str, list[SourceFile]] = collections.defaultdict(list)
         for file in files:
             match = RANGE_URL.fullmatch(file.url)
-            (files_by_output[match[1]] if match else self.files).append(file)
+            files_by_output[match[1] if match else ""].append(file)
+        self._add_group(files_by_output.pop("", []))
         for url, range_files in files_by_output.items():
             self._add_range_files(open_directory(url), range_files, manifest, generation)
 
@@ -71,63 +70,47 @@ class OutputSources:
         # Another job may have written an output at that URL since `files` were read.
         if (earlier and generation < MAX_GENERATION_COUNT and earlier.job_id != later.job_id
                 and earlier.commit_time <= later.commit_time
-                and [(f"{directory.url}/{entry.path}", entry.size_bytes)
-                     for entry in earlier.ranges] == [(file.url, file.size_bytes)
+                and [(f"{directory.url}/{entry.path}", entry.record_count)
+                     for entry in earlier.ranges] == [(file.url, file.record_count)
                                                       for file in files]):
             self._add_output(directory, earlier, generation + 1)
         else:
-            self.files += files
+            self._add_group(files)
             self.unknown_urls.append(directory.url)
 
 
 def check_disjoint_sources(outputs: Sequence[OutputSources]) -> list[str]:
     """Raises ValueError, naming the files, if the outputs together hold a source file twice.
-    Returns a message for each output that has unknown sources."""
-    refusals = list(_find_repeated_sources(outputs))
-    if refusals:
-        raise ValueError(f"file_count={len(refusals)} source files would be held twice:\n"
-                         + "\n".join(refusals[:MAX_SHOWN_REFUSAL_COUNT]))
-    return [f"some source files of output={output.output_url} are unknown, so a repeated one "
-            f"cannot be detected: it holds records of {output.unknown_urls[0]}, which is no "
-            "readable output now" for output in outputs if output.unknown_urls]
+    Returns a message for each reason why that may go unnoticed."""
+    files = [file for output in outputs for group in output.groups for file in group]
+    output_urls = [output.output_url for output in outputs for _ in output.files]
+    all_groups = [group for output in outputs for group in output.groups]
+    duplicates = find_duplicates(
+        files, [index for index, group in enumerate(all_groups) for _ in group])
+    if duplicates:
+        raise ValueError(
+            f"file_count={len(duplicates)} source files would be held twice; pass "
+            'duplicate_files="keep" to read them all:\n' + "\n".join(
+                f"{files[index].url} in output={output_urls[index]} has or may have the records "
+                f"of {files[earlier_index].url} in output={output_urls[earlier_index]}"
+                for index, earlier_index in sorted(duplicates.items())[:MAX_SHOWN_REFUSAL_COUNT]))
+    messages = [f"some source files of output={output.output_url} are unknown, so a repeated one "
+                f"cannot be detected: it holds records of {output.unknown_urls[0]}, which is no "
+                "readable output now" for output in outputs if output.unknown_urls]
+    url_counts = collections.Counter(file.url for file in files)
+    return messages + [f"two versions of source file={file.url} cannot be compared, because "
+                       "rangesort 1.0 recorded no checksums"
+                       for file in files if file.checksum is None and url_counts[file.url] > 1][:1]
 
 
-def _find_repeated_sources(outputs: Sequence[OutputSources]) -> Iterator[str]:
-    first_holders: dict[tuple[Any, ...], tuple[SourceFile, OutputSources]] = {}
-    for output in outputs:
-        for file in output.files:
-            match = None
-            for identity in _list_identities(file):
-                earlier_file, earlier_output = first_holders.setdefault(identity, (file, output))
-                # Two files of one job may have equal content.
-                is_repeat = earlier_output is not output or (
-                    earlier_file is not file and earlier_file.url == file.url)
-                if is_repeat and (identity[0] != "version"
-                                  or None in (file.checksum, earlier_file.checksum)):
-                    match = f"{earlier_file.url} in output={earlier_output.output_url}"
-            if match:
-                yield f"{file.url} in output={output.output_url} is also {match}"
-
-
-def _list_identities(file: SourceFile) -> list[tuple[Any, ...]]:
-    if file.size_bytes == 0:
-        return []
-    # An ETag identifies an object under any name. On POSIX only the modification time counts.
-    identities: list[tuple[Any, ...]] = [
-        ("version", "" if file.url.startswith("s3://") else file.url, file.size_bytes,
-         file.version.partition(":")[0])]
-    if file.checksum is not None:
-        # A file that was appended to or corrected keeps its first record; a reused name does not.
-        identities += [("content", file.size_bytes, file.checksum),
-                       ("first_record", file.url, file.first_record_checksum)]
-    return identities
-
-
-def _parse_file(entry: dict[str, Any]) -> SourceFile:
+def _parse_file(entry: dict[str, Any], record_size: int) -> SourceFile:
     checksum, first_record_checksum = (int(entry[name], 16) if "checksum" in entry else None
                                        for name in ("checksum", "first_record_checksum"))
-    return SourceFile(decode_url(entry["url"]), entry["size_bytes"] - entry.get("header_bytes", 0),
-                      decode_url(entry["version"]), checksum, first_record_checksum)
+    size_bytes = entry.get("decompressed_bytes", entry["size_bytes"]) - entry.get("header_bytes", 0)
+    head_hashes = re.findall(".{8}", entry.get("head_hashes", ""))[:HEAD_RECORD_COUNT - 1]
+    return SourceFile(decode_url(entry["url"]), size_bytes // record_size,
+                      decode_url(entry["version"]), checksum, first_record_checksum,
+                      tuple(head_hashes))
 
 
 def _check_checksum_sum(files: list[SourceFile], manifest: Manifest) -> None:

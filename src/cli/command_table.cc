@@ -34,6 +34,12 @@ Result<RecordFormat> parse_record_format(const std::string& text) {
   return make_error(StatusCode::kInvalidArgument, "\"{}\" is not raw, csv or jsonl", text);
 }
 
+Result<proto::DuplicatePolicy> parse_read_duplicate_policy(const std::string& text) {
+  const Result<proto::DuplicatePolicy> policy = output::parse_duplicate_policy(text);
+  if (policy.ok() && *policy != proto::DUPLICATES_SKIP) return *policy;
+  return make_error(StatusCode::kInvalidArgument, "\"{}\" is not refuse or keep", text);
+}
+
 Result<int32_t> parse_priority(const std::string& text) {
   int32_t priority = 0;
   if (absl::SimpleAtoi(text, &priority)) return priority;
@@ -309,6 +315,9 @@ void declare_read(OptionSet& set, CommandOptions& options) {
                 selection.exact_key, validate_key);
   set.add_value({"--shard", "I/N", "Part I, from 0, of N; never divides a first key field value"},
                 selection.shard, parse_shard);
+  set.add_value({"--duplicate-files", "refuse|keep",
+                 "For two outputs with the same records (default refuse)"},
+                options.job.duplicate_files, parse_read_duplicate_policy);
   declare_json(set, options);
   set.add_value({"--format", "raw|csv|jsonl", "Output format (default raw)"}, options.record_format,
                 parse_record_format);

@@ -24,8 +24,11 @@ using Json = nlohmann::ordered_json;
 constexpr int kPipeBytes = kMiB;
 
 // Prints the outputs' warnings.
-Result<output::OutputReader> open_outputs(const std::vector<std::string>& urls) {
-  RS_ASSIGN_OR_RETURN(output::OutputReader reader, output::OutputReader::open(urls));
+Result<output::OutputReader> open_outputs(
+    const std::vector<std::string>& urls,
+    proto::DuplicatePolicy duplicate_files = proto::DUPLICATES_REFUSE) {
+  RS_ASSIGN_OR_RETURN(output::OutputReader reader,
+                      output::OutputReader::open(urls, duplicate_files));
   for (const std::string& warning : reader.get_warnings()) {
     console::print_diagnostic_line("warning: " + warning);
   }
@@ -155,7 +158,7 @@ Result<console::ExitStatus> run_read(const CommandOptions& options) {
                       "--columns requires --format csv or --format jsonl");
   }
   RS_ASSIGN_OR_RETURN(const auto urls, client::resolve_output_urls("OUTPUT", options.read_urls));
-  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(urls));
+  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(urls, options.job.duplicate_files));
   ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly unless it is a pipe.
   if (options.client.json) return write_json_records(reader, options.selection);
   RS_RETURN_IF_ERROR(is_raw ? write_raw_records(reader, options.selection)

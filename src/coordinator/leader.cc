@@ -14,6 +14,10 @@
 namespace rangesort::coordinator {
 namespace {
 
+// Each may take 1 KiB for each of 1.4 million files. More than one, so that a listing that hangs
+// delays no other.
+constexpr size_t kMaxInspectionCount = 4;
+
 proto::ClientRequest make_probe_request(const scheduler::Submission& submission) {
   proto::ClientRequest request;
   request.mutable_batch()->set_on_every_worker(true);
@@ -102,10 +106,11 @@ void Leader::start_request(scheduler::SessionId session_id, const proto::ClientR
     fail_over_blocked_requests();
   } else if (request.has_confirm_leader()) {
     send_reply(request_id, {});
-  } else if (request.has_submit()) {
-    start_submission(request_id, request.submit(), /*is_dry_run=*/false);
-  } else if (request.has_dry_run()) {
-    start_submission(request_id, request.dry_run(), /*is_dry_run=*/true);
+  } else if (request.has_submit() || request.has_dry_run()) {
+    PendingRequest& pending = pending_requests_[request_id];
+    pending.job_request = request.has_submit() ? request.submit() : request.dry_run();
+    pending.is_dry_run = request.has_dry_run();
+    start_inspections();
   } else {
     scheduler_.handle_request(request_id, request);
   }
@@ -117,9 +122,11 @@ void Leader::handle_client_closed(scheduler::SessionId session_id) {
                 [&](const UnconfirmedRequest& entry) { return entry.session_id == session_id; });
   std::erase_if(pending_requests_, [&](const auto& entry) {
     if (entry.second.session_id != session_id) return false;
+    entry.second.inspection.request_stop();
     scheduler_.handle_request_abandoned(entry.first);
     return true;
   });
+  start_inspections();
 }
 
 void Leader::apply_effects(std::vector<scheduler::Effect> effects) {
@@ -146,33 +153,51 @@ Leader::PendingRequest* Leader::find_pending_request(scheduler::RequestId reques
   return entry == pending_requests_.end() ? nullptr : &entry->second;
 }
 
-void Leader::start_submission(scheduler::RequestId request_id, const proto::JobRequest& request,
-                              bool is_dry_run) {
-  const uint64_t start_publication_count = publication_count_;
-  if (PendingRequest* pending = find_pending_request(request_id)) pending->is_inspecting = true;
-  run_in_background([=]() -> Continuation {
-    Result<scheduler::Submission> submission = inspect_submission(request);
-    Result<std::string> sampled_keys = std::string();
-    if (submission.ok() && is_dry_run) sampled_keys = sample_dry_run_input(*submission);
-    return [=, submission = std::move(submission)](Leader& leader) mutable {
-      if (PendingRequest* pending = leader.find_pending_request(request_id)) {
-        const Status& error = submission.ok() ? submission->inputs.status() : submission.status();
-        pending->is_inspecting = false;
-        pending->storage_error = absl::IsUnavailable(error) ? get_message(error) : "";
-      }
-      if (!submission.ok()) {
-        leader.send_reply(request_id, make_error_reply(submission.status()));
-      } else if (is_dry_run) {
-        leader.finish_dry_run(request_id, *submission, sampled_keys);
-      } else if (leader.last_publications_[submission->request.output_url()] >
-                 start_publication_count) {
-        // The scheduler would take the outdated "no manifest" for a deleted output.
-        leader.start_submission(request_id, request, is_dry_run);
-      } else {
-        leader.scheduler_.handle_submission(request_id, *std::move(submission));
-      }
-    };
-  });
+void Leader::start_inspections() {
+  size_t running_count = std::ranges::count_if(
+      pending_requests_, [](const auto& entry) { return entry.second.is_inspecting; });
+  for (auto& [request_id, pending] : pending_requests_) {
+    if (running_count == kMaxInspectionCount) return;
+    if (!pending.job_request || pending.is_inspecting) continue;
+    pending.is_inspecting = true;
+    ++running_count;
+    run_in_background([request_id = request_id, request = *pending.job_request,
+                       is_dry_run = pending.is_dry_run, stop_token = pending.inspection.get_token(),
+                       start_count = publication_count_]() -> Continuation {
+      auto submission =
+          std::make_shared<Result<scheduler::Submission>>(inspect_submission(request, stop_token));
+      Result<std::string> sampled_keys = std::string();
+      if (submission->ok() && is_dry_run && !stop_token.stop_requested())
+        sampled_keys = sample_dry_run_input(**submission);
+      return [=](Leader& leader) {
+        leader.finish_inspection(request_id, std::move(*submission), sampled_keys, start_count);
+        leader.start_inspections();
+      };
+    });
+  }
+}
+
+void Leader::finish_inspection(scheduler::RequestId request_id,
+                               Result<scheduler::Submission> submission,
+                               const Result<std::string>& sampled_keys,
+                               uint64_t start_publication_count) {
+  PendingRequest* const pending = find_pending_request(request_id);
+  if (pending == nullptr) return;
+  pending->is_inspecting = false;
+  // The scheduler would take an outdated "no manifest" for a deleted output, so it is repeated.
+  if (submission.ok() && !pending->is_dry_run &&
+      last_publications_[submission->request.output_url()] > start_publication_count)
+    return;
+  pending->job_request.reset();
+  const Status& error = submission.ok() ? submission->inputs.status() : submission.status();
+  pending->storage_error = absl::IsUnavailable(error) ? get_message(error) : "";
+  if (!submission.ok()) {
+    send_reply(request_id, make_error_reply(submission.status()));
+  } else if (pending->is_dry_run) {
+    finish_dry_run(request_id, *submission, sampled_keys);
+  } else {
+    scheduler_.handle_submission(request_id, *std::move(submission));
+  }
 }
 
 void Leader::finish_dry_run(scheduler::RequestId request_id,
@@ -195,6 +220,7 @@ void Leader::finish_dry_run(scheduler::RequestId request_id,
 void Leader::send_reply(scheduler::RequestId request_id, proto::ClientReply reply) {
   auto node = pending_requests_.extract(request_id);
   if (node.empty()) return;
+  node.mapped().inspection.request_stop();
   proto::ClientReply& dry_run_reply = node.mapped().dry_run_reply;
   if (dry_run_reply.has_dry_run() && reply.error_code() == 0) {
     dry_run_reply.mutable_dry_run()->mutable_probes()->Swap(reply.mutable_batch());

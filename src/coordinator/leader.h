@@ -6,7 +6,9 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -54,8 +56,11 @@ class Leader : public std::enable_shared_from_this<Leader> {
 
   struct PendingRequest {
     scheduler::SessionId session_id;
-    bool fails_over = false;           // Ends with kUnavailable if the state log is blocked.
-    bool is_inspecting = false;        // The submission's input and output are being listed.
+    bool fails_over = false;     // Ends with kUnavailable if the state log is blocked.
+    bool is_inspecting = false;  // The submission's input and output are being listed.
+    bool is_dry_run = false;
+    std::optional<proto::JobRequest> job_request;  // Until its inspection has finished.
+    std::stop_source inspection;
     std::string storage_error;         // The outage that made the inspection fail.
     proto::ClientReply dry_run_reply;  // Of a dry run that waits for its probes.
   };
@@ -74,8 +79,10 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // Runs `work` on a background thread, then its result on the scheduler thread.
   void run_in_background(std::function<Continuation()> work);
   PendingRequest* find_pending_request(scheduler::RequestId request_id);
-  void start_submission(scheduler::RequestId request_id, const proto::JobRequest& request,
-                        bool is_dry_run);
+  // Starts the oldest waiting ones, up to a limit.
+  void start_inspections();
+  void finish_inspection(scheduler::RequestId request_id, Result<scheduler::Submission> submission,
+                         const Result<std::string>& sampled_keys, uint64_t start_publication_count);
   void finish_dry_run(scheduler::RequestId request_id, const scheduler::Submission& submission,
                       const Result<std::string>& sampled_keys);
   void send_reply(scheduler::RequestId request_id, proto::ClientReply reply);

@@ -11,8 +11,8 @@
 #include "base/random_id.h"
 #include "base/runtime.h"
 #include "base/sizes.h"
-#include "input/content_digests.h"
 #include "input/content_stream.h"
+#include "input/file_digest.h"
 #include "input/inherited_input.h"
 #include "input/input_listing.h"
 #include "input/input_selection.h"
@@ -22,6 +22,7 @@
 #include "output/publication.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
+#include "sort/extent_digester.h"
 #include "sort/record_layout.h"
 #include "storage/extents.h"
 #include "storage/url.h"
@@ -51,8 +52,9 @@ void inherit_columns(const std::set<std::string>& columns, const sort::RecordLay
       "the columns of the earlier outputs differ or do not fit the key; choose with --columns");
 }
 
-void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& submission) {
-  Result<input::InputListing> listing = input::inspect_inputs(submission.request);
+void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& submission,
+                   const std::stop_token& stop_token) {
+  Result<input::InputListing> listing = input::inspect_inputs(submission.request, stop_token);
   if (!listing.ok()) {
     submission.inputs = listing.status();
     return;
@@ -70,7 +72,8 @@ void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& subm
 }
 
 // Gives each input file of the published job its current version, if that has the recorded content.
-Status repin_equal_files(const Digests& digests, scheduler::Submission& submission) {
+Status repin_equal_files(const Digests& digests, scheduler::Submission& submission,
+                         const std::stop_token& stop_token) {
   if (!submission.published_job || !(submission.inputs.ok() || submission.refused_inputs))
     return {};
   absl::flat_hash_map<std::string_view, const proto::InputFile*> current_files;
@@ -112,10 +115,13 @@ Status repin_equal_files(const Digests& digests, scheduler::Submission& submissi
   RS_RETURN_IF_ERROR(
       run_in_parallel(comparisons.size(), kStorageConcurrency, [&](size_t index, size_t) {
         Comparison& comparison = comparisons[index];
-        const Result<bool> is_equal = input::has_same_content(comparison.current, comparison.digest,
-                                                              job.request().record_size());
-        comparison.is_equal = is_equal.value_or(false);
-        return absl::IsUnavailable(is_equal.status()) ? is_equal.status() : Status();
+        const uint32_t record_size = job.request().record_size();
+        const uint64_t size_bytes = comparison.current.size_bytes();
+        const Result<proto::SourceFile> content = input::digest_file(
+            comparison.current, record_size, size_bytes + record_size, stop_token);
+        comparison.is_equal = content.ok() && content->size_bytes() == size_bytes &&
+                              sort::is_same_content(content->digest(), comparison.digest);
+        return absl::IsUnavailable(content.status()) ? content.status() : Status();
       }));
   for (const Comparison& comparison : comparisons) {
     if (comparison.is_equal) versions[comparison.file_index] = comparison.current.version();
@@ -161,9 +167,10 @@ Status inspect_corrected_output(scheduler::Submission& submission) {
   proto::JobRecord& published = *submission.published_job;
   if (std::ranges::equal(published.request().input_urls(), request.input_urls())) {
     RS_ASSIGN_OR_RETURN(
-        std::vector<proto::InputFile> late_files,
+        input::InheritedLateFiles late,
         input::find_inherited_late_files(submission.provenance, files, request.record_size()));
-    std::ranges::move(late_files, std::back_inserter(files));
+    std::ranges::move(late.files, std::back_inserter(files));
+    if (!late.warning.empty()) submission.input_warning = std::move(late.warning);
     return {};
   }
   RS_ASSIGN_OR_RETURN(const auto held_files,
@@ -180,7 +187,8 @@ Status inspect_corrected_output(scheduler::Submission& submission) {
 
 }  // namespace
 
-Result<scheduler::Submission> inspect_submission(const proto::JobRequest& request) {
+Result<scheduler::Submission> inspect_submission(const proto::JobRequest& request,
+                                                 const std::stop_token& stop_token) {
   RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
                       sort::RecordLayout::parse(request.key(), request.record_size()));
   for (const std::string& url : request.input_urls()) RS_RETURN_IF_ERROR(check_absolute_url(url));
@@ -201,8 +209,8 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
                       get_message(status));
   }
   release_free_memory();
-  inspect_input(layout, submission);
-  RS_RETURN_IF_ERROR(repin_equal_files(digests, submission));
+  inspect_input(layout, submission, stop_token);
+  RS_RETURN_IF_ERROR(repin_equal_files(digests, submission, stop_token));
   RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission)));
   RS_RETURN_IF_ERROR(inject_fault("coordinator.after_inspection", request.output_url()));
   return submission;

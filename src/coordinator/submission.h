@@ -1,6 +1,7 @@
 // The storage work that precedes the scheduler's decision on a job request. All calls block.
 #pragma once
 
+#include <stop_token>
 #include <string>
 
 #include "base/status.h"
@@ -10,7 +11,9 @@ namespace rangesort::coordinator {
 
 // Validates `request`, lists its input and inspects its output. Writes nothing. Returns
 // kInvalidArgument for a request that cannot match any job, and kUnavailable for a storage outage.
-Result<scheduler::Submission> inspect_submission(const proto::JobRequest& request);
+// After a stop request, it returns soon, with any result.
+Result<scheduler::Submission> inspect_submission(const proto::JobRequest& request,
+                                                 const std::stop_token& stop_token = {});
 
 // Estimates the sizes of the compressed input files, and returns the concatenated normalized keys
 // of a few evenly spaced input records. Returns kInvalidArgument if any input file is unreadable.

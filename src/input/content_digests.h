@@ -20,10 +20,4 @@ Result<sort::ContentDigests> compute_extent_digests(
     const sort::Extents& extents, InputReader& reader, uint32_t record_size,
     std::span<std::byte> buffer, const std::function<Status(double)>& set_progress = {});
 
-Result<proto::ContentDigest> compute_digest(const proto::Extent& extent, uint32_t record_size);
-
-// Reads all of `file`. Requires: its size is known, and `record_size` divides it.
-Result<bool> has_same_content(const proto::InputFile& file, const proto::ContentDigest& digest,
-                              uint32_t record_size);
-
 }  // namespace rangesort::input

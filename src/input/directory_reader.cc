@@ -183,6 +183,7 @@ class S3Reader final : public DirectoryReader {
 }  // namespace
 
 Status ListingBudget::add_bytes(std::string_view url, uint64_t size_bytes) {
+  if (stop_token_.stop_requested()) return absl::CancelledError("the client has left");
   if ((used_bytes_ += size_bytes) <= output::kMaxInputListBytes) return absl::OkStatus();
   return attach_path(
       make_error(StatusCode::kInvalidArgument,

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,11 +22,15 @@ using Entries = std::vector<Entry>;
 // Stops a listing before it exceeds output::kMaxInputListBytes. Thread-safe.
 class ListingBudget {
  public:
-  // Returns kInvalidArgument, naming `url`, once the limit is exceeded.
+  explicit ListingBudget(std::stop_token stop_token = {}) : stop_token_(std::move(stop_token)) {}
+
+  // Returns kInvalidArgument, naming `url`, once the limit is exceeded, and kCancelled after a stop
+  // request.
   Status add_bytes(std::string_view url, uint64_t size_bytes);
   Status add_entry(std::string_view url);
 
  private:
+  const std::stop_token stop_token_;
   std::atomic<uint64_t> used_bytes_ = 0;
 };
 

@@ -7,7 +7,6 @@
 #include <string_view>
 #include <tuple>
 
-#include "base/compressed_name.h"
 #include "base/file_version.h"
 #include "base/parallel.h"
 #include "input/file_names.h"
@@ -21,31 +20,24 @@ namespace {
 // One round of concurrent reads finds a wrong --record-size or format before any work.
 constexpr size_t kInspectedFileCount = kStorageConcurrency;
 
-// Returns whether the name is acceptable.
-bool check_name(const proto::InputFile& file, RefusalList& refusals) {
-  const std::string& url = file.url();
-  const std::string_view name = std::string_view(url).substr(url.rfind('/') + 1);
-  const std::string_view content_name = remove_compression_extension(name);
-  if (const auto suffix = find_upload_suffix(content_name)) {
-    refusals.add_refusal(
-        url,
-        "extension {} indicates an unfinished upload; wait for it, remove it or skip it with "
-        "--exclude",
-        *suffix);
-  } else if (const auto backup_suffix = find_backup_suffix(content_name)) {
-    refusals.add_refusal(
-        url, "extension {} indicates a backup copy; remove it or skip it with --exclude",
-        *backup_suffix);
-  } else if (const auto compression_suffix = find_compression_suffix(name);
-             compression_suffix && !proto::is_compressed(file)) {
-    refusals.add_refusal(url,
-                         "extension {} indicates a compressed file, but only *.gz and *.zst are "
-                         "read; decompress it first",
-                         *compression_suffix);
-  } else {
-    return true;
-  }
-  return false;
+bool has_data_name(const proto::InputFile& file) {
+  return file.is_included() || classify_name(file.url()) == NameKind::kData;
+}
+
+// For --prepare, an unfinished upload is left for later.
+void check_names(const proto::JobRequest& request, InputSelection& selection) {
+  std::erase_if(selection.files, [&](const ListedFile& listed) {
+    const std::string& url = listed.file.url();
+    if (has_data_name(listed.file)) return false;
+    const NameKind kind = classify_name(url);
+    if (request.prepare() && kind == NameKind::kUpload) {
+      add_skipped_file(url, proto::SkippedFile::UNFINISHED, selection.skipped_files);
+      return true;
+    }
+    selection.refusals.add_error(make_name_error(url, kind));
+    selection.bad_files.erase(url);
+    return false;
+  });
 }
 
 // Returns an error for each file with a malformed start. A map reports an unreadable file.
@@ -84,21 +76,12 @@ void check_archived_files(InputSelection& selection) {
 
 void check_files(const proto::JobRequest& request, InputSelection& selection) {
   const RecordFormat format{request.record_size(), request.input_options().record_terminator()};
-  std::erase_if(selection.files, [&](const ListedFile& listed) {
-    const std::string& url = listed.file.url();
-    if (!request.prepare() ||
-        !find_upload_suffix(remove_compression_extension(url.substr(url.rfind('/') + 1))))
-      return false;
-    proto::SkippedFile& skipped = selection.skipped_files.emplace_back();
-    skipped.set_url(url);
-    skipped.set_reason(proto::SkippedFile::UNFINISHED);
-    return true;
-  });
+  check_names(request, selection);
   check_archived_files(selection);
   std::vector<const proto::InputFile*> uneven_files;
   std::vector<const proto::InputFile*> record_files;
   for (const auto& [file, identity] : selection.files) {
-    if (!file.sorted_output_url().empty() || !check_name(file, selection.refusals) ||
+    if (!file.sorted_output_url().empty() || !has_data_name(file) ||
         selection.bad_files.contains(file.url()) || proto::is_empty_file(file))
       continue;
     if (proto::get_stored_bytes(file) == 0) {

@@ -18,13 +18,13 @@ namespace {
 
 using Measurement = proto::Measurements::File;
 
-// Three zstd blocks: at least kFormatSampleBytes, and enough to estimate the compression ratio.
+// Three zstd blocks: enough to estimate the compression ratio.
 constexpr uint64_t kHeadBytes = 384 * kKiB;
 // Usually holds the head. A file of this size costs no more to read whole, and so exactly.
 constexpr uint64_t kCompressedHeadBytes = 256 * kKiB;
 // Holds a seek table of 2,000 frames.
 constexpr uint64_t kCompressedTailBytes = 16 * kKiB;
-constexpr uint64_t kContentBufferBytes = kHeadBytes + 2 * kFormatSampleBytes;
+constexpr uint64_t kContentBufferBytes = 2 * kHeadBytes;
 // Gives a measurement on the heap a buffer of 2 MiB for compressed bytes.
 constexpr uint64_t kHeapTaskBytes = 64 * kMiB;
 // A frame that seems to compress this much worse than its head is probably one of several. The
@@ -114,7 +114,7 @@ class Measurer {
     const bool is_stated = stated_bytes && *stated_bytes > file.header_bytes() &&
                            *stated_bytes >= head_bytes && *stated_bytes <= kMaxStatedBytes &&
                            (*stated_bytes - file.header_bytes()) % task_.record_size() == 0 &&
-                           !has_signature(head);
+                           !identify_format(head);
     if (!is_stated) RS_RETURN_IF_ERROR(read_to_end(file, head, stream, on_progress));
     const uint64_t content_bytes = is_stated ? *stated_bytes : stream.get_position().content_offset;
     if (content_bytes > 0 && content_bytes < file.header_bytes()) {
@@ -187,24 +187,13 @@ class Measurer {
 
   Status read_to_end(const proto::InputFile& file, std::string_view head, ContentStream& stream,
                      const PositionCallback& on_progress) {
-    const bool needs_tail = has_signature(head);
-    std::string_view tail = head;
-    // The latest bytes are at the end of the first half, and the second half takes the next ones.
-    const std::span<std::byte> next = content_buffer_.last(kFormatSampleBytes);
+    RS_RETURN_IF_ERROR(check_signature(file, head));
     for (bool has_ended = head.size() < kHeadBytes; !has_ended;) {
-      tail.remove_prefix(tail.size() - kFormatSampleBytes);
-      std::byte* const kept = next.data() - kFormatSampleBytes;
-      if (needs_tail) std::memmove(kept, tail.data(), kFormatSampleBytes);
-      RS_ASSIGN_OR_RETURN(const size_t size_bytes, stream.read_content(next));
-      tail = to_text({kept, kFormatSampleBytes + size_bytes});
-      has_ended = size_bytes < next.size();
+      RS_ASSIGN_OR_RETURN(const size_t size_bytes, stream.read_content(content_buffer_));
+      has_ended = size_bytes < content_buffer_.size();
       RS_RETURN_IF_ERROR(on_progress(stream.get_position()));
     }
-    if (!needs_tail) return {};
-    return check_file_sample(file,
-                             {head.substr(0, kFormatSampleBytes),
-                              tail.substr(tail.size() - std::min(tail.size(), kFormatSampleBytes)),
-                              stream.get_position().content_offset});
+    return {};
   }
 
   const proto::MeasureTask& task_;

@@ -9,26 +9,23 @@
 #include <span>
 #include <vector>
 
+#include "base/compressed_name.h"
+#include "storage/url.h"
+
 namespace rangesort::input {
 namespace {
 
-using Words = std::span<const std::string_view>;
-
-constexpr auto kCompressionWords =
-    std::to_array<std::string_view>({"gz", "bz2", "xz", "zst", "zstd", "lz4", "lzo", "zip", "7z",
-                                     "snappy", "tgz", "deflate", "br"});
-
-// Tools add these to a name, often followed by an id: b.dat.tmp.1234, part-1.inprogress.ID.
-constexpr auto kUploadWords = std::to_array<std::string_view>(
-    {"tmp", "_copying_", "partial", "filepart", "crdownload", "inprogress", "in-progress",
-     "incomplete", "uploading", "downloading", "gstmp"});
-constexpr auto kBackupWords = std::to_array<std::string_view>({"bak", "bkp"});
-
-// These also occur within the names of data files: scans.part.1.dat, sensor.temp.dat.
-constexpr auto kFinalUploadWords = std::to_array<std::string_view>(
-    {"temp", "part", "download", "upload", "pending", "swp", "minio"});
-constexpr auto kFinalBackupWords =
-    std::to_array<std::string_view>({"backup", "old", "orig", "save", "copy"});
+// Tools add these to the name of an unfinished upload.
+constexpr auto kUploadExtensions = std::to_array<std::string_view>(
+    {"tmp", "temp", "part", "partial", "filepart", "crdownload", "download", "downloading",
+     "upload", "uploading", "pending", "incomplete", "inprogress", "in-progress", "_copying_",
+     "gstmp", "minio", "swp"});
+// A backup may be an older version, which has other records than its original.
+constexpr auto kBackupExtensions =
+    std::to_array<std::string_view>({"bak", "bkp", "backup", "old", "orig", "save"});
+// Some of these formats have no signature.
+constexpr auto kFormatExtensions = std::to_array<std::string_view>(
+    {"7z", "br", "bz2", "deflate", "lz4", "lzo", "orc", "snappy", "tgz", "xz", "zip", "zstd"});
 
 // Extensions of data and flag files, which a directory hardly has.
 constexpr auto kFileWords = std::to_array<std::string_view>(
@@ -41,30 +38,42 @@ bool is_equal_ignoring_case(std::string_view text, std::string_view lower_word) 
   return std::ranges::equal(text, lower_word, {}, absl::ascii_tolower);
 }
 
-// Matches tmp, tmp1234 and tmp-a1, but not tmpl.
-bool starts_with_word(std::string_view text, std::string_view word) {
-  return is_equal_ignoring_case(text.substr(0, word.size()), word) &&
-         (text.size() == word.size() || !absl::ascii_isalpha(text[word.size()]));
+bool is_listed(std::span<const std::string_view> words, std::string_view text) {
+  return std::ranges::any_of(words, [&](auto word) { return is_equal_ignoring_case(text, word); });
 }
 
-// Returns the end of `name` from the first extension that starts with one of `words`, or that is
-// one of `final_words` and is followed at most by an id.
-std::optional<std::string> find_suffix(std::string_view name, Words words, Words final_words) {
-  const size_t first_dot = name.find('.');
-  const size_t last_dot = name.rfind('.');
-  for (size_t dot = first_dot; dot != std::string_view::npos; dot = name.find('.', dot + 1)) {
-    const std::string_view extension = name.substr(dot + 1, name.find('.', dot + 1) - dot - 1);
-    const bool is_final =
-        dot == last_dot || (dot != first_dot && dot + 1 + extension.size() == last_dot &&
-                            std::ranges::count_if(name.substr(last_dot), absl::ascii_isdigit) > 1);
-    if (std::ranges::any_of(words, [&](auto word) { return starts_with_word(extension, word); }) ||
-        (is_final && std::ranges::any_of(final_words, [&](auto word) {
-           return is_equal_ignoring_case(extension, word);
-         }))) {
-      return std::string(name.substr(dot));
+// Removes what follows the last dot of `name`, and returns it.
+std::string_view take_extension(std::string_view& name) {
+  const size_t dot = std::min(name.rfind('.'), name.size());
+  const std::string_view extension = name.substr(std::min(dot + 1, name.size()));
+  name = name.substr(0, dot);
+  return extension;
+}
+
+// An upload's extension may be followed by an id: b.dat.tmp.1234, b.dat.tmp-a1, but not b.part.01.
+bool is_upload_name(std::string_view name) {
+  const std::string_view last = take_extension(name);
+  if (is_listed(kUploadExtensions, last)) return true;
+  if (is_equal_ignoring_case(last.substr(0, 3), "tmp") && !absl::ascii_isalpha(last[3]))
+    return true;
+  const std::string_view previous = take_extension(name);
+  const bool is_id = last.size() > 4 || std::ranges::any_of(last, absl::ascii_isdigit);
+  return is_id && is_listed(kUploadExtensions, previous) &&
+         (name.find('.') != std::string_view::npos || !is_equal_ignoring_case(previous, "part"));
+}
+
+bool matches_last_components(const google::protobuf::RepeatedPtrField<std::string>& patterns,
+                             const std::string& url) {
+  return std::ranges::any_of(patterns, [&](const std::string& pattern) {
+    // An absolute pattern has as many components as the URLs that it matches.
+    size_t offset = url.size();
+    for (auto count = std::ranges::count(pattern, '/'); count >= 0; --count) {
+      offset = offset == 0 || offset == std::string::npos ? std::string::npos
+                                                          : url.rfind('/', offset - 1);
     }
-  }
-  return std::nullopt;
+    const char* const suffix = url.c_str() + (offset == std::string::npos ? 0 : offset + 1);
+    return pattern == suffix || fnmatch(pattern.c_str(), suffix, FNM_PATHNAME) == 0;
+  });
 }
 
 }  // namespace
@@ -81,10 +90,8 @@ std::string_view get_extension(std::string_view url) {
 }
 
 bool may_name_directory(std::string_view name) {
-  const bool has_file_extension = std::ranges::any_of(
-      kFileWords, [&](auto word) { return is_equal_ignoring_case(get_extension(name), word); });
-  return !has_file_extension && !is_hidden_name(name) && !name.starts_with("part-") &&
-         !name.ends_with("_$folder$");
+  return !is_listed(kFileWords, get_extension(name)) && !is_hidden_name(name) &&
+         !name.starts_with("part-") && !name.ends_with("_$folder$");
 }
 
 bool matches_pattern(const std::string& pattern, const std::string& name) {
@@ -118,15 +125,21 @@ Result<std::string> normalize_name_pattern(std::string_view option_name, std::st
 }
 
 bool is_excluded(const proto::InputOptions& options, const std::string& url) {
-  return std::ranges::any_of(options.exclude_patterns(), [&](const std::string& pattern) {
-    // An absolute pattern has as many components as the URLs that it matches.
-    size_t offset = url.size();
-    for (auto count = std::ranges::count(pattern, '/'); count >= 0; --count) {
-      offset = offset == 0 || offset == std::string::npos ? std::string::npos
-                                                          : url.rfind('/', offset - 1);
-    }
-    const char* const suffix = url.c_str() + (offset == std::string::npos ? 0 : offset + 1);
-    return pattern == suffix || fnmatch(pattern.c_str(), suffix, FNM_PATHNAME) == 0;
+  return matches_last_components(options.exclude_patterns(), url);
+}
+
+bool is_included(const proto::InputOptions& options, const std::string& url) {
+  return matches_last_components(options.include_patterns(), url);
+}
+
+bool is_selected(const proto::JobRequest& request, const std::string& url) {
+  for (std::string path = url; path.find('/') != std::string::npos; path.resize(path.rfind('/'))) {
+    if (is_excluded(request.input_options(), path)) return false;
+  }
+  return std::ranges::any_of(request.input_urls(), [&](const std::string& input_url) {
+    return input_url.find_first_of(kGlobCharacters) == std::string::npos
+               ? url == input_url || storage::is_below_url(url, input_url)
+               : is_matched_by_glob(input_url, url);
   });
 }
 
@@ -140,18 +153,26 @@ void mark_compression(proto::InputFile& file) {
   file.set_size_state(proto::SIZE_UNKNOWN);
 }
 
-std::optional<std::string> find_compression_suffix(std::string_view name) {
-  return find_suffix(name.substr(std::min(name.rfind('.'), name.size())), {}, kCompressionWords);
+NameKind classify_name(std::string_view url) {
+  const std::string_view name = remove_compression_extension(url.substr(url.rfind('/') + 1));
+  if (is_upload_name(name)) return NameKind::kUpload;
+  if (name.ends_with('~') || is_listed(kBackupExtensions, get_extension(name)))
+    return NameKind::kBackup;
+  return is_listed(kFormatExtensions, get_extension(name)) ? NameKind::kOtherFormat
+                                                           : NameKind::kData;
 }
 
-std::optional<std::string> find_upload_suffix(std::string_view name) {
-  return find_suffix(name, kUploadWords, kFinalUploadWords);
-}
-
-std::optional<std::string> find_backup_suffix(std::string_view name) {
-  if (name.ends_with('~')) return "~";
-  if (name.starts_with('#') && name.ends_with('#')) return "#";
-  return find_suffix(name, kBackupWords, kFinalBackupWords);
+Status make_name_error(const std::string& url, NameKind kind) {
+  std::string_view cause = "an unfinished upload; wait for it";
+  if (kind == NameKind::kBackup) cause = "a backup copy; remove it";
+  if (kind == NameKind::kOtherFormat)
+    cause = "a compressed format other than *.gz and *.zst; decompress it";
+  return attach_path(
+      make_error(
+          StatusCode::kInvalidArgument,
+          "input={}: its name indicates {}, skip it with --exclude, or accept it with --include",
+          url, cause),
+      url);
 }
 
 std::optional<std::string> parse_staging_name(std::string_view name) {

@@ -1,6 +1,7 @@
 // What the name of a file or directory says about it, and the patterns that select names.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -33,18 +34,24 @@ bool is_matched_by_glob(const std::string& glob, const std::string& url);
 // Returns the canonical form of a value of --exclude or --include, or kInvalidArgument.
 Result<std::string> normalize_name_pattern(std::string_view option_name, std::string pattern);
 
-// Returns whether an exclude pattern matches the last components of `url`.
+// Return whether a pattern of --exclude or of --include matches the last components of `url`.
 bool is_excluded(const proto::InputOptions& options, const std::string& url);
+bool is_included(const proto::InputOptions& options, const std::string& url);
+
+// Returns whether a file at `url` would be in the input of `request`.
+bool is_selected(const proto::JobRequest& request, const std::string& url);
 
 // Makes `file`, as a listing gave it, a compressed file of unknown size if it is named *.gz or
 // *.zst.
 void mark_compression(proto::InputFile& file);
 
-// Each returns the part of `name` that indicates a compressed file of any format, an unfinished
-// upload or a backup copy.
-std::optional<std::string> find_compression_suffix(std::string_view name);
-std::optional<std::string> find_upload_suffix(std::string_view name);
-std::optional<std::string> find_backup_suffix(std::string_view name);
+enum class NameKind : uint8_t { kData, kUpload, kBackup, kOtherFormat };
+
+// Decides by the last extension before any .gz or .zst.
+NameKind classify_name(std::string_view url);
+
+// Returns the refusal of a name of another kind than kData.
+Status make_name_error(const std::string& url, NameKind kind);
 
 // Returns OUTPUT if `name` is that of a POSIX staging directory, .OUTPUT.rangesort-JOB_ID.
 std::optional<std::string> parse_staging_name(std::string_view name);

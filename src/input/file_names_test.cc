@@ -22,16 +22,16 @@ TEST(FileNamesTest, ExcludePatternMatchesTheLastComponents) {
 }
 
 TEST(FileNamesTest, TellsTemporaryFromDataFiles) {
-  EXPECT_EQ(find_upload_suffix("b.dat.tmp.1234"), ".tmp.1234");
-  EXPECT_EQ(find_upload_suffix("b.dat.Tmp-a1"), ".Tmp-a1");
-  EXPECT_EQ(find_upload_suffix("b.dat._COPYING_"), "._COPYING_");
-  EXPECT_EQ(find_backup_suffix("b.dat.~1~"), "~");
-  EXPECT_EQ(find_compression_suffix("b.dat.GZ"), ".GZ");
-  for (const char* name : {"tmp", "tmp.dat", "b.part1", "b.part.01", "b.part.1.dat", "b.temp.dat",
-                           "b.baker", "b.old.dat", "b.gz.dat", "b."}) {
-    EXPECT_FALSE(find_upload_suffix(name) || find_backup_suffix(name) ||
-                 find_compression_suffix(name))
-        << name;
+  for (const char* name : {"b.dat.tmp.1234", "b.dat.Tmp-a1", "b.dat._COPYING_", "b.tmp.kXqzPa",
+                           "b.dat.part.7", "b.dat.part.gz", "scans.pending"}) {
+    EXPECT_EQ(classify_name(name), NameKind::kUpload) << name;
+  }
+  EXPECT_EQ(classify_name("b.dat.~1~"), NameKind::kBackup);
+  EXPECT_EQ(classify_name("depot.BR"), NameKind::kOtherFormat);
+  for (const char* name :
+       {"tmp", "tmp.dat", "b.part1", "b.part.01", "b.part.1.dat", "b.temp.dat", "b.baker",
+        "b.old.dat", "b.gz.dat", "b.", "b.tmpl", "20270301.TMP.dat", "a.tmp/b"}) {
+    EXPECT_EQ(classify_name(name), NameKind::kData) << name;
   }
 }
 

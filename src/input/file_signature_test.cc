@@ -13,15 +13,6 @@ namespace {
 
 using namespace std::string_literals;
 
-std::optional<std::string_view> identify_content(std::string_view content) {
-  const size_t sample_bytes = std::min(content.size(), kFormatSampleBytes);
-  const auto format =
-      identify_format({content.substr(0, sample_bytes),
-                       content.substr(content.size() - sample_bytes), content.size()});
-  EXPECT_TRUE(!format || has_signature(content.substr(0, kSignatureBytes)));
-  return format;
-}
-
 std::string make_random_bytes(size_t size_bytes, uint32_t value_count, std::mt19937& random) {
   std::string bytes(size_bytes, '\0');
   for (char& byte : bytes) byte = static_cast<char>(random() % value_count);
@@ -53,38 +44,35 @@ TEST(FileSignatureTest, IdentifiesCompressedDataOfAnySizeAndEntropy) {
       const std::string lz4 = compress_content(
           content, [](auto... buffers) { return LZ4F_compressFrame(buffers..., nullptr); });
       for (const std::string& padding : {""s, std::string(37, '\0')}) {
-        EXPECT_EQ(identify_content(compress_content(content, compress_gzip) + padding),
-                  "gzip data");
-        EXPECT_EQ(identify_content(zstd + padding), "zstd data");
-        EXPECT_EQ(identify_content("\x50\x2a\x4d\x18\4\0\0\0size"s.append(zstd)), "zstd data");
-        EXPECT_EQ(identify_content(lz4 + padding), "LZ4 data");
+        EXPECT_EQ(identify_format(compress_content(content, compress_gzip) + padding), "gzip data");
+        EXPECT_EQ(identify_format(zstd + padding), "zstd data");
+        EXPECT_EQ(identify_format("\x50\x2a\x4d\x18\4\0\0\0size"s.append(zstd)), "zstd data");
+        EXPECT_EQ(identify_format(lz4 + padding), "LZ4 data");
       }
     }
   }
 }
 
 TEST(FileSignatureTest, IdentifiesTableFormats) {
-  EXPECT_EQ(identify_content("PAR1data\x15\x02\x19\x1c\4\0\0\0PAR1"s), "a Parquet file");
-  EXPECT_EQ(identify_content("ORCdata\x82\xf4\x03\x03ORC\x19"), "an ORC file");
-  EXPECT_EQ(identify_content("Obj\x01\x04\x16"
-                             "avro.schema"),
+  EXPECT_EQ(identify_format("PAR1\x15\x04\x15\x30"), "a Parquet file");
+  EXPECT_EQ(identify_format("ORC\x0a\x06"), "an ORC file");
+  EXPECT_EQ(identify_format("Obj\x01\x04\x16"
+                            "avro.schema"),
             "an Avro file");
-  EXPECT_EQ(identify_content("ARROW1\0\0\xff\xff\xff\xff....\4\0\0\0ARROW1"s), "an Arrow file");
+  EXPECT_EQ(identify_format("ARROW1\0\0\xff\xff\xff\xff"s), "an Arrow file");
 }
 
-TEST(FileSignatureTest, AcceptsRandomRecordsThatStartWithASignature) {
+TEST(FileSignatureTest, AcceptsTextKeysThatStartWithAMagicNumber) {
+  for (const char* key : {"PAR1", "ORC", "BZh9", "Obj", "ARROW1", "PK", "7z"}) {
+    EXPECT_EQ(identify_format(key + std::string(600, '0')), std::nullopt) << key;
+  }
+}
+
+TEST(FileSignatureTest, AcceptsRandomRecords) {
   std::mt19937 random(2);
-  for (const std::string& signature :
-       {"\x1f\x8b\x08"s, "\x1f\x8b\x08\0"s, "\x28\xb5\x2f\xfd"s, "\x50\x2a\x4d\x18"s,
-        "\x04\x22\x4d\x18"s, "BZh9"s, "\xfd\x37zXZ\0"s, "PK\x03\x04"s, "PAR1"s, "ORC"s, "Obj\x01"s,
-        "ARROW1\0\0"s, "\xff\xfe"s}) {
-    const std::string bytes = make_random_bytes(2'000'000, 256, random);
-    for (size_t index = 0; index < 4000; ++index) {
-      const size_t size_bytes = index % 10 == 0 ? 400'000 : 100 * (1 + index % 300);
-      const std::string content = signature + bytes.substr(index * 97, size_bytes);
-      ASSERT_TRUE(has_signature(content));
-      ASSERT_EQ(identify_content(content), std::nullopt) << index;
-    }
+  const std::string bytes = make_random_bytes(200'000, 256, random);
+  for (size_t offset = 0; offset < bytes.size(); ++offset) {
+    ASSERT_EQ(identify_format(std::string_view(bytes).substr(offset)), std::nullopt) << offset;
   }
 }
 

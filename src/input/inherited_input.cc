@@ -8,39 +8,45 @@
 #include "input/source_matching.h"
 #include "output/sources.h"
 #include "proto/input_file.h"
-#include "storage/extents.h"
 
 namespace rangesort::input {
 namespace {
 
-bool is_identical(const SourceMatch& match) {
-  return match.relation == SourceMatch::Relation::kIdentical;
-}
+bool is_identical(const FileMatch& match) { return match.relation == sort::Relation::kEqual; }
 
 }  // namespace
 
-Result<std::vector<proto::InputFile>> find_inherited_late_files(
+Result<InheritedLateFiles> find_inherited_late_files(
     const proto::Provenance& provenance, const std::vector<proto::InputFile>& pinned_files,
     uint32_t record_size) {
-  std::vector<proto::InputFile> late_files;
+  InheritedLateFiles late;
   // Any file could be one of the unknown sources.
-  if (provenance.origins().empty() || !provenance.unknown_source_urls().empty()) return late_files;
+  if (provenance.origins().empty() || !provenance.unknown_source_urls().empty()) return late;
   absl::flat_hash_set<std::string> known_urls;
   for (const proto::InputFile& file : pinned_files) known_urls.insert(file.url());
   const output::OutputSources sources{
       .files = {provenance.inherited_sources().begin(), provenance.inherited_sources().end()}};
   std::vector<ListedFile> listed_files;
   std::vector<size_t> origin_ends;
-  ListingBudget budget;
   for (const proto::Origin& origin : provenance.origins()) {
     proto::JobRequest request;
-    *request.mutable_input_options()->mutable_exclude_patterns() = origin.exclude_patterns();
-    Result<UrlExpansion> expansion = expand_url(origin.url(), request, budget);
-    if (absl::IsUnavailable(expansion.status())) return expansion.status();
+    request.add_input_urls(origin.url());
+    proto::InputOptions& options = *request.mutable_input_options();
+    *options.mutable_exclude_patterns() = origin.exclude_patterns();
+    options.add_include_patterns("*");  // An unfinished upload may be a late file too.
+    options.set_header_bytes(origin.header_bytes());
+    options.set_header_prefix(origin.header_prefix());
+    Result<InputSelection> selection = select_inputs(request);
+    const Status status = selection.ok() ? selection->omissions.get_status() : selection.status();
+    if (absl::IsUnavailable(status)) return status;
     // The job itself needs no access to that URL.
-    if (!expansion.ok()) continue;
-    for (ListedFile& listed : expansion->files) {
-      storage::try_skip_header(listed.file, origin.header_bytes());
+    if (!status.ok()) {
+      late.warning =
+          fmt::format("late files in url={}, the input of an earlier output, cannot be listed: {}",
+                      origin.url(), get_message(status));
+    }
+    if (!selection.ok()) continue;
+    for (ListedFile& listed : selection->files) {
       if (listed.file.sorted_output_url().empty() && !proto::is_empty_file(listed.file) &&
           known_urls.insert(listed.file.url()).second) {
         listed_files.push_back(std::move(listed));
@@ -48,19 +54,21 @@ Result<std::vector<proto::InputFile>> find_inherited_late_files(
     }
     origin_ends.push_back(listed_files.size());
   }
-  RS_ASSIGN_OR_RETURN(const std::vector<SourceMatch> matches,
-                      match_sources(find_source_files(listed_files), {&sources, 1}, record_size));
+  RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
+                      match_files(find_source_files(listed_files), {&sources, 1}, record_size,
+                                  ReadDepth::kCopies, {}));
   size_t begin_index = 0;
   for (const size_t end_index : origin_ends) {
     const bool has_source = std::ranges::any_of(
         std::span(matches).subspan(begin_index, end_index - begin_index), is_identical);
     for (size_t index = begin_index; has_source && index < end_index; ++index) {
-      if (!is_identical(matches[index]) && !matches[index].is_empty)
-        late_files.push_back(listed_files[index].file);
+      if (!is_identical(matches[index]) && !matches[index].is_empty) {
+        late.files.push_back(listed_files[index].file);
+      }
     }
     begin_index = end_index;
   }
-  return late_files;
+  return late;
 }
 
 Result<std::optional<std::vector<proto::InputFile>>> find_corrected_input(
@@ -72,12 +80,13 @@ Result<std::optional<std::vector<proto::InputFile>>> find_corrected_input(
   std::vector<const proto::InputFile*> candidates;
   candidates.reserve(files.size());
   for (const proto::InputFile& file : files) candidates.push_back(&file);
-  RS_ASSIGN_OR_RETURN(const std::vector<SourceMatch> matches,
-                      match_sources(candidates, {&sources, 1}, manifest.record_size));
+  RS_ASSIGN_OR_RETURN(
+      const std::vector<FileMatch> matches,
+      match_files(candidates, {&sources, 1}, manifest.record_size, ReadDepth::kCopies, {}));
   std::vector<proto::InputFile> held_files;
   absl::flat_hash_set<const proto::SourceFile*> found_sources;
   for (size_t index = 0; index < files.size(); ++index) {
-    if (is_identical(matches[index])) found_sources.insert(matches[index].source);
+    if (is_identical(matches[index])) found_sources.insert(matches[index].source.file);
     if (is_identical(matches[index]) || matches[index].is_empty) {
       held_files.push_back(files[index]);
     }

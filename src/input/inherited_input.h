@@ -10,10 +10,15 @@
 
 namespace rangesort::input {
 
+struct InheritedLateFiles {
+  std::vector<proto::InputFile> files;
+  std::string warning;  // Names an origin that could not be listed in full.
+};
+
 // Lists the directories and globs that the earlier outputs in `provenance` were sorted from.
 // Returns the files there that are neither inherited sources nor `pinned_files`. A URL without any
 // inherited source is ignored, since it now serves other data.
-Result<std::vector<proto::InputFile>> find_inherited_late_files(
+Result<InheritedLateFiles> find_inherited_late_files(
     const proto::Provenance& provenance, const std::vector<proto::InputFile>& pinned_files,
     uint32_t record_size);
 

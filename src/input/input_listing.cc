@@ -9,9 +9,8 @@
 #include <string_view>
 
 #include "base/file_version.h"
-#include "input/copied_files.h"
+#include "input/content_stream.h"
 #include "input/file_checks.h"
-#include "input/file_measurement.h"
 #include "input/file_names.h"
 #include "input/inherited_input.h"
 #include "input/input_errors.h"
@@ -33,39 +32,39 @@ constexpr std::array<std::string_view, 6> kSkipReasons = {
     "an earlier file has the same records",
     "its name indicates an unfinished upload"};
 
-// Refuses a source that the job would hold twice, and records those of its earlier outputs.
-Status inherit_sources(const proto::JobRequest& request, InputSelection& selection,
-                       InputListing& listing) {
-  RefusalList& refusals = selection.refusals;
-  for (const ListedOutput& output : selection.outputs) {
-    if (output.manifest.record_size == request.record_size()) continue;
-    refusals.add_refusal(output.url, "its manifest has record_size={}, not record_size={}",
-                         output.manifest.record_size, request.record_size());
-  }
-  RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
-                      read_all_sources(selection.outputs, refusals));
-  output::find_repeated_sources(all_sources, refusals);
+// Refuses at once what the heads of the files show. The job compares whole files after its maps.
+Status refuse_held_files(const proto::JobRequest& request,
+                         std::span<const output::OutputSources> outputs, InputSelection& selection,
+                         const std::stop_token& stop_token) {
   const std::vector<const proto::InputFile*> files = find_source_files(selection.files);
   RS_ASSIGN_OR_RETURN(
-      const std::vector<SourceMatch> matches,
-      match_sources(files, all_sources, request.record_size(), ReorderedFiles::kDetect));
-  listing.notices = output::format_unknown_sources(all_sources);
+      const std::vector<FileMatch> matches,
+      match_files(files, outputs, request.record_size(), ReadDepth::kHeads, stop_token));
+  const bool may_skip = request.input_options().duplicate_files() == proto::DUPLICATES_SKIP;
   for (size_t index = 0; index < files.size(); ++index) {
-    const auto& [relation, source, output, is_empty] = matches[index];
-    if (relation == SourceMatch::Relation::kSimilar &&
-        listing.notices.size() < RefusalList::kMaxShownCount) {
-      listing.notices.push_back(fmt::format(
-          "input={} may repeat records: it has the first record of {}, which output={} holds",
-          files[index]->url(), source->url(), output->output_url));
-    }
-    const bool is_identical = relation == SourceMatch::Relation::kIdentical;
-    if (!is_identical && relation != SourceMatch::Relation::kOverlapping) continue;
-    refusals.add_refusal(
-        files[index]->url(),
-        "this source file would be held twice: output={} already holds {}{}; name only one of them",
-        output->output_url, is_identical ? "it" : "an earlier version of it",
-        source->url() == files[index]->url() ? "" : " as " + source->url());
+    const FileMatch& match = matches[index];
+    if (match.relation == sort::Relation::kDifferent ||
+        (may_skip && match.source.file->has_digest()))
+      continue;
+    const proto::SourceFile file = proto::make_source_file(*files[index], std::nullopt);
+    sort::refuse_duplicate({&file}, match.source, match.relation, selection.refusals);
   }
+  return absl::OkStatus();
+}
+
+// Refuses a source that the job would hold twice, and records those of its earlier outputs.
+Status inherit_sources(const proto::JobRequest& request, InputSelection& selection,
+                       InputListing& listing, const std::stop_token& stop_token) {
+  if (selection.outputs.empty()) return absl::OkStatus();
+  RS_ASSIGN_OR_RETURN(
+      std::vector<output::OutputSources> all_sources,
+      read_all_sources(selection.outputs, request.record_size(), selection.refusals));
+  if (request.input_options().duplicate_files() != proto::DUPLICATES_KEEP) {
+    output::find_repeated_sources(all_sources, request.record_size(), selection.refusals);
+    RS_RETURN_IF_ERROR(refuse_held_files(request, all_sources, selection, stop_token));
+  }
+  std::ranges::move(output::format_unknown_sources(all_sources),
+                    std::back_inserter(listing.notices));
   absl::flat_hash_set<std::string> origin_urls;
   for (size_t index = 0; index < all_sources.size(); ++index) {
     output::OutputSources& sources = all_sources[index];
@@ -142,11 +141,9 @@ void record_skipped_files(InputSelection& selection, InputListing& listing) {
         fmt::format("skipped file_count={} that the outputs in --exclude-sorted already hold",
                     selection.sorted_file_count));
   }
-  if (const auto& urls = selection.possible_marker_urls; !urls.empty()) {
-    listing.notices.push_back(fmt::format(
-        "object_count={} are empty and have no extension, first {}; if one marks a prefix, MinIO "
-        "does not list the objects below it",
-        urls.size(), urls.front()));
+  for (proto::SourceFile& source : selection.removed_sources) {
+    source.clear_digest();
+    *listing.provenance.add_removed_sources() = std::move(source);
   }
   std::array<size_t, kSkipReasons.size()> counts{};
   for (proto::SkippedFile& file : selection.skipped_files) {
@@ -194,14 +191,19 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
     std::string_view exception;
     if (!request.input_options().exclude_patterns().empty()) exception = " outside --exclude";
     if (sorted_file_count > 0) exception = " that the outputs in --exclude-sorted lack";
+    if (!listing.provenance.bad_files().empty()) exception = " outside its bad files";
     refusals.add_refusal(inputs, "has no records{}; pass --allow-empty to accept an empty dataset",
                          exception);
+    if (!listing.provenance.removed_sources().empty()) {
+      refusals.add_refusal(inputs, "{}", proto::add_removal_warning("", listing.provenance));
+    }
   }
 }
 
 }  // namespace
 
-Result<InputListing> inspect_inputs(const proto::JobRequest& request) {
+Result<InputListing> inspect_inputs(const proto::JobRequest& request,
+                                    const std::stop_token& stop_token) {
   const proto::RecordTerminator terminator = request.input_options().record_terminator();
   if (request.input_urls().empty() || request.record_size() == 0 ||
       !proto::RecordTerminator_IsValid(terminator)) {
@@ -211,12 +213,12 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request) {
                       request.input_urls_size(), request.record_size(),
                       static_cast<int>(terminator));
   }
-  RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request));
-  InputListing listing{.is_complete = selection.omissions.get_count() == 0};
+  RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request, stop_token));
+  InputListing listing{.notices = std::move(selection.notices),
+                       .is_complete = selection.omissions.get_count() == 0};
   check_distinct_files(selection.files, selection.refusals);
   check_files(request, selection);
-  RS_RETURN_IF_ERROR(check_copied_files(selection.files, selection.refusals));
-  RS_RETURN_IF_ERROR(convert_to_refusal(inherit_sources(request, selection, listing)));
+  RS_RETURN_IF_ERROR(convert_to_refusal(inherit_sources(request, selection, listing, stop_token)));
   settle_bad_files(request, selection, listing);
   report_unused_patterns(request.input_options(), selection, listing);
   record_skipped_files(selection, listing);
@@ -262,8 +264,9 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
     } else if (proto::get_stored_bytes(*current.mapped()) != proto::get_stored_bytes(pinned) ||
                !is_same_version(pinned.version(), current.mapped()->version())) {
       if (proto::is_empty_stream(pinned)) {
-        RS_ASSIGN_OR_RETURN(const bool is_empty, is_still_empty(*current.mapped()));
-        if (is_empty) continue;
+        const Result<std::string> start = read_content(*current.mapped(), 0, 1);
+        if (absl::IsUnavailable(start.status())) return start.status();
+        if (start.ok() && start->empty()) continue;
       }
       changes.modified_files.push_back(*current.mapped());
     }
@@ -277,9 +280,10 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
   std::ranges::copy(inputs.get_files(), std::back_inserter(known_files));
   for (const std::string& url : changes.late_urls) known_files.emplace_back().set_url(url);
   RS_ASSIGN_OR_RETURN(
-      const std::vector<proto::InputFile> late_files,
+      InheritedLateFiles late,
       find_inherited_late_files(job.provenance(), known_files, job.request().record_size()));
-  for (const proto::InputFile& file : late_files) changes.late_urls.push_back(file.url());
+  for (const proto::InputFile& file : late.files) changes.late_urls.push_back(file.url());
+  changes.warning = std::move(late.warning);
   return changes;
 }
 

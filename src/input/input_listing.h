@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <set>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -27,7 +28,8 @@ struct InputListing {
 // Lists and validates `request.input_urls`. Also uses input_options, record_size,
 // expected_record_count, allow_empty and, unless it is empty, output_url. An error means that there
 // is no listing: kUnavailable if storage could not be reached, and otherwise kInvalidArgument.
-Result<InputListing> inspect_inputs(const proto::JobRequest& request);
+Result<InputListing> inspect_inputs(const proto::JobRequest& request,
+                                    const std::stop_token& stop_token = {});
 
 // As inspect_inputs, but returns a refusal as the error.
 Result<InputListing> list_inputs(const proto::JobRequest& request);
@@ -36,6 +38,7 @@ struct InputChanges {
   std::vector<std::string> late_urls;            // Of files that are not pinned.
   std::vector<proto::InputFile> modified_files;  // With their other size or version.
   std::vector<std::string> removed_urls;         // Of pinned files.
+  std::string warning;  // Why late_urls may be incomplete. Empty if it is complete.
 };
 
 // Compares the files that the job's input URLs match now with its pinned files. Validates nothing:

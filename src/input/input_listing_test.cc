@@ -114,6 +114,26 @@ TEST_F(InputListingTest, ReadsOutputThroughItsManifest) {
   expect_refusal(make_request({"output"}), "output/part-00001.dat", "missing");
 }
 
+TEST_F(InputListingTest, PreparationLeavesUploadsAndBadFilesForLater) {
+  write_files({"in/a", "in/b.tmp", "in/upload.tmp/c"});
+  write_file("in/cut", "123");
+  proto::JobRequest request = make_request({"in", "absent"});
+  request.set_prepare(true);
+  request.set_expected_record_count(5);
+  const InputListing listing = list_inputs(request).value();
+  EXPECT_EQ(listing.files.size(), 1);
+  EXPECT_EQ(listing.provenance.bad_files(0).url(), get_url("in/cut"));
+  EXPECT_THAT(listing.notices, ElementsAre(HasSubstr("absent"), HasSubstr("in/cut"),
+                                           HasSubstr("upload.tmp"), HasSubstr("b.tmp")));
+}
+
+TEST_F(InputListingTest, EndsAtAStopRequest) {
+  write_files({"in/a"});
+  const std::stop_source stop_source;
+  stop_source.request_stop();
+  EXPECT_FALSE(inspect_inputs(make_request({"in"}), stop_source.get_token()).ok());
+}
+
 TEST_F(InputListingTest, FindsLateFiles) {
   write_files({"in/b"});
   proto::JobRecord job;

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/parallel.h"
+#include "input/content_stream.h"
 #include "input/file_names.h"
 #include "input/input_errors.h"
 #include "input/named_ranges.h"
@@ -18,7 +19,7 @@ namespace rangesort::input {
 namespace {
 
 // On S3 a URL costs two requests in succession, one for the prefix and one for the object.
-constexpr size_t kExpansionConcurrency = 2 * kStorageConcurrency;
+constexpr size_t kListingConcurrency = 2 * kStorageConcurrency;
 
 // A later run of the same command would otherwise read the output as input.
 void check_output_outside(const std::string& output_url, const std::string& input_url,
@@ -39,19 +40,16 @@ void check_output_outside(const std::string& output_url, const std::string& inpu
 }
 
 void check_not_empty(const proto::JobRequest& request, const std::string& url,
-                     const UrlExpansion& expansion, RefusalList& refusals) {
+                     const UrlExpansion& expansion, InputSelection& selection) {
+  RefusalList& refusals = selection.refusals;
   const auto& skipped = expansion.skipped_files;
   if (!expansion.files.empty() || !expansion.outputs.empty() ||
-      expansion.omissions.get_count() > 0 || !expansion.marker_urls.empty() ||
+      expansion.omissions.get_count() > 0 || !expansion.possible_prefixes.empty() ||
       std::ranges::count(skipped, proto::SkippedFile::EXCLUDED, &proto::SkippedFile::reason) > 0) {
-    for (const std::string& directory_url : expansion.empty_match_urls) {
-      refusals.add_refusal(directory_url,
-                           "this directory has no input file, as if a mount were missing; skip it "
-                           "with --exclude if it is meant to be empty");
-    }
     return;
   }
-  if (request.prepare()) return;  // The files may arrive later.
+  if (request.prepare())
+    return selection.notices.push_back(fmt::format("input={} matches no file yet", url));
   // Among several URLs, an empty directory is more likely a missing mount than an empty dataset.
   // A prefix without any key may be misspelled.
   if (request.allow_empty() && request.input_urls_size() == 1 &&
@@ -72,7 +70,9 @@ void check_not_empty(const proto::JobRequest& request, const std::string& url,
 
 // Expands a repeated URL only once.
 Result<std::vector<UrlExpansion>> expand_urls(const proto::JobRequest& request,
-                                              RefusalList& refusals) {
+                                              InputSelection& selection,
+                                              const std::stop_token& stop_token) {
+  RefusalList& refusals = selection.refusals;
   absl::flat_hash_set<std::string_view> urls;
   std::vector<const std::string*> distinct_urls;
   for (const std::string& url : request.input_urls()) {
@@ -84,10 +84,10 @@ Result<std::vector<UrlExpansion>> expand_urls(const proto::JobRequest& request,
   }
   const absl::flat_hash_set<std::string_view> prefix_urls(request.prefix_urls().begin(),
                                                           request.prefix_urls().end());
-  ListingBudget budget;
+  ListingBudget budget(stop_token);
   std::vector<UrlExpansion> expansions(distinct_urls.size());
-  RS_RETURN_IF_ERROR(run_in_parallel(
-      expansions.size(), kExpansionConcurrency, [&](size_t index, size_t) -> Status {
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(expansions.size(), kListingConcurrency, [&](size_t index, size_t) -> Status {
         const std::string& url = *distinct_urls[index];
         RS_ASSIGN_OR_RETURN(
             expansions[index],
@@ -96,44 +96,66 @@ Result<std::vector<UrlExpansion>> expand_urls(const proto::JobRequest& request,
       }));
   for (size_t index = 0; index < expansions.size(); ++index) {
     check_output_outside(request.output_url(), *distinct_urls[index], expansions[index], refusals);
-    check_not_empty(request, *distinct_urls[index], expansions[index], refusals);
+    check_not_empty(request, *distinct_urls[index], expansions[index], selection);
   }
   return expansions;
 }
 
 // The range files of an output have no header, and an empty file needs none.
-void skip_headers(uint64_t header_bytes, InputSelection& selection) {
-  if (header_bytes == 0) return;
+Status skip_headers(const proto::InputOptions& options, InputSelection& selection,
+                    const std::stop_token& stop_token) {
+  if (options.header_bytes() == 0) return {};
   absl::flat_hash_set<std::string_view> output_urls;
   for (const ListedOutput& output : selection.outputs) output_urls.insert(output.url);
-  for (auto& [file, identity] : selection.files) {
+  const std::string& prefix = options.header_prefix();
+  const auto skip_header = [&](proto::InputFile& file) -> Status {
     if (proto::get_stored_bytes(file) == 0 || !file.sorted_output_url().empty() ||
-        output_urls.contains(output::get_range_output_url(file.url()).value_or("")) ||
-        storage::try_skip_header(file, header_bytes)) {
-      continue;
+        output_urls.contains(output::get_range_output_url(file.url()).value_or(""))) {
+      return {};
     }
-    selection.bad_files[file.url()] =
-        make_malformed_error(file, fmt::format("size_bytes={} is less than --header-bytes={}",
-                                               file.size_bytes(), header_bytes));
+    if (!prefix.empty()) {
+      RS_ASSIGN_OR_RETURN(const std::string start, read_content(file, 0, prefix.size()));
+      if (start != prefix) return {};
+    }
+    if (storage::try_skip_header(file, options.header_bytes())) return {};
+    return make_malformed_error(file, fmt::format("size_bytes={} is less than --header-bytes={}",
+                                                  file.size_bytes(), options.header_bytes()));
+  };
+  std::vector<Status> errors(selection.files.size());
+  RS_RETURN_IF_ERROR(run_in_parallel(
+      errors.size(), prefix.empty() ? 1 : kListingConcurrency, [&](size_t index, size_t) {
+        if (stop_token.stop_requested()) return absl::CancelledError("the client has left");
+        errors[index] = skip_header(selection.files[index].file);
+        return absl::IsUnavailable(errors[index]) ? errors[index] : Status();
+      }));
+  for (size_t index = 0; index < errors.size(); ++index) {
+    if (!errors[index].ok()) selection.bad_files[selection.files[index].file.url()] = errors[index];
   }
+  return {};
 }
 
-// An empty object with the extension of a data file is one too; `depot.fr` may hide a prefix.
-void refuse_markers(const std::vector<std::string>& marker_urls, InputSelection& selection) {
-  if (marker_urls.empty()) return;
+// An object that is named unlike the data files, such as `depot-b` or `depot.fr`, may hide a
+// prefix.
+void refuse_possible_prefixes(const std::vector<storage::FileInfo>& objects,
+                              InputSelection& selection) {
+  if (objects.empty()) return;
   absl::flat_hash_set<std::string_view> data_extensions;
   for (const auto& [file, identity] : selection.files) {
-    if (!proto::is_empty_file(file)) data_extensions.insert(get_extension(file.url()));
+    if (!proto::is_empty_file(file) && file.sorted_output_url().empty())
+      data_extensions.insert(get_extension(file.url()));
   }
-  for (const std::string& url : marker_urls) {
-    const std::string_view extension = get_extension(url);
-    if (!extension.empty() && (data_extensions.empty() || data_extensions.contains(extension))) {
+  data_extensions.erase("");
+  for (const storage::FileInfo& object : objects) {
+    const std::string_view extension = get_extension(object.url);
+    const bool is_empty_without_extension = object.size_bytes == 0 && extension.empty();
+    if (!is_empty_without_extension &&
+        (data_extensions.empty() || data_extensions.contains(extension)))
       continue;
-    }
-    selection.omissions.add_refusal(
-        url,
-        "this empty object may mark a prefix, whose objects MinIO then does not list; delete it, "
-        "or skip it with --exclude if nothing is below it");
+    selection.omissions.add_refusal(object.url,
+                                    "this {}object may mark a prefix, whose objects MinIO then "
+                                    "does not list; delete it, or if nothing is below "
+                                    "it, skip it with --exclude or accept it with --include",
+                                    object.size_bytes == 0 ? "empty " : "");
   }
 }
 
@@ -143,41 +165,47 @@ void append_elements(std::vector<Element> source, std::vector<Element>& target) 
   std::ranges::move(source, std::back_inserter(target));
 }
 
-Result<InputSelection> select_files(const proto::JobRequest& request) {
+Result<InputSelection> select_files(const proto::JobRequest& request,
+                                    const std::stop_token& stop_token) {
   InputSelection selection;
   RS_ASSIGN_OR_RETURN(std::vector<UrlExpansion> expansions,
-                      expand_urls(request, selection.refusals));
+                      expand_urls(request, selection, stop_token));
   absl::flat_hash_set<std::string> read_directory_urls;
-  std::vector<std::string> marker_urls;
+  std::vector<storage::FileInfo> possible_prefixes;
   for (UrlExpansion& expansion : expansions) {
-    append_elements(std::move(expansion.marker_urls), marker_urls);
+    append_elements(std::move(expansion.possible_prefixes), possible_prefixes);
     append_elements(std::move(expansion.files), selection.files);
     append_elements(std::move(expansion.outputs), selection.outputs);
     append_elements(std::move(expansion.skipped_files), selection.skipped_files);
-    append_elements(std::move(expansion.possible_marker_urls), selection.possible_marker_urls);
     selection.omissions.add_list(expansion.omissions);
     read_directory_urls.insert(expansion.directory_urls.begin(), expansion.directory_urls.end());
   }
-  refuse_markers(marker_urls, selection);
+  refuse_possible_prefixes(possible_prefixes, selection);
   RS_RETURN_IF_ERROR(identify_outputs(request.input_options(), read_directory_urls, selection));
-  skip_headers(request.input_options().header_bytes(), selection);
-  RS_RETURN_IF_ERROR(exclude_sorted_files(request, selection));
+  RS_RETURN_IF_ERROR(skip_headers(request.input_options(), selection, stop_token));
+  RS_RETURN_IF_ERROR(exclude_sorted_files(request, selection, stop_token));
   return selection;
 }
 
 }  // namespace
 
-Result<InputSelection> select_inputs(const proto::JobRequest& request) {
-  Result<InputSelection> selection = select_files(request);
+Result<InputSelection> select_inputs(const proto::JobRequest& request,
+                                     const std::stop_token& stop_token) {
+  Result<InputSelection> selection = select_files(request, stop_token);
   if (!selection.ok()) return convert_to_refusal(selection.status());
   return selection;
 }
 
 Result<std::vector<output::OutputSources>> read_all_sources(std::span<const ListedOutput> outputs,
+                                                            uint32_t record_size,
                                                             RefusalList& refusals) {
   std::vector<output::OutputSources> all_sources;
   ListingBudget budget;
   for (const ListedOutput& output : outputs) {
+    if (output.manifest.record_size != record_size) {
+      refusals.add_refusal(output.url, "its manifest has record_size={}, not record_size={}",
+                           output.manifest.record_size, record_size);
+    }
     Result<output::OutputSources> sources = output::read_sources(output.url, output.manifest);
     if (absl::IsUnavailable(sources.status())) return sources.status();
     if (!sources.ok()) {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,8 @@ struct InputSelection {
   std::vector<ListedFile> files;      // In input order.
   std::vector<ListedOutput> outputs;  // Those whose range files are in `files`.
   std::vector<proto::SkippedFile> skipped_files;
-  std::vector<std::string> possible_marker_urls;
+  std::vector<proto::SourceFile> removed_sources;
+  std::vector<std::string> notices;
   absl::flat_hash_map<std::string, Status> bad_files;  // By URL, the faults of some of `files`.
   uint64_t sorted_file_count = 0;  // Of the files that --exclude-sorted removed.
   RefusalList omissions;           // See UrlExpansion.
@@ -28,10 +30,13 @@ struct InputSelection {
 };
 
 // Errors are kUnavailable for an outage, and otherwise kInvalidArgument.
-Result<InputSelection> select_inputs(const proto::JobRequest& request);
+Result<InputSelection> select_inputs(const proto::JobRequest& request,
+                                     const std::stop_token& stop_token = {});
 
-// Returns the sources of each of `outputs`. Adds a refusal for one whose list is unreadable.
+// Returns the sources of each of `outputs`. Adds a refusal for one whose list is unreadable, or
+// that has another record size.
 Result<std::vector<output::OutputSources>> read_all_sources(std::span<const ListedOutput> outputs,
+                                                            uint32_t record_size,
                                                             RefusalList& refusals);
 
 // Returns the files that are not known to be ranges of an output.

@@ -16,9 +16,16 @@ using RangesByUrl = std::map<std::string, const output::ManifestRange*>;
 
 // Other programs give the same names to their files, and a policy may deny every other name.
 Status check_missing_manifest(const proto::InputOptions& options, const std::string& output_url,
-                              const Status& error, RefusalList& refusals) {
+                              const Status& error, InputSelection& selection) {
+  RefusalList& refusals = selection.refusals;
   if (absl::IsUnavailable(error)) return error;
-  if (absl::IsPermissionDenied(error)) return absl::OkStatus();
+  if (absl::IsPermissionDenied(error)) {
+    selection.notices.push_back(
+        fmt::format("files are named like ranges of output={}, but are read without its checksums "
+                    "and sources: {}",
+                    output_url, get_message(error)));
+    return absl::OkStatus();
+  }
   if (!absl::IsNotFound(error)) {
     refusals.add_error(error);
     return absl::OkStatus();
@@ -56,8 +63,7 @@ Status identify_range_files(const proto::InputOptions& options, const std::strin
       unnamed_ranges[storage::join_url(output_url, range.path)] = &range;
     }
   } else {
-    RS_RETURN_IF_ERROR(
-        check_missing_manifest(options, output_url, manifest.status(), selection.refusals));
+    RS_RETURN_IF_ERROR(check_missing_manifest(options, output_url, manifest.status(), selection));
   }
   std::vector<proto::InputFile*> range_files;
   for (proto::InputFile* const file : files) {

@@ -23,38 +23,17 @@ Status make_framing_error(const proto::InputFile& file, uint64_t offset_bytes,
       file, fmt::format("offset_bytes={}: {}", file.header_bytes() + offset_bytes, message));
 }
 
-// Requires: `file` has no header.
-Status check_signature(const proto::InputFile& file, std::string_view head) {
-  if (proto::is_compressed(file) || !has_signature(head)) return absl::OkStatus();
-  RS_ASSIGN_OR_RETURN(const std::string long_head, read_content(file, 0, kFormatSampleBytes));
-  std::string tail = long_head;
-  if (long_head.size() < file.size_bytes()) {
-    RS_ASSIGN_OR_RETURN(
-        tail, read_content(file, file.size_bytes() - kFormatSampleBytes, kFormatSampleBytes));
-  }
-  return check_file_sample(file, {long_head, tail, file.size_bytes()});
-}
-
 }  // namespace
 
-Status check_file_sample(const proto::InputFile& file, const FileSample& sample) {
-  const std::optional<std::string_view> format = identify_format(sample);
-  if (!format) return absl::OkStatus();
+Status check_signature(const proto::InputFile& file, std::string_view head) {
+  const std::optional<std::string_view> format = identify_format(head);
+  if (!format || file.is_included() || !file.sorted_output_url().empty()) return absl::OkStatus();
   return make_malformed_error(
       file,
       fmt::format("offset_bytes=0: the {} is {}, not fixed-width records; {}decompress or "
-                  "convert it, or skip it with --exclude",
+                  "convert it, skip it with --exclude, or accept it with --include",
                   proto::is_compressed(file) ? "decompressed content" : "file", *format,
                   proto::is_compressed(file) ? "" : "name gzip data *.gz and zstd data *.zst, "));
-}
-
-// Reads the last byte of a raw file only if that decides.
-Result<bool> FramingChecker::has_text_lines(std::string_view head) const {
-  if (!is_text_with_lines(head, format_.record_size, /*ends_with_line_feed=*/true)) return false;
-  if (is_text_with_lines(head, format_.record_size)) return true;
-  if (proto::is_compressed(file_)) return has_seen_final_line_feed_;
-  RS_ASSIGN_OR_RETURN(const std::string last_byte, read_content(file_, file_.size_bytes() - 1, 1));
-  return last_byte == "\n";
 }
 
 uint64_t FramingChecker::get_block_bytes(uint32_t record_size) {
@@ -72,7 +51,7 @@ FramingChecker::FramingChecker(const proto::InputFile& file, uint64_t offset_byt
 Status FramingChecker::check_records(std::string_view records) {
   if (offset_bytes_ == begin_offset_bytes_) RS_RETURN_IF_ERROR(inspect_first_block(records));
   const uint64_t block_offset_bytes = std::exchange(offset_bytes_, offset_bytes_ + records.size());
-  if (format_.terminator == proto::TERMINATOR_NONE) return inspect_last_block(records);
+  if (format_.terminator == proto::TERMINATOR_NONE) return absl::OkStatus();
   const std::optional<size_t> offset =
       find_misframed_record(records, format_.record_size, format_.terminator);
   if (!offset) return absl::OkStatus();
@@ -104,31 +83,9 @@ Status FramingChecker::inspect_first_block(std::string_view records) {
   if (offset_bytes_ == 0 && file_.header_bytes() == 0)
     RS_RETURN_IF_ERROR(check_signature(file_, head));
   if (!is_automatic_) return absl::OkStatus();
-  // A small file that is framed correctly needs no classification.
-  bool needs_check =
-      has_head && (head.size() < file_.size_bytes() ||
-                   find_misframed_record(head, format_.record_size, format_.terminator));
-  if (needs_check) {
-    RS_ASSIGN_OR_RETURN(needs_check, has_text_lines(head));
-  }
-  if (!needs_check) format_.terminator = proto::TERMINATOR_NONE;
+  if (!has_head || !is_text_with_lines(head, format_.record_size))
+    format_.terminator = proto::TERMINATOR_NONE;
   return absl::OkStatus();
-}
-
-Status FramingChecker::inspect_last_block(std::string_view records) {
-  if (offset_bytes_ != file_.size_bytes() || !is_automatic_ || !proto::is_compressed(file_) ||
-      !file_.sorted_output_url().empty() || !records.ends_with('\n')) {
-    return absl::OkStatus();
-  }
-  std::string head(records);
-  if (records.size() < file_.size_bytes()) {
-    RS_ASSIGN_OR_RETURN(head, read_content(file_, 0, get_block_bytes(format_.record_size)));
-  }
-  has_seen_final_line_feed_ = true;
-  const auto offset = find_misframed_record(head, format_.record_size, proto::TERMINATOR_AUTO);
-  if (!offset || !has_text_lines(head).value()) return absl::OkStatus();
-  format_.terminator = proto::TERMINATOR_AUTO;
-  return report_misframed_record(*offset, std::string_view(head).substr(*offset));
 }
 
 Status FramingChecker::report_misframed_record(uint64_t offset_bytes,
@@ -157,10 +114,10 @@ Status FramingChecker::report_misframed_record(uint64_t offset_bytes,
   }
   offset_bytes = end_index * record_size;
   RS_ASSIGN_OR_RETURN(const std::string head, read_content(file_, 0, get_block_bytes(record_size)));
-  RS_ASSIGN_OR_RETURN(const bool has_lines, has_text_lines(head));
   std::string cause =
-      has_lines ? describe_line_format(head, record_size)
-                : "check --record-size, and whether the file is damaged or has another format";
+      is_text_with_lines(head, record_size)
+          ? describe_line_format(head, record_size)
+          : "check --record-size, and whether the file is damaged or has another format";
   if (may_be_earlier && proto::is_compressed(file_)) cause += "; earlier records may be wrong too";
   if (format_.terminator != proto::TERMINATOR_AUTO) {
     return make_framing_error(
@@ -186,7 +143,7 @@ Status check_header_signature(const proto::InputFile& file) {
   if (file.header_bytes() == 0 || proto::is_compressed(file)) return absl::OkStatus();
   const proto::InputFile whole_file = storage::make_input_file(storage::make_file_info(file));
   RS_ASSIGN_OR_RETURN(const std::string head, read_content(whole_file, 0, kSignatureBytes));
-  return check_signature(whole_file, head);
+  return check_signature(file, head);
 }
 
 Status check_file_head(const proto::InputFile& file, const RecordFormat& format) {

@@ -1,5 +1,4 @@
-// Checks that the bytes of an input file are records of the job's size. See "Framing" in
-// docs/formats.md.
+// Checks that the bytes of an input file are records of the job's size. See docs/input.md.
 #pragma once
 
 #include <cstdint>
@@ -19,7 +18,7 @@ struct RecordFormat {
 };
 
 // Checks consecutive records of one file. Errors are kInvalidArgument with the path, the offset and
-// the likely cause, or those of the occasional read of the file's start or end.
+// the likely cause, or those of the occasional read of the file's start.
 class FramingChecker {
  public:
   // The size of the `records` that check_records expects, unless the interval ends before.
@@ -34,9 +33,6 @@ class FramingChecker {
  private:
   // Checks the signature, and decides whether TERMINATOR_AUTO applies.
   Status inspect_first_block(std::string_view records);
-  // Completes that decision for a compressed file, whose last byte cannot be read ahead.
-  Status inspect_last_block(std::string_view records);
-  Result<bool> has_text_lines(std::string_view head) const;
   Status report_misframed_record(uint64_t offset_bytes, std::string_view following_bytes);
 
   const proto::InputFile& file_;
@@ -44,11 +40,10 @@ class FramingChecker {
   uint64_t offset_bytes_;
   RecordFormat format_;
   const bool is_automatic_;
-  bool has_seen_final_line_feed_ = false;
 };
 
-// Refuses content that identify_format knows. A measurement calls it for a compressed file.
-Status check_file_sample(const proto::InputFile& file, const FileSample& sample);
+// Refuses a file whose content, header included, starts with a `head` that identify_format knows.
+Status check_signature(const proto::InputFile& file, std::string_view head);
 
 // Reads the header of a raw `file`, if it has one: FramingChecker does not see a signature there.
 Status check_header_signature(const proto::InputFile& file);

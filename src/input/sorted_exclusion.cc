@@ -1,41 +1,83 @@
 #include "input/sorted_exclusion.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <array>
 
-#include "base/file_version.h"
+#include "base/compressed_name.h"
+#include "input/file_names.h"
 #include "input/source_matching.h"
 #include "proto/input_file.h"
+#include "storage/url.h"
 
 namespace rangesort::input {
 namespace {
 
-using Relation = SourceMatch::Relation;
-using UrlSet = absl::flat_hash_set<std::string>;
+using sort::Relation;
+using Outputs = std::span<const output::OutputSources>;
+
+// Returns the finished outputs named OUTPUT-late-*. Without them, the advice to exclude OUTPUT
+// would put a late file into a second output.
+Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
+                                                    InputSelection& selection) {
+  const std::string prefix = storage::get_base_name(output_url) + "-late-";
+  const std::string parent_url = storage::get_parent_url(output_url);
+  std::vector<ListedOutput> outputs;
+  if (parent_url == output_url) return outputs;
+  ListingBudget budget;
+  RS_ASSIGN_OR_RETURN(const auto reader, DirectoryReader::create(output_url, budget));
+  const Result<Entries> entries = reader->read_entries(
+      parent_url, {prefix, [&](const std::string& name) { return name.starts_with(prefix); },
+                   /*is_shallow=*/true});
+  if (absl::IsPermissionDenied(entries.status())) {
+    selection.notices.push_back(fmt::format(
+        "outputs named {}-late-* cannot be listed, so --exclude-sorted must name each: {}",
+        output_url, get_message(entries.status())));
+    return outputs;
+  }
+  RS_RETURN_IF_ERROR(entries.status());
+  for (const Entry& entry : *entries) {
+    if (entry.type != Entry::Type::kDirectory) continue;
+    Result<output::Manifest> manifest = output::read_manifest(entry.file.url);
+    if (absl::IsNotFound(manifest.status())) continue;
+    RS_RETURN_IF_ERROR(manifest.status());
+    outputs.push_back({entry.file.url, *std::move(manifest)});
+  }
+  return outputs;
+}
 
 // Without all of an output's sources, a file that it holds could be sorted again.
-Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::JobRequest& request) {
+Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::JobRequest& request,
+                                                                 InputSelection& selection) {
   std::vector<ListedOutput> outputs;
   RefusalList refusals;
+  // A shell pattern also matches the job's own output when the command is repeated.
+  absl::flat_hash_set<std::string> urls = {request.output_url()};
   for (const std::string& url : request.input_options().excluded_output_urls()) {
-    // A shell pattern also matches the job's own output when the command is repeated.
-    if (url == request.output_url()) continue;
+    if (!urls.insert(url).second) continue;
     Result<output::Manifest> manifest = output::read_required_manifest(url);
     if (absl::IsUnavailable(manifest.status())) return manifest.status();
-    if (!manifest.ok()) {
+    if (manifest.ok()) {
+      outputs.push_back({url, *std::move(manifest)});
+    } else {
       refusals.add_error(attach_path(
           absl::InvalidArgumentError("--exclude-sorted: " + get_message(manifest.status())), url));
-    } else if (manifest->record_size != request.record_size()) {
-      refusals.add_refusal(url, "its manifest has record_size={}, not record_size={}",
-                           manifest->record_size, request.record_size());
-    } else {
-      outputs.push_back({url, *std::move(manifest)});
+    }
+  }
+  for (size_t index = 0, named_count = outputs.size(); index < named_count; ++index) {
+    RS_ASSIGN_OR_RETURN(std::vector<ListedOutput> late_outputs,
+                        find_late_outputs(outputs[index].url, selection));
+    for (ListedOutput& output : late_outputs) {
+      if (!urls.insert(output.url).second) continue;
+      selection.notices.push_back(
+          fmt::format("--exclude-sorted {} also covers its late files in output={}",
+                      outputs[index].url, output.url));
+      outputs.push_back(std::move(output));
     }
   }
   RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
-                      read_all_sources(outputs, refusals));
+                      read_all_sources(outputs, request.record_size(), refusals));
   for (const output::OutputSources& sources : all_sources) {
     if (sources.unknown_urls.empty()) continue;
     refusals.add_refusal(sources.output_url,
@@ -47,108 +89,150 @@ Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::Jo
   return all_sources;
 }
 
-// A repeated source may also be a later version of the file, with further records.
-bool has_equal_versions(const output::OutputSources& excluded,
-                        const output::OutputSources& sources) {
-  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> contents;
-  absl::flat_hash_set<std::pair<uint64_t, std::string_view>> versions;
-  absl::flat_hash_set<std::pair<uint64_t, std::string_view>> versions_without_digest;
-  const auto get_version = [](const proto::SourceFile& file) {
-    return std::pair(file.size_bytes(), get_version_time_or_etag(file.version()));
-  };
-  for (const proto::SourceFile& file : excluded.files) {
-    versions.insert(get_version(file));
-    if (file.has_digest()) {
-      contents.emplace(file.size_bytes(), file.digest().checksum());
-    } else {
-      versions_without_digest.insert(get_version(file));
-    }
-  }
-  return std::ranges::all_of(sources.files, [&](const proto::SourceFile& file) {
-    if (!file.has_digest()) return versions.contains(get_version(file));
-    return contents.contains({file.size_bytes(), file.digest().checksum()}) ||
-           versions_without_digest.contains(get_version(file));
-  });
-}
+class SortedExclusion {
+ public:
+  SortedExclusion(const proto::JobRequest& request, Outputs excluded_outputs,
+                  InputSelection& selection)
+      : request_(request),
+        excluded_outputs_(excluded_outputs),
+        selection_(selection),
+        keeps_duplicates_(request.input_options().duplicate_files() == proto::DUPLICATES_KEEP) {}
 
-// Returns the URLs of the outputs in the input of which one excluded output holds all sources.
-Result<UrlSet> find_held_outputs(std::span<const output::OutputSources> excluded_outputs,
-                                 InputSelection& selection) {
-  RS_ASSIGN_OR_RETURN(const std::vector<output::OutputSources> all_sources,
-                      read_all_sources(selection.outputs, selection.refusals));
-  UrlSet held_urls;
-  for (size_t index = 0; index < all_sources.size(); ++index) {
-    const output::OutputSources& sources = all_sources[index];
-    RefusalList overlaps;
-    for (const output::OutputSources& excluded : excluded_outputs) {
-      RefusalList repeated;
-      output::find_repeated_sources(std::array{excluded, sources}, repeated);
-      if (selection.outputs[index].is_whole && repeated.get_count() == sources.files.size() &&
-          has_equal_versions(excluded, sources)) {
-        held_urls.insert(sources.output_url);
+  Status exclude_files(const std::stop_token& stop_token) {
+    RS_RETURN_IF_ERROR(find_held_outputs());
+    const std::vector<const proto::InputFile*> files = find_source_files(selection_.files);
+    RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
+                        match_files(files, excluded_outputs_, request_.record_size(),
+                                    ReadDepth::kCopies, stop_token));
+    absl::flat_hash_set<const proto::InputFile*> held_files;
+    for (size_t index = 0; index < files.size(); ++index) {
+      if (is_held(*files[index], matches[index])) held_files.insert(files[index]);
+    }
+    check_missing_sources();
+    std::vector<ListedFile> late_files;
+    for (ListedFile& listed : selection_.files) {
+      if (held_files.contains(&listed.file) ||
+          held_output_urls_.contains(listed.file.sorted_output_url())) {
+        ++selection_.sorted_file_count;
+      } else {
+        late_files.push_back(std::move(listed));
       }
-      overlaps.add_list(repeated);
     }
-    if (!held_urls.contains(sources.output_url)) selection.refusals.add_list(overlaps);
+    selection_.files = std::move(late_files);
+    std::erase_if(selection_.outputs, [&](const ListedOutput& output) {
+      return held_output_urls_.contains(output.url);
+    });
+    return absl::OkStatus();
   }
-  return held_urls;
-}
 
-// Returns the source files that need no sorting.
-Result<absl::flat_hash_set<const proto::InputFile*>> find_held_files(
-    std::span<const output::OutputSources> excluded_outputs, uint32_t record_size,
-    InputSelection& selection) {
-  const std::vector<const proto::InputFile*> files = find_source_files(selection.files);
-  RS_ASSIGN_OR_RETURN(const std::vector<SourceMatch> matches,
-                      match_sources(files, excluded_outputs, record_size));
-  absl::flat_hash_set<const proto::InputFile*> held_files;
-  for (size_t index = 0; index < files.size(); ++index) {
-    const proto::InputFile& file = *files[index];
-    const SourceMatch& match = matches[index];
-    if (match.relation == Relation::kUnrelated) {
-      if (match.is_empty) held_files.insert(&file);
-    } else if (match.relation == Relation::kIdentical) {
-      held_files.insert(&file);
-      if (match.source->url() == file.url()) continue;
-      proto::SkippedFile& skipped = selection.skipped_files.emplace_back();
-      skipped.set_url(file.url());
-      skipped.set_reason(proto::SkippedFile::SORTED);
-    } else {
-      selection.refusals.add_refusal(
-          file.url(),
-          "has changed since output={} read it{}: size_bytes={} version={}, was size_bytes={} "
-          "version={}; {}sort the whole input into a new output",
-          match.output->output_url,
-          match.source->url() == file.url() ? "" : " as " + match.source->url(),
-          proto::get_stored_bytes(file), file.version(), proto::get_stored_bytes(*match.source),
-          match.source->version(),
-          match.relation == Relation::kReplaced ? "rename it if all its records are new, or " : "");
+ private:
+  // Equal sources stand for each other. One without a digest stands only for itself.
+  static std::pair<uint64_t, uint64_t> get_content_key(const proto::SourceFile& source) {
+    return {source.size_bytes(), source.has_digest() ? source.digest().checksum()
+                                                     : absl::Hash<std::string>()(source.url())};
+  }
+
+  // Finds the outputs in the input of which the excluded outputs hold all sources.
+  Status find_held_outputs() {
+    RS_ASSIGN_OR_RETURN(
+        const std::vector<output::OutputSources> all_sources,
+        read_all_sources(selection_.outputs, request_.record_size(), selection_.refusals));
+    if (all_sources.empty()) return absl::OkStatus();
+    std::vector<sort::Source> sources;
+    for (const output::OutputSources& output : excluded_outputs_) {
+      for (const proto::SourceFile& file : output.files)
+        sources.push_back({&file, 0, output.output_url});
+    }
+    size_t source_index = sources.size();
+    for (const output::OutputSources& output : all_sources) {
+      for (const proto::SourceFile& file : output.files)
+        sources.push_back({&file, 1, output.output_url});
+    }
+    const std::vector<sort::SourceMatch> matches =
+        sort::match_sources(sources, request_.record_size());
+    for (size_t index = 0; index < all_sources.size(); ++index) {
+      RefusalList overlaps;
+      bool is_held = selection_.outputs[index].is_whole;
+      for (const size_t end = source_index + all_sources[index].files.size(); source_index < end;
+           ++source_index) {
+        const auto [relation, earlier_index] = matches[source_index];
+        is_held = is_held && relation == Relation::kEqual;
+        if (relation == Relation::kDifferent) continue;
+        found_contents_.insert(get_content_key(*sources[earlier_index].file));
+        sort::refuse_duplicate(sources[source_index], sources[earlier_index], relation, overlaps);
+      }
+      if (is_held) held_output_urls_.insert(all_sources[index].output_url);
+      if (!is_held && !keeps_duplicates_) selection_.refusals.add_list(overlaps);
+    }
+    return absl::OkStatus();
+  }
+
+  // Returns whether `file` needs no sorting.
+  bool is_held(const proto::InputFile& file, const FileMatch& match) {
+    if (!match.error.ok()) selection_.bad_files.try_emplace(file.url(), match.error);
+    if (match.relation == Relation::kDifferent) {
+      unmatched_files_[remove_compression_extension(file.url())] = &file;
+      return match.is_empty && !selection_.bad_files.contains(file.url());
+    }
+    found_contents_.insert(get_content_key(*match.source.file));
+    if (match.relation != Relation::kEqual) {
+      const bool is_certain = match.relation == Relation::kOverlapping ||
+                              remove_compression_extension(match.source.file->url()) ==
+                                  remove_compression_extension(file.url());
+      refuse_changed_file(file, match.source, is_certain ? "has" : "may have");
+    } else if (match.source.file->url() != file.url()) {
+      add_skipped_file(file.url(), proto::SkippedFile::SORTED, selection_.skipped_files);
+    }
+    return match.relation == Relation::kEqual;
+  }
+
+  // A source whose content is gone was rewritten under its name, or withdrawn.
+  void check_missing_sources() {
+    for (const output::OutputSources& output : excluded_outputs_) {
+      for (const proto::SourceFile& source : output.files) {
+        if (found_contents_.contains(get_content_key(source))) continue;
+        const auto entry = unmatched_files_.find(remove_compression_extension(source.url()));
+        if (entry == unmatched_files_.end()) {
+          if (is_selected(request_, source.url())) selection_.removed_sources.push_back(source);
+        } else if (!selection_.bad_files.contains(entry->second->url())) {
+          refuse_changed_file(*entry->second, {&source, 0, output.output_url}, "has");
+        }
+      }
     }
   }
-  return held_files;
-}
+
+  void refuse_changed_file(const proto::InputFile& file, const sort::Source& source,
+                           std::string_view verb) {
+    if (keeps_duplicates_) return;
+    selection_.refusals.add_refusal(
+        file.url(),
+        "{} changed since output={} read it{}: size_bytes={} version={}, was size_bytes={} "
+        "version={}; sort the whole input into a new output, or pass --duplicate-files keep if all "
+        "its records are new",
+        verb, source.output_url,
+        source.file->url() == file.url() ? "" : " as " + source.file->url(),
+        proto::get_stored_bytes(file), file.version(), proto::get_stored_bytes(*source.file),
+        source.file->version());
+  }
+
+  const proto::JobRequest& request_;
+  const Outputs excluded_outputs_;
+  InputSelection& selection_;
+  const bool keeps_duplicates_;
+  absl::flat_hash_set<std::string> held_output_urls_;
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> found_contents_;
+  absl::flat_hash_map<std::string_view, const proto::InputFile*>
+      unmatched_files_;  // By URL without .gz or .zst.
+};
 
 }  // namespace
 
-Status exclude_sorted_files(const proto::JobRequest& request, InputSelection& selection) {
+Status exclude_sorted_files(const proto::JobRequest& request, InputSelection& selection,
+                            const std::stop_token& stop_token) {
   if (request.input_options().excluded_output_urls().empty()) return absl::OkStatus();
   RS_ASSIGN_OR_RETURN(const std::vector<output::OutputSources> excluded_outputs,
-                      read_excluded_sources(request));
-  RS_ASSIGN_OR_RETURN(const UrlSet held_urls, find_held_outputs(excluded_outputs, selection));
-  RS_ASSIGN_OR_RETURN(const auto held_files,
-                      find_held_files(excluded_outputs, request.record_size(), selection));
-  std::vector<ListedFile> late_files;
-  for (ListedFile& listed : selection.files) {
-    if (held_files.contains(&listed.file) || held_urls.contains(listed.file.sorted_output_url())) {
-      ++selection.sorted_file_count;
-    } else {
-      late_files.push_back(std::move(listed));
-    }
-  }
-  selection.files = std::move(late_files);
-  std::erase_if(selection.outputs,
-                [&](const ListedOutput& output) { return held_urls.contains(output.url); });
-  return absl::OkStatus();
+                      read_excluded_sources(request, selection));
+  return SortedExclusion(request, excluded_outputs, selection).exclude_files(stop_token);
 }
 
 }  // namespace rangesort::input

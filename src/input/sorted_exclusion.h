@@ -1,6 +1,8 @@
 // --exclude-sorted: removes from a job's input what earlier outputs already hold.
 #pragma once
 
+#include <stop_token>
+
 #include "base/status.h"
 #include "input/input_selection.h"
 #include "proto/job.pb.h"
@@ -8,7 +10,9 @@
 namespace rangesort::input {
 
 // Removes the files and outputs whose records the request's excluded outputs hold, and the empty
-// files. Adds a refusal for each one that they hold only in part or in an earlier version.
-Status exclude_sorted_files(const proto::JobRequest& request, InputSelection& selection);
+// files. Adds a refusal for each one that they hold only in part or in an earlier version, and
+// finds the removed sources.
+Status exclude_sorted_files(const proto::JobRequest& request, InputSelection& selection,
+                            const std::stop_token& stop_token);
 
 }  // namespace rangesort::input

@@ -14,10 +14,9 @@ namespace rangesort::input {
 // Returns the number of bytes before the first control character other than TAB, LF, FF and CR.
 size_t count_text_bytes(std::string_view data);
 
-// Returns whether the file that starts with `head` consists of lines of text. Random bytes do with
-// a probability below 1e-12. `ends_with_line_feed` is about the whole file.
-bool is_text_with_lines(std::string_view head, uint32_t record_size,
-                        bool ends_with_line_feed = false);
+// Returns whether `head`, the first block of a file, is text with a line end. Random bytes are with
+// a probability below 1e-12.
+bool is_text_with_lines(std::string_view head, uint32_t record_size);
 
 // Returns the bytes that end a record. For TERMINATOR_AUTO, those of input that is lines of text.
 std::string_view get_terminator_bytes(proto::RecordTerminator terminator);

@@ -19,14 +19,22 @@ TEST(TextLinesTest, RandomRecordsAreNeverLines) {
   }
 }
 
-TEST(TextLinesTest, LineFeedInABinaryFieldOfTextRecordsMakesNoLine) {
+TEST(TextLinesTest, RecordsWithABinaryFieldAreNoLines) {
   std::string records;
-  for (char second = ' '; second <= '~'; ++second) {
+  for (char second = 0; second <= '~'; ++second) {
     records += fmt::format("{:20}k\nA{}{:76}", "1Z999", second, "delivered");
   }
   EXPECT_FALSE(is_text_with_lines(records, 100));
   EXPECT_FALSE(
       is_text_with_lines("first line\nsecond line\nthird line\n" + std::string(66, '\0'), 100));
+}
+
+TEST(TextLinesTest, TextMayHaveAStrayControlCharacter) {
+  std::string text = std::string(30'000, 'x') + '\n';
+  text[9000] = '\x1b';
+  EXPECT_TRUE(is_text_with_lines(text, 100));
+  text[20'000] = '\0';
+  EXPECT_FALSE(is_text_with_lines(text, 100));
 }
 
 TEST(TextLinesTest, FindsTheFirstMisframedRecord) {

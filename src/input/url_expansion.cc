@@ -76,7 +76,7 @@ class UrlExpander {
       expansion_.omissions.add_refusal(
           url, "names both an object and a prefix; add a slash for the objects below it");
     }
-    check_prefix_markers(entries, /*expects_directories=*/true);
+    find_possible_prefixes(entries);
     for (const Entry& entry : entries) {
       if (!skip_if_excluded(entry)) RS_RETURN_IF_ERROR(add_entry(entry));
     }
@@ -91,7 +91,7 @@ class UrlExpander {
         is_last ||
         (patterns.size() == 2 && matches_pattern(patterns[1], output::format_range_name(0, 1)));
     RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, pattern, is_last));
-    check_prefix_markers(entries, /*expects_directories=*/!is_last);
+    find_possible_prefixes(entries);
     for (const Entry& entry : entries) {
       if (!is_last && (entry.type == Type::kFile || entry.type == Type::kSpecial)) continue;
       if (const Selection selection = select_entry(entry, pattern);
@@ -100,7 +100,7 @@ class UrlExpander {
           RS_RETURN_IF_ERROR(check_hidden_entry(directory_url, entry));
         }
       } else if (is_last) {
-        RS_RETURN_IF_ERROR(add_last_match(entry));
+        RS_RETURN_IF_ERROR(add_entry(entry));
       } else if (entry.type == Type::kDirectory) {
         RS_RETURN_IF_ERROR(add_matches(entry.file.url, patterns.subspan(1)));
       } else {
@@ -145,64 +145,43 @@ class UrlExpander {
     return entries;
   }
 
-  // As for a directory that is named: without files, it may be a missing mount.
-  Status add_last_match(const Entry& entry) {
-    if (entry.type != Type::kDirectory) return add_entry(entry);
-    const std::string& url = entry.file.url;
-    const auto count_results = [&] {
-      return expansion_.files.size() + expansion_.outputs.size() +
-             expansion_.omissions.get_count() + excluded_count_;
-    };
-    const size_t result_count = count_results();
-    RS_RETURN_IF_ERROR(add_entry(entry));
-    if (count_results() == result_count) expansion_.empty_match_urls.push_back(url);
-    return absl::OkStatus();
-  }
-
   // Returns whether an entry that `pattern` matches is input, and otherwise records why not.
   Selection select_entry(const Entry& entry, const std::string& pattern) {
     const std::string name = get_name(entry);
     if (is_hidden_name(name) && !(is_hidden_name(pattern) && matches_pattern(pattern, name))) {
-      add_skipped_file(entry.file.url, proto::SkippedFile::HIDDEN);
+      add_skipped_file(entry.file.url, proto::SkippedFile::HIDDEN, expansion_.skipped_files);
       return Selection::kHidden;
     }
     if (skip_if_excluded(entry)) return Selection::kOther;
-    if (entry.type == Type::kDirectory && name != pattern &&
-        (find_upload_suffix(name) || find_backup_suffix(name))) {
-      if (is_preparing_ && find_upload_suffix(name)) {
-        add_skipped_file(entry.file.url, proto::SkippedFile::UNFINISHED);
-        return Selection::kOther;
-      }
-      expansion_.omissions.add_refusal(
-          entry.file.url,
-          "the name of this directory indicates an unfinished upload or a backup copy; skip it "
-          "with --exclude, or name it in --input");
-      return Selection::kOther;
+    if (entry.type != Type::kDirectory || name == pattern) return Selection::kInput;
+    const NameKind kind = classify_name(name);
+    if ((kind != NameKind::kUpload && kind != NameKind::kBackup) ||
+        is_included(options_, entry.file.url)) {
+      return Selection::kInput;
     }
-    return Selection::kInput;
+    if (is_preparing_ && kind == NameKind::kUpload) {
+      add_skipped_file(entry.file.url, proto::SkippedFile::UNFINISHED, expansion_.skipped_files);
+    } else {
+      expansion_.omissions.add_error(make_name_error(entry.file.url, kind));
+    }
+    return Selection::kOther;
   }
 
-  // Some tools mark a prefix by an empty object of its name. MinIO then lists no key below it, so
-  // such an object without keys is suspect. Among data files it is more likely one of them.
-  void check_prefix_markers(const Entries& entries, bool expects_directories) {
+  // MinIO lists no key below the name of an object, so any object without such keys may hide some.
+  void find_possible_prefixes(const Entries& entries) {
     if (entries.empty() || !is_s3_url(entries.front().file.url)) return;
     absl::flat_hash_set<std::string_view> directory_urls;
-    bool has_data_file = false;
     for (const Entry& entry : entries) {
       if (entry.type == Type::kDirectory) directory_urls.insert(entry.file.url);
-      has_data_file = has_data_file || entry.file.size_bytes > 0;
     }
     for (const auto& [type, file, identity, error] : entries) {
-      if (type != Type::kFile || file.size_bytes > 0 || directory_urls.contains(file.url) ||
-          !may_name_directory(storage::get_base_name(file.url)) ||
-          is_excluded(options_, file.url)) {
-        continue;
+      if (type == Type::kFile &&
+          (file.size_bytes == 0 || file.url.find('.', file.url.rfind('/')) == std::string::npos) &&
+          !directory_urls.contains(file.url) &&
+          may_name_directory(storage::get_base_name(file.url)) &&
+          !is_excluded(options_, file.url) && !is_included(options_, file.url)) {
+        expansion_.possible_prefixes.push_back({file.url, file.size_bytes});
       }
-      if (has_data_file && !expects_directories) {
-        if (get_extension(file.url).empty()) expansion_.possible_marker_urls.push_back(file.url);
-        continue;
-      }
-      expansion_.marker_urls.push_back(file.url);
     }
   }
 
@@ -247,7 +226,9 @@ class UrlExpander {
   Status add_entry(const Entry& entry) {
     if (entry.type == Type::kFile) {
       expansion_.files.push_back({storage::make_input_file(entry.file), entry.identity});
-      mark_compression(expansion_.files.back().file);
+      proto::InputFile& file = expansion_.files.back().file;
+      mark_compression(file);
+      file.set_is_included(is_included(options_, file.url()));
       return absl::OkStatus();
     }
     if (entry.type != Type::kDirectory) return add_omission(entry.error);
@@ -276,7 +257,7 @@ class UrlExpander {
       expansion_.omissions.add_refusal(
           url, "is an output without its manifest, so it may be an incomplete copy");
     }
-    check_prefix_markers(entries, /*expects_directories=*/false);
+    find_possible_prefixes(entries);
     for (const Entry& entry : entries) {
       const Selection selection = select_entry(entry, "*");
       if (selection == Selection::kHidden) RS_RETURN_IF_ERROR(check_hidden_entry(url, entry));
@@ -305,7 +286,7 @@ class UrlExpander {
     for (const Entry& entry : entries) {
       const std::string name = get_name(entry);
       if (is_hidden_name(name) || listed_names.contains(name)) continue;
-      add_skipped_file(entry.file.url, proto::SkippedFile::UNLISTED);
+      add_skipped_file(entry.file.url, proto::SkippedFile::UNLISTED, expansion_.skipped_files);
     }
     expansion_.outputs.push_back({url, std::move(manifest)});
     return absl::OkStatus();
@@ -321,15 +302,8 @@ class UrlExpander {
 
   bool skip_if_excluded(const Entry& entry) {
     if (!is_excluded(options_, entry.file.url)) return false;
-    add_skipped_file(entry.file.url, proto::SkippedFile::EXCLUDED);
-    ++excluded_count_;
+    add_skipped_file(entry.file.url, proto::SkippedFile::EXCLUDED, expansion_.skipped_files);
     return true;
-  }
-
-  void add_skipped_file(const std::string& url, proto::SkippedFile::Reason reason) {
-    proto::SkippedFile& file = expansion_.skipped_files.emplace_back();
-    file.set_url(url);
-    file.set_reason(reason);
   }
 
   // An outage is no property of the input.
@@ -346,7 +320,6 @@ class UrlExpander {
   ListingBudget& budget_;
   UrlExpansion expansion_;
   std::vector<storage::FileIdentity> ancestors_;
-  size_t excluded_count_ = 0;
 };
 
 }  // namespace
@@ -356,6 +329,13 @@ Result<UrlExpansion> expand_url(const std::string& url, const proto::JobRequest&
   RS_ASSIGN_OR_RETURN(const std::unique_ptr<DirectoryReader> reader,
                       DirectoryReader::create(url, budget));
   return UrlExpander(*reader, request, budget).expand_url(url);
+}
+
+void add_skipped_file(const std::string& url, proto::SkippedFile::Reason reason,
+                      std::vector<proto::SkippedFile>& files) {
+  proto::SkippedFile& file = files.emplace_back();
+  file.set_url(url);
+  file.set_reason(reason);
 }
 
 std::vector<std::string> find_unlisted_urls(const std::string& output_url,

@@ -1,4 +1,4 @@
-// Finds the files that one input URL names. See "Input" in docs/formats.md.
+// Finds the files that one input URL names. See docs/input.md.
 #pragma once
 
 #include <span>
@@ -26,12 +26,10 @@ struct ListedOutput {
 };
 
 struct UrlExpansion {
-  std::vector<ListedFile> files;                  // In input order.
-  std::vector<ListedOutput> outputs;              // The directories read through their manifests.
-  std::vector<std::string> directory_urls;        // Those whose entries are all input.
-  std::vector<std::string> empty_match_urls;      // Directories without input that a glob selects.
-  std::vector<std::string> possible_marker_urls;  // Empty objects that may hide a prefix.
-  std::vector<std::string> marker_urls;           // Those without data files beside them.
+  std::vector<ListedFile> files;            // In input order.
+  std::vector<ListedOutput> outputs;        // The directories read through their manifests.
+  std::vector<std::string> directory_urls;  // Those whose entries are all input.
+  std::vector<storage::FileInfo> possible_prefixes;  // Objects that are empty or have no extension.
   std::vector<proto::SkippedFile> skipped_files;
   // Names that may stand for records which `files` lacks, such as broken links.
   RefusalList omissions;
@@ -42,6 +40,9 @@ struct UrlExpansion {
 // that the listing could not be completed.
 Result<UrlExpansion> expand_url(const std::string& url, const proto::JobRequest& request,
                                 ListingBudget& budget);
+
+void add_skipped_file(const std::string& url, proto::SkippedFile::Reason reason,
+                      std::vector<proto::SkippedFile>& files);
 
 // Returns the files in the listing of an output that are neither hidden nor in its manifest.
 std::vector<std::string> find_unlisted_urls(const std::string& output_url,

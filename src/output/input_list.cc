@@ -106,7 +106,8 @@ void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer)
     }
     return {{"url", encode_bytes(origin.url())},
             {"exclude", std::move(patterns)},
-            {"header_bytes", origin.header_bytes()}};
+            {"header_bytes", origin.header_bytes()},
+            {"header_prefix", encode_bytes(origin.header_prefix())}};
   });
   add_strings("unknown_sources", provenance.unknown_source_urls(), writer);
   writer.add_array(
@@ -228,6 +229,8 @@ Result<InputList> parse_input_list(std::string_view content) {
     proto::Origin& origin = *provenance.add_origins();
     origin.set_url(element["url"].get_bytes());
     origin.set_header_bytes(decode_header_bytes(element));
+    if (element.has_member("header_prefix"))
+      origin.set_header_prefix(element["header_prefix"].get_bytes());
     for (const JsonField& pattern : element["exclude"].get_elements()) {
       origin.add_exclude_patterns(pattern.get_bytes());
     }

@@ -28,9 +28,9 @@ bool has_same_order(const sort::RecordLayout& left, const sort::RecordLayout& ri
          std::ranges::equal(left.get_fields(), right.get_fields(), {}, get_order, get_order);
 }
 
-// Returns the warnings, without the late files that a later one of `outputs` holds.
+// Returns the warnings, without the late and omitted files that a later one of `outputs` holds.
 Result<std::vector<std::string>> check_merged_outputs(
-    const std::vector<OutputReader::Output>& outputs) {
+    const std::vector<OutputReader::Output>& outputs, proto::DuplicatePolicy duplicate_files) {
   std::vector<OutputSources> sources(outputs.size());
   RS_RETURN_IF_ERROR(
       run_in_parallel(outputs.size(), kOutputConcurrency, [&](size_t index, size_t) -> Status {
@@ -38,17 +38,23 @@ Result<std::vector<std::string>> check_merged_outputs(
                             read_sources(outputs[index].url, outputs[index].manifest));
         return absl::OkStatus();
       }));
-  RefusalList refusals;
-  find_repeated_sources(sources, refusals);
-  RS_RETURN_IF_ERROR(refusals.get_status());
-  std::vector<std::string> warnings = format_unknown_sources(sources);
+  std::vector<std::string> warnings;
+  if (duplicate_files != proto::DUPLICATES_KEEP) {
+    RefusalList refusals;
+    find_repeated_sources(sources, outputs[0].manifest.record_size, refusals);
+    RS_RETURN_IF_ERROR(refusals.get_status());
+    warnings = format_unknown_sources(sources);
+  }
   for (auto [url, manifest] : outputs) {
-    for (size_t index = 0; index < outputs.size() && !manifest.late_files.empty(); ++index) {
+    for (size_t index = 0; index < outputs.size(); ++index) {
+      if (manifest.late_files.empty() && manifest.omitted_files.empty()) break;
       if (outputs[index].manifest.submit_unix_ms < manifest.submit_unix_ms) continue;
       absl::flat_hash_set<std::string_view> held_urls;
       for (const proto::SourceFile& file : sources[index].files) held_urls.insert(file.url());
       std::erase_if(manifest.late_files,
                     [&](const std::string& late_url) { return held_urls.contains(late_url); });
+      std::erase_if(manifest.omitted_files,
+                    [&](const OmittedFile& file) { return held_urls.contains(file.url); });
     }
     std::ranges::move(get_manifest_warnings(url, manifest), std::back_inserter(warnings));
   }
@@ -57,7 +63,8 @@ Result<std::vector<std::string>> check_merged_outputs(
 
 }  // namespace
 
-Result<OutputReader> OutputReader::open(const std::vector<std::string>& output_urls) {
+Result<OutputReader> OutputReader::open(const std::vector<std::string>& output_urls,
+                                        proto::DuplicatePolicy duplicate_files) {
   std::vector<Output> outputs(output_urls.size());
   RS_RETURN_IF_ERROR(
       run_in_parallel(outputs.size(), kOutputConcurrency, [&](size_t index, size_t) -> Status {
@@ -80,7 +87,7 @@ Result<OutputReader> OutputReader::open(const std::vector<std::string>& output_u
   }
   std::vector<std::string> warnings;
   if (outputs.size() > 1) {
-    RS_ASSIGN_OR_RETURN(warnings, check_merged_outputs(outputs));
+    RS_ASSIGN_OR_RETURN(warnings, check_merged_outputs(outputs, duplicate_files));
   } else {
     warnings = get_manifest_warnings(outputs.at(0).url, outputs.at(0).manifest);
   }

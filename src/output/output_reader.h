@@ -22,8 +22,10 @@ class OutputReader {
   };
 
   // Returns kInvalidArgument if a URL holds no manifest, or if the outputs differ in key or record
-  // size or hold a source file twice. Requires: at least one URL.
-  static Result<OutputReader> open(const std::vector<std::string>& output_urls);
+  // size or hold a source file twice against `duplicate_files`. Requires: at least one URL.
+  static Result<OutputReader> open(
+      const std::vector<std::string>& output_urls,
+      proto::DuplicatePolicy duplicate_files = proto::DUPLICATES_REFUSE);
 
   const std::vector<Output>& get_outputs() const { return outputs_; }
   const sort::RecordLayout& get_layout() const { return layout_; }

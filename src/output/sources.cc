@@ -5,11 +5,11 @@
 
 #include <algorithm>
 #include <map>
-#include <tuple>
 
-#include "base/compressed_name.h"
 #include "base/file_version.h"
 #include "output/input_list.h"
+#include "proto/input_file.h"
+#include "sort/duplicate_files.h"
 #include "storage/extents.h"
 #include "storage/url.h"
 
@@ -27,6 +27,7 @@ class SourceReader {
     RS_ASSIGN_OR_RETURN(InputList list, read_input_list(output_url, manifest));
     RS_RETURN_IF_ERROR(count_entry(output_url));
     add_origins(manifest, list);
+    sources_.group_starts.push_back(sources_.files.size());
     sources_.has_earlier_output |=
         generation > 0 || (list.provenance && !list.provenance->inherited_sources().empty());
     if (!list.provenance) return add_unmarked_files(list.files, manifest, generation);
@@ -63,6 +64,7 @@ class SourceReader {
       proto::Origin& origin = sources_.origins.emplace_back();
       origin.set_url(url);
       origin.set_header_bytes(list.options.header_bytes());
+      origin.set_header_prefix(list.options.header_prefix());
       *origin.mutable_exclude_patterns() = list.options.exclude_patterns();
     }
   }
@@ -84,6 +86,7 @@ class SourceReader {
       if (earlier.ok() && generation < kMaxGenerationCount &&
           is_whole_output(url, *earlier, range_files, manifest)) {
         RS_RETURN_IF_ERROR(add_output(url, *earlier, generation + 1));
+        sources_.group_starts.push_back(sources_.files.size());
         continue;
       }
       // Other programs give the same names to their files, which are then sources themselves.
@@ -114,14 +117,7 @@ class SourceReader {
   }
 
   Status add_file(const proto::InputFile& file, const std::optional<proto::ContentDigest>& digest) {
-    proto::SourceFile source;
-    source.set_url(file.url());
-    source.set_size_bytes(file.size_bytes());
-    source.set_header_bytes(file.header_bytes());
-    source.set_compressed_bytes(file.compressed_bytes());
-    source.set_version(file.version());
-    if (digest) *source.mutable_digest() = *digest;
-    return add_source(std::move(source));
+    return add_source(proto::make_source_file(file, digest));
   }
 
   Status add_source(proto::SourceFile source) {
@@ -140,50 +136,6 @@ class SourceReader {
 
   OutputSources& sources_;
   uint64_t list_bytes_ = 0;
-};
-
-struct HeldSource {
-  const proto::SourceFile* file = nullptr;
-  const OutputSources* output = nullptr;
-};
-
-// Finds, among the sources added so far, one that is the same file as another source.
-class SourceIndex {
- public:
-  // Returns an earlier source that is the same file as `source`, if any.
-  std::optional<HeldSource> add_source(const HeldSource& source) {
-    const proto::SourceFile& file = *source.file;
-    std::optional<HeldSource> match;
-    const std::string_view url = remove_compression_extension(file.url());
-    const auto is_repeated = [&](const HeldSource& earlier) {
-      return earlier.output != source.output || earlier.file->url() == file.url();
-    };
-    const std::string_view version = get_version_time_or_etag(file.version());
-    const auto [named, is_new] =
-        by_version_.try_emplace({is_s3_url(url) ? "" : url, file.size_bytes(), version}, source);
-    const HeldSource& earlier = named->second;
-    if (!is_new && !(file.has_digest() && earlier.file->has_digest()) && is_repeated(earlier)) {
-      match = earlier;
-    }
-    if (!file.has_digest()) return match;
-    // Two files of one job may have equal content.
-    const HeldSource& same_content =
-        by_content_.try_emplace({file.size_bytes(), file.digest().checksum()}, source)
-            .first->second;
-    if (same_content.output != source.output) match = same_content;
-    const auto [started, is_new_start] =
-        by_first_record_.try_emplace({url, file.digest().first_record_checksum()}, source);
-    if (!is_new_start && is_repeated(started->second)) match = started->second;
-    return match;
-  }
-
- private:
-  // An ETag identifies an object under any name, so the URL is empty on S3.
-  absl::flat_hash_map<std::tuple<std::string_view, uint64_t, std::string_view>, HeldSource>
-      by_version_;
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, HeldSource> by_content_;
-  // A file that was appended to or corrected keeps its first record; a reused name does not.
-  absl::flat_hash_map<std::pair<std::string_view, uint64_t>, HeldSource> by_first_record_;
 };
 
 }  // namespace
@@ -207,21 +159,25 @@ std::optional<std::string> get_range_output_url(std::string_view url) {
   return data_url.ends_with("/_data") ? storage::get_parent_url(data_url) : directory_url;
 }
 
-void find_repeated_sources(std::span<const OutputSources> outputs, RefusalList& refusals) {
-  SourceIndex index;
+void find_repeated_sources(std::span<const OutputSources> outputs, uint32_t record_size,
+                           RefusalList& refusals) {
+  std::vector<sort::Source> sources;
+  uint32_t group_index = 0;
   for (const OutputSources& output : outputs) {
-    for (const proto::SourceFile& file : output.files) {
-      const std::optional<HeldSource> match = index.add_source({&file, &output});
-      if (!match) continue;
-      if (match->output == &output) {
-        refusals.add_refusal(file.url(), "this source file is held twice by output={}",
-                             output.output_url);
-        continue;
-      }
-      refusals.add_refusal(
-          file.url(), "this source file would be held twice: by output={}, and{} by output={}",
-          output.output_url, match->file->url() == file.url() ? "" : " as " + match->file->url(),
-          match->output->output_url);
+    for (size_t index = 0; index < output.files.size(); ++index) {
+      if (std::ranges::binary_search(output.group_starts, index)) ++group_index;
+      sources.push_back({&output.files[index], group_index, output.output_url});
+    }
+  }
+  const std::vector<sort::SourceMatch> matches = sort::match_sources(sources, record_size);
+  for (size_t index = 0; index < sources.size(); ++index) {
+    const auto [relation, earlier_index] = matches[index];
+    if (relation == sort::Relation::kDifferent) continue;
+    if (outputs.size() == 1) {
+      refusals.add_refusal(sources[index].file->url(),
+                           "this source file is held twice by output={}", outputs[0].output_url);
+    } else {
+      sort::refuse_duplicate(sources[index], sources[earlier_index], relation, refusals);
     }
   }
 }
@@ -234,6 +190,19 @@ std::vector<std::string> format_unknown_sources(std::span<const OutputSources> o
         "some source files of output={} are unknown, so a repeated one cannot be detected: it "
         "holds records of {}, which was deleted, replaced or read only in part",
         output.output_url, output.unknown_urls.front()));
+  }
+  // A file that grew between two jobs would be held twice.
+  absl::flat_hash_map<std::string_view, bool> has_digest_by_url;
+  for (const OutputSources& output : outputs) {
+    for (const proto::SourceFile& file : output.files) {
+      const auto [entry, is_new] = has_digest_by_url.try_emplace(file.url(), file.has_digest());
+      if (is_new || (entry->second && file.has_digest())) continue;
+      notices.push_back(
+          fmt::format("two versions of source file={} cannot be compared, because rangesort 1.0 "
+                      "recorded no checksums",
+                      file.url()));
+      return notices;
+    }
   }
   return notices;
 }

@@ -1,5 +1,5 @@
 // The source files of an output: those whose records it holds, directly or through earlier outputs.
-// See "Sources" in docs/formats.md.
+// See "Duplicates" in docs/input.md.
 #pragma once
 
 #include <optional>
@@ -22,6 +22,8 @@ struct OutputSources {
   std::vector<std::string> unknown_urls;
   std::vector<proto::Origin> origins;  // Of the output and of the earlier outputs in its input.
   bool has_earlier_output = false;
+  // Indexes in `files` at which the sources of another job start. Release 1.0 did not compare them.
+  std::vector<size_t> group_starts;
 };
 
 // For an output of release 1.0, which records only its own input, also reads the earlier outputs.
@@ -31,7 +33,8 @@ Result<OutputSources> read_sources(const std::string& output_url, const Manifest
 std::optional<std::string> get_range_output_url(std::string_view url);
 
 // Adds a refusal for each source file that `outputs` hold more than once.
-void find_repeated_sources(std::span<const OutputSources> outputs, RefusalList& refusals);
+void find_repeated_sources(std::span<const OutputSources> outputs, uint32_t record_size,
+                           RefusalList& refusals);
 
 // Returns a line for standard error for each of `outputs` that has unknown sources.
 std::vector<std::string> format_unknown_sources(std::span<const OutputSources> outputs);

@@ -45,6 +45,17 @@ TEST(ExtentDigesterTest, DigestOfFileIsIndependentOfItsDivisionIntoExtents) {
                               compute_file_digest("aabbccdd", {2, 6, 8})));
 }
 
+TEST(ExtentDigesterTest, HeadHashesSpanExtents) {
+  const std::string content = "0123456789abcdefghijklmnopqrstuvwxyzABCD";
+  const proto::ContentDigest whole = compute_file_digest(content, {40});
+  ASSERT_EQ(whole.head_hashes_size(), kHeadRecordCount - 1);
+  EXPECT_EQ(whole.head_hashes(0),
+            static_cast<uint32_t>(compute_record_checksum(
+                std::as_bytes(std::span(content).subspan(2, 2)), kRecordSize)));
+  EXPECT_EQ(compute_file_digest(content, {2, 10, 34, 40}).SerializeAsString(),
+            whole.SerializeAsString());
+}
+
 // Weights that are linear in the index would give abba and baab one checksum.
 TEST(ExtentDigesterTest, EveryOrderOfRepeatedRecordsHasItsOwnChecksum) {
   std::string order = "aaaabbbbcccc";

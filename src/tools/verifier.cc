@@ -307,7 +307,7 @@ Status check_sources(const std::string& output_url, const output::Manifest& mani
   const Result<output::OutputSources> sources = output::read_sources(output_url, manifest);
   if (absl::IsUnavailable(sources.status())) return sources.status();
   RefusalList repeated;
-  if (sources.ok()) output::find_repeated_sources({&*sources, 1}, repeated);
+  if (sources.ok()) output::find_repeated_sources({&*sources, 1}, manifest.record_size, repeated);
   const Status status = sources.ok() ? repeated.get_status() : sources.status();
   if (!status.ok() && std::ranges::count(report.problems, get_message(status)) == 0) {
     report.problems.push_back(get_message(status));

@@ -9,9 +9,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size == 0) return 0;
   const uint32_t record_size = 1 + data[0];
   const std::string_view content(reinterpret_cast<const char*>(data) + 1, size - 1);
-  if (input::identify_format({content, content, content.size()})) {
-    RS_CHECK(input::has_signature(content.substr(0, input::kSignatureBytes)));
-  }
+  RS_CHECK(input::identify_format(content) ==
+           input::identify_format(content.substr(0, input::kSignatureBytes)));
   if (input::is_text_with_lines(content, record_size)) {
     RS_CHECK(!input::describe_line_format(content, record_size).empty());
   }
@@ -22,10 +21,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   RS_CHECK(find_offset(proto::TERMINATOR_CRLF) <= find_offset(proto::TERMINATOR_LF));
 
   const std::string_view name = content.substr(0, record_size);
-  for (const auto& suffix : {input::find_upload_suffix(name), input::find_backup_suffix(name),
-                             input::find_compression_suffix(name)}) {
-    RS_CHECK(!suffix || name.ends_with(*suffix));
-  }
+  RS_CHECK(input::classify_name(name) == input::classify_name("/a.tmp/" + std::string(name)));
   if (const auto output_name = input::parse_staging_name(name)) {
     RS_CHECK(name.substr(1).starts_with(*output_name));
   }

@@ -211,4 +211,4 @@ def test_a_copy_beside_a_compressed_file_is_refused(cluster, copy_name):
     cluster.storage.write_file("in/a.dat.gz", compress_gzip(content))
     cluster.storage.write_file(
         f"in/{copy_name}", compress_gzip(content) if copy_name.endswith(".gz") else content)
-    InputTree(cluster).check_refusal(["in"], "indicate a copy")
+    InputTree(cluster).check_duplicate(["in"], "in/a.dat.gz", f"in/{copy_name}")

@@ -61,7 +61,7 @@ def list_content_cases():
         ("a.gz", compress_zstd(CONTENT), "name it *.zst"),
         ("a.zst", compress_gzip(CONTENT), "name it *.gz"),
         ("a.dat", pad_to_records(compress_gzip(CONTENT)), "name gzip data *.gz"),
-        ("a.xz", CONTENT, "only *.gz and *.zst"),
+        ("a.xz", CONTENT, "other than *.gz and *.zst"),
         ("a.gz", flip_bit(compress_gzip(CONTENT), -6), "incorrect data check"),
         ("a.zst", flip_bit(compress_zstd(CONTENT), -2), "checksum"),
         ("a.gz", COMPRESSORS["bgzip.gz"](CONTENT)[:-BGZIP_END_MARKER_BYTES], "truncated"),

@@ -42,9 +42,9 @@ def make_tar(content):
 
 
 def make_parquet(content):
-    """Has the envelope of a Parquet file, whose footer starts with the version field."""
+    """Has the envelope of a Parquet file, whose first page and footer start with Thrift fields."""
     footer = b"\x15\x02\x19\x1c" + bytes(84)
-    return b"PAR1" + content + footer + len(footer).to_bytes(4, "little") + b"PAR1"
+    return b"PAR1\x15\x00\x15" + content[3:] + footer + len(footer).to_bytes(4, "little") + b"PAR1"
 
 
 def shorten_one_line(lines, index):

@@ -44,7 +44,29 @@ def test_headers_are_skipped_in_files_but_not_in_outputs(cluster, header):
     tree.sort(["first", "in/c.dat"], "second", [*paths, "in/c.dat"], options)
     assert json.loads(tree.last_result.stdout)["late_files"] == [tree.get_url("in/d.dat")]
     tree.check_refusal(["first", "in/b.dat"], "held twice", options=options)
-    tree.check_refusal(["first", "in/b.dat"], "held twice")
+    tree.check_refusal(["first", "in/b.dat"], "held twice" if len(header) == 200 else "multiple")
+
+
+@pytest.mark.all_storages
+def test_only_files_that_start_with_the_prefix_have_a_header(cluster, header):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    header = b"SCANS" + header[5:]
+    options = ["--header-bytes", len(header), "--header-prefix", "SCANS"]
+    paths = ["in/a.dat", "in/b.dat", "in/c.dat.gz", "in/d.dat.gz"]
+    tree.write_files(*paths)
+    write_files(tree, header, paths[0])
+    tree.storage.write_file(paths[2], gzip.compress(header + tree.records[paths[2]].tobytes()))
+    job = tree.sort(["in"], "first", paths, options)
+    cluster.run_command("verify", tree.get_url("first"))
+    cluster.run_command("verify", tree.get_url("first"), "--input", tree.get_url("in"))
+    assert "other inputs" in tree.submit(job.replace(options=options[:2]), 2).stderr
+
+    # The same records without their header are not late.
+    tree.write_records(paths[0], tree.records[paths[0]])
+    write_files(tree, header, "in/e.dat")
+    tree.sort(["in"], "late", ["in/e.dat"], [*options, "--exclude-sorted", tree.get_url("first")])
+    tree.check_refusal(["in"], "needs --header-bytes", options=options[2:])
 
 
 def test_short_and_compressed_files_are_refused(cluster, header):

@@ -28,7 +28,7 @@ def test_copy_beside_its_original_is_refused(tree):
     for path in paths:
         tree.write_records(path, tree.records["in/b.dat"])
     tree.write_records("in/a.dat.5Fa3bC01", tree.records["in/a.dat"][:10])
-    tree.check_refusal(["in*"], "a copy of", *map(tree.get_url, [*paths, "in/a.dat.5Fa3bC01"]))
+    tree.check_duplicate(["in*"], *paths, "in/a.dat.5Fa3bC01")
     tree.write_files(*paths, "in/a.dat.5Fa3bC01")
     tree.sort(["in*"], "output", sorted(tree.records))
 
@@ -37,7 +37,7 @@ def test_rotated_file_that_has_grown_is_refused(tree):
     tree.sort(["in"], "first", ["in/a.dat", "in/b.dat"])
     tree.write_records("in/rotated.dat", append_records(tree.records["in/b.dat"]))
     tree.storage.delete_file("in/b.dat")
-    expected_texts = (tree.get_url("in/rotated.dat"), f"as {tree.get_url('in/b.dat')}")
+    expected_texts = (tree.get_url("in/rotated.dat"), tree.get_url("in/b.dat"))
     tree.check_refusal(["in"], *expected_texts, options=["--exclude-sorted", tree.get_url("first")])
     tree.check_refusal(["first", "in/rotated.dat"], "held twice", *expected_texts)
 
@@ -48,6 +48,7 @@ def test_corrected_file_under_another_name_is_not_late(tree):
     tree.write_records("in/corrected.dat", np.delete(tree.records["in/b.dat"], 20, axis=0))
     tree.check_refusal(["in"], "in/corrected.dat: has changed",
                        options=["--exclude-sorted", tree.get_url("first")])
+    tree.check_refusal(["first", "in/corrected.dat"], "in/corrected.dat", "in/b.dat")
     tree.sort(["first", "in/corrected.dat"], "merged", [*paths, "in/corrected.dat"],
               ["--duplicate-files", "keep"])
 
@@ -65,7 +66,7 @@ def test_first_record_that_files_share_identifies_none(tree):
 def test_file_that_is_sent_again_in_another_order_is_refused(tree):
     tree.sort(["in"], "first", ["in/a.dat", "in/b.dat"])
     tree.write_records("in/b.dat", tree.records["in/b.dat"][::-1])
-    tree.check_refusal(["first", "in/b.dat"], "held twice")
+    tree.check_duplicate(["first", "in/b.dat"], "in/b.dat")
 
 
 def test_output_with_a_later_version_of_a_source_is_not_excluded(tree):

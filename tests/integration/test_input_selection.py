@@ -44,7 +44,7 @@ def test_glob_refuses_what_a_directory_or_a_name_refuses(tree):
         tree.check_refusal([url], "2 problems", tree.get_url("depots/b"),
                            tree.get_url("depots/c/2027"))
     tree.check_refusal(["fifo/*"], tree.get_url("fifo/b.dat"), "not a regular file")
-    tree.check_refusal(["mounts/*"], tree.get_url("mounts/b"), "no input file")
+    tree.check_refusal(["mounts/a", "mounts/b"], tree.get_url("mounts/b"), "matches no file")
     tree.sort(["in/*.dat", "mounts/*"], "output", ["in/a.dat", "mounts/a/a.dat"],
               ["--exclude", "b.dat", "--exclude", "b"])
 
@@ -70,9 +70,40 @@ def test_object_that_hides_a_prefix_from_the_listing_is_refused(tree):
     tree.storage.delete_file("in/depot-b")
     for path in ("flagged/READY", "in/empty.dat"):
         tree.storage.write_file(path, b"")
+    tree.check_refusal(["in", "flagged"], "flagged/READY", "--include")
     tree.sort(["in", "flagged"], "output",
-              ["in/depot-a/a.dat", "in/depot-b/b.dat", "flagged/a.dat"])
-    assert f"first {tree.get_url('flagged/READY')}" in tree.last_result.stderr
+              ["in/depot-a/a.dat", "in/depot-b/b.dat", "flagged/a.dat"], ["--include", "READY"])
+
+
+@only_s3
+@pytest.mark.parametrize("record_count", [0, 50])
+def test_object_without_an_extension_among_data_files_may_hide_a_prefix(tree, record_count):
+    tree.write_files("in/a.dat", "in/depot-b/b.dat")
+    tree.write_files("in/depot-b", record_count=record_count)
+    assert tree.storage.list_files("in/depot-b") == []
+    for url in ("in", "in/*"):
+        tree.check_refusal([url], f"input={tree.get_url('in/depot-b')}:", "MinIO")
+    tree.sort(["in"], "output", ["in/a.dat", "in/depot-b"], ["--include", "depot-b"])
+
+
+def test_empty_directory_of_a_glob_and_tmp_within_a_name_are_accepted(tree):
+    paths = ["in/open/20270301.TMP.dat", "in/open/a.dat"]
+    tree.write_files(*paths)
+    (tree.storage.root / "in/closed").mkdir()
+    tree.sort(["in/*"], "output", paths)
+
+
+@pytest.mark.all_storages
+def test_include_overrides_a_name_or_a_signature_but_not_an_exclusion(tree, tmp_path):
+    paths = ["in/a.dat", "in/depot.br", "in/old.bak/a.dat", "in/scans.pending", "in/z.dat"]
+    tree.write_files(*paths, "in/b.pending")
+    tree.records["in/z.dat"][0, :10] = list(b"BZh91AY&SY")
+    tree.write_records("in/z.dat", tree.records["in/z.dat"])
+    tree.check_refusal(["in"], "5 problems", "--include", "depot.br", "old.bak", "bzip2")
+    (tmp_path / "job.toml").write_text(
+        'include = ["*.br", "*.pending", "old.bak", "z.dat"]\nexclude = ["b.*"]')
+    tree.sort(["in"], "output", paths, ["--config", tmp_path / "job.toml"])
+    tree.cluster.run_command("verify", tree.get_url("output"), "--input", tree.get_url("in"))
 
 
 @only_s3

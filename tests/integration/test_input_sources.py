@@ -1,7 +1,6 @@
 """An output records its source files, so that no later job holds one twice or misses a late one."""
 
 import json
-import os
 
 import numpy as np
 import pytest
@@ -31,15 +30,6 @@ def get_late_files(tree, job):
     return json.loads(tree.submit(job, expected_status=0).stdout)["late_files"]
 
 
-def move_file(tree, path, new_path):
-    if tree.storage.name == "posix":
-        os.renames(tree.storage.root / path, tree.storage.root / new_path)
-        tree.records[new_path] = tree.records[path]
-    else:
-        tree.write_records(new_path, tree.records[path])
-        tree.storage.delete_file(path)
-
-
 def test_source_that_would_be_held_twice_is_refused_by_name(tree):
     tree.write_files("in/c.dat")
     tree.sort(["sorted/first", "in/c.dat"], "sorted/second", [*FIRST_PATHS, "in/c.dat"])
@@ -59,15 +49,15 @@ def test_source_that_would_be_held_twice_is_refused_by_name(tree):
 
 
 def test_source_is_identified_by_content_not_by_name(tree):
-    move_file(tree, "in/a.dat", "moved/a.dat")
+    tree.move_file("in/a.dat", "moved/a.dat")
     tree.write_records("copied/b.dat", tree.records["in/b.dat"])
-    tree.check_refusal(["sorted/first", "moved"], "moved/a.dat", f"as {tree.get_url('in/a.dat')}")
+    tree.check_refusal(["sorted/first", "moved"], "moved/a.dat", "held twice", "in/a.dat")
     tree.sort(["copied"], "sorted/copy", ["copied/b.dat"])
     tree.check_refusal(["sorted"], "in/b.dat", "copied/b.dat")
 
     tree.records["old/a.dat"], tree.records["old/b.dat"] = map(tree.records.get, FIRST_PATHS)
     tree.write_records("in/b.dat", np.vstack([tree.records["in/b.dat"], make_records(5, seed=99)]))
-    tree.check_refusal(["sorted/first", "in/b.dat"], "an earlier version")
+    tree.check_refusal(["sorted/first", "in/b.dat"], "most of its first records")
     tree.sort(["in/b.dat"], "appended", ["in/b.dat"])
     tree.check_refusal(["sorted/first", "appended"], "held twice", "in/b.dat")
 
@@ -116,7 +106,7 @@ def test_only_late_files_are_sorted(tree):
 
     # Neither the same bytes sent again nor a new name make a file late.
     tree.write_records("in/a.dat", tree.records["in/a.dat"])
-    move_file(tree, "in/b.dat", "in/done/b.dat")
+    tree.move_file("in/b.dat", "in/done/b.dat")
     both = exclude_outputs(tree, "sorted/first", "sorted/late-1")
     job = tree.sort(["in"], "sorted/late-2", ["in/d.dat"], both)
     assert read_input_list(job)["skipped_files"] == [
@@ -154,7 +144,7 @@ def test_sources_of_a_release_1_0_output_are_followed_or_unknown(tree):
     tree.check_refusal(["sorted/second", "in/a.dat"], "held twice")
     tree.check_refusal(["sorted"], "held twice", "in/a.dat")
     tree.sort(["in"], "late", ["in/d.dat"], options)
-    move_file(tree, "in/a.dat", "in/moved.dat")
+    tree.move_file("in/a.dat", "in/moved.dat")
     tree.check_refusal(["sorted/second", "in/moved.dat"], "held twice")
 
     tree.storage.delete_directory("sorted/first")

@@ -2,10 +2,13 @@
 
 import json
 import os
+import re
 
 import numpy as np
+import xxhash
 
 from support.checker import check_no_output, check_output, read_manifest
+from support.compressors import compress_gzip, compress_zstd
 from support.records import RECORD_SIZE, Job, make_records
 
 
@@ -27,8 +30,18 @@ class InputTree:
             self.write_records(path, make_records(record_count, seed=self._seed))
 
     def write_records(self, path, records):
+        """Compresses a file named *.gz or *.zst."""
+        compress = {"gz": compress_gzip, "zst": compress_zstd}.get(path.rpartition(".")[2], bytes)
         self.records[path] = records
-        self.storage.write_file(path, records.tobytes())
+        self.storage.write_file(path, compress(records.tobytes()))
+
+    def move_file(self, path, new_path):
+        if self.storage.name == "posix":
+            os.renames(self.storage.root / path, self.storage.root / new_path)
+        else:
+            self.storage.write_file(new_path, self.storage.read_file(path))
+            self.storage.delete_file(path)
+        self.records[new_path] = self.records[path]
 
     def create_link(self, path, target, link=os.symlink):
         (self.storage.root / path).parent.mkdir(parents=True, exist_ok=True)
@@ -59,6 +72,15 @@ class InputTree:
         check_no_output(job)
         return message
 
+    def check_duplicate(self, inputs, *paths, options=(), output="refused"):
+        """Checks that the maps find a duplicate, and that the error names `paths`."""
+        job = self.create_job(inputs, output, options=options)
+        error = json.loads(self.submit(job, expected_status=1).stdout)["error"]
+        assert error["code"] == "input_duplicate"
+        for path in paths:
+            assert self.get_url(path) in error["message"]
+        check_no_output(job)
+
 
 def read_input_list(job):
     return json.loads(job.storage.read_file(f"{job.output}/{read_manifest(job)['input_list']}"))
@@ -70,3 +92,10 @@ def convert_input_list_to_release_1_0(job):
              for entry in read_input_list(job)["files"]]
     job.storage.write_file(f"{job.output}/{read_manifest(job)['input_list']}",
                            json.dumps({"format_version": 1, "files": files}).encode())
+
+
+def convert_input_list_to_release_1_1(job):
+    path = f"{job.output}/{read_manifest(job)['input_list']}"
+    content = re.sub(rb',"head_hashes":"\w*"', b"", job.storage.read_file(path))[:-20]
+    assert b"head_hashes" not in content and content.endswith(b'"')
+    job.storage.write_file(path, content + xxhash.xxh3_64_hexdigest(content).encode() + b'"\n}\n')

@@ -1,0 +1,181 @@
+"""Two files with the same records are found by their content, and distinct files are accepted."""
+
+import json
+import re
+
+import numpy as np
+import pytest
+
+import rangesort
+from support.checker import read_manifest
+from support.inputs import InputTree, convert_input_list_to_release_1_1
+from support.records import make_records
+
+pytestmark = [pytest.mark.all_storages, pytest.mark.usefixtures("storage_environment")]
+KEEP = ["--duplicate-files", "keep"]
+CONSTANT_RECORD = make_records(1, seed=1001)
+
+
+@pytest.fixture
+def tree(cluster):
+    cluster.start(1)
+    return InputTree(cluster)
+
+
+def exclude_output(tree, output):
+    return ["--exclude-sorted", tree.get_url(output)]
+
+
+def write_with_start(tree, start_records, *paths):
+    tree.write_files(*paths)
+    for path in paths:
+        tree.write_records(path, np.vstack([start_records, tree.records[path]]))
+
+
+def rotate_file(tree, path, new_path):
+    tree.write_records(new_path, np.vstack([tree.records[path], make_records(5, seed=999)]))
+    tree.storage.delete_file(path)
+
+
+def count_merged_records(tree, outputs, policy="refuse"):
+    """Reads the outputs together, with both readers."""
+    urls = list(map(tree.get_url, outputs))
+    content = tree.cluster.run_command("read", *urls, "--duplicate-files", policy).stdout
+    assert b"".join(rangesort.SortedOutput(*urls, duplicate_files=policy).read_records()) == content
+    return len(content) // 100
+
+
+def check_merge_refusal(tree, outputs, *paths):
+    """Checks that a job and both readers refuse the outputs, and name `paths`."""
+    urls = list(map(tree.get_url, outputs))
+    with pytest.raises(ValueError, match="held twice") as error:
+        rangesort.SortedOutput(*urls)
+    for message in (str(error.value), tree.check_refusal(outputs, "--duplicate-files"),
+                    tree.cluster.run_command("read", *urls, expected_status=2).stderr):
+        assert all(tree.get_url(path) in message for path in paths)
+
+
+@pytest.mark.parametrize("paths", [
+    ("in/ams-0800.dat", "in/ams-0815.dat"), ("in/08/ams.dat", "in/09/ams.dat"),
+    ("in/ams.dat", "in/resent.dat.gz")])
+def test_copy_under_any_name_fails_the_job_unless_it_is_kept(tree, paths):
+    tree.write_files(paths[0], record_count=200_000)
+    tree.write_records(paths[1], tree.records[paths[0]])
+    tree.check_duplicate(["in"], *paths, output="output")
+    tree.sort(["in"], "output", paths, KEEP)
+    tree.cluster.run_command("verify", tree.get_url("output"))
+
+
+def test_partial_overlap_fails_the_job_also_if_equal_files_are_skipped(tree):
+    tree.write_files("in/a.dat")
+    tree.write_records("in/b.dat", tree.records["in/a.dat"][2:30])
+    tree.check_duplicate(["in"], "in/a.dat", "in/b.dat", options=["--duplicate-files", "skip"])
+
+
+def test_rotated_file_is_found_among_files_with_one_first_record(tree):
+    paths = [f"in/{index}.dat" for index in range(5)]
+    write_with_start(tree, CONSTANT_RECORD, *paths)
+    tree.sort(["in"], "day", paths)
+    rotate_file(tree, paths[4], "in/rotated.dat")
+    tree.check_refusal(["in"], "in/rotated.dat: has changed", paths[4],
+                       options=exclude_output(tree, "day"))
+
+
+def test_outputs_of_a_log_and_of_its_grown_and_renamed_version_are_not_merged(tree):
+    tree.write_files("in/log.dat")
+    tree.sort(["in"], "first", ["in/log.dat"])
+    rotate_file(tree, "in/log.dat", "in/rotated.dat.zst")
+    tree.sort(["in"], "second", ["in/rotated.dat.zst"])
+    check_merge_refusal(tree, ["first", "second"], "in/log.dat", "in/rotated.dat.zst")
+    assert count_merged_records(tree, ["first", "second"], "keep") == 105
+
+
+def test_reused_name_with_a_constant_first_record_is_a_new_source(tree):
+    for night in ("first", "second"):
+        write_with_start(tree, CONSTANT_RECORD, "in/depot.dat")
+        tree.records[night] = tree.records["in/depot.dat"]
+        tree.sort(["in"], night, [night])
+    tree.sort(["first", "second"], "month", ["first", "second"])
+    assert count_merged_records(tree, ["first", "second"]) == 102
+
+
+def test_equal_files_of_an_idle_depot_are_merged_on_request(tree):
+    for night in ("first", "second"):
+        tree.write_records(f"in/{night}/idle.dat", CONSTANT_RECORD)
+        tree.sort([f"in/{night}"], night, [f"in/{night}/idle.dat"])
+    check_merge_refusal(tree, ["first", "second"], *tree.records)
+    tree.sort(["first", "second"], "month", list(tree.records), KEEP)
+    assert count_merged_records(tree, ["first", "second"], "keep") == 2
+    assert "refuse or keep" in tree.cluster.run_command(
+        "read", tree.get_url("first"), "--duplicate-files", "skip", expected_status=2).stderr
+
+    # The job that wrote an output has decided on the duplicates within it.
+    tree.write_files("in/third/a.dat")
+    tree.sort(["in/third"], "third", ["in/third/a.dat"])
+    assert count_merged_records(tree, ["month", "third"]) == 52
+
+
+def test_constant_filler_matches_only_a_whole_copy_or_the_same_name(tree):
+    paths = ["in/a.dat", "in/b.dat", "in/c.dat"]
+    filler = np.repeat(CONSTANT_RECORD, 20, axis=0)
+    write_with_start(tree, filler, *paths[:2])
+    tree.sort(["in"], "day", paths[:2])
+    write_with_start(tree, filler, paths[2])
+    tree.write_records("in/copy.dat.gz", tree.records[paths[0]])
+    tree.sort(["in"], "late", paths[2:], exclude_output(tree, "day"))
+    assert count_merged_records(tree, ["day", "late"]) == 210
+    tree.write_records(paths[0], np.vstack([tree.records[paths[0]], make_records(1, seed=999)]))
+    tree.sort([paths[0]], "grown", paths[:1])
+    check_merge_refusal(tree, ["day", "grown"], paths[0])
+
+
+def test_source_of_release_1_1_is_compared_by_its_first_record(tree):
+    paths = ["in/a.dat", "in/b.dat"]
+    write_with_start(tree, CONSTANT_RECORD, *paths)
+    convert_input_list_to_release_1_1(tree.sort(["in"], "day", paths))
+    options = exclude_output(tree, "day")
+    tree.write_files("in/c.dat")
+    tree.write_records("in/resent.dat.gz", tree.records[paths[0]])
+    tree.sort(["in"], "day-late-1", ["in/c.dat"], options)
+    assert count_merged_records(tree, ["day", "day-late-1"]) == 152
+
+    write_with_start(tree, CONSTANT_RECORD, "in/d.dat")
+    tree.check_refusal(["in"], "in/d.dat: may have changed", options=options)
+    tree.sort(["in"], "day-late-2", ["in/d.dat"], [*options, *KEEP])
+    check_merge_refusal(tree, ["day", "day-late-2"], "in/d.dat")
+
+
+def test_advice_for_late_files_is_right_in_every_round(tree):
+    tree.write_files("in/a.dat")
+    jobs = [tree.sort(["in"], "day", ["in/a.dat"])]
+    for index, asked_job_index in enumerate([0, 0, 1], start=1):
+        tree.write_files(f"in/late-{index}.dat")
+        message = tree.submit(jobs[asked_job_index], expected_status=0).stderr
+        [url] = re.findall(r"--exclude-sorted .*?(/\S+|s3:\S+)", message.partition("next step")[2])
+        options = [*jobs[asked_job_index].options, "--exclude-sorted", url]
+        jobs.append(tree.sort(["in"], f"day-late-{index}", [f"in/late-{index}.dat"], options))
+    assert count_merged_records(tree, [job.output for job in jobs]) == 200
+
+
+def test_withdrawn_source_is_reported(tree):
+    paths = ["in/a.dat", "in/b.dat", "in/c.dat", "other/d.dat"]
+    tree.write_files(*paths)
+    tree.sort(["in", "other"], "day", paths)
+    options = exclude_output(tree, "day")
+    tree.storage.delete_file("in/a.dat")
+    removed_urls = [tree.get_url("in/a.dat")]
+    tree.check_refusal(["in"], "no records", *removed_urls, options=options)
+
+    # The content of a rotated file is still there, and its name is free.
+    tree.move_file("in/b.dat", "in/b.1.dat")
+    tree.write_files("in/a-v2.dat", "in/b.dat")
+    job = tree.sort(["in"], "day-late-1", ["in/a-v2.dat", "in/b.dat"], options)
+    assert removed_urls[0] in tree.last_result.stderr
+    for document in (json.loads(tree.last_result.stdout), read_manifest(job),
+                     json.loads(tree.submit(job, expected_status=0).stdout)):
+        assert document["removed_sources"] == removed_urls
+        assert removed_urls[0] in document["input_warning"]
+    urls = [tree.get_url("day"), tree.get_url("day-late-1")]
+    assert removed_urls[0] in tree.cluster.run_command("read", *urls).stderr
+    with pytest.warns(rangesort.OutputWarning, match="in/a.dat"):
+        rangesort.SortedOutput(*urls)
