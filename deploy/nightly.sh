@@ -114,9 +114,6 @@ count_outputs() {
     # An output that lacks a range file still has its sources, and must not prevent tonight's job.
     [[ $exit_status == 0 || $reply =~ /part-[0-9]+\.dat ]] ||
       exit_with_error "$exit_status" "output=$url cannot be inspected: $reply"
-    if (($1 == 0 && count > 0)) && has_elements removed_sources; then
-      report_incomplete "output=$url has removed_sources: sorted files were deleted or replaced"
-    fi
   done
   output_counts[$1]=$count
 }
@@ -172,7 +169,11 @@ sort_late_files() {
     echo "checking input=${options[1]} for late files" >&2
     if ! submit_job "$1" "$index" "${options[@]}" --allow-empty=false; then
       # The input of an earlier night may have been archived.
-      if is_all_sorted || { (($1 < 0)) && is_input_absent; }; then
+      if (($1 < 0)) && is_input_absent; then
+        echo "input=${options[1]} no longer exists" >&2
+      elif [[ $reply == *removed_sources* ]]; then
+        report_incomplete "input=${options[1]} has lost files that were sorted: see removed_sources"
+      elif is_all_sorted; then
         echo "input=${options[1]} has no late files" >&2
       else
         report_incomplete "input=${options[1]} has files that are not sorted: see the error above"

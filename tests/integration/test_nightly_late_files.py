@@ -122,6 +122,32 @@ def test_replaced_file_gives_status_4_on_every_attempt(nights):
     nights.check_outputs()
 
 
+def test_replaced_late_file_gives_status_4_on_every_attempt(nights):
+    for name in ("a.dat", "b.dat"):
+        nights.deliver_file(DAYS[0], name)
+        nights.sort_day(DAYS[0])
+    nights.storage.delete_file(f"scans/{DAYS[0]}/b.dat")
+    nights.deliver_file(DAYS[0], "b-v2.dat")
+    for _ in range(2):
+        assert "removed_sources" in nights.sort_day(DAYS[0], expected_status=4).stderr
+
+
+def test_repaired_file_is_sorted_on_the_next_night(nights):
+    nights.options = ("--max-bad-files", 1)
+    nights.deliver_file(DAYS[0], "a.dat")
+    content = nights.deliver_file(DAYS[0], "cut.dat").tobytes()
+    nights.storage.write_file(f"scans/{DAYS[0]}/cut.dat", content[:-30])
+    for _ in range(2):
+        assert "cut.dat" in nights.sort_day(DAYS[0], expected_status=4).stderr
+    assert nights.list_outputs() == [DAYS[0]]
+
+    nights.storage.write_file(f"scans/{DAYS[0]}/cut.dat", content)
+    nights.deliver_file(DAYS[1], "a.dat")
+    nights.sort_day(DAYS[1])
+    nights.sort_day(DAYS[0])
+    nights.check_outputs()
+
+
 def test_output_of_another_job_gets_no_late_output(cluster, nights):
     for day in DAYS[:2]:
         nights.deliver_file(day, "a.dat")
