@@ -26,11 +26,16 @@ std::vector<std::string> list_output_steps(const proto::JobStatus& job) {
   std::vector<std::string> steps;
   if (!job.omitted_files().empty()) steps.emplace_back("repair the omitted files");
   if (!job.late_files().empty() || !job.omitted_files().empty()) {
-    // Excluding only this output would sort the files of an earlier round again.
+    // --exclude-sorted also covers the outputs that are named after its argument in this way.
+    std::string_view first_output = job.output();
+    const std::string_view stem =
+        first_output.substr(0, first_output.find_last_not_of("0123456789") + 1);
+    if (stem.ends_with("-late-")) first_output = stem.substr(0, stem.rfind("-late-"));
     steps.push_back(fmt::format(
-        "run rangesort-nightly again, or repeat the command with a new --output and with "
-        "--exclude-sorted for {} and for every other output of this input",
-        job.output()));
+        "run rangesort-nightly again, or repeat the command with --output {0}-late-N (an unused N) "
+        "and --exclude-sorted {0}; exclude every other output of this input too if its name "
+        "differs",
+        first_output));
   }
   if (!job.changed_files().empty()) {
     steps.emplace_back("to include the changed files, sort the whole input into a new output");
