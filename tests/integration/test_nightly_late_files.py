@@ -181,11 +181,12 @@ def test_exclusions_in_the_config_file_are_not_overridden(cluster, nights):
 
 
 def test_command_for_a_late_output_adds_no_output(cluster, nights):
-    for name in ("a.dat", "b.dat", "c.dat"):
+    for name in ("a.dat", "b.dat"):
         nights.deliver_file(DAYS[0], name)
         nights.sort_day(DAYS[0])
+    nights.deliver_file(DAYS[0], "c.dat")
     run_nightly(cluster, nights.make_job(DAYS[0]).replace(
         output=f"sorted/{DAYS[0]}-late-1",
         options=("--exclude-sorted", nights.storage.get_url(f"sorted/{DAYS[0]}"))),
         expected_status=4)
-    nights.check_outputs()
+    assert nights.list_outputs() == [DAYS[0], f"{DAYS[0]}-late-1"]
