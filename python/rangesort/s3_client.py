@@ -1,4 +1,4 @@
-"""Creates a botocore client from the same variables and profile that the rangesort program reads."""
+"""Creates a botocore client from the variables and the profile that the program reads."""
 
 import ipaddress
 import os

@@ -185,9 +185,8 @@ Status visit_intervals(std::span<const SelectedInterval> intervals,
                        const std::function<Status(size_t interval_index)>& visit_interval) {
   if (intervals.empty()) return absl::OkStatus();
   const auto visit_output = [&](size_t output_index, size_t) -> Status {
-    for (const SelectedInterval& interval :
-         std::ranges::equal_range(intervals, output_index, {}, &SelectedInterval::output_index)) {
-      RS_RETURN_IF_ERROR(visit_interval(&interval - intervals.data()));
+    for (size_t index = 0; index < intervals.size(); ++index) {
+      if (intervals[index].output_index == output_index) RS_RETURN_IF_ERROR(visit_interval(index));
     }
     return absl::OkStatus();
   };

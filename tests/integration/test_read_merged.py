@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,7 @@ from support.outputs import (HOT_PARCEL_ID, damage_range, get_output_url, make_s
                              publish_records)
 from support.records import (KEY, Job, create_job, make_random_records, make_records,
                              sort_records)
+from support.s3_proxy import insert_s3_proxy
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 
@@ -212,3 +214,23 @@ def test_sort_of_outputs_keeps_their_common_columns(cluster, storage):
                                      *job.get_options())
         assert rangesort.SortedOutput(get_output_url(job)).manifest.columns == expected_columns
         assert ("choose with --columns" in result.stderr) == (name == "different")
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_lookup_opens_and_searches_the_outputs_concurrently(cluster, minio_server):
+    """Each kind of request is answered only once it has arrived for every output."""
+    def wait_for_all_outputs(request):
+        barrier.wait()
+        request.forward_request()
+
+    parts = [make_records(3000, parcel_count=10, seed=seed) for seed in (1, 3, 5)]
+    urls = publish_parts(cluster, parts)
+    barrier = threading.Barrier(len(urls), timeout=10)
+    proxy = insert_s3_proxy(cluster, minio_server)
+    rules = [proxy.add_rule(pattern, [wait_for_all_outputs] * len(urls)) for pattern in (
+        r"^GET \S*/_manifest.json", r"^GET \S*/_inputs.json", r"^HEAD \S*/part-")]
+    parcel_id = parts[0][0, :20].tobytes()
+    records = sort_records(np.concatenate(parts), KEY)
+    assert cluster.run_command("read", *urls, "--key", f"0x{parcel_id.hex()}").stdout == b"".join(
+        record for record in map(bytes, records) if record.startswith(parcel_id))
+    assert not barrier.broken and all(rule.match_count == len(urls) for rule in rules)
