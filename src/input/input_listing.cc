@@ -194,6 +194,9 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
     if (!listing.provenance.bad_files().empty()) exception = " outside its bad files";
     refusals.add_refusal(inputs, "has no records{}; pass --allow-empty to accept an empty dataset",
                          exception);
+    for (const proto::BadFile& file : listing.provenance.bad_files()) {
+      refusals.add_error(absl::InvalidArgumentError(file.message()));
+    }
     if (!listing.provenance.removed_sources().empty()) {
       refusals.add_refusal(inputs, "{}", proto::add_removal_warning("", listing.provenance));
     }

@@ -141,8 +141,10 @@ def test_repaired_file_is_sorted_on_the_next_night(nights):
         assert "cut.dat" in nights.sort_day(DAYS[0], expected_status=4).stderr
     assert nights.list_outputs() == [DAYS[0]]
 
-    nights.storage.write_file(f"scans/{DAYS[0]}/cut.dat", content)
     nights.deliver_file(DAYS[1], "a.dat")
+    assert "cut.dat" in nights.sort_day(DAYS[1], expected_status=4).stderr
+
+    nights.storage.write_file(f"scans/{DAYS[0]}/cut.dat", content)
     nights.sort_day(DAYS[1])
     nights.sort_day(DAYS[0])
     nights.check_outputs()
