@@ -30,6 +30,7 @@ Status FailurePolicy::validate() const {
       // Heartbeats that are on time must neither raise the timeout nor count as silence.
       {"heartbeat_interval * suspicion_gap_factor", heartbeat_interval * suspicion_gap_factor,
        "min_suspicion_timeout", min_suspicion_timeout},
+      {"heartbeat_interval", heartbeat_interval, "recovery_period", recovery_period},
       {"min_suspicion_timeout", min_suspicion_timeout, "max_suspicion_timeout",
        max_suspicion_timeout},
       {"min_suspicion_timeout", min_suspicion_timeout, "work_loss_timeout", work_loss_timeout},
@@ -38,20 +39,18 @@ Status FailurePolicy::validate() const {
        "session_timeout", session_timeout},
       {"2 * report_interval", 2 * proto::kFetchTimeouts.report_interval, "report_lifetime",
        report_lifetime},
-      {"report_interval", proto::kFetchTimeouts.report_interval, "return_grace_period",
-       return_grace_period},
       // A reducer that is cut off has reported all holders before it is judged.
       {"isolation_report_delay - unreachable_timeout",
        proto::kFetchTimeouts.get_isolation_report_delay() -
            proto::kFetchTimeouts.unreachable_timeout,
-       "isolation_timeout", isolation_timeout},
+       "link_confirmation_time", link_confirmation_time},
       // Moving a reducer is cheaper than recomputing a holder's runs, so it is tried first.
-      {"isolation_timeout + blame_interval", isolation_timeout + blame_interval,
-       "work_loss_timeout", work_loss_timeout},
+      {"link_confirmation_time + attribution_interval",
+       link_confirmation_time + attribution_interval, "work_loss_timeout", work_loss_timeout},
       {"connection_timeout - unreachable_timeout",
        proto::kFetchTimeouts.connection_timeout - proto::kFetchTimeouts.unreachable_timeout,
        "busy_holder_timeout", busy_holder_timeout},
-      {"work_loss_timeout", work_loss_timeout, "verdict_lifetime", verdict_lifetime},
+      {"work_loss_timeout", work_loss_timeout, "exclusion_duration", exclusion_duration},
       {"2 * heartbeat_interval", 2 * heartbeat_interval, "serving_window", serving_window},
       {"2 * heartbeat_interval", 2 * heartbeat_interval, "progress_window", progress_window},
       // One window that ends a widespread stall must not confirm a slow holder.

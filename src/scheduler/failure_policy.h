@@ -46,8 +46,8 @@ struct FailurePolicy {
   // Silent workers.
 
   // A silent worker is suspect after `suspicion_gap_factor` times the longest gap that any worker
-  // has ended within `gap_lifetime`, between these bounds. Late heartbeats under load thus raise
-  // it.
+  // has ended within `gap_lifetime` without becoming suspect, between these bounds. Late heartbeats
+  // under load thus raise it.
   Duration min_suspicion_timeout = Seconds(2);
   Duration max_suspicion_timeout = Seconds(6);
   int suspicion_gap_factor = 2;
@@ -60,25 +60,26 @@ struct FailurePolicy {
   Duration work_loss_timeout = Seconds(6);
   // The session of a silent worker is closed.
   Duration session_timeout = Seconds(20);
+  // A suspect worker recovers once it has sent messages for this long: two heartbeat intervals.
+  Duration recovery_period{800};
   // A worker that has restarted this often, each time within `restart_window`, is avoided.
   uint32_t unstable_restart_count = 3;
   Duration restart_window = Seconds(10);
 
   // Failed connections between workers.
 
-  // Reports that arrive this soon after a holder returns describe its absence.
-  Duration return_grace_period{1500};
   // A failed connection is current while its reducer has reported it within this time.
   Duration report_lifetime{2500};
-  // A reducer loses its ranges only after others had this long to report the same holders.
-  Duration isolation_timeout = Seconds(2);
+  // A failed connection counts once it has been reported for this long. Other reducers can then
+  // report the same holder, and the handshakes at the start of a reduce phase have finished.
+  Duration link_confirmation_time = Seconds(3);
   // While a holder delivers to most workers, a failed connection to it counts only once it has been
   // reported for this long: under load, handshakes fail until the connection is replaced.
   Duration busy_holder_timeout = Seconds(8);
-  // Blame takes time linear in the number of reports, which can reach workers times holders.
-  Duration blame_interval{250};
+  // Attribution takes time linear in the number of reports, which can reach workers times holders.
+  Duration attribution_interval{250};
   // A worker that was found slow, isolated or unavailable gets another chance after this long.
-  Duration verdict_lifetime = Seconds(60);
+  Duration exclusion_duration = Seconds(60);
 
   // Slow and stalled workers.
 

@@ -140,6 +140,7 @@ Result<std::unique_ptr<ScratchSpace>> ScratchSpace::open(const std::vector<std::
     space->root_paths_.push_back(root_path);
     RS_ASSIGN_OR_RETURN(space->directories_.emplace_back(), lock_subdirectory(root_path));
   }
+  space->probe_path_ = storage::join_url(space->directories_.at(0).path, "worker_id");
   RS_ASSIGN_OR_RETURN(space->worker_id_, load_worker_id(space->directories_.at(0).path));
   space->file_system_id_ = fmt::format("{} {}", get_host_name(), get_boot_id());
   for (const auto& [device, size_bytes] : get_available_bytes_by_device(space->root_paths_)) {
@@ -249,6 +250,14 @@ void ScratchSpace::measure_capacity() {
     capacity_bytes += size_bytes;
   }
   capacity_bytes_ = std::min(capacity_bytes, limit_bytes_);
+}
+
+// A file system without O_DIRECT is not probed: only the duration matters.
+void ScratchSpace::probe_disk() const {
+  constexpr size_t kBlockBytes = 4096;
+  alignas(kBlockBytes) char block[kBlockBytes];
+  const FileDescriptor file(::open(probe_path_.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  std::ignore = ::read(file.get(), block, sizeof(block));
 }
 
 uint64_t ScratchSpace::get_free_bytes() const {

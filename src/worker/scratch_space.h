@@ -86,6 +86,9 @@ class ScratchSpace {
   // Asks the file systems for the value that get_free_bytes is based on.
   void measure_capacity();
 
+  // Reads a block past the page cache, and so waits while the first disk is stalled.
+  void probe_disk() const;
+
   // Neither waits for a disk.
   uint64_t get_free_bytes() const;
   uint64_t get_used_bytes() const { return used_bytes_; }
@@ -103,6 +106,7 @@ class ScratchSpace {
   std::vector<std::string> root_paths_;
   uint64_t limit_bytes_ = 0;
   std::string worker_id_;
+  std::string probe_path_;
   std::string file_system_id_;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;

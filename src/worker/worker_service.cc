@@ -128,6 +128,8 @@ void WorkerService::maintain_scratch() {
     scratch_->delete_abandoned_files(cutoff);
   }
   scratch_->measure_capacity();
+  scratch_->probe_disk();
+  probe_time_ = std::chrono::steady_clock::now();
 }
 
 Result<proto::Hello> WorkerService::create_hello(const net::Address& local_address) {
@@ -165,6 +167,8 @@ proto::WorkerMessage WorkerService::create_heartbeat() const {
   const fetch::ServingTotals serving = fetch_server_->get_totals();
   heartbeat.set_served_bytes(serving.served_bytes);
   heartbeat.set_serving_busy_ms(serving.busy_time / std::chrono::milliseconds(1));
+  heartbeat.set_is_scratch_probe_late(std::chrono::steady_clock::now() - probe_time_.load() >
+                                      2 * kMaintenancePeriod);
   executor_->add_progress(heartbeat);
   return message;
 }

@@ -56,6 +56,8 @@ class WorkerService final : private SessionHandler {
   // Used only by the maintenance thread.
   uint64_t maintenance_count_ = 0;
 
+  std::atomic<std::chrono::steady_clock::time_point> probe_time_ = std::chrono::steady_clock::now();
+
   // Each uses only those before it.
   Outbox outbox_;
   std::unique_ptr<ScratchSpace> scratch_;

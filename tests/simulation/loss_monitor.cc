@@ -9,6 +9,12 @@ namespace {
 // noticed.
 constexpr int64_t kWorkLossTimeoutMs = 6000;
 constexpr int64_t kIsolationTimeoutMs = 5000;
+constexpr int64_t kSlowConfirmationMs = 3000;
+constexpr int64_t kSuspicionTimeoutMs = 2000;
+// A suspect worker must send heartbeats for 0.8 s, which takes up to three intervals.
+constexpr int64_t kRecoveryMs = 1200;
+// A leader does not notice a shorter pause of its own, so its timeouts continue.
+constexpr int64_t kDetectedPauseMs = 750;
 constexpr int64_t kStallTimeoutMs = 30'000;
 constexpr int64_t kWidespreadFaultTimeoutMs = 300'000;
 // The coordinator learns of progress up to this much later.
@@ -82,6 +88,7 @@ void LossMonitor::handle_timer() {
   find_isolated_reducers();
   find_unreachable_holders();
   find_stalled_attempts();
+  find_slow_holders();
   for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
 }
 
@@ -160,6 +167,34 @@ void LossMonitor::find_stalled_attempts() {
   }
 }
 
+void LossMonitor::find_slow_holders() {
+  const auto get_slowdown = [](ModelWorker& worker) {
+    const ModelResource& disk = worker.get_hardware().disk;
+    return disk.is_stalled() ? HUGE_VAL : disk.get_slowdown();
+  };
+  double min_slowdown = HUGE_VAL;
+  for (const auto& worker : world_.workers) {
+    if (worker->get_process()->is_alive)
+      min_slowdown = std::min(min_slowdown, get_slowdown(*worker));
+  }
+  for (const auto& worker : world_.workers) {
+    if (get_slowdown(*worker) <= min_slowdown) continue;
+    workers_[worker->get_node()].slow_disk.extend_outage(world_.loop.get_time(), kSampleIntervalMs);
+    record_relocatable_runs(worker->get_node());
+  }
+}
+
+void LossMonitor::record_relocatable_runs(Node node) {
+  WorkerHistory& worker = workers_[node];
+  if (!worker.slow_disk.has_lasted(world_.loop.get_time(), kSlowConfirmationMs)) return;
+  for (const auto& [plan_hash, runs] : world_.workers[node]->get_disk().runs) {
+    for (const auto& [run_id, run] : runs) {
+      if (worker.relocatable_runs.emplace(run).second)
+        world_.waste.record_run_loss(plan_hash, run_id);
+    }
+  }
+}
+
 void LossMonitor::update_worker(Node node) {
   const int64_t now_ms = world_.loop.get_time();
   WorkerHistory& worker = workers_[node];
@@ -189,9 +224,21 @@ void LossMonitor::update_absence(Node node) {
   const std::set<uint64_t> previous_epochs = std::exchange(worker.absent_epochs, {});
   for (const auto& coordinator : world_.coordinators) {
     const uint64_t epoch = coordinator->get_epoch();
-    if (epoch == 0 || coordinator->get_process()->is_paused) continue;
+    if (epoch == 0) continue;
+    if (coordinator->get_process()->is_paused) {
+      Outage& pause = leader_pauses_[epoch];
+      pause.extend_outage(world_.loop.get_time(), kSampleIntervalMs);
+      if (pause.has_lasted(world_.loop.get_time(), kDetectedPauseMs)) continue;
+    }
     const std::optional<int64_t> silence_ms = coordinator->get_silence_ms(node);
-    const int64_t absence_ms = silence_ms.value_or(coordinator->get_epoch_age_ms());
+    int64_t absence_ms = silence_ms.value_or(coordinator->get_epoch_age_ms());
+    // A silence continues an earlier one from which the worker had not recovered.
+    Outage& silence = worker.intermittent_silence;
+    const int64_t start_ms = world_.loop.get_time() - absence_ms;
+    if (silence_ms && absence_ms + kSampleIntervalMs >= kSuspicionTimeoutMs)
+      silence.extend_outage(start_ms, absence_ms + kSampleIntervalMs + kRecoveryMs);
+    if (silence_ms && start_ms <= silence.end_ms && absence_ms > 2 * kSampleIntervalMs)
+      absence_ms += std::max<int64_t>(0, start_ms - silence.start_ms);
     if (absence_ms + kSampleIntervalMs < kWorkLossTimeoutMs) continue;
     worker.absent_epochs.insert(epoch);
     if (previous_epochs.contains(epoch)) continue;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -13,6 +14,7 @@
 
 namespace rangesort::simulation {
 
+struct ModelRun;
 struct World;
 
 class LossMonitor {
@@ -31,6 +33,8 @@ class LossMonitor {
   // For `duration_ms`, some peer cannot fetch from it, or it cannot fetch from some peer.
   void handle_unreachable_holder(Node node, int64_t duration_ms);
   void handle_isolated_reducer(Node node, int64_t duration_ms);
+  // Each run on a disk that stays slower than another worker's counts as lost, once.
+  void record_relocatable_runs(Node node);
 
  private:
   struct Outage {
@@ -50,6 +54,10 @@ class LossMonitor {
     Outage inbound_outage;
     Outage outbound_outage;
     Outage stall;
+    Outage slow_disk;
+    Outage intermittent_silence;
+    // Those that slow_disk has counted as lost.
+    std::set<std::weak_ptr<const ModelRun>, std::owner_less<>> relocatable_runs;
     std::set<uint64_t> absent_epochs;                  // Of the leaders that do not hear from it.
     std::map<std::string, Progress> attempt_progress;  // By attempt id.
     uint64_t served_bytes = 0;
@@ -60,6 +68,7 @@ class LossMonitor {
 
   void handle_timer();
   void update_worker(Node node);
+  void find_slow_holders();
   void find_unreachable_holders();
   void update_absence(Node node);
   void find_isolated_reducers();
@@ -69,6 +78,7 @@ class LossMonitor {
 
   World& world_;
   std::set<std::string> drained_incarnations_;
+  std::map<uint64_t, Outage> leader_pauses_;  // By epoch.
   std::vector<WorkerHistory> workers_;
 };
 

@@ -10,6 +10,7 @@ constexpr int64_t kReconnectIntervalMs = 200;
 constexpr int64_t kWelcomeTimeoutMs = 4000;
 
 constexpr int64_t kLoadPollIntervalMs = 200;
+constexpr int64_t kProbeTimeoutMs = 2000;  // As in worker/worker_service.cc.
 
 // Consecutive deliveries mostly share their frame, and parsing a broadcast once saves much time.
 std::shared_ptr<const proto::CoordinatorMessage> parse_shared_frame(const rpc::Frame& frame) {
@@ -89,6 +90,7 @@ void ModelWorker::start_process() {
   if (disk_.worker_id.empty()) disk_.worker_id = fmt::format("{}-{:.6}", node_, world_.draw_id());
   memory_.incarnation = world_.draw_id();
   memory_.arena.free_bytes = get_arena_bytes();
+  memory_.probe_ms = world_.loop.get_time();
   handle_timer();
 }
 
@@ -139,6 +141,8 @@ void ModelWorker::send_heartbeat() {
   heartbeat.set_scratch_used_bytes(disk_.get_used_bytes());
   heartbeat.set_served_bytes(memory_.served_bytes);
   heartbeat.set_serving_busy_ms(memory_.serving_busy_ms);
+  if (!hardware_.disk.is_stalled()) memory_.probe_ms = world_.loop.get_time();
+  heartbeat.set_is_scratch_probe_late(world_.loop.get_time() - memory_.probe_ms > kProbeTimeoutMs);
   for (const ModelTask& task : memory_.tasks) {
     proto::Heartbeat::Progress& progress = *heartbeat.add_progress();
     progress.set_attempt_id(task.get_task().attempt().attempt_id());
@@ -374,6 +378,7 @@ const ModelRun* ModelWorker::find_run(uint64_t plan_hash, uint32_t run_id) {
 void ModelWorker::store_run(uint64_t plan_hash, RunPointer run) {
   const uint32_t run_id = run->summary.run_id();
   disk_.runs[plan_hash][run_id] = std::move(run);
+  world_.losses.record_relocatable_runs(node_);
   memory_.run_report_times_ms[{plan_hash, run_id}] = world_.loop.get_time();
 }
 

@@ -65,6 +65,7 @@ class ModelWorker {
   Node get_node() const { return node_; }
   const ProcessPointer& get_process() const { return process_; }
   const std::string& get_incarnation() const { return memory_.incarnation; }
+  bool has_session() const { return memory_.session && memory_.session->is_open; }
   Disk& get_disk() { return disk_; }
   Hardware& get_hardware() { return hardware_; }
   Arena& get_arena() { return memory_.arena; }
@@ -114,9 +115,9 @@ class ModelWorker {
     uint64_t served_bytes = 0;
     int64_t serving_busy_ms = 0;
     int64_t serving_update_ms = 0;
+    int64_t probe_ms = 0;  // When the disk last answered.
   };
 
-  bool has_session() const { return memory_.session && memory_.session->is_open; }
   uint64_t get_plan_hash() const { return memory_.job ? memory_.job->get_plan_hash() : 0; }
   uint64_t get_arena_bytes() const;
   // Calls handle_timer once the thread that was due at `due_ms` has waited for a processor.

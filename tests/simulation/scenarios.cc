@@ -95,6 +95,48 @@ void destroy_host_in_reduce(World& world) {
   for (ModelWorker* worker : world.hosts[1].workers) worker->kill_process(/*is_silent=*/true);
 }
 
+void kill_worker_in_reduce(World& world) {
+  wait_for_event(world, "REDUCE_TASK");
+  world.workers[1]->kill_process(/*is_silent=*/false);
+}
+
+void slow_one_disk_in_reduce(World& world) {
+  wait_for_event(world, "REDUCE_TASK");
+  world.workers[1]->get_hardware().disk.set_slowdown(50);
+}
+
+void run_worker_briefly(World& world, ModelWorker& worker) {
+  world.loop.pause_process(worker.get_process(), 4990);
+  world.loop.schedule_action(5000, [&] {
+    if (!world.has_commit_started) run_worker_briefly(world, worker);
+  });
+}
+
+void starve_worker_in_reduce(World& world) {
+  wait_for_event(world, "REDUCE_TASK");
+  run_worker_briefly(world, *world.workers[1]);
+}
+
+constexpr int64_t kShortPauseMs = 3000;
+
+void combine_faults_in_reduce(World& world) {
+  wait_for_event(world, "REDUCE_TASK");
+  world.workers[1]->get_hardware().disk.set_slowdown(20);
+  world.loop.sleep_for(10'000);
+  block_inbound_fetches(world, *world.workers[2], kForeverMs);
+  world.loop.sleep_for(15'000);
+  for (const auto& worker : world.workers)
+    world.loop.pause_process(worker->get_process(), kShortPauseMs);
+}
+
+// The workers notice only after their silence timeout, long after the successor has started.
+void cut_power_of_leader_in_reduce(World& world) {
+  wait_for_event(world, "REDUCE_TASK");
+  world.workers[0]->close_session();
+  world.coordinators[0]->kill_process(/*is_silent=*/true);
+  world.coordinators[0]->start_process(/*standby=*/false);
+}
+
 void delete_run_repeatedly(World& world) {
   for (uint64_t count = 0; count < kRunLossCount; ++count) {
     // More than there are slots, so some range was completed with the current copy.
@@ -136,8 +178,9 @@ void pause_holder_at_takeover(World& world) {
   ModelCoordinator& coordinator = *world.coordinators[0];
   coordinator.kill_process(/*is_silent=*/false);
   coordinator.start_process(/*standby=*/false);
-  wait_for_event(world, "became leader");
-  while (!coordinator.get_silence_ms(0)) world.loop.sleep_for(1);
+  // Its Hello is on the way, and it has yet to be asked for its runs.
+  while (world.workers[0]->has_session()) world.loop.sleep_for(1);
+  while (!world.workers[0]->has_session()) world.loop.sleep_for(1);
   world.loop.pause_process(world.workers[0]->get_process(), 4000);
 }
 
@@ -192,8 +235,7 @@ std::span<const Scenario> get_scenarios() {
        .description = "All 16 scratch disks stall for 100 s while one holder has a query",
        .shape = make_shape(16, 32),
        .inject_faults = stall_disks_in_last_query,
-       .max_seconds = 135,
-       .max_map_rerun_count = 2},
+       .max_seconds = 135},
       {.name = "slow-disks",
        .description = "All 16 scratch disks are 20 times slower in the reduce phase",
        .shape = make_shape(16, 224),
@@ -254,6 +296,48 @@ std::span<const Scenario> get_scenarios() {
        .inject_faults = destroy_host_in_reduce,
        .max_seconds = 17,
        .max_map_rerun_count = 16},
+      {.name = "killed-worker",
+       .description =
+           "One of 4 workers is killed in the reduce phase; a reference for the next two",
+       .shape = make_shape(4, 64),
+       .inject_faults = kill_worker_in_reduce,
+       .max_seconds = 24,
+       .max_map_rerun_count = 16,
+       .range_count = 80},
+      {.name = "slow-disk",
+       .description = "One of 4 scratch disks is 50 times slower in the reduce phase",
+       .shape = make_shape(4, 64),
+       .inject_faults = slow_one_disk_in_reduce,
+       .max_seconds = 31,
+       .max_map_rerun_count = 16,
+       .range_count = 80},
+      {.name = "starved-worker",
+       .description = "One of 4 workers runs for 10 ms in every 5 s of the reduce phase",
+       .shape = make_shape(4, 64),
+       .inject_faults = starve_worker_in_reduce,
+       .max_seconds = 33,
+       .max_map_rerun_count = 16,
+       .range_count = 80},
+      {.name = "long-job",
+       .description = "A reference for the next",
+       .shape = make_shape(16, 1600),
+       .inject_faults = [](World&) {},
+       .max_seconds = 107,
+       .range_count = 320},
+      {.name = "combined-faults",
+       .description =
+           "Of 16 workers, one has a slow disk, one accepts no fetch, and all pause for 3 s",
+       .shape = make_shape(16, 1600),
+       .inject_faults = combine_faults_in_reduce,
+       .max_seconds = 130,
+       .max_map_rerun_count = 36,
+       .range_count = 320},
+      {.name = "leader-power-loss",
+       .description = "The leader of 40 workers loses power, and its successor starts at once",
+       .shape = make_shape(40, 160),
+       .inject_faults = cut_power_of_leader_in_reduce,
+       .max_seconds = 15,
+       .max_map_rerun_count = 0},
       {.name = "repeated-run-loss",
        .description = "One run is deleted 20 times while the job advances",
        .shape = make_shape(2, 20),

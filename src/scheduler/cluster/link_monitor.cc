@@ -1,142 +1,122 @@
 #include "scheduler/cluster/link_monitor.h"
 
 #include <algorithm>
-#include <vector>
+#include <set>
 
 namespace rangesort::scheduler {
 
-void LinkMonitor::add_report(WorkerIndex reducer, WorkerIndex holder, bool is_holder_silent) {
+void LinkMonitor::add_report(WorkerIndex reducer, WorkerIndex holder) {
   if (reducer == holder) return;
   Reports& reports = reports_[{reducer, holder}];
   if (!is_current(reports)) reports.first_time = context_.get_now();
   reports.last_time = context_.get_now();
-  reports.is_holder_silent = is_holder_silent;
-  reports.is_holder_cleared = false;
 }
 
 void LinkMonitor::remove_worker(WorkerIndex index) {
   std::erase_if(reports_, [&](const auto& entry) {
     return entry.first.first == index || entry.first.second == index;
   });
-  isolated_reducers_.erase(index);
-  cut_off_reducers_.erase(index);
-  unreachable_since_.erase(index);
-  unavailable_holders_.erase(index);
+  states_.erase(index);
 }
 
 void LinkMonitor::handle_reduce_success(Instant start_time) {
-  std::set<WorkerIndex> reported_holders;
-  for (const auto& [ends, reports] : reports_) reported_holders.insert(ends.second);
-  for (auto& [ends, reports] : reports_) {
-    const auto [reducer, holder] = ends;
-    // Failures in both directions together show the sides of a partition.
-    if (reported_holders.contains(reducer)) continue;
-    reports.is_holder_cleared |= reports.last_time < start_time && is_isolated(reducer) &&
-                                 !is_unreachable(holder) && !is_unavailable(holder);
-  }
+  std::erase_if(reports_, [&](const auto& entry) { return entry.second.last_time < start_time; });
+}
+
+LinkMonitor::State LinkMonitor::get_state(WorkerIndex index) const {
+  const auto match = states_.find(index);
+  return match == states_.end() ? State() : match->second;
 }
 
 bool LinkMonitor::is_current(const Reports& reports) const {
   return context_.get_now() - reports.last_time <= context_.get_policy().report_lifetime;
 }
 
-void LinkMonitor::update_verdicts(size_t worker_count, size_t holder_count) {
+Duration LinkMonitor::get_duration(const Reports& reports) const {
+  return timer_.get_elapsed_time(reports.first_time) - (context_.get_now() - reports.last_time);
+}
+
+std::map<WorkerIndex, LinkMonitor::Peers> LinkMonitor::attribute_failures(size_t worker_count) {
+  std::map<WorkerIndex, Peers> peers_by_holder;
+  std::map<WorkerIndex, Peers> peers_by_reducer;
+  for (const auto& [ends, reports] : reports_) {
+    const auto add_peer = [duration = get_duration(reports)](Peers& peers, WorkerIndex index) {
+      peers = {peers.count + 1, std::min(peers.lowest_index, index),
+               std::max(peers.longest_duration, duration)};
+    };
+    add_peer(peers_by_holder[ends.second], ends.first);
+    add_peer(peers_by_reducer[ends.first], ends.second);
+  }
+  for (auto& [ends, reports] : reports_) {
+    const Peers& reducers = peers_by_holder[ends.second];
+    const Peers& holders = peers_by_reducer[ends.first];
+    // A tie goes against the reducer, whose ranges are cheaper to move than a holder's runs. In a
+    // partition that leaves no reducer, so the side with the lowest index is kept.
+    const bool has_no_third_worker =
+        worker_count <= 2 || get_duration(reports) > context_.get_policy().widespread_fault_timeout;
+    const bool is_partition =
+        reducers.count > 1 || (has_no_third_worker && reports_.contains({ends.second, ends.first}));
+    reports.is_holder_at_fault = reducers.count == holders.count
+                                     ? is_partition && reducers.lowest_index < holders.lowest_index
+                                     : reducers.count > holders.count;
+  }
+  return peers_by_holder;
+}
+
+void LinkMonitor::update_health_states(size_t worker_count, size_t holder_count) {
   const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
-  if (now - last_update_time_ < policy.blame_interval) return;
+  if (now - last_update_time_ < policy.attribution_interval) return;
   last_update_time_ = now;
   std::erase_if(reports_, [&](const auto& entry) {
-    return entry.second.is_retained ? now - entry.second.last_time > policy.verdict_lifetime
-                                    : !is_current(entry.second);
+    return now - entry.second.last_time >
+           (entry.second.has_isolated_reducer ? policy.exclusion_duration : policy.report_lifetime);
   });
-  if (std::optional<Blame> blame = find_blame(worker_count)) {
-    for (const auto& [ends, reports] : reports_) {
-      if (reports.is_holder_cleared) blame->reducers.insert(ends.first);
-    }
-    apply_blame(*blame, worker_count, holder_count);
-  } else {
-    unreachable_since_.clear();
+  const std::map<WorkerIndex, Peers> peers_by_holder = attribute_failures(worker_count);
+  std::set<WorkerIndex> failing_holders;
+  for (const auto& [ends, reports] : reports_) {
+    if (reports.is_holder_at_fault && is_current(reports)) failing_holders.insert(ends.second);
   }
-}
+  timer_.set_widespread(
+      is_majority(failing_holders.size(), count_comparable_workers(holder_count, worker_count)));
+  for (const WorkerIndex index : failing_holders) {
+    State& holder = states_[index];
+    if (now >= holder.attributed_until) holder.attributed_since = now;
+    holder.attributed_until = now + policy.report_lifetime;
+  }
 
-std::optional<Blame> LinkMonitor::find_blame(size_t worker_count) {
-  std::vector<FailedConnection> connections;
-  std::map<WorkerIndex, size_t> failure_counts;
-  Duration longest_duration{};
-  for (const auto& [ends, reports] : reports_) {
-    if (reports.is_holder_cleared) continue;
-    longest_duration = std::max(longest_duration, reports.last_time - reports.first_time);
-    connections.push_back({ends.first, ends.second});
-    ++failure_counts[ends.first];
-    ++failure_counts[ends.second];
-  }
-  Blame blame = assign_blame(connections);
-  // One broken link costs no run, unless no third worker takes over the ranges of its two ends.
-  if (failure_counts.size() == 2 && worker_count > 2 &&
-      longest_duration < context_.get_policy().widespread_fault_timeout) {
-    widespread_since_.reset();
-    return blame;
-  }
-  if (2 * blame.count_workers() > worker_count && !connections.empty()) {
-    // A partition makes both sides look isolated. Keep the side of the best-connected worker.
-    const auto best = std::ranges::min_element(failure_counts, {},
-                                               [](const auto& entry) { return entry.second; });
-    blame = assign_blame(connections, best->first);
-  }
-  if (2 * blame.count_workers() <= worker_count) {
-    widespread_since_.reset();
-    return blame;
-  }
-  if (!widespread_since_) widespread_since_ = context_.get_now();
-  if (context_.get_now() - *widespread_since_ < context_.get_policy().widespread_fault_timeout) {
-    return std::nullopt;
-  }
-  return blame;
-}
-
-void LinkMonitor::apply_blame(const Blame& blame, size_t worker_count, size_t holder_count) {
-  const FailurePolicy& policy = context_.get_policy();
-  const Instant now = context_.get_now();
-  std::map<WorkerIndex, Instant> unreachable_since;
-  std::map<WorkerIndex, size_t> failed_holder_counts;
-  const auto is_unblamed_in = [](const std::set<WorkerIndex>& blamed) {
-    return [&blamed](WorkerIndex index) { return !blamed.contains(index); };
-  };
-  std::erase_if(isolated_reducers_, is_unblamed_in(blame.reducers));
-  std::erase_if(cut_off_reducers_, is_unblamed_in(blame.reducers));
-  std::erase_if(unavailable_holders_, is_unblamed_in(blame.holders));
-  std::map<WorkerIndex, size_t> reporter_counts;
-  std::set<WorkerIndex> persistently_failing_holders;
-  for (const auto& [ends, reports] : reports_) {
-    ++reporter_counts[ends.second];
-    if (reports.last_time - reports.first_time >= policy.busy_holder_timeout) {
-      persistently_failing_holders.insert(ends.second);
-    }
-  }
-  for (const auto& [ends, reports] : reports_) {
-    const auto [reducer, holder] = ends;
-    if (!is_current(reports)) continue;
-    const Duration duration = reports.last_time - reports.first_time;
-    const bool may_be_load = !persistently_failing_holders.contains(holder) &&
-                             2 * reporter_counts[holder] < worker_count &&
-                             serving_.is_delivering(holder);
-    if (blame.holders.contains(holder)) {
-      if (may_be_load) continue;
-      const Instant start_time = unreachable_since_.try_emplace(holder, now).first->second;
-      unreachable_since[holder] = start_time;
-      // Brief failures of changing reducers do not add up.
-      if (std::min(duration, reports.last_time - start_time) >= policy.work_loss_timeout) {
-        unavailable_holders_.insert(holder);
-      }
-    } else if (!reports.is_holder_silent && duration >= policy.isolation_timeout) {
-      const size_t failed_count = ++failed_holder_counts[reducer];
-      if (failed_count > 1 && 2 * failed_count >= holder_count) cut_off_reducers_.insert(reducer);
-      if (!may_be_load || is_cut_off(reducer)) isolated_reducers_.insert(reducer);
-    }
-  }
-  unreachable_since_ = std::move(unreachable_since);
+  std::map<WorkerIndex, size_t> failure_counts;  // By reducer.
   for (auto& [ends, reports] : reports_) {
-    reports.is_retained |= is_isolated(ends.first) || is_unavailable(ends.second);
+    const Peers& reducers = peers_by_holder.at(ends.second);
+    const bool is_holder_busy =
+        !is_majority(reducers.count, worker_count) && serving_.is_delivering(ends.second);
+    const bool is_confirmed =
+        reducers.longest_duration >=
+        (is_holder_busy ? policy.busy_holder_timeout : policy.link_confirmation_time);
+    const Duration duration = get_duration(reports);
+    const auto extend_exclusion = [&, time = reports.last_time](Instant& end_time) {
+      end_time = std::max(end_time, time + policy.exclusion_duration);
+    };
+    State& reducer = states_[ends.first];
+    State& holder = states_[ends.second];
+    if (reports.is_holder_at_fault) {
+      if (!is_confirmed || !failing_holders.contains(ends.second)) continue;
+      if (now >= reducer.partitioned_until && !failure_counts.contains(ends.first))
+        reducer.isolated_until = {};
+      holder.unreachable_until = now + 2 * policy.attribution_interval;
+      // Brief failures of changing reducers do not add up.
+      if (std::min(duration, reports.last_time - holder.attributed_since) >=
+          policy.work_loss_timeout) {
+        extend_exclusion(holder.unavailable_until);
+      }
+    } else if (is_current(reports) && duration >= policy.link_confirmation_time) {
+      const size_t failure_count = ++failure_counts[ends.first];
+      if (failure_count > 1 && 2 * failure_count >= holder_count)
+        extend_exclusion(reducer.partitioned_until);
+      if (!is_confirmed && now >= reducer.partitioned_until) continue;
+      extend_exclusion(reducer.isolated_until);
+      reports.has_isolated_reducer = true;
+    }
   }
 }
 

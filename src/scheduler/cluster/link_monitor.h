@@ -1,64 +1,65 @@
 #pragma once
 
 #include <map>
-#include <optional>
-#include <set>
 
-#include "scheduler/cluster/blame.h"
+#include "scheduler/cluster/fault_timer.h"
 #include "scheduler/cluster/serving_monitor.h"
 #include "scheduler/cluster/worker_table.h"
 
 namespace rangesort::scheduler {
 
-// The part of WorkerHealth that turns reducers' reports of failed connections into verdicts.
+// The part of WorkerHealth that attributes each failed connection to the end that is in more of
+// them. Such a holder is unreachable, and such a reducer is isolated.
 class LinkMonitor {
  public:
-  LinkMonitor(const Context& context, const ServingMonitor& serving)
-      : context_(context), serving_(serving) {}
+  struct State {
+    Instant isolated_until;
+    Instant partitioned_until;  // It is isolated from several holders, and at least half of them.
+    Instant unreachable_until;
+    Instant unavailable_until;  // It has been unreachable for work_loss_timeout.
+    Instant attributed_since;   // Connections to it have been attributed to it since then.
+    Instant attributed_until;
+  };
 
-  // `is_holder_silent`: the coordinator does not hear from the holder either.
-  void add_report(WorkerIndex reducer, WorkerIndex holder, bool is_holder_silent);
+  LinkMonitor(const Context& context, const ServingMonitor& serving)
+      : context_(context), serving_(serving), timer_(context) {}
+
+  void add_report(WorkerIndex reducer, WorkerIndex holder);
   // Drops the reports by and about a worker whose silence or departure explains them.
   void remove_worker(WorkerIndex index);
-  // A reduce that began at `start_time` has reached every holder. An isolated reducer's earlier
-  // reports then count against that reducer only.
+  // A reduce that began at `start_time` has reached every holder, which disproves older reports.
   void handle_reduce_success(Instant start_time);
-  void update_verdicts(size_t worker_count, size_t holder_count);
+  void update_health_states(size_t worker_count, size_t holder_count);
 
-  // The worker is to blame for connections that it opens.
-  bool is_isolated(WorkerIndex index) const { return isolated_reducers_.contains(index); }
-  // It is isolated from several holders, and at least half of them.
-  bool is_cut_off(WorkerIndex index) const { return cut_off_reducers_.contains(index); }
-  // The worker is to blame for connections to it, which fail now.
-  bool is_unreachable(WorkerIndex index) const { return unreachable_since_.contains(index); }
-  // It has been so for work_loss_timeout.
-  bool is_unavailable(WorkerIndex index) const { return unavailable_holders_.contains(index); }
-  // No minority of the workers explains the failures.
-  bool is_failure_widespread() const { return widespread_since_.has_value(); }
+  State get_state(WorkerIndex index) const;
+  // Whether most holders are unreachable.
+  bool is_failure_widespread() const { return timer_.is_widespread(); }
 
  private:
   struct Reports {
     Instant first_time;
     Instant last_time;
-    bool is_holder_silent = false;  // Then the reducer is not at fault.
-    // A verdict has moved work away from this connection, so no further report will come.
-    bool is_retained = false;
-    bool is_holder_cleared = false;  // Another reducer has reached it since.
+    bool is_holder_at_fault = false;
+    // The reducer then has no range to repeat its reports for, so they stay as evidence.
+    bool has_isolated_reducer = false;
+  };
+  // The failed connections of one reducer, or to one holder.
+  struct Peers {
+    size_t count = 0;
+    WorkerIndex lowest_index = UINT32_MAX;
+    Duration longest_duration{};
   };
 
   bool is_current(const Reports& reports) const;
-  // Returns nothing while the failure is widespread and recent.
-  std::optional<Blame> find_blame(size_t worker_count);
-  void apply_blame(const Blame& blame, size_t worker_count, size_t holder_count);
+  Duration get_duration(const Reports& reports) const;
+  // Sets is_holder_at_fault, and returns the peers of each holder.
+  std::map<WorkerIndex, Peers> attribute_failures(size_t worker_count);
 
   const Context& context_;
   const ServingMonitor& serving_;
+  FaultTimer timer_;
   std::map<std::pair<WorkerIndex, WorkerIndex>, Reports> reports_;  // By (reducer, holder).
-  std::set<WorkerIndex> isolated_reducers_;
-  std::set<WorkerIndex> cut_off_reducers_;
-  std::map<WorkerIndex, Instant> unreachable_since_;
-  std::set<WorkerIndex> unavailable_holders_;
-  std::optional<Instant> widespread_since_;
+  std::map<WorkerIndex, State> states_;
   Instant last_update_time_;
 };
 

@@ -9,11 +9,12 @@ void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& he
   const Sample last{context_.get_now(), heartbeat.served_bytes(),
                     Duration(heartbeat.serving_busy_ms())};
   Holder& holder = holders_[index];
+  holder.is_probe_late = heartbeat.is_scratch_probe_late();
   std::deque<Sample>& samples = holder.samples;
   // After a gap, the whole worker or the coordinator may have been paused, so its timeouts restart.
   // Its samples stay: if late heartbeats hid saturated holders, the others would look slow.
   if (samples.empty() || last.time - samples.back().time > policy.serving_window) {
-    holder.last_delivery_time = holder.last_adequate_time = last.time;
+    holder.last_delivery_time = holder.last_normal_rate_time = last.time;
   } else if (last.served_bytes > samples.back().served_bytes) {
     holder.last_delivery_time = last.time;
     holder.stalled_until = {};
@@ -35,7 +36,8 @@ void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& he
   }
 }
 
-void ServingMonitor::update_verdicts(const std::vector<WorkerIndex>& holder_indexes) {
+void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker_indexes,
+                                          const std::vector<WorkerIndex>& holder_indexes) {
   const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   std::vector<double> rates;
@@ -51,55 +53,69 @@ void ServingMonitor::update_verdicts(const std::vector<WorkerIndex>& holder_inde
   if (rates.empty()) return;
   const auto median = rates.begin() + std::ssize(rates) / 2;
   std::ranges::nth_element(rates, median);
+  // An idle disk shows no symptom to reducers, so its worker probes it.
+  const size_t late_probe_count = std::ranges::count_if(
+      worker_indexes, [&](WorkerIndex index) { return holders_[index].is_probe_late; });
+  stall_timer_.set_widespread(is_majority(blocked_count, holder_indexes.size()) ||
+                              is_majority(late_probe_count, worker_indexes.size()));
   // Then removing any one holder would not make reducers faster.
-  const bool is_load_widespread = 2 * saturated_count > holder_indexes.size();
-  if (2 * blocked_count > holder_indexes.size()) last_widespread_stall_time_ = now;
+  const bool is_load_widespread =
+      stall_timer_.is_widespread() || is_majority(saturated_count, holder_indexes.size());
 
   for (const WorkerIndex index : holder_indexes) {
     Holder& holder = holders_[index];
     // It held no run meanwhile, so it was not compared with the others.
     if (now - std::exchange(holder.last_comparison_time, now) > policy.serving_window) {
-      holder.last_delivery_time = holder.last_adequate_time = now;
+      holder.last_delivery_time = holder.last_normal_rate_time = now;
     }
     const bool is_behind = holder.is_saturated &&
                            (holder.rate == 0 || holder.rate * policy.slow_rate_factor < *median);
-    if (!is_behind || is_load_widespread) holder.last_adequate_time = now;
+    if (!is_behind || is_load_widespread) holder.last_normal_rate_time = now;
     const uint64_t served_bytes = holder.samples.empty() ? 0 : holder.samples.back().served_bytes;
-    const std::chrono::duration<double> behind_time = now - holder.last_adequate_time;
-    if (behind_time <= policy.tick_interval) holder.last_adequate_bytes = served_bytes;
+    const std::chrono::duration<double> behind_time = now - holder.last_normal_rate_time;
+    if (behind_time <= policy.tick_interval) holder.last_normal_rate_bytes = served_bytes;
     if (!is_behind) continue;
     if (behind_time > policy.slow_confirmation_time) {
-      holder.slow_rate = (served_bytes - holder.last_adequate_bytes) / behind_time.count();
-      holder.slow_until = now + policy.verdict_lifetime;
+      holder.slow_rate = (served_bytes - holder.last_normal_rate_bytes) / behind_time.count();
+      if (holder.rate > 0 || try_attribute_stall(holder.last_delivery_time)) {
+        holder.slow_until = now + policy.serving_window;
+        holder.late_until = now + policy.exclusion_duration;
+      }
     }
-    if (now - std::max(holder.last_delivery_time, last_widespread_stall_time_) >
-            policy.stall_timeout ||
-        now - holder.last_delivery_time > policy.widespread_fault_timeout) {
-      report_delay(index, holder.last_delivery_time, /*is_stall=*/true);
-    }
+    report_delay(index, holder.last_delivery_time, /*is_stall=*/true);
     is_delaying_reducers_ |= !is_stalled(index);
   }
 }
 
-// Idle disks show no symptom, so a stall of all of them can look like one of a few. If the holders
-// that took over their runs deliver nothing either, moving those runs again would not help.
 void ServingMonitor::report_delay(WorkerIndex index, Instant start_time, bool is_stall) {
   const FailurePolicy& policy = context_.get_policy();
-  const Instant now = context_.get_now();
-  if (unconfirmed_stall_time_ && start_time >= *unconfirmed_stall_time_ &&
-      now - start_time <= policy.widespread_fault_timeout) {
+  const Duration timeout =
+      is_stall ? policy.stall_timeout : policy.serving_window + policy.slow_confirmation_time;
+  if (stall_timer_.get_elapsed_time(start_time) <= timeout || !try_attribute_stall(start_time))
     return;
-  }
-  if (!unconfirmed_stall_time_) unconfirmed_stall_time_ = now;
   Holder& holder = holders_[index];
-  if (!is_stall) holder.slow_rate = 0;
-  (is_stall ? holder.stalled_until : holder.slow_until) = now + policy.verdict_lifetime;
+  (is_stall ? holder.stalled_until : holder.late_until) =
+      context_.get_now() + policy.exclusion_duration;
+}
+
+// If the holders that took over the runs of a stalled one deliver nothing either, moving those runs
+// again would not help. A probe misses such a stall if a cache answers it.
+bool ServingMonitor::try_attribute_stall(Instant start_time) {
+  const Instant now = context_.get_now();
+  if (!unconfirmed_stall_time_) unconfirmed_stall_time_ = now;
+  return start_time < *unconfirmed_stall_time_ ||
+         now - start_time > context_.get_policy().widespread_fault_timeout;
 }
 
 std::optional<double> ServingMonitor::get_slow_rate(WorkerIndex index) const {
   const auto holder = holders_.find(index);
   if (holder == holders_.end() || context_.get_now() >= holder->second.slow_until) return {};
   return holder->second.slow_rate;
+}
+
+bool ServingMonitor::is_late(WorkerIndex index) const {
+  const auto holder = holders_.find(index);
+  return holder != holders_.end() && context_.get_now() < holder->second.late_until;
 }
 
 bool ServingMonitor::is_stalled(WorkerIndex index) const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "scheduler/cluster/fault_timer.h"
 #include "scheduler/cluster/worker_table.h"
 
 namespace rangesort::scheduler {
@@ -12,19 +13,23 @@ namespace rangesort::scheduler {
 // The part of WorkerHealth that compares holders by the serving totals in their heartbeats.
 class ServingMonitor {
  public:
-  explicit ServingMonitor(const Context& context) : context_(context) {}
+  explicit ServingMonitor(const Context& context) : context_(context), stall_timer_(context) {}
 
   void add_heartbeat(WorkerIndex index, const proto::Heartbeat& heartbeat);
   void remove_worker(WorkerIndex index) { holders_.erase(index); }
-  // `holder_indexes` are the workers that hold runs and send heartbeats.
-  void update_verdicts(const std::vector<WorkerIndex>& holder_indexes);
-  // The holder has delivered nothing since `start_time`. It becomes stalled, or else slow.
+  // `worker_indexes` are the workers that send heartbeats, and `holder_indexes` those with runs.
+  void update_health_states(const std::vector<WorkerIndex>& worker_indexes,
+                            const std::vector<WorkerIndex>& holder_indexes);
+  // The holder has delivered nothing since `start_time`. It becomes stalled, or else late.
   void report_delay(WorkerIndex index, Instant start_time, bool is_stall);
   // Some holder has read its disk.
   void record_delivery() { unconfirmed_stall_time_.reset(); }
 
-  // Returns the bytes per second that the holder has served since it fell behind, if it is slow.
+  // Returns the bytes per second that the holder has served since it fell behind, if it is slow
+  // now.
   std::optional<double> get_slow_rate(WorkerIndex index) const;
+  // Whether it has lately been slow, or delayed a query, which the network may also have caused.
+  bool is_late(WorkerIndex index) const;
   bool is_stalled(WorkerIndex index) const;
   // Whether its served bytes have grown within serving_window.
   bool is_delivering(WorkerIndex index) const;
@@ -40,20 +45,24 @@ class ServingMonitor {
   struct Holder {
     std::deque<Sample> samples;  // The oldest is at least one window old, once there is one.
     bool is_saturated = false;
+    bool is_probe_late = false;
     double rate = 0;             // Bytes per second of busy time, in the last window that had any.
     Instant last_delivery_time;  // Or the last time at which it had no request to serve.
-    Instant last_adequate_time;  // When it was last not far slower than the others.
+    Instant last_normal_rate_time;  // When it was last not far slower than the others.
     Instant last_comparison_time;
-    uint64_t last_adequate_bytes = 0;  // Served until then.
+    uint64_t last_normal_rate_bytes = 0;  // Served until then.
     double slow_rate = 0;
     Instant slow_until;
+    Instant late_until;
     Instant stalled_until;
   };
 
+  bool try_attribute_stall(Instant start_time);
+
   const Context& context_;
   std::map<WorkerIndex, Holder> holders_;
-  Instant last_widespread_stall_time_;
-  // Of the first stall verdict since any holder last delivered.
+  FaultTimer stall_timer_;
+  // Of the first attributed stall since any holder last delivered.
   std::optional<Instant> unconfirmed_stall_time_;
   bool is_delaying_reducers_ = false;
 };

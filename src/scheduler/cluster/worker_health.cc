@@ -30,6 +30,7 @@ void WorkerHealth::handle_connected(const Worker& worker) {
         uptime < context_.get_policy().restart_window ? record.restart_count + 1 : 0;
   }
   record.last_message_time = record.responsive_since = now;
+  record.silence_start_time.reset();
   record.availability_by_silence = Availability::kAvailable;
   record.health = compute_health(worker.index);
 }
@@ -47,26 +48,26 @@ std::optional<WorkerHealth::Change> WorkerHealth::handle_message(
   Record& record = records_[worker.index];
   const Duration gap = now - std::exchange(record.last_message_time, now);
   if (is_late(gap)) record.last_late_time = now;
-  if (gap >= longest_gap_ || now - longest_gap_time_ > policy.gap_lifetime) {
+  if (gap > get_suspicion_timeout()) {
+    record.responsive_since = now;
+  } else if (gap >= longest_gap_ || now - longest_gap_time_ > policy.gap_lifetime) {
     longest_gap_ = gap;
     longest_gap_time_ = now;
   }
   if (message.has_heartbeat()) serving_.add_heartbeat(worker.index, message.heartbeat());
-  if (!record.health.is_responsive()) {
-    record.responsive_since = now;
-    record.availability_by_silence = Availability::kAvailable;
+  if (record.silence_start_time) {
+    if (now - record.responsive_since >= policy.recovery_period) record.silence_start_time.reset();
+    // Reruns of lost runs continue until the worker has recovered.
+    if (!record.silence_start_time || record.availability_by_silence == Availability::kAtRisk)
+      record.availability_by_silence = Availability::kAvailable;
     return update_state(worker.index);
   }
-  const auto has_been_responsive = [&](WorkerIndex index) {
-    return get_health(index).is_responsive() &&
-           now - records_[index].responsive_since >= policy.return_grace_period;
-  };
   for (const std::string& worker_id : message.fetch_problem().unreachable_worker_ids()) {
     const Worker* holder = workers_.find_by_id(worker_id);
-    if (holder != nullptr && has_been_responsive(holder->index) &&
-        has_been_responsive(worker.index)) {
-      links_.add_report(worker.index, holder->index,
-                        get_silence(holder->index) > policy.min_suspicion_timeout);
+    // Otherwise the holder's silence explains the report.
+    if (holder != nullptr && get_health(holder->index).is_responsive() &&
+        get_silence(holder->index) <= policy.min_suspicion_timeout) {
+      links_.add_report(worker.index, holder->index);
     }
   }
   return std::nullopt;
@@ -74,47 +75,42 @@ std::optional<WorkerHealth::Change> WorkerHealth::handle_message(
 
 void WorkerHealth::restart_timeouts() {
   // A suspect worker stays so, but its messages may be waiting to be read.
-  last_widespread_silence_time_ = context_.get_now();
+  silence_timer_.set_widespread(true);
   for (Record& record : records_) {
     if (!record.health.is_responsive()) continue;
     record.last_message_time = record.responsive_since = context_.get_now();
   }
 }
 
-void WorkerHealth::update_widespread_lateness() {
-  const Instant oldest_time = context_.get_now() - context_.get_policy().max_suspicion_timeout;
-  const size_t late_count =
-      std::ranges::count_if(workers_.get_workers(), [&](const Worker& worker) {
-        return worker.is_connected() && (records_[worker.index].last_late_time > oldest_time ||
-                                         is_late(get_silence(worker.index)));
-      });
-  // One late worker is no evidence of load, even if it is the only one.
-  is_lateness_widespread_ = late_count > 1 && 2 * late_count > workers_.get_connected_count();
-}
-
-void WorkerHealth::update_availability_by_silence() {
+void WorkerHealth::update_silence() {
   const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
-  const Duration suspicion_timeout = get_suspicion_timeout();
-  size_t available_count = 0;
   size_t late_count = 0;
+  size_t available_count = 0;
+  size_t silent_count = 0;
   for (const Worker& worker : workers_.get_workers()) {
+    if (!worker.is_connected()) continue;
     const Record& record = records_[worker.index];
-    if (!worker.is_connected() || record.availability_by_silence != Availability::kAvailable) {
-      continue;
-    }
+    const Duration silence = get_silence(worker.index);
+    late_count += now - record.last_late_time < policy.max_suspicion_timeout || is_late(silence);
+    if (record.availability_by_silence != Availability::kAvailable) continue;
     ++available_count;
-    late_count += 2 * get_silence(worker.index) > suspicion_timeout ? 1 : 0;
+    silent_count += 2 * silence > get_suspicion_timeout();
   }
-  if (2 * late_count > available_count) last_widespread_silence_time_ = now;
+  is_lateness_widespread_ = is_majority(late_count, workers_.get_connected_count());
+  silence_timer_.set_widespread(is_majority(silent_count, available_count));
+  const Duration suspicion_timeout = get_suspicion_timeout();
   const Duration loss_timeout =
       policy.work_loss_timeout * suspicion_timeout.count() / policy.min_suspicion_timeout.count();
   for (Record& record : records_) {
-    const Duration silence =
-        now - std::max(record.last_message_time, last_widespread_silence_time_);
-    const Availability availability = silence > loss_timeout        ? Availability::kLost
-                                      : silence > suspicion_timeout ? Availability::kAtRisk
-                                                                    : Availability::kAvailable;
+    const Duration silence = now - record.last_message_time;
+    if (silence > suspicion_timeout && !record.silence_start_time)
+      record.silence_start_time = record.last_message_time;
+    if (!record.silence_start_time || !is_late(silence)) continue;
+    const Duration elapsed_time = silence_timer_.get_elapsed_time(*record.silence_start_time);
+    const Availability availability = elapsed_time > loss_timeout        ? Availability::kLost
+                                      : elapsed_time > suspicion_timeout ? Availability::kAtRisk
+                                                                         : Availability::kAvailable;
     record.availability_by_silence = std::max(record.availability_by_silence, availability);
   }
 }
@@ -124,9 +120,10 @@ Health WorkerHealth::compute_health(WorkerIndex index) const {
   const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   const Record& record = records_[index];
+  const LinkMonitor::State link = links_.get_state(index);
   Health health{HealthState::kHealthy, record.availability_by_silence,
-                record.availability_by_silence, links_.is_isolated(index),
-                links_.is_cut_off(index)};
+                record.availability_by_silence, now < link.isolated_until,
+                now < link.partitioned_until};
   const auto apply_state = [&](bool applies, HealthState state, Availability runs) {
     if (!applies) return;
     health.state = std::max(health.state, state);
@@ -137,16 +134,12 @@ Health WorkerHealth::compute_health(WorkerIndex index) const {
                   now - record.incarnation_start_time < policy.restart_window,
               HealthState::kUnstable, kAvailable);
   apply_state(now < record.slow_until, HealthState::kSlow, kAvailable);
-  apply_state(serving_.get_slow_rate(index).has_value(), HealthState::kSlow, kAtRisk);
+  apply_state(serving_.is_late(index), HealthState::kSlow, kAtRisk);
   apply_state(health.is_isolated, HealthState::kIsolated, kAvailable);
-  apply_state(links_.is_unreachable(index), HealthState::kUnreachable, kAtRisk);
-  apply_state(links_.is_unavailable(index), HealthState::kUnreachable, kLost);
+  apply_state(now < link.unreachable_until, HealthState::kUnreachable, kAtRisk);
+  apply_state(now < link.unavailable_until, HealthState::kUnreachable, kLost);
   apply_state(serving_.is_stalled(index), HealthState::kStalled, kLost);
-  // The timeout may grow while a worker is silent; only a message ends the suspicion.
-  const bool was_suspect =
-      record.health.state == HealthState::kSuspect && record.responsive_since < now;
-  apply_state(was_suspect || get_silence(index) > get_suspicion_timeout(), HealthState::kSuspect,
-              kAvailable);
+  apply_state(record.silence_start_time.has_value(), HealthState::kSuspect, kAvailable);
   return health;
 }
 
@@ -160,17 +153,16 @@ std::optional<WorkerHealth::Change> WorkerHealth::update_state(WorkerIndex index
 
 std::vector<WorkerHealth::Change> WorkerHealth::update_states(
     const std::function<bool(WorkerIndex)>& holds_runs) {
-  update_widespread_lateness();
-  update_availability_by_silence();
-  size_t responsive_count = 0;
+  update_silence();
+  std::vector<WorkerIndex> responsive_indexes;
   std::vector<WorkerIndex> holder_indexes;
   for (WorkerIndex index = 0; index < records_.size(); ++index) {
     if (!get_health(index).is_responsive()) continue;
-    ++responsive_count;
+    responsive_indexes.push_back(index);
     if (holds_runs(index)) holder_indexes.push_back(index);
   }
-  links_.update_verdicts(responsive_count, holder_indexes.size());
-  serving_.update_verdicts(holder_indexes);
+  links_.update_health_states(responsive_indexes.size(), holder_indexes.size());
+  serving_.update_health_states(responsive_indexes, holder_indexes);
   std::vector<Change> changes;
   for (WorkerIndex index = 0; index < records_.size(); ++index) {
     if (const std::optional<Change> change = update_state(index)) changes.push_back(*change);

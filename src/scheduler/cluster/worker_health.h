@@ -33,7 +33,7 @@ struct Health {
   Availability attempts = Availability::kLost;
   // These are also set when `state` is more severe.
   bool is_isolated = false;
-  bool is_cut_off = false;  // Isolated from most holders, so none of its reduces can finish.
+  bool is_partitioned = false;  // Isolated from most holders, so none of its reduces can finish.
 
   bool operator==(const Health&) const = default;
   bool is_responsive() const { return state < HealthState::kSuspect; }
@@ -48,7 +48,7 @@ struct TaskHistory {
   std::string last_error;
 };
 
-// The one place that judges workers, for all jobs and task kinds. Every verdict is relative: no
+// The one place that judges workers, for all jobs and task kinds. Every state is relative: no
 // timeout runs while most workers are affected alike.
 class WorkerHealth {
  public:
@@ -58,7 +58,11 @@ class WorkerHealth {
   };
 
   WorkerHealth(const Context& context, WorkerTable& workers)
-      : context_(context), workers_(workers), serving_(context), links_(context, serving_) {}
+      : context_(context),
+        workers_(workers),
+        serving_(context),
+        links_(context, serving_),
+        silence_timer_(context) {}
 
   const Health& get_health(WorkerIndex index) const { return records_[index].health; }
   Duration get_silence(WorkerIndex index) const;
@@ -90,8 +94,10 @@ class WorkerHealth {
   struct Record {
     Health health;
     Instant last_message_time;
-    Instant last_late_time;  // The end of its last gap above late_heartbeat_factor intervals.
-    Instant responsive_since;
+    Instant last_late_time;    // The end of its last gap above late_heartbeat_factor intervals.
+    Instant responsive_since;  // The end of its last gap above the suspicion timeout.
+    // While it is suspect: its last message before that. A single message does not end a silence.
+    std::optional<Instant> silence_start_time;
     Availability availability_by_silence = Availability::kAvailable;
     Instant slow_until;
     std::string incarnation;
@@ -102,8 +108,7 @@ class WorkerHealth {
 
   Duration get_suspicion_timeout() const;
   bool is_late(Duration gap) const;
-  void update_widespread_lateness();
-  void update_availability_by_silence();
+  void update_silence();
   Health compute_health(WorkerIndex index) const;
   std::optional<Change> update_state(WorkerIndex index);
 
@@ -111,10 +116,10 @@ class WorkerHealth {
   WorkerTable& workers_;
   ServingMonitor serving_;
   LinkMonitor links_;
+  FaultTimer silence_timer_;
   std::vector<Record> records_;
   Duration longest_gap_{};  // Between two messages of one worker.
   Instant longest_gap_time_;
-  Instant last_widespread_silence_time_;
   bool is_lateness_widespread_ = false;
 };
 

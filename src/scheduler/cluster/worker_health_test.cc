@@ -47,6 +47,17 @@ TEST(SilenceTest, SuspectWorkerGetsRerunsWithinBudgetAndThenLosesItsWork) {
   EXPECT_EQ(scenario.count_map_reruns(), 10);
 }
 
+TEST(SilenceTest, OneMessageEveryFewSecondsDoesNotEndASilence) {
+  Scenario scenario(4, 10);
+  scenario.workers[0].heartbeat_interval = 5s;
+  scenario.workers[0].reduce_duration = Scenario::kNever;
+  scenario.run_for(9s);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+  scenario.run_for(1min);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+  EXPECT_EQ(scenario.count_events("worker_suspected"), 1);
+}
+
 TEST(SilenceTest, PauseOfAllWorkersRerunsNothingEvenIfTheyResumeInTurn) {
   Scenario scenario(20);
   for (ScenarioWorker& worker : scenario.workers) worker.is_silent = true;
@@ -219,6 +230,18 @@ TEST(LinkTest, BriefCutCostsOnlyOptionalReruns) {
   EXPECT_EQ(scenario.get_worker_status(0).problem(), "");
 }
 
+// As when all reducers connect at once, at the start of the reduce phase.
+TEST(LinkTest, ReportsForTwoSecondsCostNoRerun) {
+  Scenario scenario(20);
+  scenario.workers[0].busy_fraction = 0;
+  cut_off_holder(scenario, 0);
+  scenario.run_for(3s);
+  for (ScenarioWorker& worker : scenario.workers) worker.unreachable_holders = {};
+  scenario.run_for(30s);
+  EXPECT_EQ(scenario.count_events("holder_degraded"), 0);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+}
+
 // Makes `reporter_count` reducers at a time fail to reach worker 0, each for 5 s.
 void rotate_failed_connections(Scenario& scenario, size_t reporter_count) {
   for (size_t first = 1; first + reporter_count <= scenario.workers.size();
@@ -252,8 +275,10 @@ TEST(LinkTest, BriefFailuresOfChangingReducersLoseNoRuns) {
   EXPECT_EQ(scenario.count_map_reruns(), 10);
 }
 
-TEST(LinkTest, SecondReporterMovesBlameFromFirstToHolder) {
+TEST(LinkTest, SecondReporterMovesTheFaultFromTheFirstToTheHolder) {
   Scenario scenario(20);
+  // A finished reduce would show that the holder is reachable.
+  for (ScenarioWorker& worker : scenario.workers) worker.reduce_duration = 60s;
   scenario.workers[1].unreachable_holders = {0};
   scenario.run_for(10s);
   EXPECT_THAT(scenario.get_worker_status(1).problem(), HasSubstr("it cannot reach"));
@@ -336,6 +361,7 @@ TEST(ServingTest, RerunStartsOnlyOnceTheSlowHolderWouldFinishLater) {
   for (ScenarioWorker& worker : scenario.workers) worker.map_duration = 60s;
   scenario.kill_worker(19);  // Its two reruns show how long a map takes.
   scenario.run_for(70s);
+  const uint64_t run_count = scenario.get_worker_status(0).run_count();
   scenario.workers[0].busy_fraction = 1;
   scenario.workers[0].serving_rate = 10e6;  // Its 200 MB take 20 s.
   scenario.run_for(20s);
@@ -343,17 +369,46 @@ TEST(ServingTest, RerunStartsOnlyOnceTheSlowHolderWouldFinishLater) {
   EXPECT_EQ(scenario.count_map_reruns(), 2);
   scenario.workers[0].serving_rate = 1e3;
   scenario.run_for(2min);
-  EXPECT_EQ(scenario.count_map_reruns(), 4);
+  EXPECT_EQ(scenario.count_map_reruns(), 2 + run_count);
 }
 
-TEST(ServingTest, OneStalledHolderLosesItsRunsAfterTheStallTimeout) {
+TEST(ServingTest, SlowHoldersRunsMoveOnceEachBeyondTheBudget) {
+  Scenario scenario(4, 10);  // The budget is 2 of 40 runs.
+  scenario.workers[0].busy_fraction = 1;
+  scenario.workers[0].serving_rate /= 50;
+  scenario.run_for(4s);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  scenario.run_for(4s);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+  scenario.workers[1].busy_fraction = 1;  // Only its own runs have no other copy.
+  scenario.workers[1].serving_rate /= 50;
+  scenario.run_for(1min);
+  EXPECT_EQ(scenario.count_map_reruns(), 20);
+}
+
+TEST(ServingTest, OneStalledHolderIsSlowAndThenLosesItsRunsAfterTheStallTimeout) {
   Scenario scenario(4, 10);
   stall_disk(scenario.workers[0]);
-  scenario.run_for(29s);
-  EXPECT_EQ(scenario.count_map_reruns(), 2);
+  scenario.run_for(4s);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  scenario.run_for(25s);
+  EXPECT_EQ(scenario.count_map_reruns(), 10);
+  EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("slower"));
   scenario.run_for(10s);
   EXPECT_EQ(scenario.count_map_reruns(), 10);
   EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("stalled"));
+}
+
+TEST(ServingTest, LateProbesShowThatIdleDisksAreStalledToo) {
+  Scenario scenario(20);
+  for (ScenarioWorker& worker : scenario.workers) {
+    worker.busy_fraction = 0;
+    worker.reduce_duration = Scenario::kNever;
+    worker.heartbeat.set_is_scratch_probe_late(true);
+  }
+  stall_disk(scenario.workers[0]);
+  scenario.run_for(4min);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
 }
 
 TEST(ServingTest, LateHeartbeatsDoNotHideThatMostHoldersAreStalled) {

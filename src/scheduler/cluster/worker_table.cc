@@ -35,6 +35,12 @@ bool WorkerTable::has_unroutable_address(const Worker& worker) const {
          hosts_.at(worker.hello.host()).connected_count < sessions_.size();
 }
 
+bool WorkerTable::has_recent_departure() const {
+  return std::ranges::any_of(departure_times_, [&](const auto& entry) {
+    return context_.get_now() - entry.second < context_.get_policy().shortage_timeout;
+  });
+}
+
 Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& hello) {
   const FailurePolicy& policy = context_.get_policy();
   Host& host = hosts_.try_emplace(hello.host(), Host{uint32_t(hosts_.size())}).first->second;
@@ -61,6 +67,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   worker.was_told_to_exit = false;
   last_join_time_ = context_.get_now();
   sessions_[session_id] = worker.index;
+  departure_times_.erase(worker.get_id());
 
   if (awaited_ids_.erase(worker.get_id()) != 0) {
     extend_arrival_timeout();
@@ -81,7 +88,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
 void WorkerTable::disconnect_worker(Worker& worker, bool is_reconnecting) {
   sessions_.erase(std::exchange(worker.session_id, 0));
   --hosts_.at(worker.hello.host()).connected_count;
-  last_departure_time_ = context_.get_now();
+  last_departure_time_ = departure_times_[worker.get_id()] = context_.get_now();
   if (is_reconnecting) {
     awaited_ids_.insert(worker.get_id());
     await_deadline_ = context_.get_now() + context_.get_policy().work_loss_timeout;
@@ -118,6 +125,7 @@ std::set<std::string> WorkerTable::take_overdue_worker_ids() {
   // Waiting for the first worker costs nothing, and all may still be with a replaced leader.
   if (context_.get_now() < await_deadline_ || workers_.empty()) return {};
   for (const std::string& worker_id : awaited_ids_) {
+    departure_times_[worker_id] = context_.get_now();
     proto::LogRecord record;
     record.set_departed_worker_id(worker_id);
     record.set_worker_loss_unix_ms(convert_to_unix_ms(context_.get_now()));

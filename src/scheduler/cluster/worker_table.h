@@ -47,6 +47,8 @@ class WorkerTable {
   Instant get_last_join_time() const { return last_join_time_; }
   Instant get_last_new_worker_time() const { return last_new_worker_time_; }
   Instant get_last_departure_time() const { return last_departure_time_; }
+  // Whether a worker has left within shortage_timeout, and has not returned.
+  bool has_recent_departure() const;
 
   // Sends Welcome. Requires: the worker has no session.
   Worker& connect_worker(SessionId session_id, const proto::Hello& hello);
@@ -78,6 +80,7 @@ class WorkerTable {
   std::map<SessionId, WorkerIndex> sessions_;
   std::map<std::string, Host> hosts_;
   std::set<std::string> awaited_ids_;
+  std::map<std::string, Instant> departure_times_;  // By worker id.
   Instant last_join_time_;
   Instant last_new_worker_time_;
   Instant last_departure_time_;

@@ -69,7 +69,9 @@ void JobStatistics::record_end(const Attempt& attempt, const proto::TaskResult* 
   if (attempt.timeline_index < 0) return;
   if (attempt.repeated_bytes > 0) {
     const double fraction =
-        result != nullptr && !result->has_failure() ? 1 : attempt.progress.fraction;
+        result != nullptr && result->failure().cause() != proto::TaskFailure::ABORTED
+            ? 1
+            : attempt.progress.fraction;
     counters_.set_reexecuted_bytes(counters_.reexecuted_bytes() +
                                    static_cast<uint64_t>(attempt.repeated_bytes * fraction));
     has_changed_ = true;

@@ -110,7 +110,7 @@ void MapStage::handle_tick() {
   for (const Worker& worker : job_.cluster.workers.get_workers()) {
     if (job_.cluster.health.get_health(worker.index).state != HealthState::kSlow) continue;
     for (const uint32_t run_id : runs_.get_runs_on(worker.index)) {
-      if (tasks_.get_need(run_id) == Need::kNone) update_need(run_id);
+      if (tasks_.get_need(run_id) < Need::kRelocation) update_need(run_id);
     }
   }
   if (tasks_.has_queued_tasks()) update_placement();
@@ -191,9 +191,7 @@ bool MapStage::needs_holder(const Worker& worker) const {
          });
 }
 
-bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder) {
-  const std::optional<double> rate = job_.cluster.health.get_serving().get_slow_rate(holder);
-  if (!rate) return true;  // It does not answer at all.
+bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder, double bytes_per_second) {
   const proto::JobRecord& job = job_.job;
   const double remaining_fraction = 1 - 1.0 * job.accepted_files_size() / job.plan().range_count();
   const double unread_bytes = remaining_fraction * job.shuffle_bytes() /
@@ -203,7 +201,7 @@ bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder) {
   const std::chrono::duration<double> remaining_time =
       remaining_fraction * Duration(map_phase == job.phase_ms().end() ? 0 : map_phase->second) +
       tasks_.get_stragglers().get_median_duration().value_or(Duration());
-  return unread_bytes > *rate * remaining_time.count();
+  return unread_bytes > bytes_per_second * remaining_time.count();
 }
 
 Need MapStage::compute_need(uint32_t run_id) {
@@ -211,12 +209,20 @@ Need MapStage::compute_need(uint32_t run_id) {
     // A running rerun continues, because the commit may revoke a range and need the run again.
     return tasks_.is_running(run_id) && !has_lasting_copy(run_id) ? Need::kOptional : Need::kNone;
   }
-  if (!has_lasting_copy(run_id)) return Need::kRequired;
-  const std::vector<WorkerIndex>& holders = runs_.get_holders(run_id);
-  const bool is_optional = holders.size() == 1 &&
-                           runs_.get_availability(run_id) == Availability::kAtRisk &&
-                           is_rerun_faster_than_waiting(holders[0]);
-  return is_optional ? Need::kOptional : Need::kNone;
+  const Availability availability = runs_.get_availability(run_id);
+  if (availability == Availability::kLost) return Need::kRequired;
+  if (!has_lasting_copy(run_id)) return Need::kRelocation;
+  const auto is_at_risk = [&](WorkerIndex holder) {
+    return job_.cluster.health.get_health(holder).runs == Availability::kAtRisk;
+  };
+  if (availability == Availability::kAvailable ||
+      std::ranges::count_if(runs_.get_holders(run_id), is_at_risk) > 1) {
+    return Need::kNone;
+  }
+  const WorkerIndex holder = *runs_.find_best_holder(run_id);
+  const std::optional<double> rate = job_.cluster.health.get_serving().get_slow_rate(holder);
+  if (!rate) return Need::kOptional;  // Nothing confirms that the holder is slow.
+  return is_rerun_faster_than_waiting(holder, *rate) ? Need::kRelocation : Need::kNone;
 }
 
 void MapStage::update_need(uint32_t run_id) {

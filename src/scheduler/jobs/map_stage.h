@@ -14,8 +14,8 @@
 namespace rangesort::scheduler {
 
 // Keeps every run available until all ranges are accepted. A map is required while its run has no
-// copy, or only lost or draining ones. It is optional if the one copy is at risk.
-// Requires: the job's partitioning is durable.
+// copy, or only lost ones. It relocates a run from a draining or slow holder, and is optional if
+// the one copy is at risk. Requires: the job's partitioning is durable.
 class MapStage {
  public:
   explicit MapStage(JobContext& job);
@@ -47,7 +47,7 @@ class MapStage {
   uint64_t get_split_bytes(uint32_t run_id) const;
   void update_placement();
   bool has_lasting_copy(uint32_t run_id) const;
-  bool is_rerun_faster_than_waiting(WorkerIndex holder);
+  bool is_rerun_faster_than_waiting(WorkerIndex holder, double bytes_per_second);
   Need compute_need(uint32_t run_id);
   void update_need(uint32_t run_id);
 

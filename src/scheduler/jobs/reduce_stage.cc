@@ -82,9 +82,9 @@ void ReduceStage::rerun_range(uint32_t range_index) {
 // Each verdict aborts once: a range that the worker gets afterwards has no better one.
 void ReduceStage::handle_worker_changed(WorkerIndex index) {
   const Health& health = job_.cluster.health.get_health(index);
-  if (!health.is_cut_off) cut_off_workers_.erase(index);
+  if (!health.is_partitioned) partitioned_workers_.erase(index);
   if (!health.is_isolated) isolated_workers_.erase(index);
-  if (health.is_cut_off && cut_off_workers_.insert(index).second) {
+  if (health.is_partitioned && partitioned_workers_.insert(index).second) {
     tasks_.abort_attempts_on(index, /*is_optional=*/false);
   }
   // The few holders that it cannot reach may be at fault instead, so its ranges are not lost.

@@ -31,7 +31,7 @@ class ReduceStage {
   std::set<uint32_t> started_ranges_;
   std::set<uint32_t> revoked_ranges_;
   std::set<WorkerIndex> isolated_workers_;
-  std::set<WorkerIndex> cut_off_workers_;
+  std::set<WorkerIndex> partitioned_workers_;
 };
 
 }  // namespace rangesort::scheduler

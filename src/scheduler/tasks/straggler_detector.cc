@@ -31,7 +31,7 @@ bool StragglerDetector::is_late(const Attempt& attempt) const {
 
 // Progress made before a worker slowed down says nothing about the remaining time, so this uses the
 // recent speed: remaining time = window * remaining fraction / fraction done in the window.
-bool StragglerDetector::is_outrun_by_backup(const Attempt& attempt) const {
+bool StragglerDetector::is_backup_faster(const Attempt& attempt) const {
   const double recent_fraction = attempt.progress.fraction - attempt.older_progress.fraction;
   const Duration window = context_.get_now() - attempt.older_progress.time;
   return window * (1 - attempt.progress.fraction) >=
@@ -45,16 +45,21 @@ bool StragglerDetector::has_stalled(const Attempt& attempt) const {
       std::clamp(median_duration_.value_or(Duration()) * policy.stall_duration_factor,
                  policy.stall_timeout, policy.widespread_fault_timeout) *
       std::exp2(stalls == stall_counts_.end() ? 0 : stalls->second);
-  const Duration idle_time = get_time_since(attempt.progress.time);
-  return idle_time > timeout && (context_.get_now() - last_widespread_stall_time_ > timeout ||
-                                 idle_time > policy.widespread_fault_timeout);
+  return stall_timer_.get_elapsed_time(std::max(attempt.progress.time, clock_start_time_)) >
+         timeout;
 }
 
-bool StragglerDetector::is_majority(const std::set<WorkerIndex>& worker_indexes) const {
+bool StragglerDetector::is_widespread(const std::set<WorkerIndex>& worker_indexes) const {
   if (worker_indexes.empty()) return false;
-  return 2 * std::ssize(worker_indexes) > std::ranges::count_if(worker_indexes_, [&](auto index) {
-           return cluster_.is_responsive(index);
-         });
+  size_t active_count = 0;
+  size_t responsive_count = 0;
+  for (const Worker& worker : cluster_.workers.get_workers()) {
+    if (!cluster_.is_responsive(worker.index)) continue;
+    ++responsive_count;
+    active_count += worker_indexes_.count(worker.index);
+  }
+  return is_majority(worker_indexes.size(),
+                     count_comparable_workers(active_count, responsive_count));
 }
 
 StragglerDetector::Verdicts StragglerDetector::inspect_attempts(
@@ -71,12 +76,12 @@ StragglerDetector::Verdicts StragglerDetector::inspect_attempts(
       }
       if (!is_late(*attempt)) continue;
       late_workers.insert(attempt->worker_index);
-      if (is_outrun_by_backup(*attempt)) verdicts.overdue.push_back(attempt);
+      if (is_backup_faster(*attempt)) verdicts.overdue.push_back(attempt);
     }
   }
   // The median then predates a general slowdown, which a backup would share.
-  if (is_majority(late_workers)) verdicts.overdue.clear();
-  if (is_majority(idle_workers)) last_widespread_stall_time_ = context_.get_now();
+  if (is_widespread(late_workers)) verdicts.overdue.clear();
+  stall_timer_.set_widespread(is_widespread(idle_workers));
   std::erase_if(verdicts.stalled, [&](const Attempt* attempt) { return !has_stalled(*attempt); });
   for (const Attempt* attempt : verdicts.stalled) ++stall_counts_[attempt->identity.index()];
   return verdicts;

@@ -21,7 +21,7 @@ class StragglerDetector {
   };
 
   StragglerDetector(const Context& context, const Cluster& cluster)
-      : context_(context), cluster_(cluster) {}
+      : context_(context), cluster_(cluster), stall_timer_(context) {}
 
   void record_start(const Attempt& attempt) { worker_indexes_.insert(attempt.worker_index); }
   void record_success(const Attempt& attempt);
@@ -35,9 +35,9 @@ class StragglerDetector {
 
  private:
   Duration get_time_since(Instant time) const;
-  bool is_outrun_by_backup(const Attempt& attempt) const;
+  bool is_backup_faster(const Attempt& attempt) const;
   bool has_stalled(const Attempt& attempt) const;
-  bool is_majority(const std::set<WorkerIndex>& worker_indexes) const;
+  bool is_widespread(const std::set<WorkerIndex>& worker_indexes) const;
 
   const Context& context_;
   const Cluster& cluster_;
@@ -46,7 +46,7 @@ class StragglerDetector {
   std::optional<Duration> median_duration_;
   std::map<uint32_t, int> stall_counts_;  // By task.
   Instant clock_start_time_;
-  Instant last_widespread_stall_time_;
+  FaultTimer stall_timer_;
 };
 
 }  // namespace rangesort::scheduler

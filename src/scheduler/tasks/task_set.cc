@@ -69,8 +69,12 @@ bool TaskSet::needs_required_attempt(uint32_t task_index) const {
 void TaskSet::update_queues(uint32_t task_index) {
   required_queue_.erase(task_index);
   optional_queue_.erase(task_index);
+  relocation_queue_.erase(task_index);
   if (needs_required_attempt(task_index)) {
     required_queue_.insert(task_index);
+  } else if (needs_[task_index] == Need::kRelocation && !attempts_.contains(task_index) &&
+             !failed_relocations_.contains(task_index)) {
+    relocation_queue_.insert(task_index);
   } else if (needs_[task_index] == Need::kOptional && !attempts_.contains(task_index) &&
              !has_used_optional_attempt_[task_index]) {
     optional_queue_.insert(task_index);
@@ -111,8 +115,9 @@ void TaskSet::assign_tasks() {
   std::map<uint32_t, Rating> best_ratings;
   while (!candidates.empty()) {
     std::erase_if(candidates, [&](const Worker* worker) {
-      const bool is_assigned =
-          try_assign_required_task(*worker, best_ratings) || try_assign_optional_task(*worker);
+      const bool is_assigned = try_assign_optional_task(*worker, relocation_queue_) ||
+                               try_assign_required_task(*worker, best_ratings) ||
+                               try_assign_optional_task(*worker, optional_queue_);
       return !is_assigned || !slots_.has_free_slot(*worker);
     });
   }
@@ -155,12 +160,12 @@ bool TaskSet::try_assign_required_task(const Worker& worker,
   return false;
 }
 
-bool TaskSet::try_assign_optional_task(const Worker& worker) {
+bool TaskSet::try_assign_optional_task(const Worker& worker, const std::set<uint32_t>& queue) {
   size_t considered_count = 0;
-  for (const uint32_t task_index : optional_queue_) {
+  for (const uint32_t task_index : queue) {
     if (++considered_count > kMaxTasksConsidered) break;
     if (rate_worker(worker, task_index) != Rating::kPreferred) continue;
-    if (!policy_.try_charge_budget(task_index)) break;
+    if (needs_[task_index] != Need::kRelocation && !policy_.try_charge_budget(task_index)) break;
     start_attempt(worker, task_index, /*is_optional=*/true);
     return true;
   }
@@ -191,7 +196,8 @@ void TaskSet::start_attempt(const Worker& worker, uint32_t task_index, bool is_o
   const bool is_backup = attempts_.contains(task_index);
   Attempt& attempt = cluster_.attempts.start_attempt(group_id_, worker, std::move(task));
   attempt.is_optional = is_optional;
-  if (is_optional) has_used_optional_attempt_[task_index] = true;
+  if (is_optional && needs_[task_index] != Need::kRelocation)
+    has_used_optional_attempt_[task_index] = true;
   stragglers_.record_start(attempt);
   update_queues(task_index);
   policy_.handle_start(attempt, is_backup);
@@ -220,7 +226,7 @@ void TaskSet::handle_tick() {
   const StragglerDetector::Verdicts verdicts = stragglers_.inspect_attempts(attempts_);
   for (Attempt* attempt : verdicts.stalled) {
     attempt->is_stalled = true;
-    cluster_.health.mark_slow(attempt->worker_index, context_.get_policy().verdict_lifetime);
+    cluster_.health.mark_slow(attempt->worker_index, context_.get_policy().exclusion_duration);
     update_queues(attempt->identity.index());
   }
   std::erase_if(optional_queue_, [&](uint32_t index) { return needs_[index] == Need::kRequired; });
@@ -282,6 +288,7 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
   using Failure = proto::TaskFailure;
   const FailurePolicy& policy = context_.get_policy();
   const uint32_t task_index = attempt.identity.index();
+  if (needs_[task_index] == Need::kRelocation) failed_relocations_.insert(task_index);
   update_queues(task_index);
   if (failure.cause() == Failure::ABORTED) return false;
   const bool has_succeeded =
@@ -306,7 +313,9 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
     if (failures.workers_with_prior_success.size() >= policy.max_task_failures) return true;
     if (failures.workers.size() >= policy.max_failed_workers) return true;
   }
-  return has_failed_on_all_workers(task_index);
+  // A restarting worker may succeed. For full scratch, the job's shortage timeout waits for it.
+  return (failure.cause() == Failure::SCRATCH_FULL || !cluster_.workers.has_recent_departure()) &&
+         has_failed_on_all_workers(task_index);
 }
 
 // Returns true if every worker has failed at this task, or at each of its last tasks. A suspect

@@ -24,7 +24,8 @@ enum class Rating {
 
 enum class Need : uint8_t {
   kNone,
-  kOptional,  // One attempt at most, within the budget, and its failure has no effect.
+  kOptional,    // One attempt at most, within the budget, and its failure has no effect.
+  kRelocation,  // The same, but outside the budget and before required tasks.
   kRequired,
 };
 
@@ -63,7 +64,9 @@ class TaskSet {
   }
   size_t get_required_count() const { return required_count_; }
   proto::TaskKind get_kind() const { return policy_.kind; }
-  bool has_queued_tasks() const { return !required_queue_.empty() || !optional_queue_.empty(); }
+  bool has_queued_tasks() const {
+    return !required_queue_.empty() || !optional_queue_.empty() || !relocation_queue_.empty();
+  }
   // Returns the sum of the progress fractions of the running tasks.
   double sum_progress() const;
   StragglerDetector& get_stragglers() { return stragglers_; }
@@ -109,7 +112,7 @@ class TaskSet {
   Rating rate_worker(const Worker& worker, uint32_t task_index) const;
   void assign_tasks_to_required_workers();
   bool try_assign_required_task(const Worker& worker, std::map<uint32_t, Rating>& best_ratings);
-  bool try_assign_optional_task(const Worker& worker);
+  bool try_assign_optional_task(const Worker& worker, const std::set<uint32_t>& queue);
   void abort_isolated_attempts();
   void abort_least_advanced_attempt(uint32_t task_index);
   bool has_failed_on_all_workers(uint32_t task_index) const;
@@ -125,6 +128,8 @@ class TaskSet {
   size_t required_count_ = 0;
   std::set<uint32_t> required_queue_;
   std::set<uint32_t> optional_queue_;
+  std::set<uint32_t> relocation_queue_;
+  std::set<uint32_t> failed_relocations_;
   std::vector<bool> has_used_optional_attempt_;
   // Nothing can be assigned until a task is queued or Cluster::capacity_version changes.
   std::optional<uint64_t> searched_capacity_version_;

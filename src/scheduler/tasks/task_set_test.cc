@@ -19,6 +19,12 @@ void set_all_workers(Scenario& scenario, auto member, auto value) {
   for (ScenarioWorker& worker : scenario.workers) worker.*member = value;
 }
 
+bool has_map(const ScenarioWorker& worker) {
+  return std::ranges::any_of(worker.tasks, [](const auto& entry) {
+    return entry.second.identity.kind() == proto::MAP_TASK;
+  });
+}
+
 TEST(BackupTest, OverdueAttemptGetsOneBackupOnceNoTaskIsQueued) {
   Scenario scenario(20, 2, 20);
   scenario.workers[0].reduce_duration = 60s;
@@ -88,6 +94,19 @@ TEST(StallTest, StalledAttemptsAreReplacedBeyondTheBudget) {
   EXPECT_EQ(scenario.get_status().phase(), proto::COMMIT);
 }
 
+TEST(StallTest, OnlyAttemptsOfAStageAreNoMajorityBesideIdleWorkers) {
+  for (const auto& [worker_count, run_count] : {std::pair(4, 1), std::pair(8, 2)}) {
+    Scenario scenario(worker_count, run_count);
+    scenario.kill_worker(worker_count - 1);
+    scenario.run_for(500ms);
+    for (ScenarioWorker& worker : scenario.workers) {
+      if (has_map(worker)) worker.map_duration = Scenario::kNever;
+    }
+    scenario.run_for(31s);
+    EXPECT_EQ(scenario.count_map_reruns(), 2 * run_count);
+  }
+}
+
 TEST(StallTest, LongMapThatProgressesIsNeverReplaced) {
   Scenario scenario(4);
   set_all_workers(scenario, &ScenarioWorker::map_duration, 400s);
@@ -103,11 +122,6 @@ TEST(StallTest, MostAdvancedAttemptIsNeverAborted) {
   scenario.run_for(500ms);
   set_all_workers(scenario, &ScenarioWorker::map_duration, Scenario::kNever);
   set_all_workers(scenario, &ScenarioWorker::reduce_duration, Scenario::kNever);
-  const auto has_map = [](const ScenarioWorker& worker) {
-    return std::ranges::any_of(worker.tasks, [](const auto& entry) {
-      return entry.second.identity.kind() == proto::MAP_TASK;
-    });
-  };
   const auto first_mapper = std::ranges::find_if(scenario.workers, has_map);
   scenario.run_for(25min);
   EXPECT_GT(scenario.count_map_reruns(), 3);
@@ -149,6 +163,19 @@ TEST(FailureTest, FullScratchBlocksTheJobUntilNoWorkerIsToBeExpected) {
   EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("SCRATCH_FULL"));
   scenario.run_for(5s);
   EXPECT_EQ(scenario.get_status().error().code(), "scratch_exhausted");
+}
+
+TEST(FailureTest, FailedScratchOnTheOtherWorkersWaitsForOneThatRestarts) {
+  for (const bool does_return : {true, false}) {
+    Scenario scenario(2);
+    scenario.workers[0].map_failure = Failure::SCRATCH_FAILED;
+    scenario.kill_worker(1);
+    scenario.run_for(25s);
+    EXPECT_GT(scenario.count_events("task_failed"), 6);
+    if (does_return) scenario.connect_worker(1);
+    scenario.run_for(15s);
+    EXPECT_EQ(scenario.get_status().error().code(), does_return ? "" : "scratch_failed");
+  }
 }
 
 TEST(FailureTest, FailingWorkerRetriesWithBackoffAndIsThenAvoided) {
@@ -208,6 +235,17 @@ TEST(PlacementTest, DrainMovesRunsDuringTheJob) {
   scenario.run_for(2s);
   EXPECT_TRUE(scenario.workers[0].was_told_to_exit);
   EXPECT_EQ(scenario.count_map_reruns(), 10);
+}
+
+TEST(PlacementTest, DrainTriesEachRunOnceWhileScratchIsFull) {
+  Scenario scenario(4, 3);
+  set_all_workers(scenario, &ScenarioWorker::map_failure, Failure::SCRATCH_FULL);
+  scenario.drain_worker(0);
+  scenario.run_for(2min);
+  EXPECT_EQ(scenario.count_map_reruns(), 3);
+  EXPECT_EQ(scenario.get_status().reexecuted_bytes(), scenario.get_status().input_bytes() / 4);
+  EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
+  EXPECT_FALSE(scenario.workers[0].was_told_to_exit);
 }
 
 TEST(PlacementTest, NextWorkerOfHostReplacesUnusableOne) {
