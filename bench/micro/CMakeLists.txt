@@ -1,5 +1,7 @@
-foreach(name codec_benchmark fetch_benchmark scaling_benchmark sort_benchmark sweep_benchmark)
+foreach(name codec_benchmark fetch_benchmark rebalance_benchmark scaling_benchmark sort_benchmark
+   sweep_benchmark)
   add_executable(${name} ${name}.cc)
   target_link_libraries(${name} PRIVATE rangesort_fetch rangesort_tools)
 endforeach()
 target_link_libraries(codec_benchmark PRIVATE zstd)
+target_link_libraries(rebalance_benchmark PRIVATE rangesort_partition)

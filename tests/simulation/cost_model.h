@@ -50,7 +50,7 @@ struct CostModel {
   double fetch_request_cpu_seconds = 0.35e-3;
   double slice_cpu_seconds = 10e-6;
   double edge_cpu_seconds =
-      40e-6;  // For each end of a slice that is no hint, and so divides a block.
+      25e-6;  // For each end of a slice that is no hint, and so divides a block.
   double query_step_cpu_seconds = 15e-9;  // For each cut and each indexed key of a run.
 
   // Constants of src/fetch and src/run. They vary only to evaluate a change to those.
