@@ -74,10 +74,8 @@ bool Rebalancer::add_answer(const proto::TaskResult& answer) {
   if (std::cmp_not_equal(answer.counts_size(), counts_.size())) return false;
   for (int index = 0; index < answer.counts_size(); ++index) counts_[index] += answer.counts(index);
   if (round_kind_ != RoundKind::kSamples) return true;
-  sample_answers_.push_back({CutDecoder(answer.samples(), parameters_.key_size), {}});
-  for (const Gap& gap : gaps_) {
-    sample_answers_.back().counts.push_back(answer.counts(static_cast<int>(gap.interval_index)));
-  }
+  sample_answers_.push_back({CutDecoder(answer.samples(), parameters_.key_size),
+                             {answer.counts().begin(), answer.counts().end()}});
   return true;
 }
 
@@ -95,6 +93,11 @@ bool Rebalancer::try_finish_round() {
       break;
     case RoundKind::kSamples:
       if (!try_propose_sampled_cuts()) return false;
+      // Planning takes time for every range, so it waits for about as many new cuts.
+      if (!gaps_.empty() && proposed_cuts_.size() < parameters_.range_count) {
+        start_sample_round();
+        return true;
+      }
       break;
     case RoundKind::kCounts:
       store_ranks(ranks_);
@@ -350,22 +353,23 @@ Rebalancer::RankedCut Rebalancer::find_nearest_cut(const std::vector<RankedCut>&
 
 void Rebalancer::start_sample_round() {
   const uint64_t max_count = std::max(parameters_.max_samples_per_round, kMinSamplesPerGap);
-  gaps_.resize(std::min<size_t>(gaps_.size(), max_count / kMinSamplesPerGap));
   std::vector<uint64_t> sample_counts;
+  uint64_t min_total_count = 0;
   uint64_t total_count = 0;
   for (const Gap& gap : gaps_) {
     const uint64_t size = gap.upper->second - gap.lower->second;
+    if ((min_total_count += std::min(size, kMinSamplesPerGap)) > max_count) break;
     const uint64_t tolerance = std::ranges::min(gap.targets, {}, &Target::tolerance).tolerance;
     sample_counts.push_back(
-        std::clamp(size / (tolerance / 8 + 1), kMinSamplesPerGap,
-                   std::min(kMaxSamplesPerTarget * gap.targets.size(), kMaxSamplesPerCall)));
+        std::min({std::max(size / (tolerance / 8 + 1), kMinSamplesPerGap), size,
+                  kMaxSamplesPerTarget * gap.targets.size(), kMaxSamplesPerCall}));
     total_count += sample_counts.back();
   }
   const uint64_t divisor = divide_rounding_up(total_count, max_count);
   query_.Clear();
   query_.set_record_stride(record_stride_);
   std::vector<sort::Cut> cuts;
-  for (size_t index = 0; index < gaps_.size(); ++index) {
+  for (size_t index = 0; index < sample_counts.size(); ++index) {
     Gap& gap = gaps_[index];
     if (gap.lower != (index == 0 ? &*ranks_.begin() : gaps_[index - 1].upper)) {
       cuts.push_back(gap.lower->first);
@@ -380,21 +384,22 @@ void Rebalancer::start_sample_round() {
   query_.mutable_sample_strides()->Resize(static_cast<int>(cuts.size() + 1), 0);
   query_.set_cuts(encode_cuts(cuts));
   counts_.assign(cuts.size() + 1, 0);
-  finished_gap_count_ = 0;
+  sampled_gap_count_ = sample_counts.size();
   round_kind_ = RoundKind::kSamples;
 }
 
 bool Rebalancer::try_propose_sampled_cuts() {
   std::vector<sort::Cut> samples;
-  for (uint64_t sample_count = 0; finished_gap_count_ < gaps_.size(); ++finished_gap_count_) {
+  for (uint64_t sample_count = 0; sampled_gap_count_ > 0; --sampled_gap_count_) {
     if (sample_count >= kMaxSamplesPerCall) return false;
     samples.clear();
     // Any cut is a valid proposal, so the rest of a malformed answer is only left out.
     for (SampleAnswer& answer : sample_answers_) {
-      answer.samples.read_cuts(answer.counts[finished_gap_count_], samples);
+      answer.samples.read_cuts(answer.counts[gaps_.front().interval_index], samples);
     }
     std::ranges::sort(samples);
-    if (!samples.empty()) propose_cuts(gaps_[finished_gap_count_], samples);
+    if (!samples.empty()) propose_cuts(gaps_.front(), samples);
+    gaps_.pop_front();
     sample_count += samples.size();
   }
   sample_answers_.clear();

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <span>
@@ -86,7 +87,7 @@ class Rebalancer {
 
   struct SampleAnswer {
     CutDecoder samples;
-    std::vector<uint32_t> counts;  // By gap.
+    std::vector<uint32_t> counts;  // By interval.
   };
 
   using MoveCheck = std::function<bool(RankedCut previous, RankedCut edge, RankedCut next)>;
@@ -137,9 +138,9 @@ class Rebalancer {
   proto::Query query_;
   std::vector<sort::Cut> proposed_cuts_;
   std::vector<uint64_t> counts_;  // The sums of the answers.
-  std::vector<Gap> gaps_;
+  std::deque<Gap> gaps_;
   std::vector<SampleAnswer> sample_answers_;
-  size_t finished_gap_count_ = 0;
+  size_t sampled_gap_count_ = 0;  // The first of gaps_, which the answers are for.
   std::vector<proto::Range> ranges_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <numeric>
 #include <vector>
@@ -12,8 +13,8 @@
 namespace rangesort::run {
 namespace {
 
-// A denser index would exceed its share of most runs, and be encoded in vain.
-constexpr uint64_t kMinStride = 32;
+// With a key for fewer bytes of records, an index would exceed its share and be encoded in vain.
+constexpr uint64_t kMinRecordBytesPerKey = 2 * kKiB;
 // Of decoded keys. A page decodes in about a microsecond, and its headers take 2%.
 constexpr size_t kPageBytes = 4 * kKiB;
 // With it set in the seed, the largest stride selects no record, so some stride always fits.
@@ -65,7 +66,10 @@ Result<std::span<const std::byte>> read_page(const KeyIndexReader& index, uint64
 
 KeyIndexWriter::KeyIndexWriter(const sort::RecordLayout& layout, uint64_t record_count,
                                uint64_t seed, std::span<std::byte> buffer)
-    : layout_(layout), buffer_(buffer), shape_{.ordinals = {seed | kSeedMarkerBit, kMinStride}} {
+    : layout_(layout),
+      buffer_(buffer),
+      shape_{.ordinals = {seed | kSeedMarkerBit,
+                          std::bit_ceil(kMinRecordBytesPerKey / layout.get_record_size())}} {
   while (shape_.ordinals.count_ordinals_below(record_count) * layout.get_key_size() > buffer.size())
     shape_.ordinals.stride *= 2;
 }

@@ -7,6 +7,7 @@
 // deleted, so a leader cannot write into a truncated part of the log. A standby can, and therefore
 // lists the directory again after its append.
 #include "state_log/state_log.h"
+#include "base/sizes.h"
 
 #include <absl/strings/numbers.h>
 
@@ -27,6 +28,9 @@ constexpr std::string_view kSnapshotSuffix = ".snapshot";
 constexpr std::string_view kTakeoverSuffix = ".takeover";
 constexpr size_t kNumberDigitCount = 20;
 constexpr uint64_t kMaxFileBytes = INT32_MAX;  // The limit of protobuf.
+// Larger snapshots are rarer, so that their total cost grows only with the number of segments. A
+// new leader then replays at most 2,000 segments after the 30 MB of 100,000 ranges.
+constexpr uint64_t kSnapshotBytesPerSegment = 16 * kKiB;
 constexpr int kMaxReplayAttemptCount = 8;
 constexpr int kMaxTakeoverAttemptCount = 64;
 
@@ -172,15 +176,19 @@ Status StateLog::raise_epoch(const std::string& epoch_id, uint64_t minimum_epoch
 }
 
 std::optional<LogCompaction> StateLog::take_compaction() {
-  if (!is_leader_ || head_.number() < snapshot_number_ + options_.snapshot_interval) return {};
+  const uint64_t interval =
+      std::max(options_.snapshot_interval, snapshot_bytes_ / kSnapshotBytesPerSegment);
+  if (!is_leader_ || head_.number() < snapshot_number_ + interval) return {};
   snapshot_number_ = head_.number();
+  std::string snapshot = encode_log_segment(head_);
+  snapshot_bytes_ = snapshot.size();
   return LogCompaction{storage_,
                        directory_url_,
                        head_.number(),
                        head_.previous_checksum(),
                        head_.epoch(),
                        {head_.epoch_segment_numbers().begin(), head_.epoch_segment_numbers().end()},
-                       encode_log_segment(head_)};
+                       std::move(snapshot)};
 }
 
 Result<StateLog::Listing> StateLog::list_log() {

@@ -14,7 +14,8 @@
 namespace rangesort::state_log {
 
 struct StateLogOptions {
-  // Segments between snapshots, which bounds what a restarted coordinator reads.
+  // The least number of segments between snapshots, which bounds what a restarted coordinator
+  // reads.
   uint64_t snapshot_interval = 128;
   // A leader looks for a takeover request before every segment with a multiple of this number.
   uint64_t takeover_check_interval = 8;
@@ -100,6 +101,7 @@ class StateLog {
   StateLogOptions options_;
   proto::LogSegment head_;  // A snapshot at the last segment.
   uint64_t snapshot_number_ = 0;
+  uint64_t snapshot_bytes_ = 0;  // Of the last that this object has encoded.
   bool is_leader_ = false;
   bool was_directory_absent_ = false;              // Since the last successful append.
   std::optional<PendingSegment> pending_segment_;  // Its outcome is unknown.

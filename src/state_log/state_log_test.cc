@@ -149,6 +149,18 @@ TEST(StateLogTest, FailedOrLateCompactionLosesNoRecord) {
   }
 }
 
+TEST(StateLogTest, SnapshotsOfALargeStateAreRarer) {
+  LogDirectory directory;
+  StateLog leader = directory.start_leader("leader");
+  ASSERT_EQ(append_name(leader, std::string(1'000'000, 'x')), Status());
+  int compaction_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(leader.append_records({}), Status());
+    compaction_count += leader.take_compaction() ? 1 : 0;
+  }
+  EXPECT_EQ(compaction_count, 2);
+}
+
 // Returns a compaction of the first four segments.
 LogCompaction prepare_compaction(StateLog& leader) {
   for (int index = 0; index < 3; ++index) EXPECT_EQ(append_name(leader, "old"), Status());
