@@ -31,7 +31,7 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
   for (uint32_t index = 0; index < kHolderCount; ++index) {
     const fetch::FetchServerOptions options{
         {"127.0.0.1", 0}, std::to_string(index), layout.serving_bytes, 1, strategy.use_unix_socket};
-    servers.push_back(fetch::FetchServer::start(options, secret, source).value());
+    servers.push_back(fetch::FetchServer::start(options, secret, source.get_sweep()).value());
     proto::RunLocations::Holder& holder = *update.add_holders();
     holder.set_holder_index(index);
     holder.set_worker_id(options.worker_id);
@@ -47,7 +47,7 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
 
   const auto create_client = [&] {
     return fetch::FetchClient::create({"reducer", layout.serving_bytes, 1, [](const auto&) {}},
-                                      secret, source);
+                                      secret, source.get_sweep());
   };
   std::unique_ptr<fetch::FetchClient> client = create_client();
   const proto::Interval interval = runs.make_interval(slice_record_count, 2 * slice_record_count);

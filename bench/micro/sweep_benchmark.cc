@@ -32,9 +32,10 @@ void measure_workload(const Workload& workload) {
   TestRunSource source(runs);
   const net::ClusterSecret secret = net::ClusterSecret::create("0123456789abcdef").value();
   const uint64_t serving_bytes = compute_memory_layout(256 * kMiB, 1).serving_bytes;
-  const auto server = fetch::FetchServer::start(
-                          {{"127.0.0.1", 0}, "holder", serving_bytes, 1, false}, secret, source)
-                          .value();
+  const auto server =
+      fetch::FetchServer::start({{"127.0.0.1", 0}, "holder", serving_bytes, 1, false}, secret,
+                                source.get_sweep())
+          .value();
   proto::RunLocations update;
   update.set_plan_hash(runs.get_plan().plan_hash);
   update.add_holders()->set_worker_id("holder");
@@ -74,7 +75,7 @@ void measure_workload(const Workload& workload) {
   std::atomic<size_t> next_range_index = 0;
   const auto reduce_ranges = [&] {
     const auto client = fetch::FetchClient::create(
-        {"reducer", serving_bytes, 1, [](const auto&) {}}, secret, source);
+        {"reducer", serving_bytes, 1, [](const auto&) {}}, secret, source.get_sweep());
     for (size_t index = 0; (index = next_range_index++) < workload.range_count;) {
       Random random(index);
       std::uniform_real_distribution fraction;

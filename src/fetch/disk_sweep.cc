@@ -1,11 +1,13 @@
 #include "fetch/disk_sweep.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+
+#include "run/run_reader.h"
 
 namespace rangesort::fetch {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 // Keeps a fast disk from evicting what the serving threads have yet to send.
 constexpr size_t kMaxLoadedCount = 4;
@@ -31,7 +33,6 @@ DiskSweep::Ticket DiskSweep::add_request(Request request) {
   while (threads_.size() < thread_count_) {
     threads_.emplace_back([this](const std::stop_token& stop_token) { load_ranges(stop_token); });
   }
-  meter_.begin_work(Clock::now());
   next_pass_.push_back(entry.get());
   work_added_.notify_all();
   return {entry.get(), {this}};
@@ -45,7 +46,6 @@ void DiskSweep::remove_entry(Entry* entry) {
     entry->is_cancelled = true;
     std::erase(pass_, entry);
     std::erase(next_pass_, entry);
-    meter_.end_work(Clock::now());
   }
   const std::shared_ptr<Entry> ticket_reference = std::move(entry->self);
 }
@@ -58,15 +58,32 @@ void DiskSweep::start_pass() {
   pass_.swap(next_pass_);
   std::ranges::stable_sort(
       pass_, {}, [](const Entry* entry) -> const sort::Cut& { return entry->request.position; });
+  join_reads();
   const auto start_index =
       static_cast<ptrdiff_t>(start_fraction_ * static_cast<double>(pass_.size()));
   std::rotate(pass_.begin(), pass_.begin() + start_index, pass_.end());
 }
 
+// Lets the read of each range continue over the ranges of later requests, and the gaps between
+// them.
+void DiskSweep::join_reads() {
+  absl::flat_hash_map<uint32_t, uint64_t> end_offsets_by_run;
+  for (auto entry = pass_.rbegin(); entry != pass_.rend(); ++entry) {
+    for (Range& range : (*entry)->request.ranges) {
+      uint64_t& end_offset = end_offsets_by_run[range.run_id];
+      if (end_offset < range.file_range.end_offset ||
+          end_offset > range.file_range.begin_offset + range.max_read_bytes) {
+        end_offset = range.file_range.end_offset;
+      }
+      range.read_end_offset = end_offset;
+    }
+  }
+}
+
 void DiskSweep::load_ranges(const std::stop_token& stop_token) {
   while (true) {
     std::shared_ptr<Entry> entry;
-    RunRange range;
+    Range range;
     {
       const MutexLock lock(&mutex_);
       work_added_.wait(mutex_, stop_token,
@@ -77,13 +94,15 @@ void DiskSweep::load_ranges(const std::stop_token& stop_token) {
       range = entry->request.ranges[entry->taken_count++];
       if (entry->taken_count == entry->request.ranges.size()) pass_.pop_front();
     }
-    load_run_range(runs_, entry->request.plan_hash, range);
+    if (const auto reader = runs_.get_run_reader(entry->request.plan_hash, range.run_id);
+        reader.ok()) {
+      (*reader)->get_cached_file().load_slice(range.file_range, range.read_end_offset);
+    }
     const MutexLock lock(&mutex_);
     if (entry->is_cancelled) continue;
     ++entry->loaded_count;
     if (!entry->is_loaded()) continue;
     ++loaded_count_;
-    meter_.end_work(Clock::now());
     entry->request.on_loaded();
   }
 }

@@ -11,7 +11,7 @@
 
 #include "base/mutex.h"
 #include "fetch/run_source.h"
-#include "fetch/serving_meter.h"
+#include "run/cached_file.h"
 #include "sort/cut.h"
 
 namespace rangesort::fetch {
@@ -22,10 +22,17 @@ namespace rangesort::fetch {
 // Thread-safe. Measurements: journal/batches-and-sweep.md.
 class DiskSweep {
  public:
+  struct Range {
+    uint32_t run_id = 0;
+    run::FileRange file_range;
+    uint64_t max_read_bytes = 0;
+    uint64_t read_end_offset = 0;  // Set by the sweep, to include the ranges of later requests.
+  };
+
   struct Request {
     sort::Cut position;  // The lower cut.
     uint64_t plan_hash = 0;
-    std::vector<RunRange> ranges;
+    std::vector<Range> ranges;
     // Called once, on another thread, with a lock held. Errors are left to the caller's own reads.
     std::function<void()> on_loaded;
   };
@@ -41,8 +48,10 @@ class DiskSweep {
 
   // A pass starts after `start_fraction` of its requests, in [0, 1), and wraps around. If all
   // holders had the same value, they would all send to the same reducers at the same time.
-  DiskSweep(RunSource& runs, ServingMeter& meter, double start_fraction, size_t thread_count)
-      : runs_(runs), meter_(meter), start_fraction_(start_fraction), thread_count_(thread_count) {}
+  DiskSweep(RunSource& runs, double start_fraction, size_t thread_count)
+      : runs_(runs), start_fraction_(start_fraction), thread_count_(thread_count) {}
+
+  RunSource& get_runs() const { return runs_; }
 
   // Requires: `request.ranges` is not empty.
   Ticket add_request(Request request);
@@ -52,9 +61,9 @@ class DiskSweep {
   void load_ranges(const std::stop_token& stop_token);
   bool has_work() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void start_pass() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void join_reads() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   RunSource& runs_;
-  ServingMeter& meter_;
   const double start_fraction_;
   const size_t thread_count_;
 

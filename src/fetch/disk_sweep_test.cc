@@ -45,10 +45,9 @@ class DiskSweepTest : public testing::Test {
 
   const TestRuns runs_{1, 10, 1, run::BlockCodec::kNone};
   TestRunSource source_{runs_};
-  fetch::ServingMeter meter_;
   Mutex mutex_;
   std::string loaded_keys_;
-  fetch::DiskSweep sweep_{source_, meter_, 0.5, 1};
+  fetch::DiskSweep sweep_{source_, 0.5, 1};
   std::map<char, fetch::DiskSweep::Ticket> tickets_;
 };
 
@@ -75,16 +74,12 @@ TEST_F(DiskSweepTest, CancelsRequestsWithoutWaitingForTheDisk) {
   release_disk();
   EXPECT_EQ(serve_requests(), "b");
   EXPECT_EQ(source_.access_count, 2U);
-  const auto busy_time = meter_.get_totals(Clock::now()).busy_time;
-  EXPECT_GT(busy_time, 0s);
-  EXPECT_EQ(meter_.get_totals(Clock::now() + 1s).busy_time, busy_time);
 }
 
 class UncachedFetchTest : public FetchTest {
  protected:
   static constexpr uint32_t kRunCount = 3;
   static constexpr size_t kRecordCount = 60'000;
-  static constexpr FileRange kWholeFile = {0, UINT64_MAX};
 
   void SetUp() override {
     create_runs(kRunCount, kRecordCount);
@@ -92,7 +87,9 @@ class UncachedFetchTest : public FetchTest {
       ASSERT_EQ(runs_->get_reader(run_id)->load_cut_index(), Status());
       evict_run(run_id);
     }
-    if (runs_->get_reader(0)->is_cached(kWholeFile)) GTEST_SKIP() << "TMPDIR is in memory";
+    if (runs_->get_reader(0)->get_cached_file().is_cached({0, 1})) {
+      GTEST_SKIP() << "TMPDIR is in memory";
+    }
   }
 
   void evict_run(uint32_t run_id) const {
@@ -105,21 +102,6 @@ class UncachedFetchTest : public FetchTest {
     return {local_holder_, start_server("unix").holder, start_proxy(start_server("tls"))};
   }
 };
-
-TEST_F(UncachedFetchTest, LoadsTheAlignedRangesAroundEachSliceAndNothingElse) {
-  for (const fetch::RunHolder& holder : start_every_transport()) {
-    set_holders({holder});
-    // The second quarter of each run, which lies in its first two huge pages.
-    ASSERT_EQ(fetch_window(runs_->make_interval(kRecordCount / 4, kRecordCount / 2)),
-              StatusCode::kOk);
-    for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {
-      const run::RunReader& reader = *runs_->get_reader(run_id);
-      wait_until([&] { return reader.is_cached({0, 2 * kHugePageBytes}); });
-      EXPECT_FALSE(reader.is_cached({2 * kHugePageBytes, 2 * kHugePageBytes + 1}));
-      evict_run(run_id);
-    }
-  }
-}
 
 TEST_F(UncachedFetchTest, FinishesWhileTheCacheKeepsNothing) {
   set_holders(start_every_transport(), true);

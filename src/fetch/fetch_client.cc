@@ -27,7 +27,7 @@ constexpr size_t kReceiveBufferBytes = 248 * kKiB;
 // What the reducers of one worker share.
 struct ClientState {
   const FetchClientOptions options;
-  RunSource& local_runs;
+  DiskSweep& local_sweep;
   const size_t max_transfer_count;
   const size_t fan_out_count;
   const size_t max_waiting_count;
@@ -150,7 +150,8 @@ class BatchFetch {
     request.set_verify_blocks(scheduled.verify_blocks);
     auto transfer =
         std::make_unique<FetchTransfer>(std::move(request), holder, batch_, client_.pool, buffers_);
-    if (holder.worker_id == client_.options.worker_id) transfer->use_local_runs(client_.local_runs);
+    if (holder.worker_id == client_.options.worker_id)
+      transfer->use_local_runs(client_.local_sweep);
     return transfer;
   }
 
@@ -228,10 +229,10 @@ class BatchFetch {
 class PooledFetchClient final : public FetchClient {
  public:
   PooledFetchClient(const FetchClientOptions& options, const net::ClusterSecret& secret,
-                    RunSource& local_runs, const FetchLimits& limits)
+                    DiskSweep& local_sweep, const FetchLimits& limits)
       : state_{
             options,
-            local_runs,
+            local_sweep,
             limits.get_transfer_count(options.max_batch_count),
             limits.get_fan_out_count(),
             limits.get_persistent_connection_count(),
@@ -254,9 +255,9 @@ class PooledFetchClient final : public FetchClient {
 
 std::unique_ptr<FetchClient> FetchClient::create(const FetchClientOptions& options,
                                                  const net::ClusterSecret& secret,
-                                                 RunSource& local_runs) {
+                                                 DiskSweep& local_sweep) {
   return std::make_unique<PooledFetchClient>(
-      options, secret, local_runs,
+      options, secret, local_sweep,
       FetchLimits(options.serving_bytes, net::raise_open_file_limit()));
 }
 

@@ -9,8 +9,8 @@
 
 #include "base/status.h"
 #include "fetch/batch.h"
+#include "fetch/disk_sweep.h"
 #include "fetch/run_location_table.h"
-#include "fetch/run_source.h"
 #include "net/cluster_secret.h"
 
 namespace rangesort::proto {
@@ -52,10 +52,10 @@ enum class FetchResult {
 // Fetches batches for all reducers of one worker, which share its connections. Thread-safe.
 class FetchClient {
  public:
-  // `local_runs` must outlive the client.
+  // `local_sweep` has the runs of this worker, and must outlive the client.
   static std::unique_ptr<FetchClient> create(const FetchClientOptions& options,
                                              const net::ClusterSecret& secret,
-                                             RunSource& local_runs);
+                                             DiskSweep& local_sweep);
 
   virtual ~FetchClient() = default;
 

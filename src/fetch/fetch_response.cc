@@ -4,19 +4,25 @@
 #include <numeric>
 
 #include "base/fault_injection.h"
+#include "fetch/fetch_limits.h"
 #include "sort/cut_message.h"
 
 namespace rangesort::fetch {
 namespace {
+
+using run::FileRange;
 
 // The size of an edge block until it has been encoded; larger than any real size.
 constexpr uint64_t kUnknownBlockBytes = run::kMaxBlockBytes + 1;
 // Shorter ranges are copied, so that several slices share one write.
 constexpr uint64_t kMinFileRangeBytes = 64 * kKiB;
 constexpr size_t kMaxSlicesPerChunk = 64;
-// These bound what one request has loaded at a time. Both exceed what one chunk can need.
+// These bound what one request has loaded at a time. Each is at least what one chunk can need.
+constexpr uint64_t kMinLoadBytes = kSendBufferBytes + kMaxFileRangeBytes;
 constexpr uint64_t kMaxLoadBytes = 8 * kMiB;
 constexpr size_t kMaxLoadRangeCount = 2 * kMaxSlicesPerChunk;
+// A holder sends to about 12 reducers at a time, whose loads should take a third of the cache.
+constexpr uint64_t kLoadsPerCache = 36;
 
 FileRange limit_range(FileRange range, uint64_t max_bytes) {
   return {range.begin_offset, std::min(range.end_offset, range.begin_offset + max_bytes)};
@@ -71,7 +77,7 @@ struct FetchResponse::ChunkBuilder {
   Status append_whole_blocks(const OpenSlice& source) {
     const uint64_t file_offset = source.extent.file_offset + skipped_bytes;
     const uint64_t size_bytes = source.extent.size_bytes - skipped_bytes;
-    if (allow_file_range && size_bytes >= kMinFileRangeBytes && source.reader->allows_sendfile()) {
+    if (allow_file_range && size_bytes >= kMinFileRangeBytes) {
       chunk = {chunk.buffered_bytes, source.reader, file_offset,
                std::min(size_bytes, kMaxFileRangeBytes)};
       is_full = true;
@@ -97,9 +103,9 @@ struct FetchResponse::ChunkBuilder {
   }
 };
 
-FetchResponse::FetchResponse(proto::FetchRequest request, RunSource& runs)
+FetchResponse::FetchResponse(proto::FetchRequest request, DiskSweep& sweep)
     : request_(std::move(request)),
-      runs_(runs),
+      sweep_(sweep),
       inner_cuts_(sort::read_cut_messages(request_.inner_cuts())) {
   if (request_.interval().has_lower())
     lower_cut_ = sort::read_cut_message(request_.interval().lower());
@@ -147,8 +153,9 @@ FetchResponse::OpenSlice FetchResponse::start_next_slice(std::span<std::byte> wo
     header.state = absl::IsUnavailable(source.status()) ? SliceState::kBusy : SliceState::kMissing;
     return {};
   }
-  source->reader->record_slice(source->file_range, request_.run_ids_size());
   const run::RunSlice& extent = source->extent;
+  slice.reader = source->reader;
+  slice.whole_blocks = {extent.file_offset, extent.file_offset + extent.size_bytes};
   header.state = SliceState::kPresent;
   header.first_ordinal = extent.first_ordinal;
   header.record_count = extent.record_count;
@@ -190,7 +197,8 @@ Result<ResponseChunk> FetchResponse::peek_chunk(std::span<std::byte> buffer,
     const FileRange range =
         limit_range(get_unconsumed_range(index, source),
                     options.allow_file_range ? kMaxFileRangeBytes : buffer.size());
-    if (!options.allow_disk_read && source.reader != nullptr && !source.reader->is_cached(range)) {
+    if (!options.allow_disk_read && source.reader != nullptr &&
+        !source.reader->get_cached_file().is_cached(range)) {
       return ResponseChunk{.needs_disk = true};
     }
     if (Status status = builder.append_slice(slices_[index], source); !status.ok()) {
@@ -213,31 +221,26 @@ FileRange FetchResponse::get_unconsumed_range(size_t slice_index, const OpenSlic
       source.file_range.end_offset};
 }
 
-std::vector<RunRange> FetchResponse::list_uncached_ranges(std::span<std::byte> workspace) {
+DiskSweep::Ticket FetchResponse::request_load(std::span<std::byte> workspace,
+                                              std::function<void()> on_loaded) {
   const auto run_ids = std::span(request_.run_ids().data(), request_.run_ids_size())
                            .subspan(next_run_index_ - slices_.size());
-  std::vector<RunRange> ranges;
+  std::vector<DiskSweep::Range> ranges;
   uint64_t remaining_bytes = kMaxLoadBytes;
   for (size_t index = 0;
        index < std::min(run_ids.size(), kMaxLoadRangeCount) && remaining_bytes > 0; ++index) {
     const Result<OpenSlice> source = open_slice(run_ids[index], false, workspace);
     if (!source.ok()) continue;
+    run::CachedFile& file = source->reader->get_cached_file();
+    remaining_bytes =
+        std::min(remaining_bytes, std::max(file.get_cache_bytes() / kLoadsPerCache, kMinLoadBytes));
     const FileRange range = limit_range(get_unconsumed_range(index, *source), remaining_bytes);
     remaining_bytes -= range.get_size_bytes();
-    if (!source->reader->is_cached(range)) ranges.push_back({run_ids[index], range});
+    if (!file.is_cached(range)) ranges.push_back({run_ids[index], range, file.get_read_bytes()});
   }
-  return ranges;
-}
-
-Result<ResponseChunk> FetchResponse::load_and_peek_chunk(std::span<std::byte> buffer,
-                                                         std::span<std::byte> workspace) {
-  RS_ASSIGN_OR_RETURN(ResponseChunk chunk,
-                      peek_chunk(buffer, workspace, {.allow_disk_read = false}));
-  if (!chunk.needs_disk) return chunk;
-  for (const RunRange& range : list_uncached_ranges(workspace)) {
-    load_run_range(runs_, request_.plan_hash(), range);
-  }
-  return peek_chunk(buffer, workspace, {});
+  if (ranges.empty()) return {};
+  return sweep_.add_request({lower_cut_.value_or(sort::Cut{}), request_.plan_hash(),
+                             std::move(ranges), std::move(on_loaded)});
 }
 
 void FetchResponse::consume_bytes(uint64_t size_bytes) {
@@ -247,6 +250,9 @@ void FetchResponse::consume_bytes(uint64_t size_bytes) {
     const uint64_t slice_bytes = std::reduce(slice->part_bytes.begin(), slice->part_bytes.end());
     if (consumed_bytes_ < slice_bytes) break;
     consumed_bytes_ -= slice_bytes;
+    if (const auto reader = slice->reader.lock()) {
+      reader->get_cached_file().release_range(slice->whole_blocks);
+    }
   }
   slices_.erase(slices_.begin(), slice);
 }

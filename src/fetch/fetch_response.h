@@ -3,13 +3,14 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "fetch/disk_sweep.h"
 #include "fetch/fetch_protocol.h"
-#include "fetch/run_source.h"
 #include "proto/fetch.pb.h"
 #include "run/run_reader.h"
 
@@ -36,7 +37,7 @@ inline constexpr uint64_t kMaxFileRangeBytes = kMiB;
 class FetchResponse {
  public:
   // Requires: `request` has fewer than kMaxWindowsPerRequest inner cuts.
-  FetchResponse(proto::FetchRequest request, RunSource& runs);
+  FetchResponse(proto::FetchRequest request, DiskSweep& sweep);
 
   bool is_complete() const { return slices_.empty() && next_run_index_ == request_.run_ids_size(); }
 
@@ -46,15 +47,8 @@ class FetchResponse {
   Result<ResponseChunk> peek_chunk(std::span<std::byte> buffer, std::span<std::byte> workspace,
                                    ChunkOptions options);
 
-  // Returns the ranges that are not cached among the next few MiB of the response.
-  std::vector<RunRange> list_uncached_ranges(std::span<std::byte> workspace);
-
-  // As peek_chunk without file ranges, but first loads any uncached ranges on the calling thread.
-  Result<ResponseChunk> load_and_peek_chunk(std::span<std::byte> buffer,
-                                            std::span<std::byte> workspace);
-
-  uint64_t get_plan_hash() const { return request_.plan_hash(); }
-  sort::Cut get_lower_cut() const { return lower_cut_.value_or(sort::Cut{}); }
+  // Asks the sweep for the next few MiB of the response. Returns null if they are cached.
+  DiskSweep::Ticket request_load(std::span<std::byte> workspace, std::function<void()> on_loaded);
 
   void consume_bytes(uint64_t size_bytes);
 
@@ -65,23 +59,27 @@ class FetchResponse {
   struct PendingSlice {
     SliceHeader header;
     std::array<uint64_t, kPartCount> part_bytes{};
+    // For CachedFile::release_range. Edge blocks are left for the adjacent slices.
+    std::weak_ptr<const run::RunReader> reader;
+    run::FileRange whole_blocks;
   };
   struct OpenSlice {
     std::shared_ptr<const run::RunReader> reader;
     run::RunSlice extent;
-    FileRange file_range;  // Of all blocks with a record of the slice.
+    run::FileRange file_range;  // Of all blocks with a record of the slice.
     // For each inner cut, the number of the slice's records on its left.
     std::array<uint64_t, kMaxWindowsPerRequest - 1> window_ends{};
   };
   struct ChunkBuilder;
 
   Result<OpenSlice> open_slice(uint32_t run_id, bool verify_blocks, std::span<std::byte> workspace);
-  FileRange get_unconsumed_range(size_t slice_index, const OpenSlice& source) const;
+  run::FileRange get_unconsumed_range(size_t slice_index, const OpenSlice& source) const;
   OpenSlice start_next_slice(std::span<std::byte> workspace);
   Result<OpenSlice> reopen_slice(const PendingSlice& slice, std::span<std::byte> workspace);
 
   const proto::FetchRequest request_;
-  RunSource& runs_;
+  DiskSweep& sweep_;
+  RunSource& runs_ = sweep_.get_runs();
   std::optional<sort::Cut> lower_cut_;
   std::optional<sort::Cut> upper_cut_;
   const std::vector<sort::Cut> inner_cuts_;

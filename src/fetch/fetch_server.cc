@@ -16,23 +16,15 @@ using Clock = std::chrono::steady_clock;
 // Each tick confirms the requests that have had no sign of life since the previous one.
 constexpr auto kTickInterval = proto::kFetchTimeouts.confirmation_interval / 2;
 
-double choose_start_fraction(const std::string& worker_id) {
-  std::mt19937_64 random(std::hash<std::string>()(worker_id));
-  return std::uniform_real_distribution()(random);
-}
-
 // Authenticates connections and confirms requests on a thread that never waits for a disk.
 class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
  public:
-  ThreadedFetchServer(const FetchServerOptions& options, const net::ClusterSecret& secret,
-                      RunSource& runs)
+  ThreadedFetchServer(const FetchServerOptions& options, const net::ClusterSecret& secret)
       : limits_(options.serving_bytes, net::raise_open_file_limit()),
         acceptor_(
             poller_, secret,
             [this] { return get_free_connection_count() + overload_responder_.get_capacity(); },
-            [this](std::unique_ptr<net::Stream> stream) { dispatch_stream(std::move(stream)); }),
-        sweep_(runs, meter_, choose_start_fraction(options.worker_id),
-               limits_.get_sweep_thread_count(options.thread_count)) {}
+            [this](std::unique_ptr<net::Stream> stream) { dispatch_stream(std::move(stream)); }) {}
 
   ~ThreadedFetchServer() override {
     is_stopping_ = true;
@@ -41,7 +33,7 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
     serving_threads_.clear();
   }
 
-  Status start_threads(const FetchServerOptions& options, RunSource& runs) {
+  Status start_threads(const FetchServerOptions& options, DiskSweep& sweep) {
     RS_ASSIGN_OR_RETURN(address_, acceptor_.listen_on_tcp(options.listen_address));
     if (options.use_unix_socket) {
       RS_RETURN_IF_ERROR(
@@ -50,7 +42,7 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
     while (serving_threads_.size() < limits_.get_serving_thread_count(options.thread_count)) {
       RS_ASSIGN_OR_RETURN(AlignedBuffer buffer, AlignedBuffer::allocate(kServingThreadBytes));
       serving_threads_.push_back(std::make_unique<FetchServingThread>(
-          options.worker_id, runs, static_cast<ConnectionQuota&>(*this), meter_, sweep_,
+          options.worker_id, static_cast<ConnectionQuota&>(*this), meter_, sweep,
           std::move(buffer)));
     }
     accepting_thread_ = std::thread([this] { accept_connections(); });
@@ -112,7 +104,6 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
   OverloadResponder overload_responder_{poller_};
   net::Acceptor acceptor_;
   ServingMeter meter_;
-  DiskSweep sweep_;
   std::vector<std::unique_ptr<FetchServingThread>> serving_threads_;
   std::atomic<bool> is_stopping_ = false;
   std::thread accepting_thread_;
@@ -120,11 +111,18 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
 
 }  // namespace
 
+std::unique_ptr<DiskSweep> create_disk_sweep(const FetchServerOptions& options, RunSource& runs) {
+  std::mt19937_64 random(std::hash<std::string>()(options.worker_id));
+  const FetchLimits limits(options.serving_bytes, net::raise_open_file_limit());
+  return std::make_unique<DiskSweep>(runs, std::uniform_real_distribution()(random),
+                                     limits.get_sweep_thread_count(options.thread_count));
+}
+
 Result<std::unique_ptr<FetchServer>> FetchServer::start(const FetchServerOptions& options,
                                                         const net::ClusterSecret& secret,
-                                                        RunSource& runs) {
-  auto server = std::make_unique<ThreadedFetchServer>(options, secret, runs);
-  if (const Status status = server->start_threads(options, runs); !status.ok()) {
+                                                        DiskSweep& sweep) {
+  auto server = std::make_unique<ThreadedFetchServer>(options, secret);
+  if (const Status status = server->start_threads(options, sweep); !status.ok()) {
     return Status(StatusCode::kInvalidArgument, status.message());
   }
   return server;

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/status.h"
-#include "fetch/run_source.h"
+#include "fetch/disk_sweep.h"
 #include "fetch/serving_meter.h"
 #include "net/address.h"
 #include "net/cluster_secret.h"
@@ -23,14 +23,17 @@ struct FetchServerOptions {
   bool use_unix_socket = true;
 };
 
+// Returns the sweep that a worker's FetchServer and FetchClient share. `runs` must outlive it.
+std::unique_ptr<DiskSweep> create_disk_sweep(const FetchServerOptions& options, RunSource& runs);
+
 // Serves slices of runs to reducers, on its own threads.
 class FetchServer {
  public:
-  // Binds the address and raises the soft open-file limit to the hard one. `runs` must outlive
+  // Binds the address and raises the soft open-file limit to the hard one. `sweep` must outlive
   // the server. Errors are kInvalidArgument.
   static Result<std::unique_ptr<FetchServer>> start(const FetchServerOptions& options,
                                                     const net::ClusterSecret& secret,
-                                                    RunSource& runs);
+                                                    DiskSweep& sweep);
 
   // Closes all connections and joins the threads.
   virtual ~FetchServer() = default;

@@ -26,11 +26,9 @@ constexpr size_t kChunkBytes =
 
 }  // namespace
 
-FetchServingThread::FetchServingThread(std::string worker_id, RunSource& runs,
-                                       ConnectionQuota& quota, ServingMeter& meter,
-                                       DiskSweep& sweep, AlignedBuffer buffer)
+FetchServingThread::FetchServingThread(std::string worker_id, ConnectionQuota& quota,
+                                       ServingMeter& meter, DiskSweep& sweep, AlignedBuffer buffer)
     : worker_id_(std::move(worker_id)),
-      runs_(runs),
       quota_(quota),
       meter_(meter),
       sweep_(sweep),
@@ -202,30 +200,32 @@ Status FetchServingThread::read_request(Connection& connection) {
     connection.is_persistent = quota_.try_make_persistent();
   }
   request.set_keep_alive(connection.is_persistent);
-  connection.response = std::make_unique<FetchResponse>(std::move(request), runs_);
+  connection.response = std::make_unique<FetchResponse>(std::move(request), sweep_);
   connection.use_sendfile = !connection.channel->is_encrypted();
   return {};
 }
 
-void FetchServingThread::queue_response(uint64_t token, Connection& connection,
-                                        std::vector<RunRange> ranges) {
-  const auto on_loaded = [this, token] {
+// Returns false if the next bytes of the response are cached after all.
+bool FetchServingThread::try_queue_response(uint64_t token, Connection& connection,
+                                            std::span<std::byte> workspace) {
+  connection.sweep_ticket = connection.response->request_load(workspace, [this, token] {
     const MutexLock lock(&mutex_);
     if (loaded_tokens_.empty()) poller_.wake();
     loaded_tokens_.push_back(token);
-  };
+  });
+  if (!connection.sweep_ticket) return false;
   ++queued_count_;
-  connection.sweep_ticket =
-      sweep_.add_request({connection.response->get_lower_cut(),
-                          connection.response->get_plan_hash(), std::move(ranges), on_loaded});
+  meter_.begin_work(Clock::now());
   // Lets the reducer ask its other holders meanwhile.
   connection.channel->confirm_request(Clock::now());
+  return true;
 }
 
 void FetchServingThread::leave_sweep(Connection& connection) {
   if (!connection.sweep_ticket) return;
   connection.sweep_ticket.reset();
   connection.progress_time = Clock::now();
+  meter_.end_work(connection.progress_time);
   --queued_count_;
 }
 
@@ -244,10 +244,8 @@ Result<bool> FetchServingThread::write_chunk(uint64_t token, Connection& connect
                       connection.response->peek_chunk(buffer, workspace,
                                                       {connection.use_sendfile, allow_disk_read}));
   if (chunk.needs_disk) {
-    std::vector<RunRange> ranges = connection.response->list_uncached_ranges(workspace);
-    if (ranges.empty()) return write_chunk(token, connection, true);
-    queue_response(token, connection, std::move(ranges));
-    return false;
+    if (try_queue_response(token, connection, workspace)) return false;
+    return write_chunk(token, connection, true);
   }
   const size_t file_bytes = chunk.file_bytes;
   RS_ASSIGN_OR_RETURN(

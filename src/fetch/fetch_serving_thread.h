@@ -39,8 +39,8 @@ class FetchServingThread {
   using Clock = std::chrono::steady_clock;
 
   // `buffer` holds kServingThreadBytes.
-  FetchServingThread(std::string worker_id, RunSource& runs, ConnectionQuota& quota,
-                     ServingMeter& meter, DiskSweep& sweep, AlignedBuffer buffer);
+  FetchServingThread(std::string worker_id, ConnectionQuota& quota, ServingMeter& meter,
+                     DiskSweep& sweep, AlignedBuffer buffer);
   ~FetchServingThread();
 
   // Takes a stream that the quota counts as transient. Thread-safe.
@@ -71,11 +71,10 @@ class FetchServingThread {
   void close_stalled_connections();
   Status read_request(Connection& connection);
   Result<bool> write_chunk(uint64_t token, Connection& connection, bool allow_disk_read);
-  void queue_response(uint64_t token, Connection& connection, std::vector<RunRange> ranges);
+  bool try_queue_response(uint64_t token, Connection& connection, std::span<std::byte> workspace);
   void leave_sweep(Connection& connection);
 
   const std::string worker_id_;
-  RunSource& runs_;
   ConnectionQuota& quota_;
   ServingMeter& meter_;
   DiskSweep& sweep_;

@@ -24,7 +24,7 @@ struct TransferBuffers {
   std::vector<std::span<std::byte>> free_blocks;
 };
 
-// One request to one holder, and its response. Never waits for the network.
+// One request to one holder, and its response. Waits for neither the network nor the sweep.
 class FetchTransfer {
  public:
   FetchTransfer(proto::FetchRequest request, RunHolder holder, Batch& batch,
@@ -33,8 +33,8 @@ class FetchTransfer {
   FetchTransfer& operator=(const FetchTransfer&) = delete;
   ~FetchTransfer();
 
-  // Makes the transfer read from `runs` instead of a connection. Precedes advance_transfer.
-  void use_local_runs(RunSource& runs);
+  // Makes the transfer read the runs of `sweep` instead of a connection. Precedes advance_transfer.
+  void use_local_runs(DiskSweep& sweep);
 
   // Does a bounded amount of work. Errors are final; see also ResponseDecoder::decode_bytes.
   Status advance_transfer();
@@ -64,6 +64,7 @@ class FetchTransfer {
   Result<bool> open_next_frame();
   bool needs_block_buffer() const;
   Result<size_t> read_bytes(std::span<std::byte> buffer);
+  Result<size_t> read_local_bytes(std::span<std::byte> buffer);
   void enter_stage(Stage stage);
 
   proto::FetchRequest request_;
@@ -73,6 +74,8 @@ class FetchTransfer {
   ResponseDecoder decoder_;
   Stage stage_ = Stage::kConnect;
   std::unique_ptr<FetchResponse> local_response_;
+  FileDescriptor loaded_event_;     // Becomes readable when the sweep has loaded the request.
+  DiskSweep::Ticket sweep_ticket_;  // Set while local_response_ waits for the disk.
   std::unique_ptr<net::Stream> stream_;
   bool may_be_stale_ = false;  // The stream was idle, and has delivered no byte since.
   short awaited_events_ = 0;

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <memory>
 
-#include "base/page_cache.h"
 #include "base/status.h"
 
 namespace rangesort::run {
@@ -29,13 +28,5 @@ class RunSource {
   virtual void report_lost_run(uint64_t plan_hash, uint32_t run_id, const run::RunReader* reader,
                                const Status& reason) = 0;
 };
-
-struct RunRange {
-  uint32_t run_id = 0;
-  FileRange file_range;
-};
-
-// Loads `range` into the page cache. Errors are left to the read that follows.
-void load_run_range(RunSource& runs, uint64_t plan_hash, const RunRange& range);
 
 }  // namespace rangesort::fetch

@@ -59,13 +59,13 @@ class FetchTest : public testing::Test {
                               problem.unreachable_worker_ids().end());
     };
     client_ = fetch::FetchClient::create({"reducer", serving_bytes_, 4, record_problem}, secret,
-                                         *local_source_);
+                                         local_source_->get_sweep());
   }
 
   Server& start_server(const std::string& worker_id, uint16_t port = 0) {
     Server& server = servers_.emplace_back(Server{std::make_unique<TestRunSource>(*runs_)});
     server.server = fetch::FetchServer::start({{"127.0.0.1", port}, worker_id, serving_bytes_},
-                                              secret_, *server.source)
+                                              secret_, server.source->get_sweep())
                         .value();
     server.holder = {worker_id, server.server->get_address()};
     return server;

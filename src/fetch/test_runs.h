@@ -10,7 +10,7 @@
 #include "base/aligned_buffer.h"
 #include "base/mutex.h"
 #include "base/random_id.h"
-#include "fetch/run_source.h"
+#include "fetch/disk_sweep.h"
 #include "proto/worker.pb.h"
 #include "run/run_reader.h"
 #include "run/run_writer.h"
@@ -51,7 +51,7 @@ class TestRuns {
                               *sort::make_record_merger(plan_->layout, {&records, 1}))
                    .ok());
       readers_.push_back(
-          run::RunReader::open(get_path(run_id), plan_, run_id, cache_, &tuner_).value());
+          run::RunReader::open(get_path(run_id), plan_, run_id, cache_, &budget_).value());
     }
   }
   ~TestRuns() { std::filesystem::remove_all(directory_); }
@@ -105,13 +105,15 @@ class TestRuns {
     return size_bytes / kRecordSize;
   }
 
+  std::atomic<uint64_t> cache_bytes = kGiB;  // The readers' estimate of the page cache.
+
  private:
   const std::filesystem::path directory_ =
       std::filesystem::temp_directory_path() / ("rangesort-runs-" + generate_random_id());
   const std::shared_ptr<run::RunPlan> plan_ = std::make_shared<run::RunPlan>(
       run::RunPlan{sort::RecordLayout::parse("0:10", kRecordSize).value(), 42, {}});
   run::RunIndexCache cache_{64 * kMiB};
-  run::ReadAheadTuner tuner_;
+  run::CacheBudget budget_{[this] { return cache_bytes.load(); }};
   std::vector<Bytes> records_;
   std::vector<std::shared_ptr<const run::RunReader>> readers_;
 };
@@ -137,6 +139,8 @@ class TestRunSource final : public fetch::RunSource {
     lost_run_ids_.insert(run_id);
   }
 
+  fetch::DiskSweep& get_sweep() { return sweep_; }
+
   std::set<uint32_t> get_lost_run_ids() const {
     const MutexLock lock(&mutex_);
     return lost_run_ids_;
@@ -155,6 +159,7 @@ class TestRunSource final : public fetch::RunSource {
   const TestRuns& runs_;
   mutable Mutex mutex_;
   std::set<uint32_t> lost_run_ids_ ABSL_GUARDED_BY(mutex_);
+  fetch::DiskSweep sweep_{*this, 0.5, 4};
 };
 
 }  // namespace rangesort::test_records

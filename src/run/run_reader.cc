@@ -68,23 +68,25 @@ RunSlice get_run_slice(const RunPosition& lower, const RunPosition& upper) {
 }
 
 RunReader::RunReader(std::string path, FileDescriptor file, std::shared_ptr<const RunPlan> plan,
-                     RunIndexCache& cache, ReadAheadTuner* tuner)
+                     RunIndexCache& cache)
     : path_(std::move(path)),
       file_(std::move(file)),
       plan_(std::move(plan)),
       cache_(cache),
-      cache_id_(next_cache_id++),
-      tuner_(tuner) {}
+      cache_id_(next_cache_id++) {}
 
 Result<std::unique_ptr<RunReader>> RunReader::open(const std::string& path,
                                                    std::shared_ptr<const RunPlan> plan,
                                                    uint32_t run_id, RunIndexCache& cache,
-                                                   ReadAheadTuner* tuner) {
+                                                   CacheBudget* budget) {
   FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return make_errno_error(errno, "open", path);
-  std::unique_ptr<RunReader> reader(
-      new RunReader(path, std::move(file), std::move(plan), cache, tuner));
+  std::unique_ptr<RunReader> reader(new RunReader(path, std::move(file), std::move(plan), cache));
   RS_RETURN_IF_ERROR(reader->read_footer(run_id));
+  if (budget != nullptr) {
+    reader->cached_file_ = std::make_unique<CachedFile>(reader->get_file_descriptor(),
+                                                        reader->summary_.stored_bytes, *budget);
+  }
   return reader;
 }
 
@@ -101,10 +103,6 @@ Status RunReader::read_footer(uint32_t run_id) {
         make_error(StatusCode::kDataLoss, "size_bytes={}: {}", file_bytes, reason));
   };
   if (file_bytes < sizeof footer_) return make_footer_error("run file has no footer");
-  if (tuner_ != nullptr) {
-    disable_read_ahead(file_.get());
-    file_cache_.emplace(file_.get(), file_bytes);
-  }
   RS_RETURN_IF_ERROR(read_bytes(file_bytes - sizeof footer_, get_object_bytes(footer_)));
   if (footer_.magic != kRunMagic) return make_footer_error("run file has no footer");
   if (footer_.format_version != kRunFormatVersion) {
@@ -151,37 +149,6 @@ Status RunReader::read_annotation(uint64_t size_bytes) {
   return annotate_error(make_error(StatusCode::kDataLoss, "annotation checksum mismatch"));
 }
 
-// Returns the number of bytes that it has read from the disk.
-uint64_t RunReader::load_range(FileRange range) const {
-  if (is_cached(range)) return 0;
-  const MutexLock lock(&load_mutex_);
-  const uint64_t read_bytes = tuner_->get_read_bytes();
-  uint64_t loaded_bytes = 0;
-  for (uint64_t offset = range.begin_offset; offset < range.end_offset;) {
-    // Several small reads are joined, up to the largest size.
-    const uint64_t end_offset =
-        std::min(range.end_offset,
-                 (offset / ReadAheadTuner::kMaxReadBytes + 1) * ReadAheadTuner::kMaxReadBytes);
-    if (!is_cached({offset, end_offset})) {
-      const FileRange aligned = {offset / read_bytes * read_bytes,
-                                 divide_rounding_up(end_offset, read_bytes) * read_bytes};
-      file_cache_->load_range(aligned);
-      loaded_bytes += aligned.get_size_bytes();
-    }
-    offset = end_offset;
-  }
-  return loaded_bytes;
-}
-
-void RunReader::load_slice_range(FileRange range) const {
-  if (const uint64_t size_bytes = load_range(range); size_bytes > 0)
-    tuner_->record_read(size_bytes);
-}
-
-void RunReader::record_slice(FileRange range, size_t run_count) const {
-  if (tuner_ != nullptr) tuner_->record_slice(range.get_size_bytes(), run_count);
-}
-
 Status RunReader::load_cut_index() const {
   for (size_t index = 0; index < footer_.cut_count; index += kEntriesPerIndexPage) {
     RS_RETURN_IF_ERROR(read_index_entry(index).status());
@@ -190,12 +157,11 @@ Status RunReader::load_cut_index() const {
 }
 
 Status RunReader::read_bytes(uint64_t file_offset, std::span<std::byte> output) const {
-  load_range({file_offset, file_offset + output.size()});
+  if (cached_file_) cached_file_->load_aligned_range({file_offset, file_offset + output.size()});
   return read_stored_bytes(file_offset, output);
 }
 
 Status RunReader::read_stored_bytes(uint64_t file_offset, std::span<std::byte> output) const {
-  if (file_cache_) return file_cache_->read_range(output, file_offset, path_);
   return read_fully(file_.get(), output, file_offset, path_);
 }
 

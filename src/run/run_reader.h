@@ -9,11 +9,9 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
-#include "base/mutex.h"
-#include "base/page_cache.h"
 #include "base/status.h"
 #include "run/block_codec.h"
-#include "run/read_ahead_tuner.h"
+#include "run/cached_file.h"
 #include "run/run_format.h"
 #include "run/run_index_cache.h"
 #include "run/run_plan.h"
@@ -61,31 +59,22 @@ class RunReader {
  public:
   // Reads only the file's footer. Returns kNotFound if `path` is absent, and kDataLoss if it is not
   // a complete file of this format version, plan and run. `cache` must outlive the reader, and so
-  // must any `tuner`, which makes every read of an uncached range load a large one around it.
+  // must any `budget`, which replaces the kernel's read-ahead with a CachedFile.
   static Result<std::unique_ptr<RunReader>> open(const std::string& path,
                                                  std::shared_ptr<const RunPlan> plan,
                                                  uint32_t run_id, RunIndexCache& cache,
-                                                 ReadAheadTuner* tuner = nullptr);
+                                                 CacheBudget* budget = nullptr);
 
   const RunPlan& get_plan() const { return *plan_; }
   const RunSummary& get_summary() const { return summary_; }
   const std::string& get_path() const { return path_; }
   int get_file_descriptor() const { return file_.get(); }
 
-  // Returns whether sendfile may take the place of read_stored_bytes.
-  bool allows_sendfile() const { return !file_cache_ || !file_cache_->has_marked_pages(); }
-
   // Reads bytes of the file, such as the byte range of a RunSlice, without verifying them.
   Status read_stored_bytes(uint64_t file_offset, std::span<std::byte> output) const;
 
-  // Returns whether `range` can be read without waiting for a disk; true if there is no tuner.
-  bool is_cached(FileRange range) const { return !file_cache_ || file_cache_->is_cached(range); }
-
-  // Loads the blocks of a slice, and those around them, into the page cache.
-  void load_slice_range(FileRange range) const;
-
-  // Tells the tuner that the blocks in `range` are served for a request of `run_count` runs.
-  void record_slice(FileRange range, size_t run_count) const;
+  // Requires: `open` had a `budget`.
+  CachedFile& get_cached_file() const { return *cached_file_; }
 
   // Fills the index cache with the positions of all partition cuts, while they share one disk read.
   Status load_cut_index() const;
@@ -137,11 +126,10 @@ class RunReader {
   struct CutSearch;
 
   RunReader(std::string path, FileDescriptor file, std::shared_ptr<const RunPlan> plan,
-            RunIndexCache& cache, ReadAheadTuner* tuner);
+            RunIndexCache& cache);
 
   Status read_footer(uint32_t run_id);
   Status read_annotation(uint64_t size_bytes);
-  uint64_t load_range(FileRange range) const;
   Status read_bytes(uint64_t file_offset, std::span<std::byte> output) const;
   Result<BlockBoundary> read_index_entry(uint64_t entry_index) const;
   Result<RunPosition> find_block(uint64_t ordinal) const;
@@ -162,9 +150,7 @@ class RunReader {
   const std::shared_ptr<const RunPlan> plan_;
   RunIndexCache& cache_;
   const uint64_t cache_id_;
-  ReadAheadTuner* const tuner_;
-  std::optional<FileCache> file_cache_;  // Present if there is a tuner.
-  mutable Mutex load_mutex_;             // A range that another thread is loading looks uncached.
+  std::unique_ptr<CachedFile> cached_file_;
   RunSummary summary_;
   BlockBoundary end_;
   RunFooter footer_;

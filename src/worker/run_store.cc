@@ -165,7 +165,7 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t 
 Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(
     const std::shared_ptr<const run::RunPlan>& plan, uint32_t run_id, const std::string& path) {
   Result<std::shared_ptr<const run::RunReader>> reader =
-      run::RunReader::open(path, plan, run_id, index_cache_, &read_ahead_tuner_);
+      run::RunReader::open(path, plan, run_id, index_cache_, &cache_budget_);
   bool is_kept_open = false;
   if (reader.ok()) {
     const MutexLock lock(&mutex_);

@@ -12,6 +12,7 @@
 #include "run/run_index_cache.h"
 #include "run/run_plan.h"
 #include "run/run_reader.h"
+#include "worker/cache_share.h"
 #include "worker/scratch_space.h"
 
 namespace rangesort::worker {
@@ -75,7 +76,7 @@ class RunStore final : public fetch::RunSource {
 
   const Options options_;
   run::RunIndexCache index_cache_;
-  run::ReadAheadTuner read_ahead_tuner_;
+  run::CacheBudget cache_budget_{[] { return estimate_cache_share_bytes(); }};
 
   mutable Mutex mutex_;
   std::map<uint64_t, StoredPlan> plans_ ABSL_GUARDED_BY(mutex_);

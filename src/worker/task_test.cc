@@ -33,8 +33,9 @@ class TaskTest : public testing::Test {
     runs_ = std::make_unique<RunStore>(
         *scratch_, RunStore::Options{kMiB, 16, [](uint64_t, uint32_t, const Status&) {}});
     runs_->activate_plan(job_->plan);
+    sweep_ = std::make_unique<fetch::DiskSweep>(*runs_, 0, 1);
     client_ = fetch::FetchClient::create({"worker", kLayout.serving_bytes, 1, [](const auto&) {}},
-                                         *net::ClusterSecret::create("0123456789abcdef"), *runs_);
+                                         *net::ClusterSecret::create("0123456789abcdef"), *sweep_);
     const WorkerResources resources{
         *scratch_, *runs_, *arena_, {kLayout.slot_bytes, kLayout.output_buffer_bytes}, *client_};
     executor_ = std::make_unique<TaskExecutor>(resources, [this](const proto::TaskResult& result) {
@@ -96,6 +97,7 @@ class TaskTest : public testing::Test {
   }();
   std::unique_ptr<ScratchSpace> scratch_;
   std::unique_ptr<RunStore> runs_;
+  std::unique_ptr<fetch::DiskSweep> sweep_;
   std::unique_ptr<fetch::FetchClient> client_;
   std::unique_ptr<TaskExecutor> executor_;
 };

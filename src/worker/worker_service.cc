@@ -87,12 +87,16 @@ Status WorkerService::create_components() {
                                    .max_open_run_count = net::raise_open_file_limit() / 8,
                                    .on_run_lost = report_lost_run});
   RS_ASSIGN_OR_RETURN(arena_, TaskArena::create(layout.arena_bytes));
+  server_options_ = {.worker_id = scratch_->get_worker_id(),
+                     .serving_bytes = layout.serving_bytes,
+                     .thread_count = options_.thread_count};
+  sweep_ = fetch::create_disk_sweep(server_options_, *runs_);
   if (listen_address_) RS_RETURN_IF_ERROR(start_fetch_server(*listen_address_));
   fetch_client_ = fetch::FetchClient::create({.worker_id = scratch_->get_worker_id(),
                                               .serving_bytes = layout.serving_bytes,
                                               .max_batch_count = layout.slot_count,
                                               .report_problem = report_fetch_problem},
-                                             secret_, *runs_);
+                                             secret_, *sweep_);
   executor_ = std::make_unique<TaskExecutor>(
       WorkerResources{*scratch_,
                       *runs_,
@@ -109,11 +113,8 @@ Status WorkerService::create_components() {
 }
 
 Status WorkerService::start_fetch_server(const net::Address& address) {
-  const fetch::FetchServerOptions options = {.listen_address = address,
-                                             .worker_id = scratch_->get_worker_id(),
-                                             .serving_bytes = memory_layout_.serving_bytes,
-                                             .thread_count = options_.thread_count};
-  RS_ASSIGN_OR_RETURN(fetch_server_, fetch::FetchServer::start(options, secret_, *runs_));
+  server_options_.listen_address = address;
+  RS_ASSIGN_OR_RETURN(fetch_server_, fetch::FetchServer::start(server_options_, secret_, *sweep_));
   return absl::OkStatus();
 }
 

@@ -49,6 +49,7 @@ class WorkerService final : private SessionHandler {
   std::vector<net::Address> coordinator_addresses_;
   std::optional<net::Address> listen_address_;
   std::optional<net::Address> advertise_address_;
+  fetch::FetchServerOptions server_options_;
 
   // Used only by the thread in serve_coordinator.
   std::shared_ptr<const ActiveJob> job_;
@@ -63,6 +64,7 @@ class WorkerService final : private SessionHandler {
   std::unique_ptr<ScratchSpace> scratch_;
   std::unique_ptr<RunStore> runs_;
   std::unique_ptr<TaskArena> arena_;
+  std::unique_ptr<fetch::DiskSweep> sweep_;
   std::unique_ptr<fetch::FetchServer> fetch_server_;
   std::unique_ptr<fetch::FetchClient> fetch_client_;
   std::unique_ptr<TaskExecutor> executor_;

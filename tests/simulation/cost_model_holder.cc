@@ -31,13 +31,10 @@ void CostModelHolder::add_run(double stored_bytes) {
   host_.run_bytes += stored_bytes;
 }
 
-// The tuner's maximum is a constant, so it sees all sizes divided by this.
-double CostModelHolder::get_tuner_scale() const {
-  return static_cast<double>(costs_.max_read_bytes) / run::ReadAheadTuner::kMaxReadBytes;
-}
-
 uint64_t CostModelHolder::get_read_bytes() const {
-  return static_cast<uint64_t>(get_tuner_scale() * static_cast<double>(tuner_.get_read_bytes()));
+  const double cache_bytes = costs_.page_cache_bytes * stored_bytes_ / host_.run_bytes;
+  return std::min(run::compute_read_bytes(std::llround(cache_bytes), run_count_),
+                  costs_.max_read_bytes);
 }
 
 uint64_t CostModelHolder::get_stripe_index(double position) const {
@@ -72,9 +69,6 @@ void CostModelHolder::serve_request(Request request) {
 }
 
 void CostModelHolder::finish_group(Request request) {
-  const double size_bytes =
-      (request.interval.upper - request.interval.lower) * stored_bytes_ / request.group_count;
-  tuner_.record_slice(std::llround(size_bytes / get_tuner_scale()), run_count_);
   if (++request.group_index == request.group_count) return request.on_loaded();
   serve_request(std::move(request));
 }
@@ -102,7 +96,6 @@ void CostModelHolder::advance_sweep() {
     const double size_bytes = stripe_bytes * static_cast<double>(stripes.size());
     sweep_totals_.read_bytes += size_bytes;
     sweep_totals_.read_count += size_bytes / read_bytes;
-    tuner_.record_read(std::llround(size_bytes / get_tuner_scale()));
     const double end_time_ms =
         host_.disks.reserve_time(loop_, costs_.compute_read_seconds(size_bytes, read_bytes) /
                                             costs_.compute_busy_disk_count());

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "cost_model.h"
-#include "run/read_ahead_tuner.h"
+#include "run/cached_file.h"
 
 namespace rangesort::simulation {
 
@@ -62,7 +62,7 @@ struct ReadTotals {
   double served_bytes = 0;
 };
 
-// The runs of one worker. Follows fetch::DiskSweep, with the real run::ReadAheadTuner.
+// The runs of one worker. Follows fetch::DiskSweep, with the real run::compute_read_bytes.
 class CostModelHolder {
  public:
   CostModelHolder(EventLoop& loop, const CostModel& costs, CostModelHost& host, uint64_t worker_id);
@@ -90,7 +90,6 @@ class CostModelHolder {
 
   bool is_fully_cached() const { return host_.run_bytes <= costs_.page_cache_bytes; }
   uint64_t get_read_bytes() const;
-  double get_tuner_scale() const;
   uint64_t get_stripe_index(double position) const;
   std::vector<Stripe> list_uncached_stripes(const Request& request);
   void serve_request(Request request);
@@ -105,7 +104,6 @@ class CostModelHolder {
   const double start_fraction_;
   uint32_t run_count_ = 0;
   double stored_bytes_ = 0;
-  run::ReadAheadTuner tuner_;
   std::deque<Request> pass_, next_pass_;
   bool is_sweeping_ = false;
   ReadTotals sweep_totals_;
