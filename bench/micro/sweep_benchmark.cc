@@ -32,10 +32,9 @@ void measure_workload(const Workload& workload) {
   TestRunSource source(runs);
   const net::ClusterSecret secret = net::ClusterSecret::create("0123456789abcdef").value();
   const uint64_t serving_bytes = compute_memory_layout(256 * kMiB, 1).serving_bytes;
-  const auto server =
-      fetch::FetchServer::start({{"127.0.0.1", 0}, "holder", serving_bytes, 1, false}, secret,
-                                source.get_sweep())
-          .value();
+  const net::Address address = {"127.0.0.1", 0};
+  const fetch::FetchServerOptions options = {address, "holder", serving_bytes, 1, false};
+  const auto server = fetch::FetchServer::start(options, secret, source.get_sweep()).value();
   proto::RunLocations update;
   update.set_plan_hash(runs.get_plan().plan_hash);
   update.add_holders()->set_worker_id("holder");

@@ -9,11 +9,6 @@
 #include "base/memory_layout.h"
 
 namespace rangesort {
-namespace {
-
-constexpr size_t kHugePageBytes = 2 * kMiB;
-
-}  // namespace
 
 Result<AlignedBuffer> AlignedBuffer::allocate(size_t size_bytes) {
   if (size_bytes == 0) return AlignedBuffer();

@@ -4,9 +4,13 @@
 #include <span>
 #include <utility>
 
+#include "base/sizes.h"
 #include "base/status.h"
 
 namespace rangesort {
+
+// On x86-64, and on ARM with 4 KiB pages.
+inline constexpr size_t kHugePageBytes = 2 * kMiB;
 
 // Owns zero-filled, page-aligned anonymous memory that is advised to use huge pages. Pages become
 // resident on first access; the resident size never exceeds the size rounded up to 4 KiB.

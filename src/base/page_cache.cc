@@ -5,11 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
-#include <climits>
 #include <cstring>
-#include <vector>
 
 #include "base/file_io.h"
 #include "base/tmpfs.h"
@@ -47,16 +44,6 @@ PageState get_page_state(int descriptor, uint64_t offset) {
   if (::preadv2(descriptor, &target, 1, offset, RWF_NOWAIT) >= 0) return PageState::kCached;
   if (errno == EAGAIN) return PageState::kUncached;
   return is_on_tmpfs(descriptor) ? PageState::kCached : PageState::kUnknown;
-}
-
-// POSIX_FADV_WILLNEED would neither wait, nor read more than the device's read-ahead size.
-void load_pages(int descriptor, uint64_t offset, uint64_t size_bytes) {
-  std::array<std::byte, 16 * kKiB> discarded;
-  std::vector<iovec> targets;
-  for (; size_bytes > 0 && targets.size() < IOV_MAX; size_bytes -= targets.back().iov_len) {
-    targets.push_back({discarded.data(), std::min<size_t>(size_bytes, discarded.size())});
-  }
-  std::ignore = ::preadv(descriptor, targets.data(), static_cast<int>(targets.size()), offset);
 }
 
 Status read_without_caching(int descriptor, std::span<std::byte> buffer, uint64_t offset,

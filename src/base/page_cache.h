@@ -25,10 +25,6 @@ enum class PageState { kCached, kUncached, kUnknown };
 // Never waits for a disk, but may start a read of the page at `offset`.
 PageState get_page_state(int descriptor, uint64_t offset);
 
-// Reads a range of at most 16 MiB into the page cache, and waits for it. Errors are left to the
-// next read.
-void load_pages(int descriptor, uint64_t offset, uint64_t size_bytes);
-
 // As read_fully, for data that is read once: a large range that is not cached is read with
 // O_DIRECT. No other thread may use `descriptor`. A large cached range is read in parts.
 Status read_without_caching(int descriptor, std::span<std::byte> buffer, uint64_t offset,

@@ -11,12 +11,12 @@
 
 #include "base/mutex.h"
 #include "fetch/run_source.h"
-#include "run/cached_file.h"
+#include "run/read_cache.h"
 #include "sort/cut.h"
 
 namespace rangesort::fetch {
 
-// Loads uncached parts of runs into the page cache for the requests that wait for them. It takes
+// Loads uncached parts of runs into the ReadCache for the requests that wait for them. It takes
 // requests in key order, which is file order in every run, so that one large read serves many.
 // A *pass* covers the requests that waited at its start, so none starves. Never waits for a socket.
 // Thread-safe. Measurements: journal/batches-and-sweep.md.

@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "base/page_cache.h"
+#include "base/resource_limits.h"
 #include "fetch/test_fixture.h"
 #include "proto/fetch_timeouts.h"
 
@@ -24,7 +26,8 @@ class DiskSweepTest : public testing::Test {
       const MutexLock lock(&mutex_);
       loaded_keys_ += key;
     };
-    tickets_[key] = sweep_.add_request({{std::string(1, key)}, 0, {{0, {}}}, record_key});
+    const sort::Cut position = {std::string(1, key)};
+    tickets_[key] = sweep_.add_request({position, 0, {{}}, record_key});
   }
 
   void release_disk() { source_.stalled_access_index = UINT64_MAX; }
@@ -80,16 +83,37 @@ class UncachedFetchTest : public FetchTest {
  protected:
   static constexpr uint32_t kRunCount = 3;
   static constexpr size_t kRecordCount = 60'000;
+  static constexpr size_t kPartitionCount = 120;
+  static constexpr size_t kSliceRecordCount = kRecordCount / kPartitionCount;
 
   void SetUp() override {
-    create_runs(kRunCount, kRecordCount);
+    create_runs(kRunCount, kRecordCount, run::BlockCodec::kNone, kPartitionCount);
+    const int descriptor = runs_->get_reader(0)->get_file_descriptor();
+    if (is_on_tmpfs(descriptor) || get_page_state(descriptor, 0) == PageState::kUnknown) {
+      GTEST_SKIP() << "TMPDIR is in memory, or does not support RWF_NOWAIT";
+    }
     for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {
-      ASSERT_EQ(runs_->get_reader(run_id)->load_cut_index(), Status());
-      evict_run(run_id);
+      const run::RunReader& reader = *runs_->get_reader(run_id);
+      ASSERT_EQ(reader.load_cut_index(), Status());
+      // The test of an absent page starts a read, which can finish in time.
+      wait_until([&] {
+        evict_run(run_id);
+        return !reader.get_cached_file().is_cached({0, 1});
+      });
     }
-    if (runs_->get_reader(0)->get_cached_file().is_cached({0, 1})) {
-      GTEST_SKIP() << "TMPDIR is in memory";
+  }
+
+  // Returns the bytes that the disk reads for `windows`, divided by the size of their records.
+  double measure_amplification(const std::vector<proto::Interval>& windows) {
+    const auto get_read_bytes = [] { return read_kernel_counter("/proc/self/io", "read_bytes:"); };
+    const uint64_t initial_bytes = get_read_bytes();
+    uint64_t record_count = 0;
+    for (const proto::Interval& window : windows) {
+      EXPECT_EQ(fetch_window(window), StatusCode::kOk);
+      record_count += runs_->count_records(window);
     }
+    return static_cast<double>(get_read_bytes() - initial_bytes) /
+           static_cast<double>(record_count * TestRuns::kRecordSize);
   }
 
   void evict_run(uint32_t run_id) const {
@@ -98,19 +122,97 @@ class UncachedFetchTest : public FetchTest {
     ASSERT_EQ(::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED), 0);
   }
 
+  proto::Interval make_partition(size_t index) const {
+    return runs_->make_interval(index * kSliceRecordCount, (index + 1) * kSliceRecordCount);
+  }
+
   std::vector<fetch::RunHolder> start_every_transport() {
     return {local_holder_, start_server("unix").holder, start_proxy(start_server("tls"))};
   }
 };
 
+TEST_F(UncachedFetchTest, OneReadServesManyAdjacentRangesOnEveryTransport) {
+  set_holders(start_every_transport(), true);
+  size_t reading_fetch_count = 0;
+  for (size_t index = 0; index + 1 < kPartitionCount; ++index) {
+    reading_fetch_count += measure_amplification({make_partition(index)}) > 0 ? 1 : 0;
+  }
+  EXPECT_GT(reading_fetch_count, 0U);
+  EXPECT_LT(reading_fetch_count, kPartitionCount / 5);
+}
+
+TEST_F(UncachedFetchTest, BlocksThatCutsDivideAreReadOnlyByTheSweep) {
+  set_holders({local_holder_});
+  const proto::Interval window = runs_->make_interval(20'123, 21'456);
+  const auto get_own_bytes = [] {
+    return read_kernel_counter("/proc/thread-self/io", "read_bytes:");
+  };
+  std::vector<std::byte> workspace(run::kRunWorkspaceBytes);
+  for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {  // Loads the pages of the indexes.
+    for (const uint64_t ordinal : {20'123, 21'456}) {
+      ASSERT_TRUE(
+          runs_->get_reader(run_id)->find_cut_blocks(runs_->make_cut(ordinal), workspace).ok());
+    }
+  }
+  const uint64_t initial_bytes = get_own_bytes();
+  const double amplification = measure_amplification({window});
+  EXPECT_GT(amplification, 1);
+  EXPECT_LT(amplification, 2);
+  EXPECT_EQ(get_own_bytes(), initial_bytes);
+}
+
+TEST_F(UncachedFetchTest, ReadsEachByteAboutOnceForAnyNumberOfDistantRanges) {
+  for (const size_t range_count : {1, 2, 8, 30}) {
+    SetUp();
+    runs_->read_cache_bytes = 2 * kMiB;
+    set_holders({local_holder_});
+    std::vector<proto::Interval> windows;
+    for (size_t count = 0; count + 1 < kPartitionCount; ++count) {
+      windows.push_back(make_partition(count % range_count * (kPartitionCount / range_count) +
+                                       count / range_count));
+    }
+    const double amplification = measure_amplification(windows);
+    EXPECT_GT(amplification, 0.9) << "range_count=" << range_count;
+    EXPECT_LT(amplification, 1.5) << "range_count=" << range_count;
+  }
+}
+
+TEST_F(UncachedFetchTest, SweepJoinsTheRangesOfWaitingRequestsUpToTheReadSize) {
+  runs_->read_cache_bytes = 2 * kMiB;  // Reads ahead by less than 500 KiB.
+  fetch::DiskSweep sweep(*local_source_, 0, 1);
+  std::atomic<size_t> loaded_count = 0;
+  std::vector<fetch::DiskSweep::Ticket> tickets;
+  local_source_->stalled_access_index = 0;
+  for (const uint64_t offset : {5 * kMiB, uint64_t{0}, kMiB, 3 * kMiB}) {
+    const sort::Cut position = {.ordinal = offset};
+    tickets.push_back(sweep.add_request({.position = position,
+                                         .ranges = {{0, {offset, offset + 1}, 2 * kMiB}},
+                                         .on_loaded = [&] { ++loaded_count; }}));
+    wait_until([&] { return local_source_->stall_count > 0; });
+  }
+  local_source_->stalled_access_index = UINT64_MAX;
+  wait_until([&] { return loaded_count == tickets.size(); });
+  run::CachedFile& file = runs_->get_reader(0)->get_cached_file();
+  EXPECT_TRUE(file.is_cached({0, kMiB + 1}));
+  EXPECT_FALSE(file.is_cached({2 * kMiB, 2 * kMiB + 1}));
+}
+
+TEST_F(UncachedFetchTest, ReducerYieldsItsMemoryWhileItsOwnDiskStalls) {
+  set_holders({local_holder_});
+  local_source_->exempt_thread_id = std::this_thread::get_id();
+  local_source_->stalled_access_index = 0;
+  const Clock::time_point yield_time =
+      Clock::now() + proto::kFetchTimeouts.get_isolation_report_delay();
+  should_yield_ = [&] { return Clock::now() > yield_time; };
+  EXPECT_EQ(fetch_window(), kYielded);
+  EXPECT_GT(local_source_->stall_count, 0U);
+  EXPECT_TRUE(unreachable_ids_.empty());
+  local_source_->stalled_access_index = UINT64_MAX;
+}
+
 TEST_F(UncachedFetchTest, FinishesWhileTheCacheKeepsNothing) {
   set_holders(start_every_transport(), true);
-  const std::jthread evicter([&](const std::stop_token& stop_token) {
-    for (uint32_t count = 0; !stop_token.stop_requested(); ++count) {
-      evict_run(count % kRunCount);
-      std::this_thread::sleep_for(1ms);
-    }
-  });
+  runs_->read_cache_bytes = 0;
   std::vector<std::jthread> reducers;
   for (const uint64_t ordinal : {1, 10'000, 30'000, 59'000}) {
     reducers.emplace_back([this, ordinal] {
@@ -140,6 +242,11 @@ TEST_F(UncachedFetchTest, QueuedRequestIsConfirmedAndCountsAsBusyButDelaysNoCach
   server.source->stalled_access_index = UINT64_MAX;
   EXPECT_EQ(uncached.get(), StatusCode::kOk);
   EXPECT_TRUE(unreachable_ids_.empty());
+  wait_until([&] {
+    const auto busy_time = server.server->get_totals().busy_time;
+    std::this_thread::sleep_for(1ms);
+    return server.server->get_totals().busy_time == busy_time;
+  });
 }
 
 TEST_F(UncachedFetchTest, HolderReportsTruncatedRun) {

@@ -41,11 +41,16 @@ class FetchLimits {
 
   // Returns the limit, in each direction, on connections that stay open between requests.
   uint64_t get_persistent_connection_count() const {
-    const uint64_t active_bytes = std::max(memory_bytes_ / 8, kMinActiveBytes);
-    const uint64_t idle_bytes =
-        memory_bytes_ - std::min(memory_bytes_, active_bytes + get_fan_out_bytes());
-    return std::min(std::max(idle_bytes / 2 / kIdleConnectionBytes, kMinPersistentCount),
+    return std::min(std::max(get_idle_bytes() / 2 / kIdleConnectionBytes, kMinPersistentCount),
                     descriptor_count_ / 4);
+  }
+
+  // Returns the size of the ReadCache: the memory of the connections that are not open, and 8 MiB
+  // of the allowance above --memory, which holds the slices that 12 reducers are receiving.
+  uint64_t get_read_cache_bytes(uint64_t tls_connection_count) const {
+    const uint64_t idle_bytes = get_idle_bytes();
+    return 8 * kMiB + idle_bytes -
+           std::min(idle_bytes, tls_connection_count * kIdleConnectionBytes);
   }
 
   // Returns the limit on concurrent requests of each of `batch_count` reducers.
@@ -69,6 +74,11 @@ class FetchLimits {
   }
 
  private:
+  uint64_t get_idle_bytes() const {
+    const uint64_t active_bytes = std::max(memory_bytes_ / 8, kMinActiveBytes);
+    return memory_bytes_ - std::min(memory_bytes_, active_bytes + get_fan_out_bytes());
+  }
+
   // Returns half of the memory beyond what keeps the connections of 1,000 workers.
   uint64_t get_fan_out_bytes() const {
     return (memory_bytes_ - std::min(memory_bytes_, 33 * kMiB)) / 2;

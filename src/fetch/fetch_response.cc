@@ -18,7 +18,7 @@ constexpr uint64_t kUnknownBlockBytes = run::kMaxBlockBytes + 1;
 constexpr uint64_t kMinFileRangeBytes = 64 * kKiB;
 constexpr size_t kMaxSlicesPerChunk = 64;
 // These bound what one request has loaded at a time. Each is at least what one chunk can need.
-constexpr uint64_t kMinLoadBytes = kSendBufferBytes + kMaxFileRangeBytes;
+constexpr uint64_t kMinLoadBytes = 2 * kSendBufferBytes;
 constexpr uint64_t kMaxLoadBytes = 8 * kMiB;
 constexpr size_t kMaxLoadRangeCount = 2 * kMaxSlicesPerChunk;
 // A holder sends to about 12 reducers at a time, whose loads should take a third of the cache.
@@ -77,7 +77,8 @@ struct FetchResponse::ChunkBuilder {
   Status append_whole_blocks(const OpenSlice& source) {
     const uint64_t file_offset = source.extent.file_offset + skipped_bytes;
     const uint64_t size_bytes = source.extent.size_bytes - skipped_bytes;
-    if (allow_file_range && size_bytes >= kMinFileRangeBytes) {
+    if (allow_file_range && size_bytes >= kMinFileRangeBytes &&
+        source.reader->get_cached_file().get_read_cache() == nullptr) {
       chunk = {chunk.buffered_bytes, source.reader, file_offset,
                std::min(size_bytes, kMaxFileRangeBytes)};
       is_full = true;
@@ -113,19 +114,41 @@ FetchResponse::FetchResponse(proto::FetchRequest request, DiskSweep& sweep)
     upper_cut_ = sort::read_cut_message(request_.interval().upper());
 }
 
-Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, bool verify_blocks,
+Result<FileRange> FetchResponse::estimate_file_range(const run::RunReader& reader,
+                                                     std::span<std::byte> workspace) const {
+  FileRange range = {0, reader.get_end_position().block_end.file_offset};
+  if (lower_cut_) {
+    RS_ASSIGN_OR_RETURN(const FileRange blocks, reader.find_cut_blocks(*lower_cut_, workspace));
+    range.begin_offset = blocks.begin_offset;
+  }
+  if (upper_cut_) {
+    RS_ASSIGN_OR_RETURN(const FileRange blocks, reader.find_cut_blocks(*upper_cut_, workspace));
+    range.end_offset = std::max(range.begin_offset, blocks.end_offset);
+  }
+  return range;
+}
+
+Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, OpenMode mode,
                                                            std::span<std::byte> workspace) {
   std::shared_ptr<const run::RunReader> reader;
   const auto locate_slice = [&]() -> Result<OpenSlice> {
     RS_ASSIGN_OR_RETURN(reader, runs_.get_run_reader(request_.plan_hash(), run_id));
     RS_RETURN_IF_ERROR(inject_fault("fetch.serve", reader->get_path()));
+    run::CachedFile& file = reader->get_cached_file();
+    if (mode == OpenMode::kAvoidDisk && file.get_read_cache() != nullptr) {
+      RS_ASSIGN_OR_RETURN(const FileRange range, estimate_file_range(*reader, workspace));
+      if (!file.is_cached(limit_range(range, kMinLoadBytes))) {
+        return OpenSlice{.reader = reader, .file_range = range, .is_estimate = true};
+      }
+    }
     RS_ASSIGN_OR_RETURN(
         const run::RunPosition lower,
         lower_cut_ ? reader->locate_cut(*lower_cut_, workspace) : reader->get_begin_position());
     RS_ASSIGN_OR_RETURN(
         const run::RunPosition upper,
         upper_cut_ ? reader->locate_cut(*upper_cut_, workspace) : reader->get_end_position());
-    if (verify_blocks) RS_RETURN_IF_ERROR(reader->verify_blocks(lower, upper, workspace));
+    if (mode == OpenMode::kVerify)
+      RS_RETURN_IF_ERROR(reader->verify_blocks(lower, upper, workspace));
     OpenSlice slice{reader, run::get_run_slice(lower, upper)};
     if (slice.extent.record_count == 0) return slice;
     slice.file_range = {lower.block_begin.file_offset, upper.block_end.file_offset};
@@ -142,13 +165,17 @@ Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, bool
   return make_error(StatusCode::kNotFound, "run_id={} is lost", run_id);
 }
 
-FetchResponse::OpenSlice FetchResponse::start_next_slice(std::span<std::byte> workspace) {
+FetchResponse::OpenSlice FetchResponse::start_next_slice(bool allow_disk_read,
+                                                         std::span<std::byte> workspace) {
+  OpenMode mode = allow_disk_read ? OpenMode::kLocate : OpenMode::kAvoidDisk;
+  if (request_.verify_blocks()) mode = OpenMode::kVerify;
+  Result<OpenSlice> source = open_slice(request_.run_ids(next_run_index_), mode, workspace);
+  if (source.ok() && source->is_estimate) return *std::move(source);
   PendingSlice& slice = slices_.emplace_back();
   slice.part_bytes[kHeader] = get_slice_header_bytes(inner_cuts_.size());
   SliceHeader& header = slice.header;
   header.run_id = request_.run_ids(next_run_index_++);
   header.keep_alive = request_.keep_alive();
-  Result<OpenSlice> source = open_slice(header.run_id, request_.verify_blocks(), workspace);
   if (!source.ok()) {
     header.state = absl::IsUnavailable(source.status()) ? SliceState::kBusy : SliceState::kMissing;
     return {};
@@ -170,7 +197,8 @@ FetchResponse::OpenSlice FetchResponse::start_next_slice(std::span<std::byte> wo
 Result<FetchResponse::OpenSlice> FetchResponse::reopen_slice(const PendingSlice& slice,
                                                              std::span<std::byte> workspace) {
   if (slice.header.record_count == 0) return OpenSlice{};
-  RS_ASSIGN_OR_RETURN(OpenSlice source, open_slice(slice.header.run_id, false, workspace));
+  RS_ASSIGN_OR_RETURN(OpenSlice source,
+                      open_slice(slice.header.run_id, OpenMode::kLocate, workspace));
   if (source.extent.size_bytes != slice.part_bytes[kWholeBlocks] ||
       source.extent.head.has_value() != (slice.part_bytes[kHeadBlock] > 0) ||
       source.extent.tail.has_value() != (slice.part_bytes[kTailBlock] > 0)) {
@@ -190,13 +218,12 @@ Result<ResponseChunk> FetchResponse::peek_chunk(std::span<std::byte> buffer,
     if (index < slices_.size()) {
       RS_ASSIGN_OR_RETURN(source, reopen_slice(slices_[index], workspace));
     } else if (next_run_index_ < request_.run_ids_size()) {
-      source = start_next_slice(workspace);
+      source = start_next_slice(options.allow_disk_read, workspace);
+      if (source.is_estimate) return ResponseChunk{.needs_disk = true};
     } else {
       break;
     }
-    const FileRange range =
-        limit_range(get_unconsumed_range(index, source),
-                    options.allow_file_range ? kMaxFileRangeBytes : buffer.size());
+    const FileRange range = limit_range(get_unconsumed_range(index, source), buffer.size());
     if (!options.allow_disk_read && source.reader != nullptr &&
         !source.reader->get_cached_file().is_cached(range)) {
       return ResponseChunk{.needs_disk = true};
@@ -229,14 +256,20 @@ DiskSweep::Ticket FetchResponse::request_load(std::span<std::byte> workspace,
   uint64_t remaining_bytes = kMaxLoadBytes;
   for (size_t index = 0;
        index < std::min(run_ids.size(), kMaxLoadRangeCount) && remaining_bytes > 0; ++index) {
-    const Result<OpenSlice> source = open_slice(run_ids[index], false, workspace);
+    const OpenMode mode = index < slices_.size() ? OpenMode::kLocate : OpenMode::kAvoidDisk;
+    const Result<OpenSlice> source = open_slice(run_ids[index], mode, workspace);
     if (!source.ok()) continue;
     run::CachedFile& file = source->reader->get_cached_file();
-    remaining_bytes =
-        std::min(remaining_bytes, std::max(file.get_cache_bytes() / kLoadsPerCache, kMinLoadBytes));
-    const FileRange range = limit_range(get_unconsumed_range(index, *source), remaining_bytes);
-    remaining_bytes -= range.get_size_bytes();
-    if (!file.is_cached(range)) ranges.push_back({run_ids[index], range, file.get_read_bytes()});
+    const FileRange unconsumed = get_unconsumed_range(index, *source);
+    const bool is_cached = file.is_cached(unconsumed);
+    const run::ReadCache* const cache = file.get_read_cache();
+    if (is_cached && cache == nullptr) continue;
+    remaining_bytes = std::min(
+        remaining_bytes, std::max(cache->get_capacity_bytes() / kLoadsPerCache, kMinLoadBytes));
+    // A range that is cached now may be evicted while the request waits.
+    ranges.push_back(
+        {run_ids[index], limit_range(unconsumed, remaining_bytes), cache->get_read_bytes()});
+    remaining_bytes -= ranges.back().file_range.get_size_bytes();
   }
   if (ranges.empty()) return {};
   return sweep_.add_request({lower_cut_.value_or(sort::Cut{}), request_.plan_hash(),

@@ -47,7 +47,7 @@ class FetchResponse {
   Result<ResponseChunk> peek_chunk(std::span<std::byte> buffer, std::span<std::byte> workspace,
                                    ChunkOptions options);
 
-  // Asks the sweep for the next few MiB of the response. Returns null if they are cached.
+  // Asks the sweep for the next few MiB of the response. Returns null if it needs no load.
   DiskSweep::Ticket request_load(std::span<std::byte> workspace, std::function<void()> on_loaded);
 
   void consume_bytes(uint64_t size_bytes);
@@ -69,12 +69,17 @@ class FetchResponse {
     run::FileRange file_range;  // Of all blocks with a record of the slice.
     // For each inner cut, the number of the slice's records on its left.
     std::array<uint64_t, kMaxWindowsPerRequest - 1> window_ends{};
+    // The blocks at the cuts are not cached, so only `reader` and a wider `file_range` are set.
+    bool is_estimate = false;
   };
+  enum class OpenMode { kAvoidDisk, kLocate, kVerify };
   struct ChunkBuilder;
 
-  Result<OpenSlice> open_slice(uint32_t run_id, bool verify_blocks, std::span<std::byte> workspace);
+  Result<OpenSlice> open_slice(uint32_t run_id, OpenMode mode, std::span<std::byte> workspace);
   run::FileRange get_unconsumed_range(size_t slice_index, const OpenSlice& source) const;
-  OpenSlice start_next_slice(std::span<std::byte> workspace);
+  Result<run::FileRange> estimate_file_range(const run::RunReader& reader,
+                                             std::span<std::byte> workspace) const;
+  OpenSlice start_next_slice(bool allow_disk_read, std::span<std::byte> workspace);
   Result<OpenSlice> reopen_slice(const PendingSlice& slice, std::span<std::byte> workspace);
 
   const proto::FetchRequest request_;

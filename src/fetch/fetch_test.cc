@@ -94,7 +94,7 @@ TEST_P(FetchCodecTest, ResponseIsIndependentOfHowItIsConsumed) {
   Bytes buffer(fetch::kSendBufferBytes);
   Random random(1);
   const auto read_response = [&](const proto::FetchRequest& request, size_t max_step) {
-    fetch::FetchResponse response(request, *local_source_);
+    fetch::FetchResponse response(request, local_source_->get_sweep());
     Bytes bytes;
     for (size_t unconsumed_bytes = 0; !response.is_complete();) {
       const size_t size = response.peek_chunk(buffer, workspace.get_span(), {})->buffered_bytes;

@@ -44,8 +44,8 @@ class FetchTest : public testing::Test {
   };
 
   void create_runs(uint32_t run_count, size_t record_count,
-                   run::BlockCodec codec = run::BlockCodec::kNone) {
-    runs_ = std::make_unique<TestRuns>(run_count, record_count, 4, codec);
+                   run::BlockCodec codec = run::BlockCodec::kNone, size_t partition_count = 4) {
+    runs_ = std::make_unique<TestRuns>(run_count, record_count, partition_count, codec);
     local_source_ = std::make_unique<TestRunSource>(*runs_);
     locations_ = std::make_unique<fetch::RunLocationTable>(runs_->get_plan().plan_hash, run_count);
     create_client(secret_);

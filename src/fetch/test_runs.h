@@ -51,7 +51,7 @@ class TestRuns {
                               *sort::make_record_merger(plan_->layout, {&records, 1}))
                    .ok());
       readers_.push_back(
-          run::RunReader::open(get_path(run_id), plan_, run_id, cache_, &budget_).value());
+          run::RunReader::open(get_path(run_id), plan_, run_id, cache_, &read_cache_).value());
     }
   }
   ~TestRuns() { std::filesystem::remove_all(directory_); }
@@ -105,7 +105,8 @@ class TestRuns {
     return size_bytes / kRecordSize;
   }
 
-  std::atomic<uint64_t> cache_bytes = kGiB;  // The readers' estimate of the page cache.
+  // That of a worker of 256 MiB with 750 connections.
+  std::atomic<uint64_t> read_cache_bytes = 26 * kMiB;
 
  private:
   const std::filesystem::path directory_ =
@@ -113,7 +114,7 @@ class TestRuns {
   const std::shared_ptr<run::RunPlan> plan_ = std::make_shared<run::RunPlan>(
       run::RunPlan{sort::RecordLayout::parse("0:10", kRecordSize).value(), 42, {}});
   run::RunIndexCache cache_{64 * kMiB};
-  run::CacheBudget budget_{[this] { return cache_bytes.load(); }};
+  run::ReadCache read_cache_{[this] { return read_cache_bytes.load(); }};
   std::vector<Bytes> records_;
   std::vector<std::shared_ptr<const run::RunReader>> readers_;
 };

@@ -14,6 +14,7 @@ TlsSocket::TlsSocket(FileDescriptor socket, TlsSession session, bool defers_last
     : Stream(std::move(socket)),
       session_(std::move(session)),
       defers_last_handshake_message_(defers_last_handshake_message) {
+  ++instance_count_;
   static BIO_METHOD* const method = create_socket_method();
   BIO* socket_io = BIO_new(method);
   RS_CHECK(socket_io != nullptr);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <string_view>
 
 #include "net/stream.h"
@@ -13,6 +14,11 @@ namespace rangesort::net {
 // The transfers of a TLS stream. A subclass decides who the peer must be.
 class TlsSocket : public Stream {
  public:
+  ~TlsSocket() override { --instance_count_; }
+
+  // Returns the number of TLS streams that this process has open.
+  static size_t get_instance_count() { return instance_count_; }
+
   Result<short> advance_handshake() override;
   Result<size_t> read_some(std::span<std::byte> buffer) override;
   Result<size_t> write_some(std::span<const std::byte> bytes, bool has_more) override;
@@ -36,6 +42,8 @@ class TlsSocket : public Stream {
   static int write_socket(bio_st* socket_io, const char* bytes, int byte_count);
   // Interprets the `result` of an OpenSSL call that did not complete.
   Result<short> get_awaited_events(int result, std::string_view operation);
+
+  static inline std::atomic<size_t> instance_count_ = 0;
 
   TlsSession session_;
   bool defers_last_handshake_message_;

@@ -2,101 +2,100 @@
 
 #include <fcntl.h>
 
-#include "base/memory_layout.h"
+#include <algorithm>
+
+#include "base/page_cache.h"
 
 namespace rangesort::run {
+namespace {
 
-uint64_t CacheBudget::get_cache_bytes() {
-  const auto now = std::chrono::steady_clock::now();
-  const MutexLock lock(&mutex_);
-  if (now >= expiry_time_) {
-    expiry_time_ = now + std::chrono::seconds(1);
-    cache_bytes_ = estimate_bytes_();
-  }
-  return cache_bytes_;
-}
+// Bounds slice_reads_ to 4 KiB. More sequential readers than this get little read-ahead anyway.
+constexpr size_t kMaxIntervalCount = 64;
+// Reaches the largest read in four steps from one page.
+constexpr uint64_t kReadAheadGrowthFactor = 4;
 
-CachedFile::CachedFile(int descriptor, uint64_t size_bytes, CacheBudget& budget)
-    : descriptor_(descriptor),
+}  // namespace
+
+CachedFile::CachedFile(std::string path, int descriptor, uint64_t size_bytes, ReadCache* cache)
+    : path_(std::move(path)),
+      descriptor_(descriptor),
       size_bytes_(size_bytes),
-      budget_(budget),
-      is_on_tmpfs_(is_on_tmpfs(descriptor)),
-      candidates_(Interval(0, size_bytes)) {
-  disable_read_ahead(descriptor);
-  ++budget_.file_count_;
+      cache_(is_on_tmpfs(descriptor) ? nullptr : cache),
+      file_id_(cache_ == nullptr ? 0 : cache_->add_file()) {}
+
+CachedFile::~CachedFile() {
+  if (cache_ != nullptr) cache_->remove_file();
 }
 
-CachedFile::Interval CachedFile::align_range(FileRange range, uint64_t alignment_bytes) const {
+bool CachedFile::is_cached(FileRange range) {
+  if (cache_ == nullptr || range.get_size_bytes() == 0) return true;
+  // The test starts a small read of an absent page, so it must not fail for each slice.
+  if (!uses_read_cache_) {
+    const uint64_t offset = range.begin_offset + range.get_size_bytes() / 2;
+    if (get_page_state(descriptor_, offset) != PageState::kUncached) return true;
+    uses_read_cache_ = true;
+  }
+  return cache_->contains_range(file_id_, range);
+}
+
+Status CachedFile::read_range(uint64_t offset, std::span<std::byte> output) const {
+  if (uses_read_cache_ && cache_->try_read_range(file_id_, offset, output)) return {};
+  return read_fully(descriptor_, output, offset, path_);
+}
+
+FileRange CachedFile::align_range(FileRange range, uint64_t alignment_bytes) const {
   return {range.begin_offset / alignment_bytes * alignment_bytes,
           std::min(divide_rounding_up(range.end_offset, alignment_bytes) * alignment_bytes,
                    size_bytes_)};
 }
 
-uint64_t CachedFile::get_read_bytes(uint64_t stream_count) const {
-  const uint64_t read_bytes =
-      compute_read_bytes(get_cache_bytes(), budget_.file_count_ * stream_count);
-  return std::max(read_bytes / kPageBytes * kPageBytes, kPageBytes);
+// A second descriptor for each run would halve the number of runs that stay open.
+FileRange CachedFile::read_disk(FileRange range) {
+  const Result<FileDescriptor> file = open_file(path_, O_RDONLY);
+  if (!file.ok()) return {};
+  ::fcntl(file->get(), F_SETFL, O_DIRECT);  // A file system without it refuses the flag.
+  return cache_->load_range(file_id_, file->get(), align_range(range, ReadCache::kPageBytes));
 }
 
-bool CachedFile::is_cached(FileRange range) {
-  if (is_on_tmpfs_ || range.get_size_bytes() == 0) return true;
-  if (const MutexLock lock(&mutex_); !contains(candidates_, align_range(range))) return false;
-  // The pages at the ends are shared with other slices, so the kernel keeps them longer.
-  const PageState state =
-      get_page_state(descriptor_, range.begin_offset + range.get_size_bytes() / 2);
-  if (state == PageState::kCached) return true;
-  const uint64_t read_bytes = get_read_bytes();
-  const MutexLock lock(&mutex_);
-  if (!has_missed_.exchange(true)) {
-    candidates_.clear();  // The run was written with O_DIRECT, or is being evicted.
-  } else if (state == PageState::kUncached) {
-    candidates_ -= align_range(range, read_bytes);  // Pages that were read together leave together.
-  }
-  return contains(candidates_, align_range(range));
-}
-
-// Both sets may hold more than they should, so filling their gaps bounds their memory.
-void CachedFile::add_interval(IntervalSet& set, Interval interval) {
-  constexpr size_t kMaxIntervalCount = 64;  // 4 KiB for each run.
-  set += interval;
-  if (set.iterative_size() > kMaxIntervalCount) set += hull(set);
-}
-
-// Loads `interval` without its cached ends, and returns that part.
-CachedFile::Interval CachedFile::load_interval(Interval interval) {
-  {
-    const MutexLock lock(&mutex_);
-    interval = hull(IntervalSet(interval) - candidates_);
-  }
-  // Each cached page would divide the read.
-  release_range({interval.lower(), interval.upper()});
-  load_pages(descriptor_, interval.lower(), length(interval));
-  const MutexLock lock(&mutex_);
-  add_interval(candidates_, interval);
-  return interval;
-}
-
-void CachedFile::load_slice(FileRange slice, uint64_t end_offset) {
-  const MutexLock lock(&load_mutex_);
-  if (is_cached(slice)) return;
-  // Reducers of distant ranges each leave an interval, with bytes that nobody has asked for yet.
-  const uint64_t read_bytes = get_read_bytes(std::max<uint64_t>(slice_reads_.iterative_size(), 1));
-  const FileRange surroundings = {slice.begin_offset - std::min(slice.begin_offset, read_bytes / 2),
-                                  slice.end_offset + read_bytes};
-  const IntervalSet intervals = IntervalSet(align_range(surroundings)) - slice_reads_ +
-                                Interval(slice.begin_offset, end_offset);
-  add_interval(slice_reads_, load_interval(*intervals.find(slice.begin_offset)));
+void CachedFile::load_range(FileRange range) {
+  if (!is_cached(range)) read_disk(range);
 }
 
 void CachedFile::load_aligned_range(FileRange range) {
   if (is_cached(range)) return;
   const MutexLock lock(&load_mutex_);
-  load_interval(align_range(range, get_read_bytes()));
+  if (is_cached(range)) return;
+  read_disk(align_range(range, std::max(cache_->get_read_bytes(), ReadCache::kPageBytes)));
+}
+
+// Each interval of slice_reads_ stands for a sequential reader.
+uint64_t CachedFile::choose_read_ahead_bytes(uint64_t offset) const {
+  const IntervalSet preceding = slice_reads_ & Interval(0, offset);
+  if (preceding.empty()) return 0;
+  // A slice continues an interval if at least two thirds of the bytes up to it were read.
+  const uint64_t sequential_bytes = length(*preceding.rbegin());
+  if (offset - preceding.rbegin()->upper() > sequential_bytes / 2) return 0;
+  // The other readers count twice, since their slices take space too.
+  return std::min(kReadAheadGrowthFactor * sequential_bytes,
+                  cache_->get_read_bytes(2 * slice_reads_.iterative_size() - 1));
+}
+
+void CachedFile::load_slice(FileRange slice, uint64_t end_offset) {
+  const MutexLock lock(&load_mutex_);
+  if (is_cached(slice)) return;
+  const uint64_t read_bytes = choose_read_ahead_bytes(slice.begin_offset);
+  const Interval surroundings(slice.begin_offset - std::min(slice.begin_offset, read_bytes / 2),
+                              slice.end_offset + read_bytes);
+  const IntervalSet intervals =
+      IntervalSet(surroundings) - slice_reads_ + Interval(slice.begin_offset, end_offset);
+  const Interval& interval = *intervals.find(slice.begin_offset);
+  const FileRange range = read_disk({interval.lower(), interval.upper()});
+  slice_reads_ += Interval(range.begin_offset, range.end_offset);
+  if (slice_reads_.iterative_size() > kMaxIntervalCount) slice_reads_ += hull(slice_reads_);
 }
 
 void CachedFile::release_range(FileRange range) {
-  if (!has_missed_ || range.get_size_bytes() == 0) return;
-  ::posix_fadvise(descriptor_, range.begin_offset, range.get_size_bytes(), POSIX_FADV_DONTNEED);
+  if (uses_read_cache_) cache_->release_range(file_id_, range);
 }
 
 }  // namespace rangesort::run

@@ -9,7 +9,6 @@
 #include <cerrno>
 
 #include "base/aligned_buffer.h"
-#include "base/file_io.h"
 
 namespace rangesort::run {
 namespace {
@@ -78,15 +77,11 @@ RunReader::RunReader(std::string path, FileDescriptor file, std::shared_ptr<cons
 Result<std::unique_ptr<RunReader>> RunReader::open(const std::string& path,
                                                    std::shared_ptr<const RunPlan> plan,
                                                    uint32_t run_id, RunIndexCache& cache,
-                                                   CacheBudget* budget) {
+                                                   ReadCache* read_cache) {
   FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return make_errno_error(errno, "open", path);
   std::unique_ptr<RunReader> reader(new RunReader(path, std::move(file), std::move(plan), cache));
-  RS_RETURN_IF_ERROR(reader->read_footer(run_id));
-  if (budget != nullptr) {
-    reader->cached_file_ = std::make_unique<CachedFile>(reader->get_file_descriptor(),
-                                                        reader->summary_.stored_bytes, *budget);
-  }
+  RS_RETURN_IF_ERROR(reader->read_footer(run_id, read_cache));
   return reader;
 }
 
@@ -94,7 +89,7 @@ Status RunReader::annotate_error(const Status& status) const {
   return attach_path(make_error(status.code(), "path={}: {}", path_, get_message(status)), path_);
 }
 
-Status RunReader::read_footer(uint32_t run_id) {
+Status RunReader::read_footer(uint32_t run_id, ReadCache* read_cache) {
   struct stat file_status {};
   if (fstat(file_.get(), &file_status) != 0) return make_errno_error(errno, "fstat", path_);
   const uint64_t file_bytes = file_status.st_size;
@@ -103,7 +98,8 @@ Status RunReader::read_footer(uint32_t run_id) {
         make_error(StatusCode::kDataLoss, "size_bytes={}: {}", file_bytes, reason));
   };
   if (file_bytes < sizeof footer_) return make_footer_error("run file has no footer");
-  RS_RETURN_IF_ERROR(read_bytes(file_bytes - sizeof footer_, get_object_bytes(footer_)));
+  cached_file_ = std::make_unique<CachedFile>(path_, file_.get(), file_bytes, read_cache);
+  RS_RETURN_IF_ERROR(read_stored_bytes(file_bytes - sizeof footer_, get_object_bytes(footer_)));
   if (footer_.magic != kRunMagic) return make_footer_error("run file has no footer");
   if (footer_.format_version != kRunFormatVersion) {
     return make_footer_error(fmt::format("format_version={} differs from supported version {}",
@@ -142,14 +138,16 @@ Status RunReader::read_annotation(uint64_t size_bytes) {
     const uint64_t end_offset = summary_.stored_bytes - sizeof footer_;
     summary_.annotation.resize(size_bytes - sizeof checksum);
     const auto annotation = std::as_writable_bytes(std::span(summary_.annotation));
-    RS_RETURN_IF_ERROR(read_bytes(end_offset - size_bytes, annotation));
-    RS_RETURN_IF_ERROR(read_bytes(end_offset - sizeof checksum, get_object_bytes(checksum)));
+    RS_RETURN_IF_ERROR(read_stored_bytes(end_offset - size_bytes, annotation));
+    RS_RETURN_IF_ERROR(read_stored_bytes(end_offset - sizeof checksum, get_object_bytes(checksum)));
     if (checksum == compute_annotation_checksum(annotation, footer_)) return absl::OkStatus();
   }
   return annotate_error(make_error(StatusCode::kDataLoss, "annotation checksum mismatch"));
 }
 
 Status RunReader::load_cut_index() const {
+  const uint64_t size_bytes = get_trailer_bytes(footer_.cut_count) - sizeof footer_;
+  cached_file_->load_range({footer_.index_offset, footer_.index_offset + size_bytes});
   for (size_t index = 0; index < footer_.cut_count; index += kEntriesPerIndexPage) {
     RS_RETURN_IF_ERROR(read_index_entry(index).status());
   }
@@ -157,12 +155,17 @@ Status RunReader::load_cut_index() const {
 }
 
 Status RunReader::read_bytes(uint64_t file_offset, std::span<std::byte> output) const {
-  if (cached_file_) cached_file_->load_aligned_range({file_offset, file_offset + output.size()});
+  const FileRange range = {file_offset, file_offset + output.size()};
+  if (file_offset < footer_.index_offset) {
+    cached_file_->load_aligned_range(range);
+  } else {
+    cached_file_->load_range(range);  // One page of an index covers many MiB of blocks.
+  }
   return read_stored_bytes(file_offset, output);
 }
 
 Status RunReader::read_stored_bytes(uint64_t file_offset, std::span<std::byte> output) const {
-  return read_fully(file_.get(), output, file_offset, path_);
+  return cached_file_->read_range(file_offset, output);
 }
 
 Result<BlockBoundary> RunReader::read_index_entry(uint64_t entry_index) const {
@@ -240,8 +243,51 @@ Result<RunPosition> RunReader::locate_partition_cut(size_t cut_index) const {
   return make_position(boundary);
 }
 
+size_t RunReader::find_partition(const sort::Cut& cut) const {
+  return std::ranges::lower_bound(plan_->partition_cuts, cut) - plan_->partition_cuts.begin();
+}
+
+// Returns nothing if the position needs a search.
+Result<std::optional<RunPosition>> RunReader::find_known_position(const sort::Cut& cut) const {
+  const size_t index = find_partition(cut);
+  if (index < footer_.cut_count && plan_->partition_cuts[index] == cut) {
+    return locate_partition_cut(index);
+  }
+  RunPosition position;
+  if (cache_.read_value(make_cut_key(cache_id_, cut), 0, get_object_bytes(position)))
+    return position;
+  return std::nullopt;
+}
+
+Result<FileRange> RunReader::find_cut_blocks(const sort::Cut& cut,
+                                             std::span<std::byte> workspace) const {
+  RS_ASSIGN_OR_RETURN(const std::optional<RunPosition> position, find_known_position(cut));
+  if (position)
+    return FileRange{position->block_begin.file_offset, position->block_end.file_offset};
+  RS_ASSIGN_OR_RETURN(const auto bounds, read_partition_bounds(find_partition(cut)));
+  const auto& [begin, end] = bounds;
+  if (begin.ordinal >= end.ordinal) return FileRange{begin.file_offset, begin.file_offset};
+  const Result<uint64_t> ordinal =
+      open_key_index(/*loads_range=*/true)
+          .estimate_ordinal(cut, footer_.run_id, begin.ordinal, end.ordinal, cache_, 2 * cache_id_,
+                            workspace);
+  if (!ordinal.ok()) return annotate_error(ordinal.status());
+  const uint64_t stride = get_indexed_ordinals().stride;
+  RS_ASSIGN_OR_RETURN(const RunPosition first,
+                      find_block(*ordinal - std::min(stride, *ordinal - begin.ordinal)));
+  RS_ASSIGN_OR_RETURN(const RunPosition last,
+                      find_block(*ordinal + std::min(stride, end.ordinal - 1 - *ordinal)));
+  return FileRange{first.block_begin.file_offset, last.block_end.file_offset};
+}
+
 Result<RunPosition> RunReader::locate_cut(const sort::Cut& cut,
                                           std::span<std::byte> workspace) const {
+  RS_ASSIGN_OR_RETURN(const std::optional<RunPosition> position, find_known_position(cut));
+  if (position) return *position;
+  if (cached_file_->get_read_cache() != nullptr) {  // One search needs no large read.
+    RS_ASSIGN_OR_RETURN(const FileRange blocks, find_cut_blocks(cut, workspace));
+    cached_file_->load_range(blocks);
+  }
   RS_ASSIGN_OR_RETURN(const std::vector<RunPosition> positions, locate_cuts({&cut, 1}, workspace));
   return positions.front();
 }
@@ -252,24 +298,22 @@ Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const sort::Cu
     return make_error(StatusCode::kInvalidArgument, "cuts are not increasing: cut_count={}",
                       cuts.size());
   }
-  const std::vector<sort::Cut>& partition_cuts = plan_->partition_cuts;
   std::vector<RunPosition> positions(cuts.size());
   std::vector<CutSearch> searches;
   for (size_t index = 0; index < cuts.size(); ++index) {
     const sort::Cut& cut = cuts[index];
-    const auto next_cut = std::ranges::lower_bound(partition_cuts, cut);
-    const size_t partition_index = next_cut - partition_cuts.begin();
-    if (next_cut != partition_cuts.end() && *next_cut == cut) {
-      RS_ASSIGN_OR_RETURN(positions[index], locate_partition_cut(partition_index));
-    } else if (!cache_.read_value(make_cut_key(cache_id_, cut), 0,
-                                  get_object_bytes(positions[index]))) {
-      searches.push_back({&cut, partition_index, &positions[index]});
+    RS_ASSIGN_OR_RETURN(const std::optional<RunPosition> position, find_known_position(cut));
+    if (position) {
+      positions[index] = *position;
+    } else {
+      searches.push_back({&cut, find_partition(cut), &positions[index]});
     }
   }
   for (auto begin = searches.begin(); begin != searches.end();) {
     const auto end = std::ranges::upper_bound(begin, searches.end(), begin->partition_index, {},
                                               &CutSearch::partition_index);
-    RS_RETURN_IF_ERROR(search_partition(begin->partition_index, {begin, end}, workspace));
+    RS_ASSIGN_OR_RETURN(const auto bounds, read_partition_bounds(begin->partition_index));
+    RS_RETURN_IF_ERROR(search_blocks(bounds.first, bounds.second, {begin, end}, workspace));
     begin = end;
   }
   for (const CutSearch& search : searches) {
@@ -278,17 +322,16 @@ Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const sort::Cu
   return positions;
 }
 
-Status RunReader::search_partition(size_t partition_index, std::span<const CutSearch> searches,
-                                   std::span<std::byte> workspace) const {
-  BlockBoundary begin;
-  BlockBoundary end = end_;
-  if (partition_index > 0) {
-    RS_ASSIGN_OR_RETURN(begin, read_index_entry(partition_index - 1));
+Result<std::pair<BlockBoundary, BlockBoundary>> RunReader::read_partition_bounds(
+    size_t index) const {
+  std::pair<BlockBoundary, BlockBoundary> bounds = {{}, end_};
+  if (index > 0) {
+    RS_ASSIGN_OR_RETURN(bounds.first, read_index_entry(index - 1));
   }
-  if (partition_index < footer_.cut_count) {
-    RS_ASSIGN_OR_RETURN(end, read_index_entry(partition_index));
+  if (index < footer_.cut_count) {
+    RS_ASSIGN_OR_RETURN(bounds.second, read_index_entry(index));
   }
-  return search_blocks(begin, end, searches, workspace);
+  return bounds;
 }
 
 KeyIndexReader RunReader::open_key_index(bool loads_range) const {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -59,11 +60,11 @@ class RunReader {
  public:
   // Reads only the file's footer. Returns kNotFound if `path` is absent, and kDataLoss if it is not
   // a complete file of this format version, plan and run. `cache` must outlive the reader, and so
-  // must any `budget`, which replaces the kernel's read-ahead with a CachedFile.
+  // must any `read_cache`.
   static Result<std::unique_ptr<RunReader>> open(const std::string& path,
                                                  std::shared_ptr<const RunPlan> plan,
                                                  uint32_t run_id, RunIndexCache& cache,
-                                                 CacheBudget* budget = nullptr);
+                                                 ReadCache* read_cache = nullptr);
 
   const RunPlan& get_plan() const { return *plan_; }
   const RunSummary& get_summary() const { return summary_; }
@@ -73,7 +74,6 @@ class RunReader {
   // Reads bytes of the file, such as the byte range of a RunSlice, without verifying them.
   Status read_stored_bytes(uint64_t file_offset, std::span<std::byte> output) const;
 
-  // Requires: `open` had a `budget`.
   CachedFile& get_cached_file() const { return *cached_file_; }
 
   // Fills the index cache with the positions of all partition cuts, while they share one disk read.
@@ -88,6 +88,9 @@ class RunReader {
   // Returns the position of any cut: from the index for a partition cut, otherwise from the cache
   // or by binary search among the blocks of one partition.
   Result<RunPosition> locate_cut(const sort::Cut& cut, std::span<std::byte> workspace) const;
+
+  // Returns the blocks that locate_cut would read, or that `cut` divides. Reads only the indexes.
+  Result<FileRange> find_cut_blocks(const sort::Cut& cut, std::span<std::byte> workspace) const;
 
   // As locate_cut for each of the increasing `cuts`, at a total cost of about one pass at most.
   Result<std::vector<RunPosition>> locate_cuts(std::span<const sort::Cut> cuts,
@@ -128,7 +131,7 @@ class RunReader {
   RunReader(std::string path, FileDescriptor file, std::shared_ptr<const RunPlan> plan,
             RunIndexCache& cache);
 
-  Status read_footer(uint32_t run_id);
+  Status read_footer(uint32_t run_id, ReadCache* read_cache);
   Status read_annotation(uint64_t size_bytes);
   Status read_bytes(uint64_t file_offset, std::span<std::byte> output) const;
   Result<BlockBoundary> read_index_entry(uint64_t entry_index) const;
@@ -138,8 +141,9 @@ class RunReader {
                                   std::span<std::byte> workspace) const;
   Result<DecodedBlock> read_block_with_record(uint64_t ordinal,
                                               std::span<std::byte> workspace) const;
-  Status search_partition(size_t partition_index, std::span<const CutSearch> searches,
-                          std::span<std::byte> workspace) const;
+  size_t find_partition(const sort::Cut& cut) const;
+  Result<std::optional<RunPosition>> find_known_position(const sort::Cut& cut) const;
+  Result<std::pair<BlockBoundary, BlockBoundary>> read_partition_bounds(size_t index) const;
   Status search_blocks(const BlockBoundary& begin, const BlockBoundary& end,
                        std::span<const CutSearch> searches, std::span<std::byte> workspace) const;
   KeyIndexReader open_key_index(bool loads_range) const;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "base/page_cache.h"
 
 namespace rangesort::worker {
 namespace {
@@ -164,10 +165,16 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t 
 
 Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(
     const std::shared_ptr<const run::RunPlan>& plan, uint32_t run_id, const std::string& path) {
+  // What a reader has loaded is of no use to the next reader of the same run.
+  run::ReadCache* read_cache = nullptr;
+  if (const MutexLock lock(&mutex_); open_readers_.size() < options_.max_open_run_count) {
+    read_cache = &read_cache_;
+  }
   Result<std::shared_ptr<const run::RunReader>> reader =
-      run::RunReader::open(path, plan, run_id, index_cache_, &cache_budget_);
+      run::RunReader::open(path, plan, run_id, index_cache_, read_cache);
   bool is_kept_open = false;
   if (reader.ok()) {
+    disable_read_ahead((*reader)->get_file_descriptor());
     const MutexLock lock(&mutex_);
     const ScratchFile* file = find_file(plan->plan_hash, run_id);
     is_kept_open = is_active(plan->plan_hash) && file != nullptr && file->get_path() == path &&

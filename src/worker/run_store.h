@@ -12,7 +12,6 @@
 #include "run/run_index_cache.h"
 #include "run/run_plan.h"
 #include "run/run_reader.h"
-#include "worker/cache_share.h"
 #include "worker/scratch_space.h"
 
 namespace rangesort::worker {
@@ -27,6 +26,7 @@ class RunStore final : public fetch::RunSource {
     size_t max_open_run_count = 0;
     // Called for each loss, before a replacement of the run can be added. Must not block.
     std::function<void(uint64_t plan_hash, uint32_t run_id, const Status& reason)> on_run_lost;
+    std::function<uint64_t()> get_read_cache_bytes = [] { return kHugePageBytes; };
   };
 
   // Adopts the runs that earlier processes left in `scratch`, which must outlive the store.
@@ -76,7 +76,7 @@ class RunStore final : public fetch::RunSource {
 
   const Options options_;
   run::RunIndexCache index_cache_;
-  run::CacheBudget cache_budget_{[] { return estimate_cache_share_bytes(); }};
+  run::ReadCache read_cache_{options_.get_read_cache_bytes};
 
   mutable Mutex mutex_;
   std::map<uint64_t, StoredPlan> plans_ ABSL_GUARDED_BY(mutex_);

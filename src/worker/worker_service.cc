@@ -8,7 +8,9 @@
 #include "base/random_id.h"
 #include "base/resource_limits.h"
 #include "base/version.h"
+#include "fetch/fetch_limits.h"
 #include "net/socket.h"
+#include "net/tls_socket.h"
 #include "run/run_messages.h"
 #include "sort/cut_message.h"
 #include "storage/retry_status.h"
@@ -80,16 +82,21 @@ Status WorkerService::create_components() {
     outbox_.add_message(std::move(message));
   };
   const MemoryLayout& layout = memory_layout_;
+  const fetch::FetchLimits limits(layout.serving_bytes, net::raise_open_file_limit());
+  const auto get_read_cache_bytes = [limits] {
+    return limits.get_read_cache_bytes(net::TlsSocket::get_instance_count());
+  };
   RS_ASSIGN_OR_RETURN(
       scratch_, ScratchSpace::open(options_.scratch_directories, options_.scratch_limit_bytes));
   runs_ = std::make_unique<RunStore>(
       *scratch_, RunStore::Options{.index_cache_bytes = layout.index_cache_bytes,
                                    .max_open_run_count = net::raise_open_file_limit() / 8,
-                                   .on_run_lost = report_lost_run});
+                                   .on_run_lost = report_lost_run,
+                                   .get_read_cache_bytes = get_read_cache_bytes});
   RS_ASSIGN_OR_RETURN(arena_, TaskArena::create(layout.arena_bytes));
-  server_options_ = {.worker_id = scratch_->get_worker_id(),
-                     .serving_bytes = layout.serving_bytes,
-                     .thread_count = options_.thread_count};
+  server_options_.worker_id = scratch_->get_worker_id();
+  server_options_.serving_bytes = layout.serving_bytes;
+  server_options_.thread_count = options_.thread_count;
   sweep_ = fetch::create_disk_sweep(server_options_, *runs_);
   if (listen_address_) RS_RETURN_IF_ERROR(start_fetch_server(*listen_address_));
   fetch_client_ = fetch::FetchClient::create({.worker_id = scratch_->get_worker_id(),

@@ -63,13 +63,21 @@ struct CostModel {
   // Fetches are simulated in detail at the holders of this many hosts, which represent all.
   uint32_t sampled_host_count = 32;
 
+  fetch::FetchLimits get_fetch_limits() const {
+    return {compute_memory_layout(memory_bytes, thread_count).serving_bytes,
+            /*open_file_limit=*/UINT32_MAX};
+  }
+
+  // A holder has a connection from each worker, and about one to each host.
+  uint64_t get_read_cache_bytes() const {
+    return get_fetch_limits().get_read_cache_bytes(uint64_t{host_count} * (workers_per_host + 1));
+  }
+
   // Returns the mean number of busy servers in a closed network: each thread of the sweep reads
   // from a random disk.
   double compute_busy_disk_count() const {
-    const fetch::FetchLimits limits(compute_memory_layout(memory_bytes, thread_count).serving_bytes,
-                                    /*open_file_limit=*/UINT32_MAX);
     const auto reader_count = static_cast<double>(
-        sweep_thread_count.value_or(limits.get_sweep_thread_count(thread_count)));
+        sweep_thread_count.value_or(get_fetch_limits().get_sweep_thread_count(thread_count)));
     return disk_count * reader_count / (disk_count + reader_count - 1);
   }
 

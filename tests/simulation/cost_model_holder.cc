@@ -32,9 +32,8 @@ void CostModelHolder::add_run(double stored_bytes) {
 }
 
 uint64_t CostModelHolder::get_read_bytes() const {
-  const double cache_bytes = costs_.page_cache_bytes * stored_bytes_ / host_.run_bytes;
-  return std::min(run::compute_read_bytes(std::llround(cache_bytes), run_count_),
-                  costs_.max_read_bytes);
+  return std::clamp(run::ReadCache::compute_read_bytes(costs_.get_read_cache_bytes(), run_count_),
+                    run::ReadCache::kPageBytes, costs_.max_read_bytes);
 }
 
 uint64_t CostModelHolder::get_stripe_index(double position) const {
@@ -57,7 +56,7 @@ std::vector<Stripe> CostModelHolder::list_uncached_stripes(const Request& reques
                 get_stripe_index(request.interval.lower)};
   for (const uint64_t last_index = get_stripe_index(request.interval.upper);
        stripe.index <= last_index; ++stripe.index) {
-    if (!host_.page_cache.touch_stripe(stripe)) stripes.push_back(stripe);
+    if (!read_cache_.touch_stripe(stripe)) stripes.push_back(stripe);
   }
   return stripes;
 }
@@ -102,7 +101,7 @@ void CostModelHolder::advance_sweep() {
     return loop_.schedule_action(compute_delay_ms(loop_, end_time_ms),
                                  [this, request = std::move(request), stripes, stripe_bytes] {
                                    for (const Stripe& stripe : stripes)
-                                     host_.page_cache.insert_stripe(stripe, stripe_bytes);
+                                     read_cache_.insert_stripe(stripe, stripe_bytes);
                                    finish_group(request);
                                    advance_sweep();
                                  });

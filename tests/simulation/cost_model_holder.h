@@ -1,4 +1,4 @@
-// The scratch reads of a projection: a host's page cache, and each holder's sweep.
+// The scratch reads of a projection: each holder's read cache and sweep.
 #pragma once
 
 #include <deque>
@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "cost_model.h"
-#include "run/cached_file.h"
+#include "run/read_cache.h"
 
 namespace rangesort::simulation {
 
@@ -51,7 +51,6 @@ class StripeCache {
 
 struct CostModelHost {
   double speed;
-  StripeCache page_cache;
   double run_bytes = 0;  // Runs are read from the disks if they exceed the page cache.
   SharedResource processor, inbound_link, outbound_link, store, disks;
 };
@@ -62,14 +61,14 @@ struct ReadTotals {
   double served_bytes = 0;
 };
 
-// The runs of one worker. Follows fetch::DiskSweep, with the real run::compute_read_bytes.
+// The runs of one worker. Follows fetch::DiskSweep, with the real read sizes.
 class CostModelHolder {
  public:
   CostModelHolder(EventLoop& loop, const CostModel& costs, CostModelHost& host, uint64_t worker_id);
 
   void add_run(double stored_bytes);
   bool has_runs() const { return run_count_ > 0; }
-  // Calls `on_loaded` once the page cache has had `interval` of every run, possibly at once.
+  // Calls `on_loaded` once a cache has had `interval` of every run, possibly at once.
   void load_interval(KeyInterval interval, Action on_loaded);
   // Returns the time at which a query has read the increasing `intervals` of one run after another.
   double reserve_block_reads(std::span<const KeyInterval> intervals);
@@ -104,6 +103,7 @@ class CostModelHolder {
   const double start_fraction_;
   uint32_t run_count_ = 0;
   double stored_bytes_ = 0;
+  StripeCache read_cache_{static_cast<double>(costs_.get_read_cache_bytes())};
   std::deque<Request> pass_, next_pass_;
   bool is_sweeping_ = false;
   ReadTotals sweep_totals_;

@@ -27,8 +27,7 @@ class Projection {
     // Speeds are evenly spaced, with a mean of 1.
     const double speed_spread = 2 * (costs.host_speed_ratio - 1) / (costs.host_speed_ratio + 1);
     for (uint32_t index = 0; index < costs.host_count; ++index) {
-      hosts_.push_back({1 + speed_spread * ((index + 0.5) / costs.host_count - 0.5),
-                        StripeCache(costs.page_cache_bytes)});
+      hosts_.push_back({1 + speed_spread * ((index + 0.5) / costs.host_count - 0.5)});
     }
     for (scheduler::SessionId id = 1; id <= hosts_.size() * costs.workers_per_host; ++id) {
       workers_

@@ -1,0 +1,89 @@
+// A worker's own cache of the runs that the page cache lacks. Measurements: journal/read-cache.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <span>
+
+#include "base/aligned_buffer.h"
+#include "base/mutex.h"
+#include "base/sizes.h"
+
+namespace rangesort::run {
+
+struct FileRange {
+  uint64_t begin_offset = 0;
+  uint64_t end_offset = 0;
+
+  uint64_t get_size_bytes() const { return end_offset - begin_offset; }
+};
+
+// Holds aligned pages of files. Evicts the pages that have been served, and then the oldest. It
+// takes memory from the first load until the last file is removed. Thread-safe.
+class ReadCache {
+ public:
+  // A device takes at least 128 separate pages in one request.
+  static constexpr uint64_t kPageBytes = 16 * kKiB;
+  // A hard disk transfers this much in about twice the time of a seek.
+  static constexpr uint64_t kMaxReadBytes = 128 * kPageBytes;
+
+  // Returns the size of a read, in whole pages and possibly 0, if each of `stream_count` sequential
+  // readers keeps one in the cache. A third of the cache is left for requests that arrive out of
+  // order.
+  static uint64_t compute_read_bytes(uint64_t capacity_bytes, uint64_t stream_count);
+
+  // `get_limit_bytes` is called for each load. While the cache has memory, it can only shrink.
+  explicit ReadCache(std::function<uint64_t()> get_limit_bytes)
+      : get_limit_bytes_(std::move(get_limit_bytes)) {}
+
+  // Returns an id that no other file gets.
+  uint64_t add_file();
+  // Requires that the file has no load in progress.
+  void remove_file();
+
+  uint64_t get_capacity_bytes() const;
+
+  // As compute_read_bytes, for `stream_count` readers of each file.
+  uint64_t get_read_bytes(uint64_t stream_count = 1) const;
+
+  bool contains_range(uint64_t file_id, FileRange range) const;
+
+  // Returns false if a page is absent.
+  bool try_read_range(uint64_t file_id, uint64_t offset, std::span<std::byte> output) const;
+
+  // Reads the pages from the first to the last absent one of `range` with one call, and returns
+  // that part. `descriptor` may have O_DIRECT. After an error, pages stay absent.
+  // Requires: `range` has whole pages, except at the end of the file.
+  FileRange load_range(uint64_t file_id, int descriptor, FileRange range);
+
+  // Counts `range` as served.
+  void release_range(uint64_t file_id, FileRange range);
+
+ private:
+  using Key = std::pair<uint64_t, uint64_t>;  // The file's id, and the page's offset in it.
+  struct Page {
+    size_t buffer_offset = 0;
+    Key key;
+    uint64_t served_bytes = 0;
+  };
+  using PageList = std::list<Page>;
+
+  void apply_limit() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void free_page(Key key) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const std::function<uint64_t()> get_limit_bytes_;
+  mutable Mutex mutex_;
+  uint64_t file_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t last_file_id_ ABSL_GUARDED_BY(mutex_) = 0;
+  AlignedBuffer buffer_ ABSL_GUARDED_BY(mutex_);
+  uint64_t capacity_bytes_ ABSL_GUARDED_BY(mutex_) = UINT64_MAX;  // The used part of buffer_.
+  PageList free_pages_ ABSL_GUARDED_BY(mutex_);
+  PageList pages_ ABSL_GUARDED_BY(mutex_);  // In eviction order, without those being loaded.
+  absl::flat_hash_map<Key, PageList::iterator> pages_by_key_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace rangesort::run

@@ -1,0 +1,100 @@
+"""Reducers whose runs are not in the page cache."""
+
+import contextlib
+import os
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from support.checker import check_output
+from support.gated_job import GatedJob
+from support.records import create_job, make_records
+
+
+def evict_runs(worker):
+    for path in worker.list_run_files():
+        with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+            os.fdatasync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def count_read_bytes(workers):
+    return sum(int(re.search(r"^read_bytes: (\d+)", Path(f"/proc/{worker.pid}/io").read_text(),
+                             re.MULTILINE)[1]) for worker in workers)
+
+
+@pytest.fixture(autouse=True)
+def require_page_cache(tmp_path):
+    with open(tmp_path / "file", "w+b", buffering=0) as file:
+        file.write(bytes(1))
+        os.fdatasync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        try:
+            os.preadv(file.fileno(), [bytearray(1)], 0, os.RWF_NOWAIT)
+        except BlockingIOError:
+            return
+        except OSError:
+            pytest.skip("the temporary directory is in memory, or does not support RWF_NOWAIT")
+
+
+@pytest.mark.parametrize("range_count", [8, 200])
+def test_runs_are_read_once_while_the_page_cache_keeps_nothing(cluster, range_count):
+    job = create_job(cluster.storage, make_records(1_000_000), "--ranges", range_count)
+    gated = GatedJob(cluster, first_occurrence=1, job=job)
+    workers = gated.add_workers(2)
+    gated.run_to_gate()
+    for worker in workers:
+        evict_runs(worker)
+    stored_bytes = sum(path.stat().st_size for worker in workers
+                       for path in worker.list_run_files())
+    initial_bytes = count_read_bytes(workers)
+    with ThreadPoolExecutor() as executor:
+        status = executor.submit(gated.run_to_success)
+        while not status.done():
+            for worker in workers:
+                evict_runs(worker)
+    assert status.result()["maps"]["reruns"] == 0
+    assert 0.9 < (count_read_bytes(workers) - initial_bytes) / stored_bytes < 1.5
+
+
+def test_runs_are_not_mapped(cluster):
+    """Linux before 6.2 would keep the page tables of a mapping until the end of the job."""
+    gated = GatedJob(cluster, point="reduce.done", first_occurrence=1)
+    [worker] = gated.add_workers(1)
+    gated.run_to_gate()
+    assert any(os.readlink(path).endswith(".run")
+               for path in Path(f"/proc/{worker.pid}/fd").iterdir())
+    assert ".run" not in Path(f"/proc/{worker.pid}/maps").read_text()
+    gated.run_to_success()
+
+
+def list_system_calls(group):
+    lines = subprocess.run(["systemd-analyze", "syscall-filter", group], capture_output=True,
+                           text=True, check=True).stdout.splitlines()[1:]
+    names = {line.strip() for line in lines if "#" not in line}
+    return names.union(*(list_system_calls(name) for name in names if name.startswith("@")))
+
+
+def test_worker_makes_only_the_system_calls_that_systemd_allows_a_service(cluster):
+    job = create_job(cluster.storage, make_records(100_000))
+    trace_path = cluster.directory / "logs/system_calls.txt"
+    gate = cluster.create_gate()
+    cluster.start_coordinator()
+    workers = [cluster.start_worker(
+        faults=gate.make_rule("reduce.start"),
+        prefix=("strace", "--daemonize", "--follow-forks", "--output-append-mode", "-o", trace_path))
+        for _ in range(2)]
+    cluster.wait_for_workers()
+    job_id = cluster.submit_job(job)
+    for worker in workers:
+        worker.wait_for_fault("reduce.start")
+        evict_runs(worker)
+    gate.open()
+    cluster.wait_for_job(job_id)
+    check_output(job)
+    names = set(re.findall(r"^\d+ +(\w+)\(", trace_path.read_text(), re.MULTILINE))
+    assert names - list_system_calls("@system-service") == set()
+    assert "preadv" in names
