@@ -27,7 +27,7 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
   TestRunSource source(runs);
   std::vector<std::unique_ptr<fetch::FetchServer>> servers;
   proto::RunLocations update;
-  update.set_plan_hash(runs.get_plan().plan_hash);
+  update.set_seal_hash(TestRuns::kSealHash);
   for (uint32_t index = 0; index < kHolderCount; ++index) {
     const fetch::FetchServerOptions options{
         {"127.0.0.1", 0}, std::to_string(index), layout.serving_bytes, 1, strategy.use_unix_socket};
@@ -42,7 +42,7 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
     location.set_run_id(run_id);
     location.add_holder_indexes(run_id % kHolderCount);
   }
-  fetch::RunLocationTable locations(update.plan_hash(), kRunCount);
+  fetch::RunLocationTable locations(update.seal_hash(), kRunCount);
   RS_CHECK(locations.apply_update(update).ok());
 
   const auto create_client = [&] {
@@ -60,7 +60,8 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
   const auto fetch_window = [&] {
     if (!strategy.keep_connections) client = create_client();
     const std::unique_ptr<fetch::Batch> batch = fetch::Batch::create(
-        {update.plan_hash(), kRunCount, TestRuns::kRecordSize, {record_count}}, window.get_span());
+        {update.seal_hash(), runs.get_run_names(), TestRuns::kRecordSize, {record_count}},
+        window.get_span());
     RS_CHECK(client
                  ->fetch_batch({&locations, &cuts, batch.get(), 1, staging.get_span(), return_false,
                                 return_false})

@@ -36,20 +36,18 @@ void measure_workload(const Workload& workload) {
   const fetch::FetchServerOptions options = {address, "holder", serving_bytes, 1, false};
   const auto server = fetch::FetchServer::start(options, secret, source.get_sweep()).value();
   proto::RunLocations update;
-  update.set_plan_hash(runs.get_plan().plan_hash);
+  update.set_seal_hash(TestRuns::kSealHash);
   update.add_holders()->set_worker_id("holder");
   update.mutable_holders(0)->set_address(net::format_address(server->get_address()));
   for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {
     update.add_locations()->set_run_id(run_id);
     update.mutable_locations()->rbegin()->add_holder_indexes(0);
     const run::RunReader& reader = *runs.get_reader(run_id);
-    for (size_t index = 0; index + 1 < batch_count; ++index) {
-      RS_CHECK(reader.locate_partition_cut(index).ok());
-    }
+    RS_CHECK(reader.load_cut_index().ok());
     RS_CHECK(::fsync(reader.get_file_descriptor()) == 0);
     ::posix_fadvise(reader.get_file_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   }
-  fetch::RunLocationTable locations(update.plan_hash(), kRunCount);
+  fetch::RunLocationTable locations(update.seal_hash(), kRunCount);
   RS_CHECK(locations.apply_update(update).ok());
 
   const auto fetch_batch = [&](fetch::FetchClient& client, size_t batch_index) {
@@ -59,9 +57,9 @@ void measure_workload(const Workload& workload) {
         std::min((batch_index + 1) * workload.slice_record_count, record_count - 1));
     const uint64_t count = runs.count_records(cuts.interval());
     const auto memory = AlignedBuffer::allocate(kMiB + count * TestRuns::kRecordSize).value();
-    const auto batch =
-        fetch::Batch::create({update.plan_hash(), kRunCount, TestRuns::kRecordSize, {count}},
-                             memory.get_span().subspan(kMiB));
+    const auto batch = fetch::Batch::create(
+        {update.seal_hash(), runs.get_run_names(), TestRuns::kRecordSize, {count}},
+        memory.get_span().subspan(kMiB));
     const auto return_false = [] { return false; };
     RS_CHECK(client
                  .fetch_batch({&locations, &cuts, batch.get(), 1, memory.get_span().first(kMiB),

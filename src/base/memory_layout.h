@@ -64,6 +64,13 @@ constexpr MemoryLayout compute_memory_layout(uint64_t memory_bytes, uint32_t thr
           serving_bytes, index_cache_bytes};
 }
 
+// Returns the least --memory, in whole MiB, that gives `arena_bytes`.
+constexpr uint64_t find_min_worker_memory(uint64_t arena_bytes) {
+  uint64_t memory_bytes = std::max(kMinWorkerMemoryBytes, arena_bytes / kMiB * kMiB);
+  while (compute_memory_layout(memory_bytes, 1).arena_bytes < arena_bytes) memory_bytes += kMiB;
+  return memory_bytes;
+}
+
 // Returns the part of a slot that holds blocks being encoded, written, received or decoded.
 constexpr uint64_t get_staging_bytes(uint64_t slot_bytes) {
   return std::clamp(slot_bytes / 16 / kPageBytes * kPageBytes, kMiB, 16 * kMiB);

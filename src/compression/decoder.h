@@ -4,7 +4,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 
 #include "base/status.h"
@@ -17,7 +16,8 @@ class Decoder {
 
   // Removes what it has read from `input` and what it has written from `output`. Stops when either
   // is empty, and at the end of a frame, whose checksum it has then verified. Returns kDataLoss for
-  // invalid data, and kResourceExhausted if get_required_bytes() exceeds the workspace.
+  // invalid data, kUnimplemented for valid data that no workspace allows it to decode, and
+  // kResourceExhausted if get_required_bytes() exceeds the workspace.
   virtual Status decode(std::span<const std::byte>& input, std::span<std::byte>& output) = 0;
 
   // Whether no frame is unfinished.
@@ -28,9 +28,6 @@ class Decoder {
 
   // The workspace that the frames so far have needed.
   virtual uint64_t get_required_bytes() const { return 0; }
-
-  // The decompressed size in the header of the first frame, once that has been read.
-  virtual std::optional<uint64_t> get_stated_bytes() const { return std::nullopt; }
 };
 
 // zlib takes about 40 KiB from the heap.

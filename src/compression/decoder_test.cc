@@ -1,13 +1,12 @@
 #include "compression/decoder.h"
 
 #include <gtest/gtest.h>
-#include <libdeflate.h>
-#include <zstd.h>
 
 #include <string>
 #include <vector>
 
 #include "base/sizes.h"
+#include "compression/test_streams.h"
 
 namespace rangesort::compression {
 namespace {
@@ -16,21 +15,6 @@ std::string make_content(size_t line_count) {
   std::string content;
   for (size_t index = 0; index < line_count; ++index) content += fmt::format("{}\n", index * index);
   return content;
-}
-
-std::string compress_gzip(const std::string& content) {
-  libdeflate_compressor* const compressor = libdeflate_alloc_compressor(1);
-  std::string frame(libdeflate_gzip_compress_bound(compressor, content.size()), '\0');
-  frame.resize(libdeflate_gzip_compress(compressor, content.data(), content.size(), frame.data(),
-                                        frame.size()));
-  libdeflate_free_compressor(compressor);
-  return frame;
-}
-
-std::string compress_zstd(const std::string& content) {
-  std::string frame(ZSTD_compressBound(content.size()), '\0');
-  frame.resize(ZSTD_compress(frame.data(), frame.size(), content.data(), content.size(), 1));
-  return frame;
 }
 
 // Returns the content, with '|' at the end of each frame.
@@ -67,7 +51,6 @@ TEST(DecoderTest, StopsAtEachFrameEndWhateverTheBufferSizes) {
                                  input_bytes, output_bytes)
                     .value(),
                 expected);
-      EXPECT_EQ(zstd->get_stated_bytes(), first.size());
     }
   }
 }

@@ -25,11 +25,6 @@ void append_uint32(std::string& bytes, uint32_t value) {
   bytes.append(std::begin(encoded), std::end(encoded));
 }
 
-size_t get_entry_bytes(std::span<const std::byte, kSeekTableFooterBytes> footer) {
-  const bool has_checksums = (footer[kDescriptorOffset] & kChecksumFlag) != std::byte{0};
-  return kEntryBytes + (has_checksums ? kChecksumBytes : 0);
-}
-
 }  // namespace
 
 uint64_t get_seek_table_bytes(uint64_t frame_count) {
@@ -53,24 +48,35 @@ std::string encode_seek_table(std::span<const FrameSize> frames) {
   return table;
 }
 
-std::optional<uint64_t> parse_seek_table_footer(
+uint64_t SeekTableLayout::get_table_bytes() const {
+  return kHeaderBytes + frame_count * entry_bytes + kSeekTableFooterBytes;
+}
+
+void SeekTableLayout::visit_entries(std::span<const std::byte> entries,
+                                    const std::function<void(FrameSize)>& visit) const {
+  for (size_t offset = 0; offset < entries.size(); offset += entry_bytes) {
+    visit({load_uint32(entries, offset), load_uint32(entries, offset + sizeof(uint32_t))});
+  }
+}
+
+std::optional<SeekTableLayout> parse_seek_table_layout(
     std::span<const std::byte, kSeekTableFooterBytes> footer) {
   if (load_uint32(footer, kDescriptorOffset + 1) != kFooterMagic ||
       (footer[kDescriptorOffset] & kReservedBits) != std::byte{0}) {
     return std::nullopt;
   }
-  return kHeaderBytes + uint64_t{load_uint32(footer, 0)} * get_entry_bytes(footer) + footer.size();
+  const bool has_checksums = (footer[kDescriptorOffset] & kChecksumFlag) != std::byte{0};
+  return SeekTableLayout{load_uint32(footer, 0),
+                         kEntryBytes + (has_checksums ? kChecksumBytes : 0)};
+}
+
+std::optional<uint64_t> parse_seek_table_footer(
+    std::span<const std::byte, kSeekTableFooterBytes> footer) {
+  const std::optional<SeekTableLayout> layout = parse_seek_table_layout(footer);
+  return layout ? std::optional(layout->get_table_bytes()) : std::nullopt;
 }
 
 Result<std::vector<FrameSize>> parse_seek_table(std::span<const std::byte> table) {
-  std::vector<FrameSize> frames;
-  frames.reserve(table.size() / kEntryBytes);
-  RS_RETURN_IF_ERROR(visit_seek_table(table, [&](FrameSize frame) { frames.push_back(frame); }));
-  return frames;
-}
-
-Status visit_seek_table(std::span<const std::byte> table,
-                        const std::function<void(FrameSize)>& visit) {
   if (table.size() < get_seek_table_bytes(0) ||
       parse_seek_table_footer(table.last<kSeekTableFooterBytes>()) != table.size() ||
       load_uint32(table, 0) != kSkippableFrameMagic ||
@@ -78,12 +84,13 @@ Status visit_seek_table(std::span<const std::byte> table,
     return make_error(StatusCode::kDataLoss, "invalid zstd seek table: table_bytes={}",
                       table.size());
   }
-  const auto footer = table.last<kSeekTableFooterBytes>();
-  for (size_t offset = kHeaderBytes; offset < table.size() - footer.size();
-       offset += get_entry_bytes(footer)) {
-    visit({load_uint32(table, offset), load_uint32(table, offset + sizeof(uint32_t))});
-  }
-  return {};
+  const SeekTableLayout layout =
+      parse_seek_table_layout(table.last<kSeekTableFooterBytes>()).value();
+  std::vector<FrameSize> frames;
+  frames.reserve(layout.frame_count);
+  layout.visit_entries(table.subspan(kHeaderBytes, layout.frame_count * layout.entry_bytes),
+                       [&](FrameSize frame) { frames.push_back(frame); });
+  return frames;
 }
 
 }  // namespace rangesort::compression

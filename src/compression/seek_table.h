@@ -30,6 +30,21 @@ uint64_t get_seek_table_bytes(uint64_t frame_count);
 // The table has no checksum column: each frame is expected to carry its own checksum.
 std::string encode_seek_table(std::span<const FrameSize> frames);
 
+// What the footer of a table states. The entries directly precede the footer.
+struct SeekTableLayout {
+  uint64_t frame_count = 0;
+  uint64_t entry_bytes = 0;
+
+  uint64_t get_table_bytes() const;
+  // Calls `visit` for each of the whole `entries`.
+  void visit_entries(std::span<const std::byte> entries,
+                     const std::function<void(FrameSize)>& visit) const;
+};
+
+// Returns nothing if `footer` is not that of a seek table.
+std::optional<SeekTableLayout> parse_seek_table_layout(
+    std::span<const std::byte, kSeekTableFooterBytes> footer);
+
 // Returns the size of the whole table that ends with `footer`, or nothing if `footer` is not that
 // of a seek table. The size is untrusted, and may exceed that of the file.
 std::optional<uint64_t> parse_seek_table_footer(
@@ -38,9 +53,5 @@ std::optional<uint64_t> parse_seek_table_footer(
 // Returns kDataLoss unless `table` is exactly one seek table. Does not compare the sizes with the
 // file, and ignores a checksum column.
 Result<std::vector<FrameSize>> parse_seek_table(std::span<const std::byte> table);
-
-// As parse_seek_table, without memory for the frames. Calls `visit` only if it succeeds.
-Status visit_seek_table(std::span<const std::byte> table,
-                        const std::function<void(FrameSize)>& visit);
 
 }  // namespace rangesort::compression

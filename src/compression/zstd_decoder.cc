@@ -10,6 +10,9 @@
 namespace rangesort::compression {
 namespace {
 
+// That of `zstd --long=31`, and the largest that the library decodes.
+constexpr uint64_t kMaxWindowBytes = uint64_t{1} << ZSTD_WINDOWLOG_MAX;
+
 // The context, one block of input, and the window, which need not exceed the content.
 uint64_t compute_required_bytes(const ZSTD_frameHeader& header) {
   const uint64_t window_bytes =
@@ -27,8 +30,7 @@ class ZstdDecoder final : public Decoder {
                                   : ZSTD_initStaticDStream(workspace.data(), workspace.size())) {
     RS_CHECK(stream_ != nullptr);
     // max_bytes_ is the limit. The header's window may be larger than the content.
-    RS_CHECK(ZSTD_isError(ZSTD_DCtx_setMaxWindowSize(stream_, size_t{1} << ZSTD_WINDOWLOG_MAX)) ==
-             0);
+    RS_CHECK(ZSTD_isError(ZSTD_DCtx_setMaxWindowSize(stream_, kMaxWindowBytes)) == 0);
   }
 
   Status decode(std::span<const std::byte>& input, std::span<std::byte>& output) override {
@@ -54,7 +56,6 @@ class ZstdDecoder final : public Decoder {
 
   bool is_at_boundary() const override { return state_ == State::kBoundary; }
   uint64_t get_required_bytes() const override { return required_bytes_; }
-  std::optional<uint64_t> get_stated_bytes() const override { return stated_bytes_; }
 
  private:
   enum class State : uint8_t { kBoundary, kHeader, kBody };
@@ -65,23 +66,28 @@ class ZstdDecoder final : public Decoder {
                          std::min<size_t>(input.size(), ZSTD_FRAMEHEADERSIZE_MAX));
     ZSTD_frameHeader header{};
     const size_t result = ZSTD_getFrameHeader(&header, header_start_.data(), header_start_.size());
+    if (ZSTD_getErrorCode(result) == ZSTD_error_frameParameter_windowTooLarge ||
+        header.windowSize > kMaxWindowBytes) {
+      return make_error(StatusCode::kUnimplemented,
+                        "a zstd frame has a window above the limit of window_bytes={}, or is "
+                        "corrupt; compress the file with a smaller window",
+                        kMaxWindowBytes);
+    }
     if (ZSTD_isError(result) != 0) return absl::DataLossError(ZSTD_getErrorName(result));
     if (result > 0) return {};
     state_ = State::kBody;
-    if (header.frameType == ZSTD_skippableFrame) {
-      is_first_frame_ = false;
-      return {};
-    }
-    if (std::exchange(is_first_frame_, false) &&
-        header.frameContentSize != ZSTD_CONTENTSIZE_UNKNOWN) {
-      stated_bytes_ = header.frameContentSize;
+    if (header.frameType == ZSTD_skippableFrame) return {};
+    if (header.dictID != 0) {
+      return make_error(StatusCode::kUnimplemented,
+                        "a zstd frame needs the dictionary with dictionary_id={}; compress the "
+                        "file without -D",
+                        header.dictID);
     }
     required_bytes_ = std::max(required_bytes_, compute_required_bytes(header));
     if (required_bytes_ <= max_bytes_) return {};
     return make_error(StatusCode::kResourceExhausted,
-                      "a zstd frame with window_bytes={} needs decoder_bytes={}, but only {} are "
-                      "available",
-                      header.windowSize, required_bytes_, max_bytes_);
+                      "a zstd frame with window_bytes={} needs decoder_bytes={}", header.windowSize,
+                      required_bytes_);
   }
 
   const uint64_t max_bytes_;
@@ -89,8 +95,6 @@ class ZstdDecoder final : public Decoder {
   ZSTD_DStream* const stream_;
   State state_ = State::kBoundary;
   std::string header_start_;
-  bool is_first_frame_ = true;
-  std::optional<uint64_t> stated_bytes_;
   // A skippable frame needs the context and a small buffer too.
   uint64_t required_bytes_ = compute_required_bytes({.frameContentSize = ZSTD_CONTENTSIZE_UNKNOWN});
 };

@@ -10,6 +10,7 @@
 #include "base/file_version.h"
 #include "base/units.h"
 #include "input/input_listing.h"
+#include "input/size_estimate.h"
 #include "output/checksum_staging.h"
 #include "output/manifest.h"
 #include "output/publication.h"
@@ -33,8 +34,19 @@ constexpr std::chrono::milliseconds kInputListingTimeoutPerFile{1};
 Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
   RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
   RS_ASSIGN_OR_RETURN(input::InputChanges changes, input::find_input_changes(job));
-  return InputChanges{std::move(changes.late_urls), std::move(changes.modified_files),
-                      std::move(changes.removed_urls)};
+  return InputChanges{std::move(changes.late_urls), std::move(changes.modified_files)};
+}
+
+scheduler::OutputResult list_input(const proto::JobRecord& job) {
+  const auto inspect_input = [&]() -> Result<input::InputListing> {
+    RS_RETURN_IF_ERROR(inject_fault("coordinator.seal_listing"));
+    RS_ASSIGN_OR_RETURN(input::InputListing listing, input::inspect_inputs(job.request()));
+    RS_RETURN_IF_ERROR(input::estimate_sizes(job.request(), listing.files));
+    return listing;
+  };
+  Result<input::InputListing> listing = inspect_input();
+  if (!listing.ok()) return {.status = listing.status()};
+  return {.listing = *std::move(listing)};
 }
 
 Result<std::optional<output::Manifest>> find_manifest(storage::Storage& storage,
@@ -156,12 +168,17 @@ scheduler::OutputResult delete_unlisted_files(storage::Storage& storage,
     return result;
   }
   if (manifest) {
-    for (const output::ManifestRange& range : manifest->ranges) {
+    const auto retain_file = [&](const std::string& path) {
       retained_hashes.insert(
-          proto::hash_committed_url(storage::join_url(job.request().output_url(), range.path)));
-    }
+          proto::hash_committed_url(storage::join_url(job.request().output_url(), path)));
+    };
+    retain_file(manifest->input_list_path);
+    for (const output::ManifestRange& range : manifest->ranges) retain_file(range.path);
+    for (const output::ChecksumFile& file : manifest->checksum_files) retain_file(file.path);
   }
-  const bool retains_metadata = is_committed && proto::is_published_in_place(job);
+  // Each commit decision may have its own metadata, and only the job's manifest tells which counts.
+  const bool retains_metadata = is_committed && proto::is_published_in_place(job) &&
+                                result.manifest != scheduler::OutputResult::Manifest::kPublished;
   result.status = storage.delete_staging(job.staging_url(), [&](const std::string& url) {
     return retained_hashes.contains(proto::hash_committed_url(url)) ||
            (retains_metadata && storage::get_base_name(url).starts_with('_'));
@@ -175,6 +192,13 @@ scheduler::OutputResult execute_output_operation(storage::Storage& storage,
                                                  const scheduler::OutputOperation& operation,
                                                  const std::string& epoch_id, int64_t now_unix_ms) {
   const proto::JobRecord& job = operation.job;
+  if (operation.kind == Kind::kListInput) return list_input(job);
+  if (operation.kind == Kind::kPrepare && job.commit_decided() && job.phase() != proto::COMMIT) {
+    // Retaining every file deletes only the directories in which publishers assemble the output.
+    const Status status = storage.delete_staging(
+        job.staging_url(), [&](const std::string& url) { return url != job.staging_url(); });
+    if (!status.ok()) return {.status = status};
+  }
   const Result<std::optional<output::Manifest>> manifest = find_manifest(storage, job);
   if (!manifest.ok()) return {.status = manifest.status()};
   if (operation.kind == Kind::kCleanUp) return delete_unlisted_files(storage, job, *manifest);

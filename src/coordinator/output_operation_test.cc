@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "proto/persistent_state.h"
+#include "proto/pinned_inputs.h"
 #include "storage/memory_storage.h"
 
 namespace rangesort::coordinator {
@@ -27,8 +28,10 @@ class OutputOperationTest : public testing::Test {
     job.mutable_request()->set_key("0:4");
     job.mutable_request()->set_record_size(4);
     job.set_staging_url(storage_.get_staging_url(job.request().output_url(), job_id));
-    job.add_unpacked_inputs()->set_url("s3://bucket/input");
-    job.mutable_unpacked_inputs(0)->set_size_bytes(8);
+    proto::InputFile input;
+    input.set_url("s3://bucket/input");
+    input.set_size_bytes(8);
+    proto::set_pinned_inputs(job, {input});
     for (const uint32_t index : {0, 1}) {
       const std::string record = fmt::format("key{}", index);
       proto::RangeFile& file = (*job.mutable_accepted_files())[index];
@@ -131,6 +134,7 @@ TEST_F(OutputOperationTest, CleanupDeletesOnlyUnlistedFiles) {
   ASSERT_EQ(run_operation(Kind::kPublish, job_).manifest, ManifestState::kPublished);
   const std::set<std::string> expected_urls = list_urls();
   storage_.put_file(job_.staging_url() + "/stale-attempt", "key0");
+  storage_.put_file(job_.staging_url() + "/_inputs-of-an-earlier-decision.json", "{}");
   EXPECT_EQ(run_operation(Kind::kCleanUp, job_).status, Status());
   EXPECT_EQ(list_urls(), expected_urls);
 }

@@ -82,7 +82,7 @@ Status repin_equal_files(const Digests& digests, scheduler::Submission& submissi
     current_files[file.url()] = &file;
   }
   proto::JobRecord& job = *submission.published_job;
-  auto& versions = *job.mutable_repinned_versions();
+  google::protobuf::Map<uint32_t, std::string> versions;
   const proto::PinnedInputs inputs(job);
   struct Comparison {
     uint32_t file_index;
@@ -126,6 +126,7 @@ Status repin_equal_files(const Digests& digests, scheduler::Submission& submissi
   for (const Comparison& comparison : comparisons) {
     if (comparison.is_equal) versions[comparison.file_index] = comparison.current.version();
   }
+  if (!versions.empty()) proto::set_pinned_versions(job, versions);
   return {};
 }
 
@@ -176,7 +177,10 @@ Status inspect_corrected_output(scheduler::Submission& submission) {
   RS_ASSIGN_OR_RETURN(const auto held_files,
                       input::find_corrected_input(request.output_url(), files));
   if (!held_files) return {};
+  const uint64_t input_bytes = published.input_bytes();
   proto::set_pinned_inputs(published, *held_files);
+  published.set_input_bytes(input_bytes);
+  published.set_is_size_estimated(false);
   *published.mutable_request()->mutable_input_urls() = request.input_urls();
   *published.mutable_request()->mutable_input_options() = request.input_options();
   submission.notices.emplace_back(
@@ -210,6 +214,9 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
   }
   release_free_memory();
   inspect_input(layout, submission, stop_token);
+  if (submission.inputs.ok() && !submission.published_job) {
+    RS_RETURN_IF_ERROR(input::estimate_sizes(submission.request, *submission.inputs));
+  }
   RS_RETURN_IF_ERROR(repin_equal_files(digests, submission, stop_token));
   RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission)));
   RS_RETURN_IF_ERROR(inject_fault("coordinator.after_inspection", request.output_url()));
@@ -225,17 +232,13 @@ Result<std::string> sample_dry_run_input(scheduler::Submission& submission) {
                       sort::RecordLayout::parse(request.key(), record_size));
   RS_RETURN_IF_ERROR(convert_to_refusal(
       run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
-        if (proto::is_empty_file(files[index])) return Status();
+        if (proto::get_stored_bytes(files[index]) == 0) return Status();
         std::byte first_byte{};
         return storage::read_stored_range(files[index], 0, {&first_byte, 1});
       })));
-  Result<input::SizeEstimate> estimate = input::estimate_sizes(request, files);
-  RS_RETURN_IF_ERROR(convert_to_refusal(estimate.status()));
-  submission.is_size_extrapolated = estimate->is_extrapolated;
-  submission.entry_points = std::move(estimate->entry_points);
   uint64_t record_count = 0;
   for (const proto::InputFile& file : files) record_count += file.size_bytes() / record_size;
-  if (estimate->is_extrapolated) {
+  if (std::ranges::any_of(files, &proto::InputFile::is_size_estimated)) {
     submission.notices.emplace_back(
         "the sizes of compressed files are estimated; only the job counts their records");
   } else if (const auto message = proto::check_measured_count(request, record_count)) {

@@ -22,8 +22,8 @@ class DecodedBatch final : public Batch {
       : Batch(std::move(shape)),
         free_space_(take_prefix(memory, get_capacity() * shape_.record_size)),
         unused_memory_(memory),
-        slices_(shape_.run_count),
-        is_allocated_(shape_.run_count) {}
+        slices_(shape_.run_names.size()),
+        is_allocated_(shape_.run_names.size()) {}
 
   Status start_slice(uint32_t run_id, std::span<const uint64_t> window_ends) override {
     const uint64_t record_count = window_ends.back();
@@ -48,10 +48,10 @@ class DecodedBatch final : public Batch {
   std::span<std::byte> get_unused_memory() const override { return unused_memory_; }
 
  private:
-  Status store_block(std::span<const std::byte> block, const run::BlockAddress& address,
-                     uint64_t record_offset, std::span<std::byte> workspace) override {
-    const std::span<std::byte> output =
-        slices_[address.run_id].subspan(record_offset * shape_.record_size);
+  Status store_block(std::span<const std::byte> block, uint32_t run_id,
+                     const run::BlockAddress& address, uint64_t record_offset,
+                     std::span<std::byte> workspace) override {
+    const std::span<std::byte> output = slices_[run_id].subspan(record_offset * shape_.record_size);
     return run::decode_block(block, shape_.record_size, address, output, workspace,
                              run::Destination::kMemory)
         .status();
@@ -74,7 +74,7 @@ class DecodedBatch final : public Batch {
 class StoredBatch final : public Batch {
  public:
   StoredBatch(Shape shape, std::span<std::byte> memory)
-      : Batch(std::move(shape)), slices_(shape_.run_count) {
+      : Batch(std::move(shape)), slices_(shape_.run_names.size()) {
     const size_t window_bytes =
         (std::ranges::max(shape_.record_counts) + shape_.max_count_error) * shape_.record_size;
     RS_CHECK(window_bytes <= memory.size());
@@ -143,13 +143,14 @@ class StoredBatch final : public Batch {
                       block_capacity_bytes_);
   }
 
-  Status store_block(std::span<const std::byte> block, const run::BlockAddress& address,
-                     uint64_t record_offset, std::span<std::byte>) override {
+  Status store_block(std::span<const std::byte> block, uint32_t run_id,
+                     const run::BlockAddress& address, uint64_t record_offset,
+                     std::span<std::byte>) override {
     RS_RETURN_IF_ERROR(run::verify_block(block, shape_.record_size, address).status());
     RS_ASSIGN_OR_RETURN(std::byte* const memory, allocate_bytes(sizeof(BlockNode) + block.size()));
     auto* const node = new (memory) BlockNode;
     std::memcpy(memory + sizeof(BlockNode), block.data(), block.size());
-    Slice& slice = slices_[address.run_id];
+    Slice& slice = slices_[run_id];
     (slice.cursor == nullptr ? slice.first : slice.cursor->next) = node;
     slice.cursor = node;
     slice.cursor_offset = record_offset;
@@ -211,7 +212,7 @@ class StoredBatch final : public Batch {
 Batch::Batch(Shape shape)
     : shape_(std::move(shape)),
       record_count_(std::reduce(shape_.record_counts.begin(), shape_.record_counts.end())),
-      delivered_runs_(shape_.run_count) {}
+      delivered_runs_(shape_.run_names.size()) {}
 
 std::unique_ptr<Batch> Batch::create(Shape shape, std::span<std::byte> memory) {
   if (shape.record_counts.size() > 1)
@@ -220,9 +221,9 @@ std::unique_ptr<Batch> Batch::create(Shape shape, std::span<std::byte> memory) {
 }
 
 Status Batch::add_block(std::span<const std::byte> block, const run::BlockHeader& header,
-                        const run::BlockAddress& address, uint64_t record_offset,
+                        uint32_t run_id, const run::BlockAddress& address, uint64_t record_offset,
                         std::span<std::byte> workspace) {
-  RS_RETURN_IF_ERROR(store_block(block, address, record_offset, workspace));
+  RS_RETURN_IF_ERROR(store_block(block, run_id, address, record_offset, workspace));
   received_count_ += header.record_count;
   return {};
 }

@@ -22,7 +22,7 @@ class Batch {
  public:
   struct Shape {
     uint64_t plan_hash = 0;
-    uint32_t run_count = 0;
+    std::span<const uint64_t> run_names;  // By run id. They outlive the batch.
     uint32_t record_size = 0;
     std::vector<uint64_t> record_counts;  // By window; at least one.
     uint64_t max_count_error = 0;         // Of each of them, and of their sum.
@@ -54,7 +54,7 @@ class Batch {
   // ends. Returns kDataLoss if it is corrupt, and kOutOfRange after an overflow. `workspace` holds
   // kCodecWorkspaceBytes.
   Status add_block(std::span<const std::byte> block, const run::BlockHeader& header,
-                   const run::BlockAddress& address, uint64_t record_offset,
+                   uint32_t run_id, const run::BlockAddress& address, uint64_t record_offset,
                    std::span<std::byte> workspace);
 
   // Returns kDataLoss unless the slices match the shape. Requires that all are delivered.
@@ -73,8 +73,9 @@ class Batch {
  protected:
   explicit Batch(Shape shape);
 
-  virtual Status store_block(std::span<const std::byte> block, const run::BlockAddress& address,
-                             uint64_t record_offset, std::span<std::byte> workspace) = 0;
+  virtual Status store_block(std::span<const std::byte> block, uint32_t run_id,
+                             const run::BlockAddress& address, uint64_t record_offset,
+                             std::span<std::byte> workspace) = 0;
 
   const Shape shape_;
 

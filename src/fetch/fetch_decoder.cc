@@ -24,10 +24,11 @@ Result<std::span<const std::byte>> ResponseDecoder::decode_bytes(std::span<const
     if (bytes.size() < block.block_bytes) return bytes;
     if (block.record_count > record_count_ - received_count_) {
       return make_error(StatusCode::kDataLoss, "a block exceeds record_count={} of run_id={}",
-                        record_count_, next_block_.run_id);
+                        record_count_, run_ids_[answered_count_]);
     }
-    RS_RETURN_IF_ERROR(batch_.add_block(bytes.first(block.block_bytes), block, next_block_,
-                                        received_count_, workspace));
+    RS_RETURN_IF_ERROR(batch_.add_block(bytes.first(block.block_bytes), block,
+                                        run_ids_[answered_count_], next_block_, received_count_,
+                                        workspace));
     bytes = bytes.subspan(block.block_bytes);
     next_block_.first_ordinal += block.record_count;
     received_count_ += block.record_count;
@@ -65,7 +66,7 @@ Status ResponseDecoder::start_slice(std::span<const std::byte> header_bytes) {
   RS_RETURN_IF_ERROR(batch_.start_slice(header.run_id, window_ends));
   record_count_ = header.record_count;
   received_count_ = 0;
-  next_block_ = {batch_.get_shape().plan_hash, header.run_id, header.first_ordinal};
+  next_block_ = {batch_.get_shape().run_names[header.run_id], header.first_ordinal};
   complete_slice_if_filled();
   return {};
 }

@@ -17,7 +17,7 @@ RunLocationTable::RunLocationTable(uint64_t plan_hash, uint32_t run_count)
 }
 
 Status RunLocationTable::apply_update(const proto::RunLocations& update) {
-  if (update.plan_hash() != plan_hash_) return {};
+  if (update.seal_hash() != plan_hash_) return {};
   absl::flat_hash_map<uint32_t, RunHolder> new_holders;
   for (const proto::RunLocations::Holder& holder : update.holders()) {
     const Result<net::Address> address = net::parse_address(holder.address());

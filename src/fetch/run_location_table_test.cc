@@ -15,14 +15,14 @@ Status apply_text(RunLocationTable& table, const std::string& text) {
 }
 
 constexpr char kUpdate[] =
-    "plan_hash: 7 holders { holder_index: 2 worker_id: 'a' address: 'host:1' } "
+    "seal_hash: 7 holders { holder_index: 2 worker_id: 'a' address: 'host:1' } "
     "locations { run_id: 1 holder_indexes: 2 } ";
 
 TEST(RunLocationTableTest, AppliesUpdatesWithoutChangingEarlierSnapshots) {
   RunLocationTable table(7, 2);
   ASSERT_EQ(apply_text(table, kUpdate), Status());
   const auto snapshot = table.get_snapshot();
-  ASSERT_EQ(apply_text(table, "plan_hash: 7 locations { run_id: 1 }"), Status());
+  ASSERT_EQ(apply_text(table, "seal_hash: 7 locations { run_id: 1 }"), Status());
   EXPECT_EQ(snapshot->holders.at(2), (RunHolder{"a", {"host", 1}}));
   EXPECT_EQ(snapshot->run_holders[1], std::vector<uint32_t>{2});
   EXPECT_TRUE(table.get_snapshot()->run_holders[1].empty());

@@ -47,7 +47,7 @@ class FetchTest : public testing::Test {
                    run::BlockCodec codec = run::BlockCodec::kNone, size_t partition_count = 4) {
     runs_ = std::make_unique<TestRuns>(run_count, record_count, partition_count, codec);
     local_source_ = std::make_unique<TestRunSource>(*runs_);
-    locations_ = std::make_unique<fetch::RunLocationTable>(runs_->get_plan().plan_hash, run_count);
+    locations_ = std::make_unique<fetch::RunLocationTable>(TestRuns::kSealHash, run_count);
     create_client(secret_);
   }
 
@@ -80,7 +80,7 @@ class FetchTest : public testing::Test {
   // Gives each run all of `holders`, rotated by its run id if `rotate_by_run`.
   void set_holders(const std::vector<fetch::RunHolder>& holders, bool rotate_by_run = false) {
     proto::RunLocations update;
-    update.set_plan_hash(locations_->get_plan_hash());
+    update.set_seal_hash(locations_->get_plan_hash());
     for (const fetch::RunHolder& holder : holders) {
       proto::RunLocations::Holder& entry = *update.add_holders();
       entry.set_holder_index(update.holders_size() - 1);
@@ -105,7 +105,7 @@ class FetchTest : public testing::Test {
   // `extra_record_count` is added to the record count of the first.
   StatusCode fetch_batch(const std::vector<proto::Interval>& windows, int extra_record_count = 0,
                          size_t block_capacity_bytes = 16 * kMiB) {
-    fetch::Batch::Shape shape{locations_->get_plan_hash(), runs_->get_run_count(),
+    fetch::Batch::Shape shape{locations_->get_plan_hash(), runs_->get_run_names(),
                               TestRuns::kRecordSize};
     proto::FetchRequest cuts;
     *cuts.mutable_interval() = windows.back();

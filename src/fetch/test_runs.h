@@ -23,6 +23,7 @@ namespace rangesort::test_records {
 class TestRuns {
  public:
   static constexpr uint32_t kRecordSize = 100;
+  static constexpr uint64_t kSealHash = 42;
 
   TestRuns(uint32_t run_count, size_t record_count, size_t partition_count, run::BlockCodec codec) {
     std::filesystem::create_directory(directory_);
@@ -44,19 +45,21 @@ class TestRuns {
       const std::span<const std::byte> records = records_[run_id];
       RS_CHECK(run::write_run(*plan_,
                               {.path = get_path(run_id),
-                               .run_id = run_id,
+                               .name = run_names_.emplace_back(1000 + run_id),
                                .record_count = record_count,
                                .codec = codec,
                                .staging = staging.get_span()},
                               *sort::make_record_merger(plan_->layout, {&records, 1}))
                    .ok());
-      readers_.push_back(
-          run::RunReader::open(get_path(run_id), plan_, run_id, cache_, &read_cache_).value());
+      readers_.push_back(run::RunReader::open(get_path(run_id), plan_, {run_names_.back(), run_id},
+                                              cache_, &read_cache_)
+                             .value());
     }
   }
   ~TestRuns() { std::filesystem::remove_all(directory_); }
 
   const run::RunPlan& get_plan() const { return *plan_; }
+  std::span<const uint64_t> get_run_names() const { return run_names_; }
   uint32_t get_run_count() const { return records_.size(); }
   std::string get_path(uint32_t run_id) const { return directory_ / std::to_string(run_id); }
   std::shared_ptr<const run::RunReader> get_reader(uint32_t run_id) const {
@@ -114,6 +117,7 @@ class TestRuns {
   const std::shared_ptr<run::RunPlan> plan_ = std::make_shared<run::RunPlan>(
       run::RunPlan{sort::RecordLayout::parse("0:10", kRecordSize).value(), 42, {}});
   run::RunIndexCache cache_{64 * kMiB};
+  std::vector<uint64_t> run_names_;
   run::ReadCache read_cache_{[this] { return read_cache_bytes.load(); }};
   std::vector<Bytes> records_;
   std::vector<std::shared_ptr<const run::RunReader>> readers_;

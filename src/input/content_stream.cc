@@ -44,14 +44,32 @@ ContentStream::ContentStream(const proto::InputFile& file, StreamPosition start,
       position_(start),
       frame_offset_(start.compressed_offset) {}
 
-Result<size_t> ContentStream::read_content(std::span<std::byte> buffer, uint64_t compressed_end) {
-  if (file_.compressed_bytes() == 0) return report_truncation(0);
+Result<size_t> ContentStream::read_content(std::span<std::byte> buffer) {
+  const size_t peeked_bytes =
+      peeked_content_.copy(reinterpret_cast<char*>(buffer.data()), buffer.size());
+  peeked_content_.erase(0, peeked_bytes);
+  RS_ASSIGN_OR_RETURN(const size_t decoded_bytes, decode_content(buffer.subspan(peeked_bytes)));
+  return peeked_bytes + decoded_bytes;
+}
+
+Result<std::string_view> ContentStream::peek_content(size_t size_bytes) {
+  const size_t peeked_bytes = peeked_content_.size();
+  peeked_content_.resize(std::max(size_bytes, peeked_bytes));
+  RS_ASSIGN_OR_RETURN(
+      const size_t decoded_bytes,
+      decode_content(std::as_writable_bytes(std::span(peeked_content_)).subspan(peeked_bytes)));
+  peeked_content_.resize(peeked_bytes + decoded_bytes);
+  return peeked_content_;
+}
+
+Result<size_t> ContentStream::decode_content(std::span<std::byte> buffer) {
+  if (file_.compressed_bytes() == 0) return report_truncation();
   std::span<std::byte> output = buffer;
   while (!output.empty()) {
-    const uint64_t remaining_bytes = compressed_end - position_.compressed_offset;
+    const uint64_t remaining_bytes = file_.compressed_bytes() - position_.compressed_offset;
     if (remaining_bytes == 0 && decoder_->is_at_boundary()) {
       const Status status = decoder_->check_complete();
-      if (status.ok() || compressed_end < file_.compressed_bytes()) break;
+      if (status.ok()) break;
       return make_malformed_error(file_, fmt::format("the {} stream is truncated: {}",
                                                      get_format_name(file_), get_message(status)));
     }
@@ -59,7 +77,7 @@ Result<size_t> ContentStream::read_content(std::span<std::byte> buffer, uint64_t
       RS_ASSIGN_OR_RETURN(input_,
                           prefetcher_.read_bytes(request_index_, position_.compressed_offset));
     }
-    std::span<const std::byte> input = input_.first(std::min(input_.size(), remaining_bytes));
+    std::span<const std::byte> input = input_;
     if (frame_offset_ + frame_start_.size() == position_.compressed_offset) {
       frame_start_.append(reinterpret_cast<const char*>(input.data()),
                           std::min(input.size(), kMagicBytes - frame_start_.size()));
@@ -77,7 +95,7 @@ Result<size_t> ContentStream::read_content(std::span<std::byte> buffer, uint64_t
       frame_start_.clear();
       if (on_frame_end_) on_frame_end_(position_);
     } else if (input_bytes == 0 && output.size() == output_bytes) {
-      return report_truncation(compressed_end);
+      return report_truncation();
     }
   }
   return buffer.size() - output.size();
@@ -86,12 +104,9 @@ Result<size_t> ContentStream::read_content(std::span<std::byte> buffer, uint64_t
 Status ContentStream::report_decoder_error(const Status& error) const {
   const std::string_view format = get_format_name(file_);
   if (absl::IsResourceExhausted(error)) {
-    if (file_.decoder_bytes() > 0) return make_misstated_error(file_, get_message(error));
-    return attach_path(
-        make_error(error.code(), "input={}: {}; raise --memory, or compress with a smaller window",
-                   file_.url(), get_message(error)),
-        file_.url());
+    return make_window_error(file_, get_message(error), decoder_->get_required_bytes());
   }
+  if (absl::IsUnimplemented(error)) return make_malformed_error(file_, get_message(error));
   const proto::Compression found = identify_frame(frame_start_);
   if (found == file_.compression()) {
     return make_malformed_error(
@@ -113,17 +128,13 @@ Status ContentStream::report_decoder_error(const Status& error) const {
                          format, remedy));
 }
 
-Status ContentStream::report_truncation(uint64_t compressed_end) const {
-  if (compressed_end < file_.compressed_bytes()) {
-    return make_misstated_error(
-        file_, fmt::format("no frame ends at compressed_offset_bytes={}", compressed_end));
-  }
+Status ContentStream::report_truncation() const {
   if (!frame_start_.empty() && identify_frame(frame_start_) != file_.compression()) {
     return report_decoder_error(absl::DataLossError(""));
   }
   return make_malformed_error(
       file_, fmt::format("the {} stream is truncated: the file ends after compressed_bytes={}",
-                         get_format_name(file_), compressed_end));
+                         get_format_name(file_), file_.compressed_bytes()));
 }
 
 Result<std::string> read_content(const proto::InputFile& file, uint64_t offset_bytes,
@@ -134,7 +145,7 @@ Result<std::string> read_content(const proto::InputFile& file, uint64_t offset_b
         storage::read_file_range(file, offset_bytes, std::as_writable_bytes(std::span(bytes))));
     return bytes;
   }
-  std::vector<std::byte> buffer(kHeadBufferBytes);
+  std::vector<std::byte> buffer(2 * kHeadBufferBytes);
   Prefetcher prefetcher({{&file, 0, kHeadBufferBytes}}, buffer);
   ContentStream stream(file, {}, prefetcher, 0, {});
   std::vector<std::byte> discarded;

@@ -7,6 +7,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "base/status.h"
 #include "compression/decoder.h"
@@ -18,6 +19,8 @@ namespace rangesort::input {
 struct StreamPosition {
   uint64_t compressed_offset = 0;
   uint64_t content_offset = 0;
+
+  bool operator==(const StreamPosition&) const = default;
 };
 
 class ContentStream {
@@ -27,24 +30,25 @@ class ContentStream {
   ContentStream(const proto::InputFile& file, StreamPosition start, Prefetcher& prefetcher,
                 size_t request_index, std::span<std::byte> workspace);
 
-  // Fills `buffer`, unless a frame ends at `compressed_end` first. Returns the number of bytes
-  // written. Errors are those of input_errors.h, of storage, and kResourceExhausted for a window
-  // that exceeds the workspace.
-  Result<size_t> read_content(std::span<std::byte> buffer, uint64_t compressed_end);
-  Result<size_t> read_content(std::span<std::byte> buffer) {
-    return read_content(buffer, file_.compressed_bytes());
-  }
+  // Fills `buffer`, unless the file ends first, and returns the number of bytes written. Errors are
+  // those of input_errors.h and of storage.
+  Result<size_t> read_content(std::span<std::byte> buffer);
+
+  // Returns what read_content will return next, valid until then: at least `size_bytes`, unless the
+  // file ends first.
+  Result<std::string_view> peek_content(size_t size_bytes);
 
   // `callback` is called at the end of each frame.
   void set_frame_callback(std::function<void(StreamPosition)> callback) {
     on_frame_end_ = std::move(callback);
   }
-  StreamPosition get_position() const { return position_; }
-  const compression::Decoder& get_decoder() const { return *decoder_; }
+  // Includes what peek_content has returned.
+  StreamPosition get_decoded_position() const { return position_; }
 
  private:
+  Result<size_t> decode_content(std::span<std::byte> buffer);
   Status report_decoder_error(const Status& error) const;
-  Status report_truncation(uint64_t compressed_end) const;
+  Status report_truncation() const;
 
   const proto::InputFile& file_;
   Prefetcher& prefetcher_;
@@ -54,6 +58,7 @@ class ContentStream {
   std::span<const std::byte> input_;  // From `position_`.
   uint64_t frame_offset_;             // Compressed, of the unfinished or the next frame.
   std::string frame_start_;           // The first bytes there.
+  std::string peeked_content_;
   std::function<void(StreamPosition)> on_frame_end_;
 };
 

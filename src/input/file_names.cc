@@ -150,7 +150,7 @@ void mark_compression(proto::InputFile& file) {
   file.set_compression(is_gzip ? proto::COMPRESSION_GZIP : proto::COMPRESSION_ZSTD);
   file.set_compressed_bytes(file.size_bytes());
   file.set_size_bytes(0);
-  file.set_size_state(proto::SIZE_UNKNOWN);
+  file.set_is_size_estimated(true);
 }
 
 NameKind classify_name(std::string_view url) {

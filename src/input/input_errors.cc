@@ -6,33 +6,37 @@ namespace rangesort::input {
 namespace {
 
 constexpr char kMalformedPayload[] = "rangesort/malformed_input";
-constexpr char kMisstatedPayload[] = "rangesort/misstated_input";
+constexpr char kWindowPayload[] = "rangesort/decoder_bytes";
 
 std::string format_prefix(const proto::InputFile& file) { return "input=" + file.url() + ": "; }
 
-Status make_input_error(const proto::InputFile& file, std::string_view message,
-                        const char* payload) {
-  Status status = absl::InvalidArgumentError(format_prefix(file).append(message));
-  status.SetPayload(payload, absl::Cord());
-  return attach_path(std::move(status), file.url());
+Status make_input_error(StatusCode code, const proto::InputFile& file, std::string_view message) {
+  return attach_path({code, format_prefix(file).append(message)}, file.url());
 }
 
 }  // namespace
 
 Status make_malformed_error(const proto::InputFile& file, std::string_view message) {
-  return make_input_error(file, message, kMalformedPayload);
-}
-
-Status make_misstated_error(const proto::InputFile& file, std::string_view message) {
-  return make_input_error(file, message, kMisstatedPayload);
+  Status status = make_input_error(StatusCode::kInvalidArgument, file, message);
+  status.SetPayload(kMalformedPayload, absl::Cord());
+  return status;
 }
 
 bool is_malformed_input(const Status& status) {
   return status.GetPayload(kMalformedPayload).has_value();
 }
 
-bool is_misstated_input(const Status& status) {
-  return status.GetPayload(kMisstatedPayload).has_value();
+Status make_window_error(const proto::InputFile& file, std::string_view message,
+                         uint64_t decoder_bytes) {
+  Status status = make_input_error(StatusCode::kResourceExhausted, file, message);
+  status.SetPayload(kWindowPayload, absl::Cord(std::to_string(decoder_bytes)));
+  return status;
+}
+
+std::optional<uint64_t> get_required_decoder_bytes(const Status& status) {
+  const auto payload = status.GetPayload(kWindowPayload);
+  if (!payload) return std::nullopt;
+  return std::stoull(std::string(*payload));
 }
 
 std::string_view get_input_error_cause(const Status& status, const proto::InputFile& file) {

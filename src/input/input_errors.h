@@ -1,6 +1,8 @@
 // Errors in the content of an input file, which no retry can change.
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "base/status.h"
@@ -8,14 +10,17 @@
 
 namespace rangesort::input {
 
-// Both return kInvalidArgument with the message "input=URL: `message`" and the path.
-// The content is not records.
+// The content is not records. Returns kInvalidArgument with the message "input=URL: `message`" and
+// the path.
 Status make_malformed_error(const proto::InputFile& file, std::string_view message);
-// A compressed file has another size or window than `file` says.
-Status make_misstated_error(const proto::InputFile& file, std::string_view message);
-
 bool is_malformed_input(const Status& status);
-bool is_misstated_input(const Status& status);
+
+// A zstd window needs a workspace of `decoder_bytes`. Returns kResourceExhausted, otherwise as
+// above.
+Status make_window_error(const proto::InputFile& file, std::string_view message,
+                         uint64_t decoder_bytes);
+// Returns nothing for any other status.
+std::optional<uint64_t> get_required_decoder_bytes(const Status& status);
 
 // Returns the `message` of such an error.
 std::string_view get_input_error_cause(const Status& status, const proto::InputFile& file);

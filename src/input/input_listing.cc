@@ -266,11 +266,6 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
       changes.removed_urls.push_back(pinned.url());
     } else if (proto::get_stored_bytes(*current.mapped()) != proto::get_stored_bytes(pinned) ||
                !is_same_version(pinned.version(), current.mapped()->version())) {
-      if (proto::is_empty_stream(pinned)) {
-        const Result<std::string> start = read_content(*current.mapped(), 0, 1);
-        if (absl::IsUnavailable(start.status())) return start.status();
-        if (start.ok() && start->empty()) continue;
-      }
       changes.modified_files.push_back(*current.mapped());
     }
   }

@@ -1,72 +1,177 @@
 #include "input/input_reader.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "base/aligned_buffer.h"
+#include "base/mutex.h"
+#include "base/parallel.h"
+#include "input/record_framing.h"
 #include "proto/input_file.h"
 
 namespace rangesort::input {
 namespace {
 
-// Gives a reader on the heap a buffer of 2 MiB.
-constexpr uint64_t kHeapTaskBytes = 64 * kMiB;
+// Bounds the time between progress reports and checks for cancellation.
+constexpr uint64_t kMaxReadBytes = 256 * kMiB;
+
+bool is_fatal(const Status& status) {
+  return absl::IsCancelled(status) || absl::IsUnavailable(status) ||
+         get_required_decoder_bytes(status).has_value();
+}
 
 }  // namespace
 
-InputReader::InputReader(const storage::ExtentList& extents, std::span<std::byte>& memory)
-    : extents_(extents) {
-  create_formats(memory);
+uint64_t InputReader::get_stored_bytes(int extent_index) const {
+  const proto::Extent& extent = extents_[extent_index];
+  return proto::is_compressed(extent.file()) ? compressed_.get_expected_bytes(extent_index)
+                                             : extent.size_bytes();
 }
 
-InputReader::InputReader(const storage::ExtentList& extents) : extents_(extents) {
-  std::span<std::byte> no_memory;
-  create_formats(no_memory);
+Status InputReader::report_progress(uint64_t unfinished_bytes) const {
+  if (!callbacks_.set_progress) return {};
+  return callbacks_.set_progress(
+      std::min(1.0, static_cast<double>(finished_bytes_ + unfinished_bytes) /
+                        static_cast<double>(std::max<uint64_t>(total_bytes_, 1))));
 }
 
-void InputReader::create_formats(std::span<std::byte>& memory) {
-  bool has_compressed_file = false;
-  uint64_t decoder_bytes = 0;
-  for (const proto::Extent& extent : extents_) {
-    const proto::InputFile& file = extent.file();
-    work_bytes_ += get_skipped_bytes(extent) + extent.size_bytes();
-    has_compressed_file |= proto::is_compressed(file);
-    if (file.compression() != proto::COMPRESSION_ZSTD) continue;
-    decoder_bytes =
-        std::max(decoder_bytes, file.decoder_bytes() > 0 ? file.decoder_bytes() : memory.size());
-  }
-  raw_format_ = make_raw_format(extents_);
-  if (!has_compressed_file) return;
-  const uint64_t task_bytes = memory.empty() ? kHeapTaskBytes : memory.size();
-  const uint64_t size_bytes = std::min(proto::get_decompression_bytes(task_bytes, decoder_bytes),
-                                       proto::get_max_decompression_bytes(memory.size()));
-  compressed_format_ = make_compressed_format(extents_, memory.last(size_bytes), task_bytes);
-  memory = memory.first(memory.size() - size_bytes);
+Status InputReader::open_extents() {
+  RS_RETURN_IF_ERROR(compressed_.locate_extents());
+  for (int index = 0; index < extents_.size(); ++index) total_bytes_ += get_stored_bytes(index);
+  return skip_empty_extents();
 }
 
-Status InputReader::read_next(std::span<std::byte> buffer, const ReadCallback& on_read,
-                              const FillCallback& on_filled) {
-  const uint64_t begin_offset = offset_bytes_;
-  const FillCallback on_part_filled = [&](size_t filled_bytes) {
-    on_filled(offset_bytes_ - begin_offset + filled_bytes);
-  };
-  const auto get_format = [&](int extent_index) {
-    return proto::is_compressed(extents_.at(extent_index).file()) ? compressed_format_.get()
-                                                                  : raw_format_.get();
-  };
-  while (!buffer.empty()) {
-    if (offset_bytes_ == sequence_end_bytes_) {
-      format_ = get_format(next_extent_index_);
-      while (next_extent_index_ < extents_.size() && get_format(next_extent_index_) == format_) {
-        sequence_end_bytes_ += extents_[next_extent_index_++].size_bytes();
-      }
+Status InputReader::skip_empty_extents() {
+  while (!is_extent_open_ && !has_ended()) {
+    const proto::Extent& extent = extents_[extent_index_];
+    Status status;
+    if (proto::is_compressed(extent.file())) {
+      status = compressed_.open_extent(
+          extent_index_, [&] { return report_progress(compressed_.get_consumed_bytes()); });
+      is_extent_open_ = status.ok() && !compressed_.has_ended();
+    } else {
+      is_extent_open_ = extent.size_bytes() > 0;
     }
-    const std::span<std::byte> part =
-        take_prefix(buffer, std::min(buffer.size(), sequence_end_bytes_ - offset_bytes_));
-    RS_RETURN_IF_ERROR(
-        format_->read_bytes(offset_bytes_, part, on_read, on_filled ? on_part_filled : on_filled));
-    offset_bytes_ += part.size();
+    if (!is_extent_open_) RS_RETURN_IF_ERROR(end_extent(status));
   }
   return {};
+}
+
+Status InputReader::add_records(const proto::InputFile& file, std::span<const std::byte> records) {
+  const uint64_t offset_bytes = extents_[extent_index_].offset_bytes() + added_bytes_;
+  added_bytes_ += records.size();
+  return callbacks_.add_records({extent_index_, file, offset_bytes, records});
+}
+
+Status InputReader::end_extent(const Status& status) {
+  if (is_fatal(status)) return status;
+  const proto::InputFile& file = extents_[extent_index_].file();
+  RS_RETURN_IF_ERROR(callbacks_.end_extent(
+      extent_index_, proto::is_compressed(file) ? compressed_.get_file() : file, status));
+  finished_bytes_ += get_stored_bytes(extent_index_++);
+  added_bytes_ = 0;
+  is_extent_open_ = false;
+  return {};
+}
+
+Result<size_t> InputReader::read_records(std::span<std::byte> buffer) {
+  size_t filled_bytes = 0;
+  while (filled_bytes < buffer.size() && !has_ended()) {
+    const std::span<std::byte> free_bytes = buffer.subspan(filled_bytes);
+    RS_ASSIGN_OR_RETURN(const size_t size_bytes,
+                        proto::is_compressed(extents_[extent_index_].file())
+                            ? read_compressed_block(free_bytes)
+                            : read_raw_extents(free_bytes));
+    filled_bytes += size_bytes;
+    RS_RETURN_IF_ERROR(skip_empty_extents());
+  }
+  return filled_bytes;
+}
+
+Status InputReader::read_all_records(std::span<std::byte> buffer) {
+  RS_RETURN_IF_ERROR(open_extents());
+  buffer = buffer.first(get_stream_buffer_bytes(buffer.size(), options_.format.record_size));
+  while (!has_ended()) RS_RETURN_IF_ERROR(read_records(buffer).status());
+  return {};
+}
+
+Result<size_t> InputReader::read_compressed_block(std::span<std::byte> buffer) {
+  const uint64_t block_bytes = FramingChecker::get_block_bytes(options_.format.record_size);
+  const Result<size_t> size_bytes =
+      compressed_.read_records(buffer.first(std::min(buffer.size(), block_bytes)));
+  Status status = size_bytes.status();
+  if (status.ok()) status = add_records(compressed_.get_file(), buffer.first(*size_bytes));
+  RS_RETURN_IF_ERROR(report_progress(compressed_.get_consumed_bytes()));
+  if (!status.ok() || compressed_.has_ended()) RS_RETURN_IF_ERROR(end_extent(status));
+  return size_bytes.value_or(0);
+}
+
+// Reads adjacent raw extents concurrently.
+Result<size_t> InputReader::read_raw_extents(std::span<std::byte> buffer) {
+  struct Read {
+    const proto::Extent* extent;
+    uint64_t offset_bytes;  // In the extent.
+    std::span<std::byte> records;
+    Status status;
+  };
+  buffer = buffer.first(
+      std::min(buffer.size(), storage::get_read_size(kMaxReadBytes, options_.format.record_size)));
+  const size_t buffer_bytes = buffer.size();
+  std::vector<Read> reads;
+  for (int index = extent_index_; index < extents_.size() && !buffer.empty(); ++index) {
+    const proto::Extent& extent = extents_[index];
+    if (proto::is_compressed(extent.file())) break;
+    Read& read = reads.emplace_back(&extent, index == extent_index_ ? added_bytes_ : 0);
+    if (extent.size_bytes() % options_.format.record_size != 0) {
+      read.status = check_whole_records(extent.file(), options_.format);
+      read.status.Update(absl::InternalError("an extent is not whole records"));
+    } else {
+      read.records =
+          take_prefix(buffer, std::min(extent.size_bytes() - read.offset_bytes, buffer.size()));
+    }
+  }
+
+  const uint64_t block_bytes = FramingChecker::get_block_bytes(options_.format.record_size);
+  Status add_status;
+  const auto add_whole_blocks = [&](const Read& read, size_t filled_bytes) {
+    while (add_status.ok() && added_bytes_ - read.offset_bytes < read.records.size()) {
+      const size_t begin = added_bytes_ - read.offset_bytes;
+      const size_t size_bytes = std::min(block_bytes, read.records.size() - begin);
+      if (begin + size_bytes > filled_bytes) break;
+      add_status = add_records(read.extent->file(), read.records.subspan(begin, size_bytes));
+    }
+  };
+  const FillCallback on_filled = [&](size_t size_bytes) { add_whole_blocks(reads[0], size_bytes); };
+  Mutex progress_mutex;
+  uint64_t unfinished_bytes = added_bytes_;
+  RS_RETURN_IF_ERROR(run_in_parallel(reads.size(), kStorageConcurrency, [&](size_t index, size_t) {
+    Read& read = reads[index];
+    if (read.records.empty()) return Status();
+    const proto::InputFile& file = read.extent->file();
+    const uint64_t offset_bytes = read.extent->offset_bytes() + read.offset_bytes;
+    if (options_.checks_headers && offset_bytes == 0) read.status = check_header_signature(file);
+    if (read.status.ok()) {
+      read.status = storage::read_file_range(file, offset_bytes, read.records,
+                                             reads.size() == 1 ? on_filled : FillCallback());
+    }
+    if (is_fatal(read.status)) return read.status;
+    const MutexLock lock(&progress_mutex);
+    return report_progress(unfinished_bytes += read.records.size());
+  }));
+  for (Read& read : reads) {
+    if (read.status.ok()) add_whole_blocks(read, read.records.size());
+    // An error of the read comes first: a file that changed meanwhile can seem malformed.
+    read.status.Update(std::exchange(add_status, {}));
+    is_extent_open_ = read.status.ok() && added_bytes_ < read.extent->size_bytes();
+    if (!is_extent_open_) RS_RETURN_IF_ERROR(end_extent(read.status));
+  }
+  return buffer_bytes - buffer.size();
+}
+
+uint64_t get_stream_buffer_bytes(uint64_t max_bytes, uint32_t record_size) {
+  // Amortizes the latency of an object store. A larger buffer would only add page faults.
+  constexpr uint64_t kMaxStreamBufferBytes = 32 * kMiB;
+  return storage::get_read_size(std::min(max_bytes, kMaxStreamBufferBytes), record_size);
 }
 
 }  // namespace rangesort::input

@@ -15,41 +15,66 @@ constexpr uint64_t kMinExtensionBytes = 128 * kKiB;
 
 }  // namespace
 
+Prefetcher::Prefetcher(std::vector<Request> requests, std::span<std::byte> buffer)
+    : requests_(std::move(requests)),
+      halves_{buffer.first(divide_rounding_up(buffer.size(), 2)), buffer.last(buffer.size() / 2)} {}
+
 Result<std::span<const std::byte>> Prefetcher::read_bytes(size_t request_index, uint64_t offset) {
-  if (request_index < first_request_index_ ||
-      request_index - first_request_index_ >= pieces_.size() ||
-      pieces_[request_index - first_request_index_].offset != offset) {
-    RS_RETURN_IF_ERROR(fetch_pieces(request_index, offset));
-  }
-  return pieces_[request_index - first_request_index_].bytes;
+  if (find_piece(request_index, offset) == nullptr) load_pieces(request_index, offset);
+  const Piece& piece = *find_piece(request_index, offset);
+  RS_RETURN_IF_ERROR(piece.status);
+  return piece.bytes;
 }
 
-Status Prefetcher::fetch_pieces(size_t request_index, uint64_t offset) {
-  pieces_.clear();
-  std::vector<Piece> pieces;
-  std::span<std::byte> free_bytes = buffer_;
-  const auto add_piece = [&](const Request& request, uint64_t begin, uint64_t end) {
-    end = std::min(end, request.file->compressed_bytes());
-    pieces.push_back({begin, take_prefix(free_bytes, std::min(end - begin, free_bytes.size()))});
-  };
-  const Request& first = requests_[request_index];
-  if (offset < first.expected_end_offset) {
-    add_piece(first, offset, first.expected_end_offset);
-    for (size_t index = request_index + 1; index < requests_.size() && !free_bytes.empty();
-         ++index) {
-      const Request& request = requests_[index];
-      add_piece(request, request.begin_offset, request.expected_end_offset);
-    }
-  } else {
-    add_piece(first, offset, offset + std::max(kMinExtensionBytes, offset - first.begin_offset));
+const Prefetcher::Piece* Prefetcher::find_piece(size_t request_index, uint64_t offset) const {
+  const auto piece = std::ranges::lower_bound(pieces_, request_index, {}, &Piece::request_index);
+  const bool is_found =
+      piece != pieces_.end() && piece->request_index == request_index && piece->offset == offset;
+  return is_found ? &*piece : nullptr;
+}
+
+void Prefetcher::load_pieces(size_t request_index, uint64_t offset) {
+  if (next_pieces_.valid()) {
+    pieces_ = next_pieces_.get();
+    std::swap(halves_[0], halves_[1]);
   }
-  RS_RETURN_IF_ERROR(run_in_parallel(pieces.size(), kStorageConcurrency, [&](size_t index, size_t) {
-    return storage::read_stored_range(*requests_[request_index + index].file, pieces[index].offset,
-                                      pieces[index].bytes);
-  }));
-  first_request_index_ = request_index;
-  pieces_ = std::move(pieces);
-  return {};
+  if (find_piece(request_index, offset) == nullptr) {
+    Request& request = requests_[request_index];
+    if (offset >= request.expected_end_offset) {
+      request.expected_end_offset =
+          offset + std::max(kMinExtensionBytes, offset - request.begin_offset);
+    }
+    pieces_ = fetch_pieces(plan_pieces(request_index, offset, halves_[0]));
+  }
+  const Piece& last = pieces_.back();
+  Pieces next = plan_pieces(last.request_index, last.offset + last.bytes.size(), halves_[1]);
+  if (next.empty() || !last.status.ok()) return;
+  next_pieces_ = std::async(std::launch::async, &Prefetcher::fetch_pieces, this, std::move(next));
+}
+
+Prefetcher::Pieces Prefetcher::plan_pieces(size_t request_index, uint64_t offset,
+                                           std::span<std::byte> buffer) const {
+  Pieces pieces;
+  for (size_t index = request_index; index < requests_.size() && !buffer.empty(); ++index) {
+    const Request& request = requests_[index];
+    const uint64_t begin = index == request_index ? offset : request.begin_offset;
+    const uint64_t end = std::min(request.expected_end_offset, request.file->compressed_bytes());
+    if (begin >= end) continue;
+    pieces.push_back({index, begin, take_prefix(buffer, std::min(end - begin, buffer.size()))});
+  }
+  return pieces;
+}
+
+Prefetcher::Pieces Prefetcher::fetch_pieces(Pieces pieces) const {
+  const Status outage =
+      run_in_parallel(pieces.size(), kStorageConcurrency, [&](size_t index, size_t) {
+        Piece& piece = pieces[index];
+        piece.status = storage::read_stored_range(*requests_[piece.request_index].file,
+                                                  piece.offset, piece.bytes);
+        return absl::IsUnavailable(piece.status) ? piece.status : Status();
+      });
+  for (Piece& piece : pieces) piece.status.Update(outage);
+  return pieces;
 }
 
 }  // namespace rangesort::input

@@ -152,11 +152,17 @@ Status check_file_head(const proto::InputFile& file, const RecordFormat& format)
   RS_ASSIGN_OR_RETURN(const std::string head,
                       read_content(file, 0, FramingChecker::get_block_bytes(format.record_size)));
   proto::InputFile sized_file = file;
-  if (!proto::is_size_known(file.size_state())) {
+  if (file.is_size_estimated()) {
     const bool is_whole = head.size() < FramingChecker::get_block_bytes(format.record_size);
     sized_file.set_size_bytes(is_whole ? head.size() : UINT64_MAX);
   }
   return FramingChecker(sized_file, 0, format).check_records(head);
+}
+
+Status check_whole_records(const proto::InputFile& file, const RecordFormat& format) {
+  if (file.size_bytes() % format.record_size == 0) return absl::OkStatus();
+  return make_malformed_error(file,
+                              describe_uneven_size(file, format, check_file_head(file, format)));
 }
 
 std::string describe_uneven_size(const proto::InputFile& file, const RecordFormat& format,

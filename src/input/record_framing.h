@@ -51,6 +51,9 @@ Status check_header_signature(const proto::InputFile& file);
 // Reads the start of `file` and checks it as a map would. Its size may be any, or unknown.
 Status check_file_head(const proto::InputFile& file, const RecordFormat& format);
 
+// Returns an error with the likely cause unless the size of `file` is whole records.
+Status check_whole_records(const proto::InputFile& file, const RecordFormat& format);
+
 // Returns why the size of `file` is not whole records. `head_status` is from check_file_head.
 std::string describe_uneven_size(const proto::InputFile& file, const RecordFormat& format,
                                  const Status& head_status);

@@ -1,45 +1,53 @@
 #include "input/record_scanner.h"
 
-#include <algorithm>
-#include <vector>
+#include <xxhash.h>
 
-#include "base/parallel.h"
-#include "proto/input_file.h"
+#include <array>
+#include <utility>
+
+#include "sort/extent_digester.h"
 
 namespace rangesort::input {
 
-Status RecordScanner::check_headers() const {
-  std::vector<const proto::InputFile*> files;
-  for (const proto::Extent& extent : extents_) {
-    if (extent.offset_bytes() == 0 && extent.file().header_bytes() > 0 &&
-        !proto::is_compressed(extent.file())) {
-      files.push_back(&extent.file());
-    }
-  }
-  return run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
-    return check_header_signature(*files[index]);
-  });
+RecordScanner::RecordScanner(uint64_t split_id, int extent_count, const RecordFormat& format)
+    : format_(format) {
+  split_.set_split_id(split_id);
+  while (split_.contents_size() < extent_count) split_.add_contents();
 }
 
-Result<uint64_t> RecordScanner::scan_records(std::span<const std::byte> records) {
-  if (offset_bytes_ == 0) RS_RETURN_IF_ERROR(check_headers());
-  const uint64_t block_bytes = FramingChecker::get_block_bytes(format_.record_size);
-  uint64_t checksum = 0;
-  while (!records.empty()) {
-    if (remaining_bytes_ == 0 || !checker_) {
-      const proto::Extent& extent = extents_.at(next_extent_index_++);
-      remaining_bytes_ = extent.size_bytes();
-      checker_.emplace(extent.file(), extent.offset_bytes(), format_);
-    }
-    const auto block = records.first(std::min({records.size(), remaining_bytes_, block_bytes}));
-    checksum += digester_.add_records(offset_bytes_, block);
-    RS_RETURN_IF_ERROR(
-        checker_->check_records({reinterpret_cast<const char*>(block.data()), block.size()}));
-    offset_bytes_ += block.size();
-    remaining_bytes_ -= block.size();
-    records = records.subspan(block.size());
+Status RecordScanner::add_records(const RecordBlock& block) {
+  if (!checker_) {
+    checker_.emplace(block.file, block.offset_bytes, format_);
+    file_weight_ = XXH3_64bits(block.file.url().data(), block.file.url().size()) | 1;
   }
-  return checksum;
+  proto::MappedSplit::Content& content = *split_.mutable_contents(block.extent_index);
+  proto::ContentDigest& digest = *content.mutable_digest();
+  const uint32_t record_size = format_.record_size;
+  const uint64_t earlier_checksum = digest.ordered_checksum();
+  run_.set_checksum(run_.checksum() +
+                    sort::add_to_digest(digest, block.records, record_size,
+                                        block.offset_bytes / record_size,
+                                        (block.offset_bytes - content.size_bytes()) / record_size));
+  // A sum does not depend on the division into blocks. The odd weight keeps all its bits, and tells
+  // apart equal indexes of two files.
+  run_digest_ += file_weight_ * (digest.ordered_checksum() - earlier_checksum);
+  run_.set_record_count(run_.record_count() + block.records.size() / record_size);
+  content.set_size_bytes(content.size_bytes() + block.records.size());
+  return checker_->check_records(
+      {reinterpret_cast<const char*>(block.records.data()), block.records.size()});
+}
+
+void RecordScanner::end_extent(int extent_index, const proto::InputFile& file) {
+  split_.mutable_contents(extent_index)->set_header_bytes(file.header_bytes());
+  checker_.reset();
+}
+
+proto::RunSummary& RecordScanner::finish_run() {
+  const std::array<uint64_t, 5> identity = {
+      split_.split_id(), static_cast<uint64_t>(split_.runs_size()), run_.record_count(),
+      run_.checksum(), std::exchange(run_digest_, 0)};
+  run_.set_name(XXH3_64bits(identity.data(), sizeof identity));
+  return *split_.add_runs() = std::exchange(run_, {});
 }
 
 }  // namespace rangesort::input

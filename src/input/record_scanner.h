@@ -1,41 +1,38 @@
 // The one pass that a map makes over its records in input order.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <span>
 
 #include "base/status.h"
+#include "input/input_reader.h"
 #include "input/record_framing.h"
-#include "sort/extent_digester.h"
+#include "proto/job.pb.h"
 
 namespace rangesort::input {
 
-// Computes the digest of each extent and checks the framing, block by block, so that each record is
-// loaded into the cache once.
+// Checks the framing, and computes the digests of the extents and the names of the runs, block by
+// block, so that each record is loaded into the cache once.
 class RecordScanner {
  public:
-  // `extents` must outlive the scanner.
-  RecordScanner(const sort::Extents& extents, const RecordFormat& format)
-      : extents_(extents), format_(format), digester_(extents, format.record_size) {}
+  RecordScanner(uint64_t split_id, int extent_count, const RecordFormat& format);
 
-  // Takes the next whole records of the concatenated extents. Returns their record checksum, or an
-  // error of FramingChecker.
-  Result<uint64_t> scan_records(std::span<const std::byte> records);
+  // For ReadCallbacks. An error of add_records is one of FramingChecker.
+  Status add_records(const RecordBlock& block);
+  void end_extent(int extent_index, const proto::InputFile& file);
 
-  const sort::ContentDigests& get_digests() const { return digester_.get_digests(); }
+  // Makes the records since the previous call the next run of the split.
+  proto::RunSummary& finish_run();
+
+  proto::MappedSplit& get_split() { return split_; }
 
  private:
-  Status check_headers() const;
-
-  const sort::Extents& extents_;
   const RecordFormat format_;
-  sort::ExtentDigester digester_;
-  uint64_t offset_bytes_ = 0;  // In the concatenation.
-  int next_extent_index_ = 0;
-  uint64_t remaining_bytes_ = 0;           // Of the current extent.
+  proto::MappedSplit split_;
   std::optional<FramingChecker> checker_;  // Of the current extent.
+  uint64_t file_weight_ = 0;               // Of the current extent.
+  proto::RunSummary run_;                  // The current one, without its name.
+  uint64_t run_digest_ = 0;
 };
 
 }  // namespace rangesort::input

@@ -1,75 +1,136 @@
 #include "input/size_estimate.h"
 
 #include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <map>
+#include <span>
 
 #include "base/parallel.h"
 #include "base/sizes.h"
-#include "input/file_measurement.h"
+#include "input/content_stream.h"
+#include "input/frame_index.h"
+#include "output/block_checksums.h"
 #include "proto/input_file.h"
 
 namespace rangesort::input {
 namespace {
 
-// Together 4 GiB, which a few cores decompress in seconds.
-constexpr size_t kMaxMeasuredFileCount = 64;
-constexpr uint64_t kMaxBytesPerFile = 64 * kMiB;
-// Enough for as many splits as a plan has.
-constexpr uint64_t kMaxEntryPointsPerFile = 4096;
+using Files = std::vector<proto::InputFile*>;
+
+// One round of concurrent requests.
+constexpr size_t kMaxSampledFileCount = kStorageConcurrency;
+// Ends within the eighth zstd block, so that the decoder has not yet read the ninth.
+constexpr uint64_t kSampleBytes = kMiB - 1;
+// Each half holds that much at the usual ratio of 4.
+constexpr uint64_t kSampleBufferBytes = 512 * kKiB;
+// A file below this fraction of the input is never the last task of even 4,000 workers.
+constexpr uint64_t kMaxDividedFileCount = 4000;
+// No store holds more in one file, and sums of larger sizes could overflow.
+constexpr uint64_t kMaxFileBytes = uint64_t{1} << 46;
+
+Status keep_outage(const Status& status) { return absl::IsUnavailable(status) ? status : Status(); }
+
+void set_content_bytes(proto::InputFile& file, uint64_t content_bytes, uint32_t record_size) {
+  content_bytes = std::min(content_bytes, kMaxFileBytes);
+  const uint64_t size_bytes = content_bytes - std::min(content_bytes, file.header_bytes());
+  file.set_size_bytes(size_bytes / record_size * record_size);
+}
+
+// The decoder's window is on the heap, where only what it has decompressed becomes resident.
+Result<double> measure_ratio(const proto::InputFile& file) {
+  std::vector<std::byte> buffer(kSampleBufferBytes);
+  std::vector<std::byte> content(kSampleBytes);
+  Prefetcher prefetcher({{&file, 0, kSampleBufferBytes / 2}}, buffer);
+  ContentStream stream(file, {}, prefetcher, 0, {});
+  RS_RETURN_IF_ERROR(stream.read_content(content).status());
+  const StreamPosition position = stream.get_decoded_position();
+  return static_cast<double>(position.content_offset) /
+         static_cast<double>(position.compressed_offset);
+}
+
+// Each of `groups` has the files of one format.
+Status extrapolate_sizes(const std::map<proto::Compression, Files>& groups, uint32_t record_size) {
+  std::map<const proto::InputFile*, Result<double>> ratios;
+  Files sampled_files;
+  for (const auto& [compression, files] : groups) {
+    const size_t count = std::min(files.size(), kMaxSampledFileCount / groups.size());
+    for (size_t index = 0; index < count; ++index) {
+      ratios[sampled_files.emplace_back(files[index * files.size() / count])];
+    }
+  }
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(sampled_files.size(), kStorageConcurrency, [&](size_t index, size_t) {
+        Result<double>& ratio = ratios.at(sampled_files[index]);
+        ratio = measure_ratio(*sampled_files[index]);
+        return keep_outage(ratio.status());
+      }));
+  for (const auto& [compression, files] : groups) {
+    double stored_bytes = 0;
+    double content_bytes = 0;
+    for (const auto& [file, ratio] : ratios) {
+      if (file->compression() != compression || !ratio.ok()) continue;
+      stored_bytes += static_cast<double>(file->compressed_bytes());
+      content_bytes += static_cast<double>(file->compressed_bytes()) * *ratio;
+    }
+    const double mean_ratio = stored_bytes > 0 ? content_bytes / stored_bytes : 1;
+    for (proto::InputFile* const file : files) {
+      const auto sampled = ratios.find(file);
+      const double ratio =
+          sampled == ratios.end() ? mean_ratio : sampled->second.value_or(mean_ratio);
+      set_content_bytes(*file, std::llround(ratio * static_cast<double>(file->compressed_bytes())),
+                        record_size);
+    }
+  }
+  return {};
+}
+
+// Returns whether any of `files` has a seek table.
+Result<bool> read_seek_tables(std::span<proto::InputFile* const> files, uint32_t record_size) {
+  std::atomic<bool> has_any_table = false;
+  RS_RETURN_IF_ERROR(run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
+    proto::InputFile& file = *files[index];
+    uint32_t frame_count = 0;
+    uint64_t content_bytes = 0;
+    const Result<bool> has_table = visit_frame_ends(file, [&](StreamPosition end) {
+      ++frame_count;
+      content_bytes = end.content_offset;
+    });
+    if (!has_table.value_or(false)) return keep_outage(has_table.status());
+    has_any_table = true;
+    file.set_frame_count(frame_count);
+    set_content_bytes(file, content_bytes, record_size);
+    return Status();
+  }));
+  return has_any_table.load();
+}
 
 }  // namespace
 
-Result<SizeEstimate> estimate_sizes(const proto::JobRequest& request,
-                                    std::vector<proto::InputFile>& files) {
-  std::vector<uint32_t> file_indexes;
-  for (uint32_t index = 0; index < files.size(); ++index) {
-    if (proto::is_compressed(files[index])) file_indexes.push_back(index);
-  }
-  struct Sample {
-    uint32_t file_index = 0;
-    StreamPosition position;  // As far as it was read.
-    proto::EntryPoints entry_points;
-  };
-  std::vector<Sample> samples(std::min(file_indexes.size(), kMaxMeasuredFileCount));
-  const auto measure_sample = [&](size_t index, size_t) -> Status {
-    Sample& sample = samples[index];
-    sample.file_index = file_indexes[index * file_indexes.size() / samples.size()];
-    proto::InputFile& file = files[sample.file_index];
-    proto::MeasureTask task;
-    *task.add_extents()->mutable_file() = file;
-    task.set_record_size(request.record_size());
-    task.set_record_terminator(request.input_options().record_terminator());
-    task.set_uses_stated_sizes(true);
-    task.set_entry_spacing_bytes(file.compressed_bytes() / kMaxEntryPointsPerFile);
-    const auto measurements = measure_files(task, {}, [&](StreamPosition position) {
-      sample.position = position;
-      const bool has_ended = position.compressed_offset == file.compressed_bytes();
-      return has_ended || position.content_offset <= kMaxBytesPerFile ? Status()
-                                                                      : absl::OutOfRangeError("");
-    });
-    if (absl::IsOutOfRange(measurements.status())) return {};
-    RS_RETURN_IF_ERROR(measurements.status());
-    proto::apply_measurement(measurements->files(0), file);
-    sample.entry_points = measurements->files(0).entry_points();
-    return {};
-  };
-  RS_RETURN_IF_ERROR(run_in_parallel(samples.size(), kStorageConcurrency, measure_sample));
-
-  SizeEstimate estimate;
-  double compressed_bytes = 0;
-  double content_bytes = 0;
-  for (Sample& sample : samples) {
-    compressed_bytes += sample.position.compressed_offset;
-    content_bytes += sample.position.content_offset;
-    estimate.entry_points[sample.file_index] = std::move(sample.entry_points);
-  }
+Status estimate_sizes(const proto::JobRequest& request, std::vector<proto::InputFile>& files) {
+  const uint32_t record_size = request.record_size();
+  uint64_t total_bytes = 0;
+  for (const proto::InputFile& file : files) total_bytes += proto::get_stored_bytes(file);
+  std::map<proto::Compression, Files> groups;
+  Files large_files;
   for (proto::InputFile& file : files) {
-    if (proto::is_size_known(file.size_state())) continue;
-    const auto size_bytes =
-        static_cast<uint64_t>(file.compressed_bytes() * content_bytes / compressed_bytes);
-    file.set_size_bytes(size_bytes - size_bytes % request.record_size());
-    estimate.is_extrapolated = true;
+    if (file.is_size_estimated()) {
+      groups[file.compression()].push_back(&file);
+      const bool is_large = file.compressed_bytes() > total_bytes / kMaxDividedFileCount;
+      if (is_large && file.compression() == proto::COMPRESSION_ZSTD) large_files.push_back(&file);
+    } else if (proto::is_compressed(file) && !file.sorted_output_url().empty()) {
+      file.set_frame_count(divide_rounding_up(file.size_bytes() / record_size,
+                                              output::get_block_record_count(record_size)));
+    }
   }
-  return estimate;
+  RS_RETURN_IF_ERROR(extrapolate_sizes(groups, record_size));
+
+  std::ranges::stable_sort(large_files, std::greater(), &proto::InputFile::compressed_bytes);
+  const size_t first_count = std::min(large_files.size(), kMaxSampledFileCount);
+  RS_ASSIGN_OR_RETURN(const bool has_any_table,
+                      read_seek_tables(std::span(large_files).first(first_count), record_size));
+  if (!has_any_table) return {};
+  return read_seek_tables(std::span(large_files).subspan(first_count), record_size).status();
 }
 
 }  // namespace rangesort::input

@@ -1,8 +1,6 @@
-// The decompressed sizes for a dry run, which reads only a little of the input.
+// The decompressed sizes for a plan or a dry run, from a small part of the input.
 #pragma once
 
-#include <cstdint>
-#include <map>
 #include <vector>
 
 #include "base/status.h"
@@ -10,14 +8,9 @@
 
 namespace rangesort::input {
 
-struct SizeEstimate {
-  bool is_extrapolated = false;
-  std::map<uint32_t, proto::EntryPoints> entry_points;  // By file index, as far as they were found.
-};
-
-// Gives each compressed file a size. Measures a few files as a job would, up to a limit for each,
-// and applies their compression ratio to the rest. Errors are those of measure_files.
-Result<SizeEstimate> estimate_sizes(const proto::JobRequest& request,
-                                    std::vector<proto::InputFile>& files);
+// Gives each of the listed `files` that has is_size_estimated a size_bytes of whole records, and
+// each seekable file that is worth dividing a frame_count. Takes less than 64 MiB whatever the
+// files hold. Only an outage of the storage is an error: maps report bad files.
+Status estimate_sizes(const proto::JobRequest& request, std::vector<proto::InputFile>& files);
 
 }  // namespace rangesort::input

@@ -4,6 +4,7 @@
 
 #include "base/sizes.h"
 #include "output/publication.h"
+#include "proto/pinned_inputs.h"
 #include "storage/memory_storage.h"
 
 namespace rangesort::output {
@@ -31,7 +32,9 @@ proto::JobRecord stage_job(storage::Storage& storage, uint32_t range_count, uint
     file.set_last_key("a");
     EXPECT_TRUE(stage_block_checksums(storage, hasher, range_count, file).ok());
   }
-  job.add_unpacked_inputs()->set_size_bytes(range_count * block_count * get_block_record_count(1));
+  proto::InputFile input;
+  input.set_size_bytes(range_count * block_count * get_block_record_count(1));
+  proto::set_pinned_inputs(job, {input});
   return job;
 }
 

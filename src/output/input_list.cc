@@ -12,7 +12,6 @@
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
 #include "sort/extent_digester.h"
-#include "sort/file_digests.h"
 #include "storage/url.h"
 
 namespace rangesort::output {
@@ -199,8 +198,11 @@ std::string serialize_input_list(const InputList& list) {
 
 std::string serialize_job_inputs(const proto::JobRecord& job) {
   const proto::PinnedInputs inputs(job);
-  return serialize_files(inputs.get_files(), sort::sum_extent_digests(job),
-                         job.request().input_options(),
+  std::vector<OptionalDigest> digests;
+  for (const proto::InputFile& file : inputs.get_files()) {
+    digests.push_back(file.has_digest() ? OptionalDigest(file.digest()) : std::nullopt);
+  }
+  return serialize_files(inputs.get_files(), digests, job.request().input_options(),
                          job.has_provenance() ? &job.provenance() : nullptr);
 }
 

@@ -37,7 +37,7 @@ Result<proto::DuplicatePolicy> parse_duplicate_policy(std::string_view name);
 // The result depends only on `list`.
 std::string serialize_input_list(const InputList& list);
 
-// As serialize_input_list. A file has a digest if all runs with its records have extent digests.
+// As serialize_input_list. Requires: `job` is sealed.
 std::string serialize_job_inputs(const proto::JobRecord& job);
 
 // Returns kDataLoss if `content` is malformed, and kInvalidArgument for a newer format_version.

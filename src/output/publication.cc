@@ -1,5 +1,7 @@
 #include "output/publication.h"
 
+#include <xxhash.h>
+
 #include "base/version.h"
 #include "output/checksum_staging.h"
 #include "output/input_list.h"
@@ -36,9 +38,6 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
                     .submit_unix_ms = job.submit_unix_ms(),
                     .commit_unix_ms = commit_unix_ms,
                     .input_urls = {request.input_urls().begin(), request.input_urls().end()},
-                    .input_list_path = storage.get_published_path(
-                        request.output_url(), storage::join_url(job.staging_url(), kInputListName),
-                        kInputListName),
                     .compression = request.compression()};
 
   const size_t range_count = job.accepted_files().size();
@@ -69,6 +68,13 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
     manifest.removed_sources.push_back(file.url());
   }
   manifest.input_warning = proto::add_removal_warning(job.input_warning(), job.provenance());
+  // A store keeps the files of a rejected publication, whose input may have been another.
+  std::string input_list = serialize_job_inputs(job);
+  const std::string staged_name =
+      fmt::format("_inputs-{:016x}.json", XXH3_64bits(input_list.data(), input_list.size()));
+  manifest.input_list_path = storage.get_published_path(
+      request.output_url(), storage::join_url(job.staging_url(), staged_name), kInputListName);
+  publication.metadata_files.push_back({manifest.input_list_path, std::move(input_list)});
   add_checksum_files(storage, job, manifest, publication);
   RS_RETURN_IF_ERROR(validate_manifest(manifest));
   uint64_t input_bytes = 0;
@@ -79,7 +85,6 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
                       "record_count={} of the accepted files does not match input_bytes={}",
                       manifest.record_count, input_bytes);
   }
-  publication.metadata_files.push_back({manifest.input_list_path, serialize_job_inputs(job)});
   publication.manifest = {std::string(kManifestName), serialize_manifest(manifest)};
   if (publication.manifest.content.size() > kMaxDocumentBytes) {
     return make_error(StatusCode::kInvalidArgument,
@@ -102,7 +107,6 @@ Result<std::optional<PublishedJob>> read_published_job(storage::Storage& storage
   job.set_state(proto::SUCCEEDED);
   job.set_submit_unix_ms(manifest->submit_unix_ms);
   job.set_end_unix_ms(manifest->commit_unix_ms);
-  job.set_input_bytes(manifest->record_count * manifest->record_size);
   proto::set_pinned_inputs(job, std::move(inputs.files));
   for (const auto& [url, code, message] : manifest->omitted_files) {
     proto::BadFile& file = *job.mutable_provenance()->add_bad_files();

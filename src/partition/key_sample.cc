@@ -1,16 +1,16 @@
 #include "partition/key_sample.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <cstring>
+#include <random>
 
 #include "base/memory_layout.h"
+#include "base/s3_url.h"
 #include "partition/boundary_placement.h"
+#include "partition/planner.h"
 #include "partition/value_bounds.h"
-#include "proto/pinned_inputs.h"
+#include "proto/input_file.h"
 #include "sort/cut_message.h"
 #include "sort/record_sorter.h"
 
@@ -21,46 +21,30 @@ namespace {
 // room for the sample's error below the balance limit of 1.1.
 constexpr std::array kRangeSizeRatios = {1.025, 1.05};
 
-// The sample in key order, equal keys in input order.
+// Keeps the result of a task in one small message.
+constexpr uint64_t kMaxKeyBytesPerTask = 2 * kMiB;
+// More extents follow ordered input more closely, but on S3 each costs as much as megabytes.
+constexpr int kExtentsPerSplit = 32;
+constexpr int kMaxS3ExtentsPerSplit = 4;
+constexpr int kMaxS3ExtentCount = 1024;
+
 class SortedSample {
  public:
-  SortedSample(std::string_view keys, const sort::RecordLayout& layout,
-               const std::vector<uint32_t>& split_starts, const InputIndex& input)
+  SortedSample(std::string_view keys, const sort::RecordLayout& layout)
       : key_size_(layout.get_key_size()),
-        entry_size_(key_size_ + sizeof(uint32_t)),
         value_size_(layout.get_first_field_size()),
-        input_(input),
-        entries_(split_starts.back() * entry_size_),
-        ranks_in_split_(split_starts.back()) {
-    std::vector<std::byte> unsorted(entries_.size());
-    for (uint32_t split = 0; split + 1 < split_starts.size(); ++split) {
-      for (size_t index = split_starts[split]; index < split_starts[split + 1]; ++index) {
-        std::memcpy(&unsorted[index * entry_size_], &keys[index * key_size_], key_size_);
-        std::memcpy(&unsorted[index * entry_size_ + key_size_], &split, sizeof split);
-      }
-    }
-    const sort::RecordLayout entry_layout =
-        sort::RecordLayout::parse(fmt::format("0:{}", key_size_), entry_size_).value();
+        keys_(keys.size(), '\0') {
+    const sort::RecordLayout key_layout =
+        sort::RecordLayout::parse(fmt::format("0:{}", key_size_), key_size_).value();
     std::vector<std::byte> workspace(get_size() * kSortBytesPerRecord);
-    RS_CHECK(
-        sort::make_record_sorter(entry_layout, unsorted, workspace)->read_records(entries_).ok());
-    std::vector<uint32_t> seen_counts(split_starts.size());
-    for (size_t rank = 0; rank < get_size(); ++rank) {
-      ranks_in_split_[rank] = seen_counts[get_split(rank)]++;
-    }
+    RS_CHECK(sort::make_record_sorter(key_layout, std::as_bytes(std::span(keys)), workspace)
+                 ->read_records(std::as_writable_bytes(std::span(keys_)))
+                 .ok());
   }
 
-  size_t get_size() const { return ranks_in_split_.size(); }
+  size_t get_size() const { return keys_.size() / key_size_; }
   std::string_view get_key(size_t rank) const {
-    return {reinterpret_cast<const char*>(&entries_[rank * entry_size_]), key_size_};
-  }
-
-  // Returns the estimated position of the sampled record in its sorted run.
-  sort::Cut get_position(size_t rank) const {
-    const uint32_t split = get_split(rank);
-    return {std::string(get_key(rank)), split,
-            ranks_in_split_[rank] * input_.get_split_record_count(split) /
-                input_.get_sample_count(split)};
+    return std::string_view(keys_).substr(rank * key_size_, key_size_);
   }
 
   bool is_value_start(size_t rank) const {
@@ -78,18 +62,9 @@ class SortedSample {
   }
 
  private:
-  uint32_t get_split(size_t rank) const {
-    uint32_t split = 0;
-    std::memcpy(&split, &entries_[rank * entry_size_ + key_size_], sizeof split);
-    return split;
-  }
-
   size_t key_size_;
-  size_t entry_size_;
   size_t value_size_;
-  const InputIndex& input_;
-  std::vector<std::byte> entries_;  // Each is a key and the index of its split.
-  std::vector<uint32_t> ranks_in_split_;
+  std::string keys_;
 };
 
 // Returns the ranks in the sample at which ranges start, and then its size.
@@ -106,51 +81,107 @@ std::vector<uint64_t> choose_boundary_ranks(const SortedSample& sample, size_t r
   return move_boundaries_out_of_values(ranks, sample.list_repeated_values(), size_limits);
 }
 
-uint64_t hash_message(const google::protobuf::MessageLite& message, uint64_t seed) {
-  const std::string bytes = message.SerializeAsString();
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
-
 }  // namespace
 
 KeySample::KeySample(const proto::JobRecord& job, const sort::RecordLayout& layout,
-                     const InputIndex& input)
-    : job_(job), layout_(layout), input_(input), split_starts_{0} {
-  for (int split = 0; split < job.plan().split_ends_size(); ++split) {
-    split_starts_.push_back(split_starts_.back() + input.get_sample_count(split));
+                     uint32_t min_task_count)
+    : job_(job), layout_(layout), inputs_(job) {
+  const proto::Plan& plan = job.plan();
+  const uint64_t partition_count = uint64_t{plan.range_count()} * plan.partitions_per_range();
+  if (partition_count <= 1) return;
+  const uint64_t record_count = plan.input_bytes() / layout.get_record_size();
+  const uint64_t sample_count = choose_sample_count(partition_count, record_count, layout);
+  // A task's records must fit in half a slot. Its splits may be twice as large as the mean.
+  const uint64_t max_count_per_task = std::min(plan.slot_bytes() / 2 / layout.get_record_size(),
+                                               kMaxKeyBytesPerTask / layout.get_key_size());
+  const uint64_t split_count = job.splits_size();
+  task_count_ = std::min<uint64_t>(
+      split_count,
+      std::max<uint64_t>(divide_rounding_up(2 * sample_count, max_count_per_task), min_task_count));
+  sampled_fraction_ = static_cast<double>(sample_count) / record_count;
+  max_count_per_split_ =
+      std::max<uint64_t>(max_count_per_task / divide_rounding_up(split_count, task_count_), 1);
+}
+
+Extents KeySample::get_task_extents(uint32_t task_index) const {
+  const uint64_t split_count = job_.splits_size();
+  Extents extents;
+  for (uint64_t index = task_index * split_count / task_count_;
+       index < (task_index + 1) * split_count / task_count_; ++index) {
+    append_split_extents(index, extents);
   }
-  keys_.resize(size_t{split_starts_.back()} * layout.get_key_size());
+  return extents;
 }
 
-uint32_t KeySample::get_first_split(uint32_t task_index) const {
-  return uint64_t{task_index} * job_.plan().split_ends_size() / job_.plan().sample_task_count();
-}
-
-void KeySample::append_task_extents(uint32_t task_index, InputIndex::Extents& extents) const {
-  for (uint32_t split = get_first_split(task_index); split < get_first_split(task_index + 1);
-       ++split) {
-    input_.append_sample_extents(split, extents);
+// Takes consecutive records at a random position in each of several equal strata. A compressed file
+// gets one extent, and that is at its start unless it is seekable.
+void KeySample::append_split_extents(uint32_t split_index, Extents& extents) const {
+  const uint32_t record_size = layout_.get_record_size();
+  const Extents sources = get_split_extents(inputs_, job_.splits(static_cast<int>(split_index)));
+  std::vector<uint64_t> source_starts = {0};
+  for (const proto::Extent& source : sources) {
+    source_starts.push_back(source_starts.back() + estimate_extent_bytes(source) / record_size);
+  }
+  const uint64_t record_count = source_starts.back();
+  const uint64_t sample_count =
+      std::min({static_cast<uint64_t>(std::ceil(record_count * sampled_fraction_)), record_count,
+                max_count_per_split_});
+  const uint64_t stratum_count = std::min<uint64_t>(
+      sample_count,
+      is_s3_url(sources[0].file().url())
+          ? std::clamp(kMaxS3ExtentCount / job_.splits_size(), 1, kMaxS3ExtentsPerSplit)
+          : kExtentsPerSplit);
+  std::minstd_rand random(split_index + 1);
+  uint64_t stratum_start = 0;
+  const proto::Extent* previous_source = nullptr;
+  for (uint64_t stratum = 0; stratum < stratum_count; ++stratum) {
+    const uint64_t read_count = (sample_count + stratum) / stratum_count;
+    const uint64_t gap_count = (record_count - sample_count + stratum) / stratum_count;
+    random.discard(2);
+    uint64_t position = stratum_start + random() % (gap_count + 1);
+    for (const uint64_t end = position + read_count; position < end;) {
+      const auto next_start = std::ranges::upper_bound(source_starts, position);
+      const proto::Extent& source =
+          sources[static_cast<int>(next_start - source_starts.begin() - 1)];
+      const uint64_t count = std::min(end, *next_start) - position;
+      const bool is_compressed = proto::is_compressed(source.file());
+      if (std::exchange(previous_source, &source) != &source || !is_compressed) {
+        proto::Extent& extent = *extents.Add();
+        *extent.mutable_file() = source.file();
+        const bool is_seekable = !is_compressed || source.file().frame_count() > 1;
+        extent.set_offset_bytes(source.offset_bytes() +
+                                (is_seekable ? (position - *(next_start - 1)) * record_size : 0));
+      }
+      proto::Extent& extent = *extents.rbegin();
+      extent.set_size_bytes(extent.size_bytes() + count * record_size);
+      position += count;
+    }
+    stratum_start += read_count + gap_count;
   }
 }
 
-void KeySample::store_task_keys(uint32_t task_index, std::string_view keys) {
-  const size_t key_size = layout_.get_key_size();
-  const size_t start = split_starts_[get_first_split(task_index)] * key_size;
-  const size_t end = split_starts_[get_first_split(task_index + 1)] * key_size;
-  if (keys.size() == end - start) keys.copy(keys_.data() + start, keys.size());
+void KeySample::add_keys(std::string_view keys) {
+  if (keys.size() % layout_.get_key_size() == 0) keys_ += keys;
 }
 
 proto::Partitioning KeySample::choose_partitioning() const {
   proto::Partitioning partitioning;
-  if (keys_.empty()) return partitioning;
-  const SortedSample sample(keys_, layout_, split_starts_, input_);
+  if (task_count_ == 0) return partitioning;
+  const size_t key_size = layout_.get_key_size();
+  const std::string zero_key(key_size, '\0');
+  const SortedSample sample(keys_.empty() ? zero_key : keys_, layout_);
   const size_t value_size = layout_.get_first_field_size();
   std::vector<sort::Cut> cuts;
-  std::vector<sort::Cut> boundaries;
+  // Adds the cuts around the records that share the first `size` bytes of a key.
+  const auto add_edges = [&](size_t rank, size_t size) {
+    cuts.push_back(get_value_start(sample.get_key(rank), size));
+    if (auto end = get_value_end(sample.get_key(rank), size)) cuts.push_back(*std::move(end));
+  };
+  // With cuts at both ends of a repeated key, a position among its records divides only one run.
   const auto add_cut = [&](size_t rank) {
+    if (rank > 0 && sample.get_key(rank - 1) == sample.get_key(rank)) add_edges(rank, key_size);
     const bool starts_value = sample.is_value_start(rank);
-    cuts.push_back(starts_value ? get_value_start(sample.get_key(rank), value_size)
-                                : sample.get_position(rank));
+    cuts.push_back(get_value_start(sample.get_key(rank), starts_value ? value_size : key_size));
     return starts_value;
   };
 
@@ -166,42 +197,14 @@ proto::Partitioning KeySample::choose_partitioning() const {
       add_cut(start + (end - start) * index / partition_count);
     }
     if (range_index + 1 == range_count) break;
-    const bool starts_value = add_cut(end);
-    boundaries.push_back(cuts.back());
-    if (!starts_value) {
-      // The rebalancer needs the exact size of a value that a boundary divides.
-      cuts.push_back(get_value_start(sample.get_key(end), value_size));
-      if (auto value_end = get_value_end(sample.get_key(end), value_size)) {
-        cuts.push_back(*std::move(value_end));
-      }
-    }
+    // The rebalancer needs the exact size of a value that a boundary divides.
+    if (!add_cut(end)) add_edges(end, value_size);
   }
 
   std::ranges::sort(cuts);
   cuts.erase(std::unique(cuts.begin(), cuts.end()), cuts.end());
   for (const sort::Cut& cut : cuts) *partitioning.add_cuts() = sort::make_cut_message(cut);
-  for (const sort::Cut& boundary : boundaries) {
-    partitioning.add_boundary_cut_indexes(std::ranges::lower_bound(cuts, boundary) - cuts.begin());
-  }
   return partitioning;
-}
-
-uint64_t compute_plan_hash(const proto::JobRecord& job, const proto::Partitioning& partitioning) {
-  proto::JobRecord identity;
-  identity.set_previous_job_id(job.previous_job_id());
-  *identity.mutable_discarded_plan_hashes() = job.discarded_plan_hashes();
-  identity.mutable_request()->set_output_url(job.request().output_url());
-  identity.mutable_request()->set_key(job.request().key());
-  identity.mutable_request()->set_record_size(job.request().record_size());
-  *identity.mutable_plan()->mutable_split_ends() = job.plan().split_ends();
-  uint64_t hash = hash_message(identity, 0);
-  const proto::PinnedInputs inputs(job);
-  for (const proto::InputFile& file : inputs.get_files()) hash = hash_message(file, hash);
-  return hash_message(partitioning, hash);
-}
-
-uint64_t compute_range_hash(const proto::JobRecord& job, uint32_t range_index) {
-  return hash_message(job.ranges(range_index), job.partitioning().plan_hash());
 }
 
 }  // namespace rangesort::partition

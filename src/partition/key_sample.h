@@ -5,41 +5,40 @@
 #include <string_view>
 #include <vector>
 
-#include "partition/planner.h"
+#include "partition/splits.h"
 #include "proto/state.pb.h"
 #include "sort/record_layout.h"
 
 namespace rangesort::partition {
 
-// Collects the keys that sample tasks return, and chooses the cuts at which maps partition.
-// All constructor arguments must outlive this object; `job` has a plan.
+// Chooses the records that sample tasks read, collects their keys, and chooses the cuts at which
+// maps end their blocks. All constructor arguments must outlive this object; `job` has a plan.
 class KeySample {
  public:
-  KeySample(const proto::JobRecord& job, const sort::RecordLayout& layout, const InputIndex& input);
+  // Makes at least `min_task_count` tasks, if there are that many splits.
+  KeySample(const proto::JobRecord& job, const sort::RecordLayout& layout, uint32_t min_task_count);
 
-  void append_task_extents(uint32_t task_index, InputIndex::Extents& extents) const;
+  uint32_t get_task_count() const { return task_count_; }
+  // They depend only on the plan and the splits.
+  Extents get_task_extents(uint32_t task_index) const;
 
-  // Ignores `keys` unless it has one key for each record of the task's extents.
-  void store_task_keys(uint32_t task_index, std::string_view keys);
+  // `keys` are normalized and concatenated.
+  void add_keys(std::string_view keys);
 
   // Returns cuts at the sample's quantiles. Range boundaries move to the edge of a value if the
-  // sample says that balance allows it. Keys that were never stored count as all zero.
+  // sample says that balance allows it. An empty sample counts as one key of zeros.
   proto::Partitioning choose_partitioning() const;
 
  private:
-  uint32_t get_first_split(uint32_t task_index) const;
+  void append_split_extents(uint32_t split_index, Extents& extents) const;
 
   const proto::JobRecord& job_;
   const sort::RecordLayout& layout_;
-  const InputIndex& input_;
-  std::vector<uint32_t> split_starts_;  // Index of each split's first sample, then the total.
+  const proto::PinnedInputs inputs_;
+  uint32_t task_count_ = 0;
+  double sampled_fraction_ = 0;
+  uint64_t max_count_per_split_ = 0;
   std::string keys_;
 };
-
-// Returns a hash of all that determines the content of the job's runs.
-uint64_t compute_plan_hash(const proto::JobRecord& job, const proto::Partitioning& partitioning);
-
-// Returns a hash of all that determines the content of one range file.
-uint64_t compute_range_hash(const proto::JobRecord& job, uint32_t range_index);
 
 }  // namespace rangesort::partition

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <set>
-
 #include "partition/test_partitioning.h"
 #include "sort/cut_message.h"
 
@@ -12,35 +10,26 @@ namespace {
 
 constexpr uint32_t kRangeCount = 8;
 
-// Returns the true ranks of the predicted boundaries, and checks that their ranges are balanced.
-std::vector<uint64_t> predict_boundaries(const ModelJob& job) {
+// Returns the true ranks of the cuts, which must be by key only.
+std::vector<uint64_t> rank_cuts(const ModelJob& job) {
   const proto::Partitioning partitioning = job.choose_partitioning(SampleKind::kReal);
-  for (int index = 1; index < partitioning.cuts_size(); ++index) {
-    EXPECT_LT(sort::read_cut_message(partitioning.cuts(index - 1)),
-              sort::read_cut_message(partitioning.cuts(index)));
-  }
-  const uint64_t record_count = job.get_sorted_input().get_size();
-  const uint64_t limit = partition::get_balance_limit(record_count, kRangeCount);
   std::vector<uint64_t> ranks;
-  uint64_t start = 0;
-  for (const uint32_t index : partitioning.boundary_cut_indexes()) {
-    ranks.push_back(job.get_rank(partitioning.cuts(index)));
-    EXPECT_LE(ranks.back() - std::exchange(start, ranks.back()), limit);
+  for (int index = 0; index < partitioning.cuts_size(); ++index) {
+    const proto::Cut& cut = partitioning.cuts(index);
+    EXPECT_EQ(sort::read_cut_message(cut), sort::Cut{cut.key()});
+    EXPECT_TRUE(index == 0 || partitioning.cuts(index - 1).key() < cut.key());
+    ranks.push_back(job.get_sorted_input().count_keys_below(decode_key(cut.key())));
   }
-  EXPECT_LE(record_count - start, limit);
-  EXPECT_EQ(ranks.size(), kRangeCount - 1);
   return ranks;
 }
 
-TEST(KeySampleTest, DividesOneKeyOfMoreThan32BitRecordsEvenly) {
-  constexpr uint64_t kRangeSize = 5'000'000'000;
+TEST(KeySampleTest, CutsAtBothEndsOfOneKeyOfMoreThan32BitRecords) {
+  constexpr uint64_t kRecordCount = kRangeCount * 5'000'000'000;
   KeySequence input;
-  input.append_key(make_key(3, 3), kRangeCount * kRangeSize);
+  input.append_key(make_key(3, 3), kRecordCount);
   const std::vector<uint64_t> ranks =
-      predict_boundaries({std::move(input), kRangeCount, {3, {512 * kGiB, 1}}});
-  for (size_t index = 0; index < ranks.size(); ++index) {
-    EXPECT_NEAR(ranks[index], (index + 1) * kRangeSize, 0.001 * kRangeSize);
-  }
+      rank_cuts({std::move(input), kRangeCount, {3, {512 * kGiB, 1}}});
+  EXPECT_EQ(ranks, (std::vector<uint64_t>{0, 0, kRecordCount, kRecordCount}));
 }
 
 TEST(KeySampleTest, PredictsBoundariesBetweenValuesOfUpToAQuarterRange) {
@@ -54,50 +43,40 @@ TEST(KeySampleTest, PredictsBoundariesBetweenValuesOfUpToAQuarterRange) {
     }
     const ModelJob job(std::move(input), kRangeCount, {4, {16 * kMiB, 1}});
     const KeySequence& sorted = job.get_sorted_input();
-    for (const uint64_t rank : predict_boundaries(job)) {
-      EXPECT_NE(sorted.get_key(rank - 1) >> 32, sorted.get_key(rank) >> 32);
+    // A boundary at any cut between two values must be able to end a balanced range.
+    uint64_t start = 0;
+    uint32_t range_count = 1;
+    uint64_t last_boundary = 0;
+    const uint64_t limit = partition::get_balance_limit(sorted.get_size(), kRangeCount);
+    std::vector<uint64_t> ranks = rank_cuts(job);
+    ranks.push_back(sorted.get_size());
+    for (const uint64_t rank : ranks) {
+      if (rank < sorted.get_size() &&
+          sorted.get_key(rank - 1) >> 32 == sorted.get_key(rank) >> 32) {
+        continue;
+      }
+      if (rank - start > limit) {
+        start = last_boundary;
+        ++range_count;
+      }
+      EXPECT_LE(rank - start, limit);
+      last_boundary = rank;
     }
+    EXPECT_EQ(range_count, kRangeCount);
   }
 }
 
 TEST(KeySampleTest, IgnoresKeysOfTheWrongSize) {
   proto::JobRecord job = make_job({100'000});
   const sort::RecordLayout layout = make_layout();
-  *job.mutable_plan() = partition::create_plan(job, layout, {{16 * kMiB, 1}}).value();
-  const partition::InputIndex input(job);
-  partition::KeySample sample(job, layout, input);
+  ASSERT_TRUE(add_plan(job, {{16 * kMiB, 1}}).ok());
+  partition::KeySample sample(job, layout, 1);
   const std::string without_keys = sample.choose_partitioning().SerializeAsString();
-  partition::InputIndex::Extents extents;
-  sample.append_task_extents(0, extents);
-  std::string keys;
-  for (const proto::Extent& extent : extents) {
-    keys.append(extent.size_bytes() / kRecordSize * kKeySize, 'k');
-  }
-  sample.store_task_keys(0, keys + "k");
+  const std::string keys(100 * kKeySize, 'k');
+  sample.add_keys(keys + "k");
   EXPECT_EQ(sample.choose_partitioning().SerializeAsString(), without_keys);
-  sample.store_task_keys(0, keys);
+  sample.add_keys(keys);
   EXPECT_NE(sample.choose_partitioning().SerializeAsString(), without_keys);
-}
-
-TEST(KeySampleTest, PlanHashCoversAllThatDeterminesARun) {
-  proto::JobRecord job = make_job({1000, 1000});
-  proto::Partitioning partitioning;
-  std::set<uint64_t> hashes = {partition::compute_plan_hash(job, partitioning)};
-  const auto is_hash_new = [&] {
-    return hashes.insert(partition::compute_plan_hash(job, partitioning)).second;
-  };
-  (*job.mutable_repinned_versions())[1] = "2";
-  EXPECT_TRUE(is_hash_new());
-  job.mutable_request()->set_key("0:4");
-  EXPECT_TRUE(is_hash_new());
-  job.mutable_request()->set_record_size(50);
-  EXPECT_TRUE(is_hash_new());
-  job.mutable_plan()->add_split_ends(4000);
-  EXPECT_TRUE(is_hash_new());
-  partitioning.add_cuts()->set_key("abcd");
-  EXPECT_TRUE(is_hash_new());
-  job.set_submit_unix_ms(1);
-  EXPECT_FALSE(is_hash_new());
 }
 
 }  // namespace

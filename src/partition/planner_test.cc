@@ -13,24 +13,35 @@ namespace {
 
 using testing::HasSubstr;
 
-void check_plan_fits(const proto::Plan& plan, uint64_t record_count,
+proto::Plan create_plan(const proto::JobRecord& job, const sort::RecordLayout& layout,
+                        const std::vector<partition::WorkerCapacity>& workers) {
+  return partition::plan_job(job, layout, workers).value().plan();
+}
+
+void check_plan_fits(const proto::JobRecord& job, uint64_t record_count,
                      const sort::RecordLayout& layout, uint64_t slot_bytes) {
+  const proto::Plan& plan = job.plan();
   const uint32_t record_size = layout.get_record_size();
   ASSERT_LE(plan.merge_fan_in(), get_max_merge_fan_in(slot_bytes));
+  const proto::PinnedInputs inputs(job);
   uint64_t start = 0;
-  for (const uint64_t end : plan.split_ends()) {
-    ASSERT_GT(end, start);
-    ASSERT_LE(end - start, plan.merge_fan_in() * get_chunk_capacity(slot_bytes, record_size));
-    start = end;
+  for (const proto::Split& split : job.splits()) {
+    const proto::Extent extent = partition::get_split_extents(inputs, split)[0];
+    const uint64_t count = extent.size_bytes() / record_size;
+    ASSERT_EQ(extent.offset_bytes(), start * record_size);
+    ASSERT_GT(count, 0);
+    ASSERT_LE(count, split.run_record_count());
+    ASSERT_LE(count, plan.merge_fan_in() * get_chunk_capacity(slot_bytes, record_size));
+    start += count;
   }
   ASSERT_EQ(start, record_count);
   ASSERT_LE(plan.window_capacity() * record_size + get_staging_bytes(slot_bytes) +
-                plan.split_ends_size() * (kMergeBytesPerRun + layout.get_key_size()),
+                job.splits_size() * (kMergeBytesPerRun + layout.get_key_size()),
             slot_bytes);
   ASSERT_LE(plan.range_count(), record_count);
   const uint64_t partition_count = uint64_t{plan.range_count()} * plan.partitions_per_range();
   ASSERT_GE(partition_count * plan.window_capacity(), record_count);
-  ASSERT_EQ(plan.sample_task_count() == 0, partition_count == 1);
+  ASSERT_EQ(partition::KeySample(job, layout, 1).get_task_count() == 0, partition_count == 1);
 }
 
 TEST(PlannerTest, EveryTaskFitsInASlot) {
@@ -48,15 +59,16 @@ TEST(PlannerTest, EveryTaskFitsInASlot) {
                                               1U << random() % 5};
     const auto record_count = static_cast<uint64_t>(std::pow(
         1000.0 * worker.memory_bytes / record_size, std::uniform_real_distribution()(random)));
-    const Result<proto::Plan> plan = partition::create_plan(
-        make_job({record_count}, record_size), layout, {size_t{1} << random() % 11, worker});
-    ASSERT_TRUE(plan.ok()) << plan.status();
+    proto::JobRecord job = make_job({record_count}, record_size);
+    const Status status = add_plan(job, {size_t{1} << random() % 11, worker}, layout);
+    ASSERT_TRUE(status.ok()) << status;
+    const proto::Plan* const plan = &job.plan();
     const MemoryLayout memory = compute_memory_layout(worker.memory_bytes, worker.thread_count);
     const bool may_have_larger_slots = record_count * record_size > 8e12;
     ASSERT_LE(plan->slot_bytes(), may_have_larger_slots
                                       ? memory.arena_bytes - plan->output_buffer_bytes()
                                       : memory.slot_bytes);
-    ASSERT_NO_FATAL_FAILURE(check_plan_fits(*plan, record_count, layout, plan->slot_bytes()));
+    ASSERT_NO_FATAL_FAILURE(check_plan_fits(job, record_count, layout, plan->slot_bytes()));
     three_pass_count += plan->merge_fan_in() > 1 ? 1 : 0;
     above_32_bit_count += record_count > UINT32_MAX ? 1 : 0;
   }
@@ -78,28 +90,23 @@ TEST(PlannerTest, AddsAThirdPassOnlyForSmallSlices) {
       {500 * (16 * kMiB) / kRecordSize, 1, {16 * kMiB, 1}, true},
   };
   for (const TestCase& test_case : test_cases) {
-    const proto::Plan plan =
-        partition::create_plan(make_job({test_case.record_count}), make_layout(),
-                               {test_case.worker_count, test_case.worker})
-            .value();
+    const proto::Plan plan = create_plan(make_job({test_case.record_count}), make_layout(),
+                                         {test_case.worker_count, test_case.worker});
     EXPECT_EQ(plan.merge_fan_in() > 1, test_case.expects_third_pass) << test_case.record_count;
   }
 }
 
 TEST(PlannerTest, DefaultRangesOfLargeRecordsAreSubjectToTheBalanceLimit) {
   const proto::Plan plan =
-      partition::create_plan(make_job({500'000}, 4096),
-                             sort::RecordLayout::parse("0:8", 4096).value(), {8, {16 * kMiB, 1}})
-          .value();
+      create_plan(make_job({500'000}, 4096), sort::RecordLayout::parse("0:8", 4096).value(),
+                  {8, {16 * kMiB, 1}});
   EXPECT_GE(500'000 / plan.range_count(), partition::kMinBalancedRecordCount);
   EXPECT_GE(plan.range_count(), 16);
 }
 
 TEST(PlannerTest, LeavesOutAMuchSmallerWorker) {
-  const proto::Plan plan =
-      partition::create_plan(make_job({10'000'000}), make_layout(),
-                             {{16 * kMiB, 1}, {200 * kMiB, 1}, {256 * kMiB, 1}})
-          .value();
+  const proto::Plan plan = create_plan(make_job({10'000'000}), make_layout(),
+                                       {{16 * kMiB, 1}, {200 * kMiB, 1}, {256 * kMiB, 1}});
   EXPECT_EQ(plan.slot_bytes(), compute_memory_layout(200 * kMiB, 1).slot_bytes);
 }
 
@@ -110,8 +117,7 @@ TEST(PlannerTest, HostsWithSpareWorkersGetWholeArenasAndRangesOfSeveralWindows) 
   for (int index = 0; index < 1000; ++index) {
     workers.push_back({kMemoryBytes, 1, index % 8 < 2, index % 8 < 4});
   }
-  const proto::Plan plan =
-      partition::create_plan(make_job({5'000'000'000}), make_layout(), workers).value();
+  const proto::Plan plan = create_plan(make_job({5'000'000'000}), make_layout(), workers);
   EXPECT_EQ(plan.slot_bytes() + plan.output_buffer_bytes(),
             compute_memory_layout(kMemoryBytes, 1).arena_bytes);
   EXPECT_EQ(plan.range_count(), 4 * 500);
@@ -120,23 +126,21 @@ TEST(PlannerTest, HostsWithSpareWorkersGetWholeArenasAndRangesOfSeveralWindows) 
   EXPECT_EQ(plan.merge_fan_in(), 1);
 }
 
-TEST(PlannerTest, LargeJobGetsRangesOfOneBatchAndManyCuts) {
+TEST(PlannerTest, LargeJobGetsRangesOfOneBatch) {
   constexpr uint64_t kRecordCount = 400'000'000'000;
   const proto::Plan plan =
-      partition::create_plan(make_job({kRecordCount}), make_layout(), {250, {24 * kGiB, 16}})
-          .value();
+      create_plan(make_job({kRecordCount}), make_layout(), {250, {24 * kGiB, 16}});
   EXPECT_EQ(plan.slot_bytes(), 4 * kGiB);
-  EXPECT_LE(partition::get_balance_limit(kRecordCount, plan.range_count()),
-            get_window_capacity(plan.slot_bytes(), kRecordSize, make_layout().get_key_size(),
-                                plan.split_ends_size()));
+  EXPECT_LE(
+      partition::get_balance_limit(kRecordCount, plan.range_count()),
+      get_window_capacity(plan.slot_bytes(), kRecordSize, make_layout().get_key_size(), 20'000));
   EXPECT_LE(plan.range_count(), 12'500);
-  EXPECT_EQ(plan.partitions_per_range(), 16);
 }
 
 TEST(PlannerTest, RefusesJobsBeyondALimit) {
   const auto get_refusal = [](proto::JobRecord job, uint32_t range_count) {
     job.mutable_request()->set_range_count(range_count);
-    const Status status = partition::create_plan(job, make_layout(), {{16 * kMiB, 1}}).status();
+    const Status status = add_plan(job, {{16 * kMiB, 1}});
     EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
     return std::string(status.message());
   };
@@ -144,52 +148,25 @@ TEST(PlannerTest, RefusesJobsBeyondALimit) {
   EXPECT_THAT(get_refusal(make_job({2'000'000}), 1'000'001), HasSubstr("ranges=1000001"));
 }
 
-// Returns the index in the concatenated input of each record of `extents`.
-std::vector<uint64_t> list_record_indexes(const proto::JobRecord& job,
-                                          const partition::InputIndex::Extents& extents) {
-  std::map<std::string, uint64_t> file_offsets;
-  uint64_t file_offset = 0;
-  const proto::PinnedInputs inputs(job);
-  for (const proto::InputFile& file : inputs.get_files()) {
-    file_offsets[file.url()] = std::exchange(file_offset, file_offset + file.size_bytes());
-  }
-  std::vector<uint64_t> indexes;
-  for (const proto::Extent& extent : extents) {
-    const uint64_t end = extent.offset_bytes() + extent.size_bytes();
-    EXPECT_GT(extent.size_bytes(), 0);
-    EXPECT_LE(end, extent.file().size_bytes());
-    file_offset = file_offsets.at(extent.file().url());
-    for (uint64_t offset = extent.offset_bytes(); offset < end; offset += kRecordSize) {
-      indexes.push_back((file_offset + offset) / kRecordSize);
-    }
-  }
-  return indexes;
+TEST(PlannerTest, RunsFitInTheScratchOfOneWorker) {
+  proto::JobRecord job = make_job({4'000'000});
+  ASSERT_TRUE(
+      add_plan(job,
+               {70, {.memory_bytes = 256 * kMiB, .thread_count = 1, .scratch_bytes = 10'000'000}})
+          .ok());
+  for (const proto::Split& split : job.splits()) EXPECT_LE(split.size_bytes(), 2'500'000);
 }
 
-TEST(InputIndexTest, SplitsCoverTheInputAndSamplesAreDistinctRecordsOfTheirSplit) {
-  for (uint64_t seed = 0; seed < 40; ++seed) {
-    SCOPED_TRACE(fmt::format("seed={}", seed));
-    std::mt19937_64 random(seed);
-    std::vector<uint64_t> record_counts(1 + random() % 200);
-    for (uint64_t& count : record_counts) count = random() % (uint64_t{1} << random() % 16);
-    ++record_counts[random() % record_counts.size()];
-    proto::JobRecord job = make_job(record_counts, kRecordSize, seed % 2 == 0 ? "/data" : "s3://b");
-    *job.mutable_plan() = partition::create_plan(job, make_layout(), {4, {16 * kMiB, 1}}).value();
-    const partition::InputIndex input(job);
-    uint64_t next_index = 0;
-    for (int split = 0; split < job.plan().split_ends_size(); ++split) {
-      partition::InputIndex::Extents extents;
-      input.append_split_extents(split, extents);
-      const std::vector<uint64_t> indexes = list_record_indexes(job, extents);
-      for (const uint64_t index : indexes) ASSERT_EQ(index, next_index++);
-      extents.Clear();
-      input.append_sample_extents(split, extents);
-      const std::vector<uint64_t> sampled_indexes = list_record_indexes(job, extents);
-      EXPECT_EQ(sampled_indexes.size(), input.get_sample_count(split));
-      EXPECT_TRUE(std::ranges::includes(indexes, sampled_indexes));
-    }
-    EXPECT_EQ(next_index * kRecordSize, job.input_bytes());
-  }
+TEST(PlannerTest, SealKeepsTheRangesUnlessTheEstimateWasFarOff) {
+  const std::vector<partition::WorkerCapacity> workers(8, {256 * kMiB, 1});
+  proto::JobRecord job = make_job({100'000'000});
+  ASSERT_TRUE(add_plan(job, workers).ok());
+  const auto count_ranges = [&](uint64_t record_count) {
+    return partition::complete_plan(job, make_layout(), workers, record_count, 100)->range_count();
+  };
+  EXPECT_EQ(count_ranges(130'000'000), job.plan().range_count());
+  EXPECT_GT(count_ranges(500'000'000), 4 * job.plan().range_count());
+  EXPECT_EQ(count_ranges(1), 1);
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "partition/planner.h"
 #include "partition/query_evaluator.h"
 #include "partition/rebalancer.h"
+#include "proto/persistent_state.h"
 #include "run/block_hash.h"
 #include "sort/cut_message.h"
 
@@ -48,13 +49,28 @@ inline proto::JobRecord make_job(const std::vector<uint64_t>& file_record_counts
   proto::JobRecord job;
   job.mutable_request()->set_record_size(record_size);
   job.mutable_request()->set_output_url(root_url + "/output");
+  std::vector<proto::InputFile> files;
   for (const uint64_t record_count : file_record_counts) {
-    proto::InputFile& file = *job.add_unpacked_inputs();
-    file.set_url(fmt::format("{}/input/{}", root_url, job.unpacked_inputs_size() - 1));
+    proto::InputFile& file = files.emplace_back();
+    file.set_url(fmt::format("{}/input/{}", root_url, files.size() - 1));
     file.set_size_bytes(record_count * record_size);
-    job.set_input_bytes(job.input_bytes() + file.size_bytes());
   }
+  proto::set_pinned_inputs(job, std::move(files));
   return job;
+}
+
+// Applies partition::plan_job to `job`.
+inline Status add_plan(proto::JobRecord& job, const std::vector<partition::WorkerCapacity>& workers,
+                       const sort::RecordLayout& layout = make_layout()) {
+  proto::LogRecord record;
+  RS_ASSIGN_OR_RETURN(*record.mutable_plan_change(), partition::plan_job(job, layout, workers));
+  job.set_job_id("job");
+  record.set_job_id("job");
+  proto::PersistentState state;
+  state.add_jobs()->Swap(&job);
+  proto::apply_log_record(record, state);
+  state.mutable_jobs(0)->Swap(&job);
+  return {};
 }
 
 // Keys in run-length encoding, so that a test can have more than 2^32 records.
@@ -145,10 +161,12 @@ class ModelJob {
         job_(make_job({input_.get_size()})),
         holder_count_(workers.size()) {
     job_.mutable_request()->set_range_count(range_count);
-    *job_.mutable_plan() = partition::create_plan(job_, layout_, workers).value();
-    uint64_t split_start = 0;
-    for (const uint64_t split_end : job_.plan().split_ends()) {
-      runs_.push_back(input_.sort_interval(std::exchange(split_start, split_end), split_end));
+    RS_CHECK(add_plan(job_, workers).ok());
+    for (const proto::Split& split : job_.splits()) {
+      const uint64_t start = split.offset_bytes() / kRecordSize;
+      runs_.push_back(input_.sort_interval(start, split.size_bytes() == 0
+                                                      ? input_.get_size()
+                                                      : start + split.size_bytes() / kRecordSize));
     }
   }
 
@@ -156,18 +174,15 @@ class ModelJob {
   const KeySequence& get_sorted_input() const { return sorted_input_; }
 
   proto::Partitioning choose_partitioning(SampleKind kind) const {
-    const partition::InputIndex index(job_);
-    partition::KeySample sample(job_, layout_, index);
-    for (uint32_t task = 0; task < job_.plan().sample_task_count(); ++task) {
-      partition::InputIndex::Extents extents;
-      sample.append_task_extents(task, extents);
+    partition::KeySample sample(job_, layout_, holder_count_);
+    for (uint32_t task = 0; task < sample.get_task_count(); ++task) {
       std::string keys;
-      for (const proto::Extent& extent : extents) {
+      for (const proto::Extent& extent : sample.get_task_extents(task)) {
         for (uint64_t offset = 0; offset < extent.size_bytes(); offset += kRecordSize) {
           keys += encode_key(get_sampled_key(kind, (extent.offset_bytes() + offset) / kRecordSize));
         }
       }
-      sample.store_task_keys(task, keys);
+      sample.add_keys(keys);
     }
     return sample.choose_partitioning();
   }

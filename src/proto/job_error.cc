@@ -46,7 +46,6 @@ ErrorCode get_error_code(TaskFailure::Cause cause) {
     case TaskFailure::STORAGE_UNAVAILABLE:
       return ErrorCode::kStorageUnavailable;
     case TaskFailure::INPUT_CHANGED:
-    case TaskFailure::INPUT_MISSTATED:
       return ErrorCode::kInputChanged;
     case TaskFailure::INPUT_UNREADABLE:
       return ErrorCode::kInputUnreadable;

@@ -1,83 +1,211 @@
 #include "proto/persistent_state.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <xxhash.h>
 
 #include <algorithm>
 
+#include "proto/format2_log.h"
+#include "proto/output_file.h"
+#include "proto/pinned_inputs.h"
+
 namespace rangesort::proto {
 namespace {
 
+// Years of nightly jobs. Every snapshot of the log repeats their events.
 constexpr int kMaxRetainedJobs = 1000;
 
-// Keeps only what status, events and cleanup need.
-void compact_released_job(JobRecord& job) {
-  job.mutable_maps()->set_completed(job.maps().completed() + job.runs_size());
-  job.mutable_reduces()->set_completed(job.reduces().completed() + job.accepted_files_size());
-  job.clear_unpacked_inputs();
-  job.clear_packed_inputs();
-  job.clear_repinned_versions();
-  job.clear_resubmitted_versions();
-  job.mutable_provenance()->clear_inherited_sources();
-  job.mutable_provenance()->clear_unknown_source_urls();
-  job.mutable_provenance()->clear_skipped_files();
-  job.mutable_provenance()->clear_origins();
-  job.clear_measurements();
-  job.clear_entry_points();
-  job.clear_ranges();
-  job.clear_runs();
-  job.clear_accepted_files();
-  if (job.has_plan()) job.mutable_plan()->clear_split_ends();
-  if (job.has_partitioning()) {
-    job.mutable_partitioning()->clear_cuts();
-    job.mutable_partitioning()->clear_boundary_cut_indexes();
-  }
-  job = JobRecord(job);  // Cleared fields keep their memory; a copy does not.
+uint64_t sum_stored_bytes(const MappedSplit& split) {
+  uint64_t sum = 0;
+  for (const RunSummary& run : split.runs()) sum += run.stored_bytes();
+  return sum;
 }
 
-void discard_plan(JobRecord& job) {
-  if (job.has_partitioning()) job.add_discarded_plan_hashes(job.partitioning().plan_hash());
+void clear_ranges(JobRecord& job) {
+  job.clear_seal_hash();
+  job.clear_ranges();
+  job.clear_accepted_files();
+}
+
+void set_plan(const Plan& plan, JobRecord& job) {
+  *job.mutable_plan() = plan;
+  job.mutable_reduces()->set_total(plan.range_count());
+  clear_ranges(job);
+}
+
+void set_input_size(const InputSize& size, JobRecord& job) {
+  job.set_input_bytes(size.input_bytes());
+  job.set_is_size_estimated(size.is_estimated());
+}
+
+void set_input(const InputSet& input, JobRecord& job) {
+  *job.mutable_packed_inputs() = input.packed_inputs();
+  // The input list of a job that release 1.0 accepted must not claim to know its provenance.
+  if (job.has_provenance() || input.provenance().ByteSizeLong() > 0) {
+    *job.mutable_provenance() = input.provenance();
+  }
+  job.set_stored_input_bytes(input.stored_bytes());
+  set_input_size(input.size(), job);
+}
+
+void update_sealed_phase(JobRecord& job) {
+  job.set_phase(job.accepted_files_size() < job.ranges_size() ? REDUCE : COMMIT);
+}
+
+void apply_state_change(const StateChange& change, JobRecord& job) {
+  job.set_state(change.state());
+  if (change.has_error()) *job.mutable_error() = change.error();
+  job.set_end_unix_ms(change.end_unix_ms());
+  if (change.has_stopped_ms()) job.set_stopped_ms(change.stopped_ms());
+  if (change.state() == SUCCEEDED || change.state() == CANCELLED) release_job(job);
+}
+
+void apply_request_change(const RequestChange& change, JobRecord& job) {
+  *job.mutable_request() = change.request();
+  job.set_deadline_unix_ms(change.deadline_unix_ms());
+  if (!change.discards_plan()) return;
   job.clear_plan();
-  job.clear_measurements();
-  job.clear_partitioning();
-  job.clear_ranges();
-  job.clear_runs();
-  job.clear_accepted_files();
-  job.clear_shuffle_bytes();
-  job.clear_has_unverified_version();
+  clear_ranges(job);
+  job.set_phase(PLAN);
 }
 
-void apply_job_update(const LogRecord& record, PersistentState& state) {
-  const JobRecord& update = record.job();
-  auto& jobs = *state.mutable_jobs();
-  auto* job = const_cast<JobRecord*>(find_job(state, update.job_id()));
-  if (job == nullptr) {
-    const auto oldest = std::ranges::find_if(jobs, &proto::JobRecord::cleaned_up);
-    if (jobs.size() >= kMaxRetainedJobs && oldest != jobs.end()) jobs.erase(oldest);
-    job = jobs.Add();
+void apply_input_change(const InputChange& change, JobRecord& job) {
+  set_input(change.input(), job);
+  job.set_input_change_count(change.input_change_count());
+  *job.mutable_splits() = change.splits();
+  job.mutable_maps()->set_total(job.splits_size());
+  absl::flat_hash_set<uint64_t> split_ids;
+  for (const Split& split : job.splits()) split_ids.insert(split.id());
+  auto& results = *job.mutable_mapped_splits();
+  job.set_shuffle_bytes(0);
+  for (auto entry = results.begin(); entry != results.end();) {
+    if (split_ids.contains(entry->first)) {
+      job.set_shuffle_bytes(job.shuffle_bytes() + sum_stored_bytes((entry++)->second));
+    } else {
+      entry = results.erase(entry);
+    }
   }
-  if (update.has_error()) job->clear_error();
-  if (record.replaces_late_files()) {
-    job->clear_late_files();
-    job->clear_changed_files();
+  job.clear_late_files();
+  job.clear_changed_files();
+  job.clear_input_warning();
+  job.set_phase(PLAN);
+}
+
+void apply_plan_change(const PlanChange& change, JobRecord& job) {
+  auto& splits = *job.mutable_splits();
+  splits.MergeFrom(change.added_splits());
+  std::sort(splits.pointer_begin(), splits.pointer_end(),
+            [](const Split* left, const Split* right) {
+              return std::pair(left->first_file_index(), left->offset_bytes()) <
+                     std::pair(right->first_file_index(), right->offset_bytes());
+            });
+  job.mutable_maps()->set_total(splits.size());
+  if (change.has_plan()) {
+    set_plan(change.plan(), job);
+    job.clear_partitioning();
   }
-  if (record.clears_committed_urls()) job->clear_committed_url_hashes();
-  if (record.discards_plan()) discard_plan(*job);
-  if (record.replaces_split_ends()) job->mutable_plan()->clear_split_ends();
-  if (record.replaces_inputs()) {
-    job->clear_packed_inputs();
-    job->clear_repinned_versions();
-    job->clear_measurements();
+  job.set_phase(job.has_partitioning() ? MAP : SAMPLE);
+}
+
+void apply_mapped_split(const MappedSplit& split, JobRecord& job) {
+  MappedSplit& stored = (*job.mutable_mapped_splits())[split.split_id()];
+  job.set_shuffle_bytes(job.shuffle_bytes() - sum_stored_bytes(stored) + sum_stored_bytes(split));
+  stored = split;
+}
+
+void apply_seal(const Seal& seal, JobRecord& job) {
+  set_input(seal.input(), job);
+  if (seal.seal_hash() != job.seal_hash()) {
+    set_plan(seal.plan(), job);
+    job.set_seal_hash(seal.seal_hash());
+    *job.mutable_ranges() = seal.ranges();
   }
-  for (const auto& [file_index, version] : record.pinned_versions()) {
-    job->mutable_resubmitted_versions()->erase(file_index);
-    (*job->mutable_repinned_versions())[file_index] = version;
+  update_sealed_phase(job);
+}
+
+void apply_revocation(const RangeRevocation& revocation, JobRecord& job) {
+  for (const uint32_t index : revocation.range_indexes()) {
+    job.mutable_accepted_files()->erase(index);
   }
-  job->MergeFrom(update);
-  for (const uint32_t index : record.revoked_range_indexes()) {
-    job->mutable_accepted_files()->erase(index);
+  // A job that was migrated in its commit has no splits.
+  job.set_phase(job.splits().empty() ? PLAN : REDUCE);
+}
+
+void apply_commit_decision(const CommitDecision& decision, JobRecord& job) {
+  job.set_commit_decided(true);
+  job.mutable_committed_url_hashes()->MergeFrom(decision.added_url_hashes());
+  if (!decision.equal_versions().empty()) set_pinned_versions(job, decision.equal_versions());
+}
+
+void apply_counters(const JobCounters& counters, JobRecord& job) {
+  for (const auto& [source, target] : {std::pair(&counters.maps(), job.mutable_maps()),
+                                       std::pair(&counters.reduces(), job.mutable_reduces())}) {
+    target->set_attempts(source->attempts());
+    target->set_reruns(source->reruns());
   }
-  if (update.released()) compact_released_job(*job);
+  job.set_lost_worker_count(counters.lost_worker_count());
+  job.set_reexecuted_bytes(counters.reexecuted_bytes());
+  *job.mutable_phase_ms() = counters.phase_ms();
+  *job.mutable_task_seconds() = counters.task_seconds();
+}
+
+void apply_job_change(const LogRecord& record, JobRecord& job) {
+  switch (record.change_case()) {
+    case LogRecord::kCreation:
+      job = record.creation();
+      return;
+    case LogRecord::kStateChange:
+      return apply_state_change(record.state_change(), job);
+    case LogRecord::kRequestChange:
+      return apply_request_change(record.request_change(), job);
+    case LogRecord::kInputChange:
+      return apply_input_change(record.input_change(), job);
+    case LogRecord::kPlanChange:
+      return apply_plan_change(record.plan_change(), job);
+    case LogRecord::kPartitioning:
+      *job.mutable_partitioning() = record.partitioning();
+      return job.set_phase(MAP);
+    case LogRecord::kMappedSplit:
+      return apply_mapped_split(record.mapped_split(), job);
+    case LogRecord::kInputSize:
+      return set_input_size(record.input_size(), job);
+    case LogRecord::kPhase:
+      return job.set_phase(record.phase());
+    case LogRecord::kSeal:
+      return apply_seal(record.seal(), job);
+    case LogRecord::kAcceptedRange:
+      (*job.mutable_accepted_files())[record.accepted_range().range_index()] =
+          record.accepted_range().file();
+      if (is_sealed(job)) update_sealed_phase(job);
+      return;
+    case LogRecord::kRejectedAttemptId:
+      return job.add_rejected_attempt_ids(record.rejected_attempt_id());
+    case LogRecord::kRevocation:
+      return apply_revocation(record.revocation(), job);
+    case LogRecord::kLateFiles:
+      *job.mutable_late_files() = record.late_files().late_files();
+      *job.mutable_changed_files() = record.late_files().changed_files();
+      return job.set_input_warning(record.late_files().input_warning());
+    case LogRecord::kCommitDecision:
+      return apply_commit_decision(record.commit_decision(), job);
+    case LogRecord::kCommitWithdrawal:
+      if (record.commit_withdrawal().clears_committed_urls()) job.clear_committed_url_hashes();
+      return job.set_commit_decided(false);
+    case LogRecord::kRelease:
+      return release_job(job);
+    case LogRecord::kCleanedUp:
+      return job.set_cleaned_up(record.cleaned_up());
+    case LogRecord::kEvent:
+      *job.add_events() = record.event();
+      return;
+    case LogRecord::kCounters:
+      return apply_counters(record.counters(), job);
+    case LogRecord::kOptionalBytes:
+      return job.set_optional_bytes(record.optional_bytes());
+    default:
+      return;
+  }
 }
 
 void update_known_workers(const LogRecord& record, PersistentState& state) {
@@ -99,14 +227,46 @@ void update_known_workers(const LogRecord& record, PersistentState& state) {
 
 }  // namespace
 
+JobRecord& find_or_add_job(PersistentState& state, std::string_view job_id) {
+  if (const JobRecord* job = find_job(state, job_id)) return const_cast<JobRecord&>(*job);
+  auto& jobs = *state.mutable_jobs();
+  const auto oldest = std::ranges::find_if(jobs, &JobRecord::cleaned_up);
+  if (jobs.size() >= kMaxRetainedJobs && oldest != jobs.end()) jobs.erase(oldest);
+  JobRecord& job = *jobs.Add();
+  job.set_job_id(std::string(job_id));
+  return job;
+}
+
+// Keeps only what status, events and cleanup need.
+void release_job(JobRecord& job) {
+  job.set_released(true);
+  job.set_cleaned_up(false);
+  job.mutable_maps()->set_completed(job.maps().completed() + job.mapped_splits_size());
+  job.mutable_reduces()->set_completed(job.reduces().completed() + job.accepted_files_size());
+  job.set_stored_output_bytes(sum_stored_output_bytes(job));
+  job.clear_packed_inputs();
+  Provenance& provenance = *job.mutable_provenance();
+  provenance.clear_inherited_sources();
+  provenance.clear_unknown_source_urls();
+  provenance.clear_skipped_files();
+  provenance.clear_origins();
+  job.clear_splits();
+  job.clear_mapped_splits();
+  job.clear_partitioning();
+  clear_ranges(job);
+  if (job.has_phase()) job.set_phase(DONE);
+  job = JobRecord(job);  // Cleared fields keep their memory; a copy does not.
+}
+
 void apply_log_record(const LogRecord& record, PersistentState& state) {
-  if (record.has_job()) apply_job_update(record, state);
-  if (!record.joined_worker_id().empty()) state.add_worker_ids(record.joined_worker_id());
+  if (record.has_format2_update()) apply_format2_record(record, state);
+  if (!record.job_id().empty()) apply_job_change(record, find_or_add_job(state, record.job_id()));
+  if (record.has_joined_worker_id()) state.add_worker_ids(record.joined_worker_id());
   update_known_workers(record, state);
   for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
     (*state.mutable_drained_incarnations())[worker_id] = incarnation;
   }
-  if (!record.departed_worker_id().empty()) {
+  if (record.has_departed_worker_id()) {
     auto& ids = *state.mutable_worker_ids();
     ids.erase(std::remove(ids.begin(), ids.end(), record.departed_worker_id()), ids.end());
   }
@@ -118,21 +278,28 @@ const JobRecord* find_job(const PersistentState& state, std::string_view job_id)
   return match == state.jobs().rend() ? nullptr : &*match;
 }
 
+uint64_t sum_stored_output_bytes(const JobRecord& job) {
+  uint64_t sum = job.stored_output_bytes();
+  for (const auto& [range_index, file] : job.accepted_files()) {
+    sum += get_range_file_bytes(job.request(), file);
+  }
+  return sum;
+}
+
+InputOptions get_framing(const JobRequest& request) {
+  InputOptions framing;
+  framing.set_record_terminator(request.input_options().record_terminator());
+  framing.set_header_bytes(request.input_options().header_bytes());
+  framing.set_header_prefix(request.input_options().header_prefix());
+  return framing;
+}
+
 bool is_published_in_place(const JobRecord& job) {
   return job.staging_url().starts_with(job.request().output_url() + '/');
 }
 
-uint64_t hash_committed_url(std::string_view url) { return XXH3_64bits(url.data(), url.size()); }
-
 std::string get_phase_name(Phase phase) { return absl::AsciiStrToLower(Phase_Name(phase)); }
 
-Phase get_phase(const JobRecord& job) {
-  if (job.released()) return DONE;
-  if (!job.has_plan()) return PLAN;
-  if (!job.has_partitioning()) return SAMPLE;
-  const auto range_count = static_cast<int>(job.plan().range_count());
-  if (job.ranges_size() < range_count) return MAP;
-  return job.accepted_files_size() < range_count ? REDUCE : COMMIT;
-}
+uint64_t hash_committed_url(std::string_view url) { return XXH3_64bits(url.data(), url.size()); }
 
 }  // namespace rangesort::proto

@@ -20,6 +20,22 @@ const JobRecord* find_job(const PersistentState& state, std::string_view job_id)
 
 inline bool is_unfinished(JobState state) { return state == QUEUED || state == RUNNING; }
 
+// Whether a submission is needed to continue the job.
+inline bool is_stopped(JobState state) { return state == FAILED || state == PREPARED; }
+
+inline bool is_sealed(const JobRecord& job) {
+  return job.phase() == REDUCE || job.phase() == COMMIT;
+}
+
+// Returns the enumerator in lower case.
+std::string get_phase_name(Phase phase);
+
+// Returns the size of the accepted files.
+uint64_t sum_stored_output_bytes(const JobRecord& job);
+
+// Returns the options that say how the bytes of a file are records.
+InputOptions get_framing(const JobRequest& request);
+
 // Whether the job's published files stay in its staging directory, as on S3.
 bool is_published_in_place(const JobRecord& job);
 
@@ -28,8 +44,8 @@ bool is_published_in_place(const JobRecord& job);
 // file.
 uint64_t hash_committed_url(std::string_view url);
 
-Phase get_phase(const JobRecord& job);
-// Returns the enumerator in lower case.
-std::string get_phase_name(Phase phase);
+// The two parts of apply_log_record that records of format 2 share.
+JobRecord& find_or_add_job(PersistentState& state, std::string_view job_id);
+void release_job(JobRecord& job);
 
 }  // namespace rangesort::proto

@@ -38,42 +38,52 @@ void decode_block(const PackedInputs::Block& block, InputFileList& list) {
 
 }  // namespace
 
-void set_pinned_inputs(JobRecord& job, std::vector<InputFile> files) {
-  uint64_t stored_bytes = 0;
-  for (const InputFile& file : files) stored_bytes += get_stored_bytes(file);
-  job.set_stored_input_bytes(stored_bytes);
-  job.clear_unpacked_inputs();
-  job.clear_repinned_versions();
-  job.clear_packed_inputs();
-  PackedInputs& packed = *job.mutable_packed_inputs();
-  packed.set_file_count(files.size());
+InputSet pack_input_set(std::vector<InputFile> files) {
+  InputSet input;
+  InputSize& size = *input.mutable_size();
+  input.mutable_packed_inputs()->set_file_count(files.size());
   InputFileList list;
   for (size_t index = 0; index < files.size(); ++index) {
+    size.set_input_bytes(size.input_bytes() + files[index].size_bytes());
+    size.set_is_estimated(size.is_estimated() || files[index].is_size_estimated());
+    input.set_stored_bytes(input.stored_bytes() + get_stored_bytes(files[index]));
     *list.add_files() = std::move(files[index]);
     if ((index + 1) % kFilesPerBlock != 0 && index + 1 < files.size()) continue;
-    add_block(list, packed);
+    add_block(list, *input.mutable_packed_inputs());
     list.Clear();
   }
+  return input;
 }
 
-uint32_t PinnedInputs::get_count() const {
-  return job_.has_packed_inputs() ? job_.packed_inputs().file_count() : job_.unpacked_inputs_size();
+void set_pinned_inputs(JobRecord& job, std::vector<InputFile> files) {
+  InputSet input = pack_input_set(std::move(files));
+  *job.mutable_packed_inputs() = std::move(*input.mutable_packed_inputs());
+  job.set_input_bytes(input.size().input_bytes());
+  job.set_is_size_estimated(input.size().is_estimated());
+  job.set_stored_input_bytes(input.stored_bytes());
+}
+
+void set_pinned_versions(JobRecord& job,
+                         const google::protobuf::Map<uint32_t, std::string>& versions) {
+  std::vector<InputFile> files = PinnedInputs(job).copy_files();
+  for (const auto& [index, version] : versions) files.at(index).set_version(version);
+  set_pinned_inputs(job, std::move(files));
 }
 
 const InputFile& PinnedInputs::get_file(uint32_t index) const {
   RS_CHECK(index < get_count());
-  if (job_.has_packed_inputs() && block_index_ != index / kFilesPerBlock) {
+  if (block_index_ != index / kFilesPerBlock) {
     block_index_ = index / kFilesPerBlock;
     decode_block(job_.packed_inputs().blocks(static_cast<int>(*block_index_)), block_);
   }
-  const InputFile& file = job_.has_packed_inputs()
-                              ? block_.files(static_cast<int>(index % kFilesPerBlock))
-                              : job_.unpacked_inputs(static_cast<int>(index));
-  const auto version = job_.repinned_versions().find(index);
-  if (version == job_.repinned_versions().end()) return file;
-  repinned_file_ = file;
-  repinned_file_.set_version(version->second);
-  return repinned_file_;
+  return block_.files(static_cast<int>(index % kFilesPerBlock));
+}
+
+std::vector<InputFile> PinnedInputs::copy_files() const {
+  std::vector<InputFile> files;
+  files.reserve(get_count());
+  for (const InputFile& file : get_files()) files.push_back(file);
+  return files;
 }
 
 }  // namespace rangesort::proto

@@ -14,11 +14,17 @@
 
 namespace rangesort::proto {
 
-// Replaces the input files of `job`.
+// Replaces the input files of `job`, and their totals.
 void set_pinned_inputs(JobRecord& job, std::vector<InputFile> files);
+// `versions` is by file index.
+void set_pinned_versions(JobRecord& job,
+                         const google::protobuf::Map<uint32_t, std::string>& versions);
 
-// Reads the files in input order, with their currently pinned versions. Consecutive indexes are
-// fastest. `job` must outlive this object. Not thread-safe.
+// Returns `files` and their totals, without a provenance.
+InputSet pack_input_set(std::vector<InputFile> files);
+
+// Reads the files in input order. Consecutive indexes are fastest.
+// `job` must outlive this object. Not thread-safe.
 class PinnedInputs {
   struct FileGetter {
     const InputFile& operator()(uint32_t index) const { return inputs->get_file(index); }
@@ -29,7 +35,7 @@ class PinnedInputs {
  public:
   explicit PinnedInputs(const JobRecord& job) : job_(job) {}
 
-  uint32_t get_count() const;
+  uint32_t get_count() const { return job_.packed_inputs().file_count(); }
   // The result is valid until the next call.
   const InputFile& get_file(uint32_t index) const;
   // Returns get_file of each index, for one pass.
@@ -37,12 +43,12 @@ class PinnedInputs {
     return {Iterator(0, {this}), Iterator(get_count(), {this})};
   }
   void get_files() && = delete;
+  std::vector<InputFile> copy_files() const;
 
  private:
   const JobRecord& job_;
   mutable std::optional<uint32_t> block_index_;
   mutable InputFileList block_;
-  mutable InputFile repinned_file_;
 };
 
 }  // namespace rangesort::proto

@@ -32,18 +32,15 @@ TEST(PinnedInputsTest, ReturnsEveryFileInAnyOrder) {
   }
 }
 
-TEST(PinnedInputsTest, LaterVersionReplacesTheListedOneInBothFormats) {
-  JobRecord packed_job;
-  set_pinned_inputs(packed_job, create_files(2));
-  JobRecord unpacked_job;
-  for (const InputFile& file : create_files(2)) *unpacked_job.add_unpacked_inputs() = file;
-  for (JobRecord* job : {&packed_job, &unpacked_job}) {
-    const PinnedInputs inputs(*job);
-    EXPECT_EQ(inputs.get_file(1).version(), "listed");
-    (*job->mutable_repinned_versions())[1] = "later";
-    EXPECT_EQ(inputs.get_file(1).version(), "later");
-    EXPECT_EQ(inputs.get_file(0).version(), "listed");
-  }
+TEST(PinnedInputsTest, LaterVersionReplacesTheListedOne) {
+  JobRecord job;
+  set_pinned_inputs(job, create_files(2));
+  google::protobuf::Map<uint32_t, std::string> versions;
+  versions[1] = "later";
+  set_pinned_versions(job, versions);
+  const PinnedInputs inputs(job);
+  EXPECT_EQ(inputs.get_file(1).version(), "later");
+  EXPECT_EQ(inputs.get_file(0).version(), "listed");
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ static_assert(sizeof(StoredHeader) == kBlockHeaderBytes);
 
 uint64_t compute_block_checksum(std::span<const std::byte> block, const BlockAddress& address) {
   return hash_with_context(block.subspan(sizeof(uint64_t)),
-                           {address.plan_hash, address.run_id, address.first_ordinal});
+                           {address.run_name, address.first_ordinal});
 }
 
 // Returns the size of the payload, or 0 if it exceeds `output`.
@@ -104,9 +104,10 @@ Result<BlockHeader> verify_block(std::span<const std::byte> bytes, uint32_t reco
                                  const BlockAddress& address) {
   RS_ASSIGN_OR_RETURN(const BlockHeader header, parse_block_header(bytes, record_size));
   const auto make_block_error = [&](std::string_view reason) {
-    return make_error(
-        StatusCode::kDataLoss, "{}: run_id={} first_ordinal={} record_count={} block_bytes={}",
-        reason, address.run_id, address.first_ordinal, header.record_count, header.block_bytes);
+    return make_error(StatusCode::kDataLoss,
+                      "{}: run_name={:016x} first_ordinal={} record_count={} block_bytes={}",
+                      reason, address.run_name, address.first_ordinal, header.record_count,
+                      header.block_bytes);
   };
   if (header.block_bytes > bytes.size()) return make_block_error("truncated block");
   const uint64_t checksum = compute_block_checksum(bytes.first(header.block_bytes), address);

@@ -34,8 +34,7 @@ enum class Destination : uint8_t {
 // The position of a block. It is not stored but seeds the checksum, so that a block fails
 // verification at any other position.
 struct BlockAddress {
-  uint64_t plan_hash = 0;
-  uint32_t run_id = 0;
+  uint64_t run_name = 0;
   uint64_t first_ordinal = 0;
 };
 

@@ -39,7 +39,7 @@ TEST(BlockCodecTest, DecodesWhatEveryCodecEncodes) {
     const Bytes records =
         make_field_records(record_size, count, 50, 1 + (count >> random() % 14),
                            choose_value<uint8_t>(random, {0xff, 0x7f, 0x0f, 0x81}), random);
-    const run::BlockAddress address = {random(), 1, random()};
+    const run::BlockAddress address = {random(), random()};
     for (const run::BlockCodec codec :
          {run::BlockCodec::kNone, run::BlockCodec::kFast, run::BlockCodec::kStrong}) {
       const auto encode_records = [&](std::byte initial_value) {
@@ -76,15 +76,14 @@ TEST(BlockCodecTest, RefusesOtherAddressAndSmallOutput) {
   Bytes records(1000);
   Bytes block(run::kMaxBlockBytes);
   Bytes workspace(run::kCodecWorkspaceBytes);
-  run::encode_block(records, 100, {1, 2, 3}, run::BlockCodec::kFast, block, workspace);
-  for (const run::BlockAddress address : {run::BlockAddress{0, 2, 3}, {1, 0, 3}, {1, 2, 0}}) {
+  run::encode_block(records, 100, {1, 3}, run::BlockCodec::kFast, block, workspace);
+  for (const run::BlockAddress address : {run::BlockAddress{0, 3}, {1, 0}}) {
     EXPECT_TRUE(
         absl::IsDataLoss(run::decode_block(block, 100, address, records, workspace).status()));
   }
-  EXPECT_TRUE(run::decode_block(block, 100, {1, 2, 3}, records, workspace).ok());
+  EXPECT_TRUE(run::decode_block(block, 100, {1, 3}, records, workspace).ok());
   records.pop_back();
-  EXPECT_TRUE(
-      absl::IsDataLoss(run::decode_block(block, 100, {1, 2, 3}, records, workspace).status()));
+  EXPECT_TRUE(absl::IsDataLoss(run::decode_block(block, 100, {1, 3}, records, workspace).status()));
 }
 
 TEST(ColumnCodecTest, RefusesPayloadOfAnyOtherSize) {

@@ -15,6 +15,7 @@ namespace rangesort::test_records {
 namespace {
 
 constexpr uint32_t kRunId = 1;
+constexpr uint64_t kRunName = 77;
 
 class RunFileTest : public testing::Test {
  protected:
@@ -36,12 +37,18 @@ class RunFileTest : public testing::Test {
     return cuts;
   }
 
+  std::vector<sort::Cut> make_key_cuts(size_t cut_count) {
+    std::vector<sort::Cut> cuts = make_random_cuts(cut_count);
+    for (sort::Cut& cut : cuts) cut = {cut.key};
+    return cuts;
+  }
+
   Result<run::RunSummary> write_file(run::BlockCodec codec, size_t declared_count) {
     std::filesystem::remove(path_);
     const std::span<const std::byte> slice = records_;
     return run::write_run(*plan_,
                           {.path = path_,
-                           .run_id = kRunId,
+                           .name = kRunName,
                            .record_count = declared_count,
                            .codec = codec,
                            .use_direct_io = random_() % 8 == 0,
@@ -58,7 +65,7 @@ class RunFileTest : public testing::Test {
         return value > std::byte{8} ? std::byte{} : value;
       });
     records_ = sort_with_stable_sort(layout, records_);
-    plan_->partition_cuts = make_random_cuts(cut_count);
+    plan_->partition_cuts = make_key_cuts(cut_count);
     summary_ = write_file(codec, record_count).value();
   }
 
@@ -72,7 +79,7 @@ class RunFileTest : public testing::Test {
   }
 
   Result<std::unique_ptr<run::RunReader>> open_run() {
-    return run::RunReader::open(path_, plan_, kRunId, cache_);
+    return run::RunReader::open(path_, plan_, {kRunName, kRunId}, cache_);
   }
 
   // Does what a holder and a reducer do together.
@@ -95,7 +102,7 @@ class RunFileTest : public testing::Test {
     for (size_t offset = 0; offset < blocks.size();) {
       const run::BlockHeader header =
           run::decode_block(std::span(blocks).subspan(offset), get_record_size(),
-                            {plan_->plan_hash, kRunId, slice.first_ordinal + count},
+                            {kRunName, slice.first_ordinal + count},
                             std::span(records).subspan(count * get_record_size()), workspace_)
               .value();
       offset += header.block_bytes;
@@ -136,7 +143,7 @@ TEST_F(RunFileTest, ScanAndSamplesMatchWrittenRecords) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     create_random_run(seed);
     const auto reader = open_run().value();
-    const run::RunSummary expected = {kRunId, get_record_count(),
+    const run::RunSummary expected = {kRunName, get_record_count(),
                                       sort::compute_record_checksum(records_, get_record_size()),
                                       std::filesystem::file_size(path_)};
     EXPECT_EQ(summary_, expected);
@@ -172,6 +179,11 @@ TEST_F(RunFileTest, SlicesBetweenAnyCutsHoldExactlyTheirRecords) {
   for (uint64_t seed = 0; seed < 150; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     create_random_run(seed);
+    if (seed % 3 == 0) {
+      // The run was written with as many other cuts.
+      plan_->partition_cuts = make_key_cuts(plan_->partition_cuts.size());
+      ++plan_->cuts_hash;
+    }
     const auto reader = open_run().value();
     std::vector<sort::Cut> cuts = make_random_cuts(choose_value<size_t>(random_, {1, 5, 60}));
     std::ranges::sample(plan_->partition_cuts, std::back_inserter(cuts), 5, random_);
@@ -184,7 +196,7 @@ TEST_F(RunFileTest, SlicesBetweenAnyCutsHoldExactlyTheirRecords) {
       EXPECT_EQ(reader->locate_cut(cuts[index], workspace_).value().ordinal, expected);
     }
     for (size_t index = 0; index < plan_->partition_cuts.size(); ++index) {
-      EXPECT_EQ(reader->locate_partition_cut(index).value().ordinal,
+      EXPECT_EQ(reader->locate_cut(plan_->partition_cuts[index], workspace_).value().ordinal,
                 sort::count_records_left_of_cut(plan_->layout, records_, kRunId, 0,
                                                 plan_->partition_cuts[index]));
     }
@@ -291,11 +303,11 @@ TEST_F(RunFileTest, RefusesEveryTruncationAndAbsentFile) {
   EXPECT_EQ(open_run().status().code(), StatusCode::kNotFound);
 }
 
-TEST_F(RunFileTest, RefusesFileOfOtherRunOrPlan) {
+TEST_F(RunFileTest, RefusesFileOfOtherNameOrRecordSize) {
   create_run(small_layout_, 100, 3, run::BlockCodec::kNone);
-  EXPECT_EQ(run::RunReader::open(path_, plan_, kRunId + 1, cache_).status().code(),
+  EXPECT_EQ(run::RunReader::open(path_, plan_, {kRunName + 1}, cache_).status().code(),
             StatusCode::kDataLoss);
-  ++plan_->plan_hash;
+  plan_->layout = sort::RecordLayout::parse("0:4", 20).value();
   EXPECT_EQ(open_run().status().code(), StatusCode::kDataLoss);
 }
 

@@ -35,20 +35,20 @@ struct IndexPage {
 };
 
 struct RunFooter {
-  uint64_t plan_hash = 0;
+  uint64_t name = 0;
   uint64_t record_count = 0;
   uint64_t record_checksum = 0;
   uint64_t index_offset = 0;
   uint64_t block_count = 0;
   KeyIndexShape key_index;
-  uint32_t cut_count = 0;
-  uint32_t run_id = 0;
+  uint64_t cuts_hash = 0;
+  uint64_t cut_count = 0;
   uint32_t record_size = 0;
   uint32_t format_version = kRunFormatVersion;
   std::array<char, 8> magic = kRunMagic;
   uint64_t checksum = 0;
 };
-static_assert(sizeof(IndexPage) == 1032 && sizeof(RunFooter) == 96);
+static_assert(sizeof(IndexPage) == 1032 && sizeof(RunFooter) == 104);
 
 inline uint64_t compute_footer_checksum(const RunFooter& footer) {
   return hash_with_context(

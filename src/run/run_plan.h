@@ -9,15 +9,15 @@
 
 namespace rangesort::run {
 
-// The properties that all runs of one plan share.
+// The layout of a set of runs, and the cuts at which the blocks of its new runs end.
 struct RunPlan {
   sort::RecordLayout layout;
-  uint64_t plan_hash = 0;
-  std::vector<sort::Cut> partition_cuts;  // Increasing. No block crosses one.
+  uint64_t cuts_hash = 0;                 // Identifies partition_cuts.
+  std::vector<sort::Cut> partition_cuts;  // Increasing, and at one position whatever a run's id.
 };
 
 struct RunSummary {
-  uint32_t run_id = 0;
+  uint64_t name = 0;  // See proto::RunSummary.
   uint64_t record_count = 0;
   uint64_t checksum = 0;      // compute_record_checksum of all records.
   uint64_t stored_bytes = 0;  // Size of the file.

@@ -76,12 +76,13 @@ RunReader::RunReader(std::string path, FileDescriptor file, std::shared_ptr<cons
 
 Result<std::unique_ptr<RunReader>> RunReader::open(const std::string& path,
                                                    std::shared_ptr<const RunPlan> plan,
-                                                   uint32_t run_id, RunIndexCache& cache,
+                                                   RunIdentity identity, RunIndexCache& cache,
                                                    ReadCache* read_cache) {
   FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return make_errno_error(errno, "open", path);
   std::unique_ptr<RunReader> reader(new RunReader(path, std::move(file), std::move(plan), cache));
-  RS_RETURN_IF_ERROR(reader->read_footer(run_id, read_cache));
+  reader->run_id_ = identity.run_id;
+  RS_RETURN_IF_ERROR(reader->read_footer(identity.name, read_cache));
   return reader;
 }
 
@@ -89,7 +90,7 @@ Status RunReader::annotate_error(const Status& status) const {
   return attach_path(make_error(status.code(), "path={}: {}", path_, get_message(status)), path_);
 }
 
-Status RunReader::read_footer(uint32_t run_id, ReadCache* read_cache) {
+Status RunReader::read_footer(uint64_t name, ReadCache* read_cache) {
   struct stat file_status {};
   if (fstat(file_.get(), &file_status) != 0) return make_errno_error(errno, "fstat", path_);
   const uint64_t file_bytes = file_status.st_size;
@@ -108,24 +109,23 @@ Status RunReader::read_footer(uint32_t run_id, ReadCache* read_cache) {
   if (footer_.checksum != compute_footer_checksum(footer_)) {
     return make_footer_error("footer checksum mismatch");
   }
-  if (footer_.plan_hash != plan_->plan_hash || footer_.run_id != run_id ||
-      footer_.record_size != plan_->layout.get_record_size() ||
-      footer_.cut_count != plan_->partition_cuts.size()) {
-    return make_footer_error(fmt::format(
-        "file has plan_hash={:016x} run_id={} record_size={} cut_count={}, expected {:016x} {} {} "
-        "{}",
-        footer_.plan_hash, footer_.run_id, footer_.record_size, footer_.cut_count, plan_->plan_hash,
-        run_id, plan_->layout.get_record_size(), plan_->partition_cuts.size()));
+  if (footer_.name != name || footer_.record_size != plan_->layout.get_record_size()) {
+    return make_footer_error(
+        fmt::format("file has run_name={:016x} record_size={}, expected {:016x} {}", footer_.name,
+                    footer_.record_size, name, plan_->layout.get_record_size()));
+  }
+  if (footer_.cuts_hash == plan_->cuts_hash && footer_.cut_count == plan_->partition_cuts.size()) {
+    partition_cuts_ = plan_->partition_cuts;
   }
   const uint64_t trailer_bytes = get_trailer_bytes(footer_.cut_count + footer_.block_count);
   if (footer_.index_offset > file_bytes || footer_.block_count > footer_.index_offset ||
-      file_bytes - footer_.index_offset < trailer_bytes ||
+      footer_.cut_count > file_bytes || file_bytes - footer_.index_offset < trailer_bytes ||
       file_bytes - footer_.index_offset - trailer_bytes < footer_.key_index.size_bytes ||
       !std::has_single_bit(footer_.key_index.ordinals.stride)) {
     return make_footer_error(fmt::format("size does not match index_offset={} and block_count={}",
                                          footer_.index_offset, footer_.block_count));
   }
-  summary_ = {run_id, footer_.record_count, footer_.record_checksum, file_bytes};
+  summary_ = {name, footer_.record_count, footer_.record_checksum, file_bytes};
   end_ = {footer_.record_count, footer_.index_offset};
   return read_annotation(file_bytes - footer_.index_offset - trailer_bytes -
                          footer_.key_index.size_bytes);
@@ -146,9 +146,9 @@ Status RunReader::read_annotation(uint64_t size_bytes) {
 }
 
 Status RunReader::load_cut_index() const {
-  const uint64_t size_bytes = get_trailer_bytes(footer_.cut_count) - sizeof footer_;
+  const uint64_t size_bytes = get_trailer_bytes(partition_cuts_.size()) - sizeof footer_;
   cached_file_->load_range({footer_.index_offset, footer_.index_offset + size_bytes});
-  for (size_t index = 0; index < footer_.cut_count; index += kEntriesPerIndexPage) {
+  for (size_t index = 0; index < partition_cuts_.size(); index += kEntriesPerIndexPage) {
     RS_RETURN_IF_ERROR(read_index_entry(index).status());
   }
   return {};
@@ -213,9 +213,8 @@ Result<RunReader::DecodedBlock> RunReader::read_block(const BlockBoundary& begin
   const std::span<std::byte> bytes =
       take_prefix(workspace, std::min<uint64_t>(end_offset - begin.file_offset, kMaxBlockBytes));
   RS_RETURN_IF_ERROR(read_bytes(begin.file_offset, bytes));
-  const Result<BlockHeader> header =
-      decode_block(bytes, footer_.record_size, {footer_.plan_hash, footer_.run_id, begin.ordinal},
-                   output, codec_workspace);
+  const Result<BlockHeader> header = decode_block(
+      bytes, footer_.record_size, {footer_.name, begin.ordinal}, output, codec_workspace);
   if (!header.ok()) return annotate_error(header.status());
   return DecodedBlock{
       begin,
@@ -238,19 +237,19 @@ Result<RunReader::DecodedBlock> RunReader::read_block_with_record(
 }
 
 Result<RunPosition> RunReader::locate_partition_cut(size_t cut_index) const {
-  RS_CHECK(cut_index < footer_.cut_count);
+  RS_CHECK(cut_index < partition_cuts_.size());
   RS_ASSIGN_OR_RETURN(const BlockBoundary boundary, read_index_entry(cut_index));
   return make_position(boundary);
 }
 
 size_t RunReader::find_partition(const sort::Cut& cut) const {
-  return std::ranges::lower_bound(plan_->partition_cuts, cut) - plan_->partition_cuts.begin();
+  return std::ranges::lower_bound(partition_cuts_, cut) - partition_cuts_.begin();
 }
 
 // Returns nothing if the position needs a search.
 Result<std::optional<RunPosition>> RunReader::find_known_position(const sort::Cut& cut) const {
   const size_t index = find_partition(cut);
-  if (index < footer_.cut_count && plan_->partition_cuts[index] == cut) {
+  if (index < partition_cuts_.size() && partition_cuts_[index] == cut) {
     return locate_partition_cut(index);
   }
   RunPosition position;
@@ -267,10 +266,9 @@ Result<FileRange> RunReader::find_cut_blocks(const sort::Cut& cut,
   RS_ASSIGN_OR_RETURN(const auto bounds, read_partition_bounds(find_partition(cut)));
   const auto& [begin, end] = bounds;
   if (begin.ordinal >= end.ordinal) return FileRange{begin.file_offset, begin.file_offset};
-  const Result<uint64_t> ordinal =
-      open_key_index(/*loads_range=*/true)
-          .estimate_ordinal(cut, footer_.run_id, begin.ordinal, end.ordinal, cache_, 2 * cache_id_,
-                            workspace);
+  const Result<uint64_t> ordinal = open_key_index(/*loads_range=*/true)
+                                       .estimate_ordinal(cut, run_id_, begin.ordinal, end.ordinal,
+                                                         cache_, 2 * cache_id_, workspace);
   if (!ordinal.ok()) return annotate_error(ordinal.status());
   const uint64_t stride = get_indexed_ordinals().stride;
   RS_ASSIGN_OR_RETURN(const RunPosition first,
@@ -328,7 +326,7 @@ Result<std::pair<BlockBoundary, BlockBoundary>> RunReader::read_partition_bounds
   if (index > 0) {
     RS_ASSIGN_OR_RETURN(bounds.first, read_index_entry(index - 1));
   }
-  if (index < footer_.cut_count) {
+  if (index < partition_cuts_.size()) {
     RS_ASSIGN_OR_RETURN(bounds.second, read_index_entry(index));
   }
   return bounds;
@@ -361,14 +359,14 @@ Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary&
   }
   const Result<uint64_t> ordinal =
       open_key_index(/*loads_range=*/true)
-          .estimate_ordinal(*searches[searches.size() / 2].cut, footer_.run_id, begin.ordinal,
-                            end.ordinal, cache_, 2 * cache_id_, workspace);
+          .estimate_ordinal(*searches[searches.size() / 2].cut, run_id_, begin.ordinal, end.ordinal,
+                            cache_, 2 * cache_id_, workspace);
   if (!ordinal.ok()) return annotate_error(ordinal.status());
   RS_ASSIGN_OR_RETURN(const DecodedBlock block, read_block_with_record(*ordinal, workspace));
   const auto find_ordinal = [&](const CutSearch& search) {
     return block.begin.ordinal + sort::count_records_left_of_cut(plan_->layout, block.records,
-                                                                 footer_.run_id,
-                                                                 block.begin.ordinal, *search.cut);
+                                                                 run_id_, block.begin.ordinal,
+                                                                 *search.cut);
   };
   const auto inner_begin =
       std::ranges::upper_bound(searches, block.begin.ordinal, {}, find_ordinal);
@@ -388,9 +386,8 @@ Result<size_t> RunReader::read_edge_block(const EdgeBlock& edge, std::span<std::
   const std::span<const std::byte> records =
       block.records.subspan((edge.begin_ordinal - block.begin.ordinal) * footer_.record_size,
                             (edge.end_ordinal - edge.begin_ordinal) * footer_.record_size);
-  return encode_block(records, footer_.record_size,
-                      {footer_.plan_hash, footer_.run_id, edge.begin_ordinal}, block.codec, output,
-                      workspace.subspan(kMaxBlockRecordBytes))
+  return encode_block(records, footer_.record_size, {footer_.name, edge.begin_ordinal}, block.codec,
+                      output, workspace.subspan(kMaxBlockRecordBytes))
       .block_bytes;
 }
 
@@ -404,7 +401,7 @@ Result<uint64_t> RunReader::sample_records(uint64_t first_ordinal, uint64_t end_
       RS_ASSIGN_OR_RETURN(block, read_block_with_record(ordinal, workspace));
     }
     const std::byte* record = &block.records[(ordinal - block.begin.ordinal) * footer_.record_size];
-    samples.push_back({plan_->layout.get_normalized_key(record), footer_.run_id, ordinal});
+    samples.push_back({plan_->layout.get_normalized_key(record), run_id_, ordinal});
     if (stride >= end_ordinal - ordinal) return stride - (end_ordinal - ordinal);
   }
   return first_ordinal - end_ordinal;

@@ -54,16 +54,21 @@ struct RunSlice {
 // Returns the slice between two positions of one run; an empty one if `upper` precedes `lower`.
 RunSlice get_run_slice(const RunPosition& lower, const RunPosition& upper);
 
+struct RunIdentity {
+  uint64_t name = 0;
+  uint32_t run_id = 0;  // Its rank in the seal, which only cuts and samples depend on.
+};
+
 // Reads one run file. Thread-safe. Every method returns kDataLoss, with the path attached, if a
 // part of the file that it reads is truncated or corrupt.
 class RunReader {
  public:
   // Reads only the file's footer. Returns kNotFound if `path` is absent, and kDataLoss if it is not
-  // a complete file of this format version, plan and run. `cache` must outlive the reader, and so
-  // must any `read_cache`.
+  // a complete file of this format version, layout and name. `cache` must outlive the reader, and
+  // so must any `read_cache`.
   static Result<std::unique_ptr<RunReader>> open(const std::string& path,
                                                  std::shared_ptr<const RunPlan> plan,
-                                                 uint32_t run_id, RunIndexCache& cache,
+                                                 RunIdentity identity, RunIndexCache& cache,
                                                  ReadCache* read_cache = nullptr);
 
   const RunPlan& get_plan() const { return *plan_; }
@@ -82,11 +87,9 @@ class RunReader {
   RunPosition get_begin_position() const { return {}; }
   RunPosition get_end_position() const { return {end_.ordinal, end_, end_}; }
 
-  // Returns the position of partition_cuts[cut_index], from the index. Requires that it exists.
-  Result<RunPosition> locate_partition_cut(size_t cut_index) const;
-
   // Returns the position of any cut: from the index for a partition cut, otherwise from the cache
-  // or by binary search among the blocks of one partition.
+  // or by binary search among the blocks of one partition. A run that was written with other cuts
+  // than the plan's is one partition.
   Result<RunPosition> locate_cut(const sort::Cut& cut, std::span<std::byte> workspace) const;
 
   // Returns the blocks that locate_cut would read, or that `cut` divides. Reads only the indexes.
@@ -131,10 +134,11 @@ class RunReader {
   RunReader(std::string path, FileDescriptor file, std::shared_ptr<const RunPlan> plan,
             RunIndexCache& cache);
 
-  Status read_footer(uint32_t run_id, ReadCache* read_cache);
+  Status read_footer(uint64_t name, ReadCache* read_cache);
   Status read_annotation(uint64_t size_bytes);
   Status read_bytes(uint64_t file_offset, std::span<std::byte> output) const;
   Result<BlockBoundary> read_index_entry(uint64_t entry_index) const;
+  Result<RunPosition> locate_partition_cut(size_t cut_index) const;
   Result<RunPosition> find_block(uint64_t ordinal) const;
   Result<DecodedBlock> read_block(const BlockBoundary& begin, uint64_t end_offset,
                                   std::span<std::byte> output,
@@ -155,6 +159,8 @@ class RunReader {
   RunIndexCache& cache_;
   const uint64_t cache_id_;
   std::unique_ptr<CachedFile> cached_file_;
+  uint32_t run_id_ = 0;
+  std::span<const sort::Cut> partition_cuts_;  // Those of the plan, or none.
   RunSummary summary_;
   BlockBoundary end_;
   RunFooter footer_;

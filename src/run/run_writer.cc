@@ -34,8 +34,7 @@ class RunWriter {
     std::span<std::byte> staging = options_.staging.subspan(kCodecWorkspaceBytes);
     const std::span<std::byte> record_buffer = take_prefix(staging, kMaxBlockRecordBytes);
     key_index_.emplace(
-        plan_.layout, options_.record_count,
-        hash_with_context({}, {plan_.plan_hash, options_.run_id}),
+        plan_.layout, options_.record_count, hash_with_context({}, {options_.name}),
         take_prefix(staging, staging.size() / kKeyIndexStagingDivisor / 4096 * 4096));
     allocate_index(staging);
     const FileWriterOptions file_options = {
@@ -56,7 +55,7 @@ class RunWriter {
     RS_RETURN_IF_ERROR(write_trailer(key_index));
     const uint64_t stored_bytes = file_->get_stream().get_size_bytes();
     RS_RETURN_IF_ERROR(file_->close_file(/*make_durable=*/false));
-    return RunSummary{options_.run_id, end_.ordinal, record_checksum_, stored_bytes,
+    return RunSummary{options_.name, end_.ordinal, record_checksum_, stored_bytes,
                       options_.annotation};
   }
 
@@ -89,8 +88,8 @@ class RunWriter {
       const uint64_t read_count = end_.ordinal + records.size() / record_size;
       if (is_last ? read_count != options_.record_count : read_count > options_.record_count) {
         return make_error(StatusCode::kInternal,
-                          "run_id={}: read {} records, expected record_count={}", options_.run_id,
-                          read_count, options_.record_count);
+                          "run_name={:016x}: read {} records, expected record_count={}",
+                          options_.name, read_count, options_.record_count);
       }
       RS_RETURN_IF_ERROR(write_complete_partitions(records));
       // The start of a partition waits for more records, so that a small partition is one block.
@@ -110,7 +109,7 @@ class RunWriter {
     while (cut_index_ < plan_.partition_cuts.size()) {
       const size_t left_bytes =
           plan_.layout.get_record_size() *
-          sort::count_records_left_of_cut(plan_.layout, records, options_.run_id, end_.ordinal,
+          sort::count_records_left_of_cut(plan_.layout, records, /*run_id=*/0, end_.ordinal,
                                           plan_.partition_cuts[cut_index_]);
       if (left_bytes == records.size()) break;
       RS_RETURN_IF_ERROR(write_block(take_prefix(records, left_bytes)));
@@ -126,7 +125,7 @@ class RunWriter {
     record_checksum_ += sort::compute_record_checksum(records, record_size);
     RS_ASSIGN_OR_RETURN(const std::span<std::byte> output, file_->get_stream().acquire_buffer());
     const BlockHeader header =
-        encoder_.encode_records(records, {plan_.plan_hash, options_.run_id, end_.ordinal}, output);
+        encoder_.encode_records(records, {options_.name, end_.ordinal}, output);
     end_.ordinal += header.record_count;
     end_.file_offset += header.block_bytes;
     const size_t entry_index = plan_.partition_cuts.size() + block_count_++;
@@ -137,14 +136,14 @@ class RunWriter {
   }
 
   Status write_trailer(const std::string& key_index) {
-    RunFooter footer = {.plan_hash = plan_.plan_hash,
+    RunFooter footer = {.name = options_.name,
                         .record_count = end_.ordinal,
                         .record_checksum = record_checksum_,
                         .index_offset = end_.file_offset,
                         .block_count = block_count_,
                         .key_index = key_index_->get_shape(),
-                        .cut_count = static_cast<uint32_t>(plan_.partition_cuts.size()),
-                        .run_id = options_.run_id,
+                        .cuts_hash = plan_.cuts_hash,
+                        .cut_count = plan_.partition_cuts.size(),
                         .record_size = plan_.layout.get_record_size()};
     footer.checksum = compute_footer_checksum(footer);
     const size_t entry_count = footer.cut_count + block_count_;

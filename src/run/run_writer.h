@@ -15,7 +15,7 @@ namespace rangesort::run {
 
 struct RunWriteOptions {
   std::string path;
-  uint32_t run_id = 0;
+  uint64_t name = 0;
   uint64_t record_count = 0;  // The number of records that the source yields.
   // The most expensive codec that the writer may choose; see BlockEncoder.
   BlockCodec codec = BlockCodec::kStrong;

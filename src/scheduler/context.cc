@@ -22,6 +22,8 @@ const char* get_event_name(LifecycleEvent type) {
       return "job_submitted";
     case LifecycleEvent::kResumed:
       return "job_resumed";
+    case LifecycleEvent::kPrepared:
+      return "job_prepared";
     case LifecycleEvent::kSucceeded:
       return "job_succeeded";
     case LifecycleEvent::kFailed:
@@ -55,10 +57,8 @@ uint64_t Context::append_record(proto::LogRecord record) {
   return last_sequence_;
 }
 
-uint64_t Context::update_job(const proto::JobRecord& job, proto::JobRecord update) {
-  proto::LogRecord record;
-  update.set_job_id(job.job_id());
-  *record.mutable_job() = std::move(update);
+uint64_t Context::update_job(const proto::JobRecord& job, proto::LogRecord record) {
+  record.set_job_id(job.job_id());
   return append_record(std::move(record));
 }
 
@@ -83,12 +83,12 @@ void Context::record_event(const proto::JobRecord& job, LifecycleEvent type, std
 }
 
 void Context::append_event(const proto::JobRecord& job, std::string type, std::string message) {
-  proto::JobRecord update;
-  proto::JobEvent& event = *update.add_events();
+  proto::LogRecord record;
+  proto::JobEvent& event = *record.mutable_event();
   event.set_unix_ms(convert_to_unix_ms(now_));
   event.set_type(std::move(type));
   event.set_message(std::move(message));
-  update_job(job, std::move(update));
+  update_job(job, std::move(record));
 }
 
 void Context::run_when_durable(std::function<void()> action) {
@@ -124,7 +124,9 @@ std::optional<OutputResult> Context::poll_output_operation(
     operation.job.set_job_id(job.job_id());
     operation.job.set_state(job.state());
     operation.job.set_staging_url(job.staging_url());
-    operation.job.mutable_request()->set_output_url(job.request().output_url());
+    operation.job.set_phase(job.phase());
+    operation.job.set_commit_decided(job.commit_decided());
+    *operation.job.mutable_request() = job.request();
     *operation.job.mutable_committed_url_hashes() = job.committed_url_hashes();
   }
   add_effect(std::move(operation));

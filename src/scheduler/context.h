@@ -14,7 +14,15 @@
 
 namespace rangesort::scheduler {
 
-enum class LifecycleEvent { kSubmitted, kResumed, kSucceeded, kFailed, kCancelled, kExpired };
+enum class LifecycleEvent {
+  kSubmitted,
+  kResumed,
+  kPrepared,
+  kSucceeded,
+  kFailed,
+  kCancelled,
+  kExpired
+};
 
 // What all parts of the scheduler share: the time, the persistent state and the pending effects.
 // The state changes only through append_record, so it always equals a replay of the log.
@@ -36,7 +44,7 @@ class Context {
 
   // Both apply the record at once and return its sequence number.
   uint64_t append_record(proto::LogRecord record);
-  uint64_t update_job(const proto::JobRecord& job, proto::JobRecord update);
+  uint64_t update_job(const proto::JobRecord& job, proto::LogRecord record);
 
   // Writes to the process log and, up to a limit, to the job's events.
   void record_event(const proto::JobRecord& job, std::string type, std::string message);

@@ -81,7 +81,7 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
   report_worker_event("worker_joined",
                       fmt::format("worker_id={} address={}", worker.get_id(), hello.address()),
                       is_routine);
-  registry_.send_released_plans(worker);
+  registry_.send_released_run_sets(worker);
   if (execution_) execution_->handle_worker_joined(worker);
   for (const proto::TaskResult& result : hello.unacknowledged_results()) {
     handle_result(worker, result);
@@ -259,17 +259,31 @@ void Dispatcher::advance_jobs() {
       end_job(execution_->get_job(), proto::SUCCEEDED);
     } else if (const std::optional<proto::JobError> error = execution_->get_error()) {
       end_job(execution_->get_job(), proto::FAILED, error);
-    } else if (const bool needs_new_plan = execution_->needs_new_plan();
-               needs_new_plan || execution_->needs_restart()) {
+    } else if (execution_->is_prepared()) {
+      end_job(execution_->get_job(), proto::PREPARED);
+    } else if (execution_->needs_restart()) {
       const proto::JobRecord& job = execution_->get_job();
       execution_.reset();
-      if (needs_new_plan) registry_.discard_plan(job);
       execution_ =
           std::make_unique<JobExecution>(context_, cluster_, job, get_or_add_details(job.job_id()));
     } else {
       return;
     }
   }
+}
+
+void Dispatcher::queue_job(const proto::JobRecord& job) {
+  if (execution_ && &execution_->get_job() == &job) execution_.reset();
+  registry_.queue_job(job);
+}
+
+void Dispatcher::apply_priorities() {
+  if (!execution_) return;
+  const proto::JobRecord& job = execution_->get_job();
+  // A commit takes seconds, and its publisher must learn the outcome.
+  if (job.phase() == proto::COMMIT || !registry_.is_outranked(job)) return;
+  context_.record_event(job, "job_suspended", "a job with a higher priority runs first");
+  queue_job(job);
 }
 
 void Dispatcher::end_job(const proto::JobRecord& job, proto::JobState state,

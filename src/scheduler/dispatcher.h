@@ -27,6 +27,10 @@ class Dispatcher {
   void start_batch(RequestId request_id, const proto::BatchRequest& request);
   double compute_batch_progress(RequestId request_id) const;
   void abandon_batch(RequestId request_id) { batches_.erase(get_batch_id(request_id)); }
+  // Ends the job's execution, if it has one. The job keeps its finished work.
+  void queue_job(const proto::JobRecord& job);
+  // Suspends the running job if a queued one has a higher priority.
+  void apply_priorities();
   // Ends the job's execution, if it has one, and then the job.
   void end_job(const proto::JobRecord& job, proto::JobState state,
                const std::optional<proto::JobError>& error = std::nullopt);

@@ -10,6 +10,7 @@
 
 #include "base/runtime.h"
 #include "base/status.h"
+#include "input/input_listing.h"
 #include "proto/client.pb.h"
 #include "proto/state.pb.h"
 #include "proto/worker.pb.h"
@@ -53,14 +54,17 @@ struct RaiseEpoch {
 // result is kPublished (after making it durable), and only kCleanUp has more to do.
 struct OutputOperation {
   enum class Kind {
-    kPrepare,  // Prepare the staging directory.
-    kCheck,    // Find damaged accepted files, and list the input again.
-    kPublish,  // Publish the accepted files. If one is damaged, answer as for kCheck.
-    kCleanUp,  // Delete the staged files that the commit record does not list.
+    // Prepare the staging directory. If the job has a commit decision and has since lost a range,
+    // first stop the publishers of that decision, where storage can.
+    kPrepare,
+    kListInput,  // Inspect the input as for a submission. It ignores the manifest.
+    kCheck,      // Find damaged accepted files, and list the input again.
+    kPublish,    // Publish the accepted files. If one is damaged, answer as for kCheck.
+    kCleanUp,    // Delete the staged files that the commit record does not list.
   };
   Kind kind;
-  // kCheck and kPublish get the whole record; the others, job_id, state, request.output_url,
-  // staging_url and committed_url_hashes.
+  // kCheck and kPublish get the whole record; the others, job_id, state, phase, request,
+  // staging_url, commit_decided and committed_url_hashes.
   proto::JobRecord job;
   std::optional<SteadyTime> listing_expiry_time;  // For kPublish: that of the preceding kCheck.
 };
@@ -70,11 +74,11 @@ struct OutputResult {
   struct InputChanges {
     std::vector<std::string> late_urls;
     std::vector<proto::InputFile> modified_files;  // With their current size and version.
-    std::vector<std::string> removed_urls;
   };
   Status status;  // kUnavailable: outcome unknown; the scheduler repeats the operation.
   Manifest manifest = Manifest::kAbsent;
   std::vector<uint32_t> damaged_range_indexes;  // Absent, or of another size or version.
+  input::InputListing listing;                  // Set by kListInput.
   // Set by kCheck. For the time, see storage::PublishRequest.
   Result<InputChanges> input_changes = InputChanges();
   std::optional<SteadyTime> listing_expiry_time;

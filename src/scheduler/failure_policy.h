@@ -158,8 +158,8 @@ struct FailurePolicy {
   Duration output_retry_delay{500};
   // More revocations of one range mean that workers and coordinator see different storage.
   size_t max_revocations_per_range = 3;
-  // An input file that gets more versions than this is being written, and counts as changed.
-  uint32_t max_versions_per_file = 8;
+  // Input that changes under one submission more often than this is still being written.
+  uint32_t max_input_changes = 8;
   // How long cleanup waits for aborted reduces, which may still create a file.
   Duration abort_timeout{500};
   // S3 may complete a PUT after its sender has died, so cleanup is repeated after this delay, and

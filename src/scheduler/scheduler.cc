@@ -8,14 +8,24 @@
 #include "proto/pinned_inputs.h"
 #include "scheduler/dispatcher.h"
 #include "scheduler/jobs/job_admission.h"
+#include "scheduler/jobs/job_migration.h"
 #include "scheduler/jobs/status_builder.h"
 
 namespace rangesort::scheduler {
+namespace {
+
+Context create_context(SchedulerOptions options, proto::PersistentState state, int64_t now_ms) {
+  Context context(std::move(options), std::move(state), now_ms);
+  migrate_jobs(context);
+  return context;
+}
+
+}  // namespace
 
 class Scheduler::Implementation {
  public:
   Implementation(SchedulerOptions options, proto::PersistentState state, int64_t now_ms)
-      : context(std::move(options), std::move(state), now_ms),
+      : context(create_context(std::move(options), std::move(state), now_ms)),
         cluster(context),
         registry(context, cluster),
         dispatcher(context, cluster, registry) {
@@ -123,8 +133,9 @@ void Scheduler::handle_session_closed(SessionId session_id) {
 void Scheduler::handle_submission(RequestId request_id, Submission submission) {
   Implementation& self = *implementation_;
   const Result<const proto::JobRecord*> job =
-      JobAdmission(self.context, self.registry).admit_submission(submission);
+      JobAdmission(self.context, self.registry, self.dispatcher).admit_submission(submission);
   if (!job.ok()) return self.context.send_error(request_id, job.status());
+  self.dispatcher.apply_priorities();
   self.context.run_when_durable(
       [&self, request_id, job_id = (*job)->job_id(), notices = std::move(submission.notices)] {
         const Result<const proto::JobRecord*> admitted = self.find_durable_job(job_id);
@@ -225,19 +236,18 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
   }
   proto::JobRecord job;
   *job.mutable_request() = request;
-  for (const proto::InputFile& file : *submission.inputs) {
-    job.set_input_bytes(job.input_bytes() + file.size_bytes());
-  }
   proto::set_pinned_inputs(job, *submission.inputs);
-  job.mutable_entry_points()->insert(submission.entry_points.begin(),
-                                     submission.entry_points.end());
+  RS_ASSIGN_OR_RETURN(const proto::PlanChange change, partition::plan_job(job, layout, capacities));
+  *job.mutable_plan() = change.plan();
   proto::DryRunReply reply;
-  reply.set_is_size_estimated(submission.is_size_extrapolated);
-  RS_ASSIGN_OR_RETURN(*reply.mutable_plan(), partition::create_plan(job, layout, capacities));
+  *reply.mutable_plan() = change.plan();
+  reply.set_map_count(change.added_splits_size());
+  reply.set_is_size_estimated(job.is_size_estimated());
   reply.set_input_file_count(submission.inputs->size());
   reply.set_input_bytes(job.input_bytes());
   reply.set_scratch_needed_bytes(job.input_bytes());
-  reply.set_scratch_free_bytes(sum_scratch_bytes(implementation_->cluster.workers, reply.plan()));
+  reply.set_scratch_free_bytes(
+      sum_scratch_bytes(implementation_->context, implementation_->cluster.workers, job));
   reply.set_worker_count(capacities.size());
   return reply;
 }

@@ -36,9 +36,6 @@ struct Submission {
   std::string published_staging_url;  // For the published job's id.
   // Why OUTPUT cannot take a new job (not empty, not writable), if it holds no manifest.
   Status output_status;
-  // Only for a dry run, whose compressed inputs have estimated sizes.
-  bool is_size_extrapolated = false;
-  std::map<uint32_t, proto::EntryPoints> entry_points;  // By file index.
 };
 
 // The coordinator's decisions as a deterministic state machine: events and time in, effects out.

@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "base/memory_layout.h"
-#include "partition/planner.h"
 #include "proto/fetch_timeouts.h"
+#include "proto/pinned_inputs.h"
 #include "scheduler/scheduler.h"
 
 namespace rangesort::scheduler {
@@ -64,9 +64,10 @@ class Scenario {
       workers[index].heartbeat.set_scratch_free_bytes(job_.input_bytes());
       connect_worker(index);
       proto::WorkerMessage message;
-      message.mutable_inventory()->set_plan_hash(kPlanHash);
+      message.mutable_inventory()->set_run_set_id(kRunSetId);
       for (uint32_t offset = 0; offset < runs_per_worker; ++offset) {
-        *message.mutable_inventory()->add_runs() = job_.runs().at(index * runs_per_worker + offset);
+        *message.mutable_inventory()->add_runs() =
+            create_stored_run(index * runs_per_worker + offset);
       }
       send_message(workers[index], message);
     }
@@ -98,8 +99,8 @@ class Scenario {
   // Every worker reports it; the scheduler ignores those that do not hold it.
   void lose_run(uint32_t run_id) {
     proto::WorkerMessage message;
-    message.mutable_runs_lost()->set_plan_hash(kPlanHash);
-    message.mutable_runs_lost()->add_run_ids(run_id);
+    message.mutable_runs_lost()->set_run_set_id(kRunSetId);
+    message.mutable_runs_lost()->add_run_names(run_id);
     for (const ScenarioWorker& worker : workers) send_message(worker, message);
   }
 
@@ -135,8 +136,16 @@ class Scenario {
 
  private:
   static constexpr int64_t kStartUnixMs = 1'800'000'000'000;
-  static constexpr uint64_t kPlanHash = 1;
+  static constexpr uint64_t kRunSetId = 1;
   static constexpr uint32_t kRecordSize = 100;
+
+  // A run's id is also its name, and the id and the index of its split.
+  static proto::StoredRun create_stored_run(uint32_t run_id) {
+    proto::StoredRun run;
+    run.set_name(run_id);
+    run.set_split_id(run_id);
+    return run;
+  }
 
   static proto::JobRecord create_job(uint32_t run_count, uint32_t range_count) {
     proto::JobRecord job;
@@ -144,19 +153,28 @@ class Scenario {
     job.set_state(proto::RUNNING);
     job.mutable_request()->set_key("0:10");
     job.mutable_request()->set_record_size(kRecordSize);
-    job.set_input_bytes(run_count * kRecordsPerRun * kRecordSize);
+    job.set_phase(proto::REDUCE);
+    job.set_run_set_id(kRunSetId);
+    proto::InputFile file;
+    file.set_size_bytes(run_count * kRecordsPerRun * kRecordSize);
+    proto::set_pinned_inputs(job, {file});
     job.set_shuffle_bytes(job.input_bytes());
-    job.add_unpacked_inputs()->set_size_bytes(job.input_bytes());
-    job.mutable_plan()->set_format_version(partition::kPlanFormatVersion);
     job.mutable_plan()->set_slot_bytes(kMiB);
     job.mutable_plan()->set_range_count(range_count);
     job.mutable_maps()->set_total(run_count);
     job.mutable_reduces()->set_total(range_count);
-    job.mutable_partitioning()->set_plan_hash(kPlanHash);
+    job.mutable_partitioning();
     for (uint32_t run_id = 0; run_id < run_count; ++run_id) {
-      job.mutable_plan()->add_split_ends((run_id + 1) * kRecordsPerRun);
-      (*job.mutable_runs())[run_id].set_run_id(run_id);
-      (*job.mutable_runs())[run_id].set_record_count(kRecordsPerRun);
+      proto::Split& split = *job.add_splits();
+      split.set_id(run_id);
+      split.set_file_count(1);
+      split.set_offset_bytes(run_id * kRecordsPerRun * kRecordSize);
+      split.set_size_bytes(kRecordsPerRun * kRecordSize);
+      split.set_run_record_count(kRecordsPerRun);
+      proto::MappedSplit& result = (*job.mutable_mapped_splits())[run_id];
+      result.set_split_id(run_id);
+      result.add_runs()->set_name(run_id);
+      result.mutable_runs(0)->set_record_count(kRecordsPerRun);
     }
     for (uint32_t index = 0; index < range_count; ++index) {
       job.add_ranges()->add_windows()->set_record_count(run_count * kRecordsPerRun / range_count);
@@ -188,7 +206,8 @@ class Scenario {
       result.mutable_failure()->set_cause(*failure);
       result.mutable_failure()->set_message(proto::TaskFailure::Cause_Name(*failure));
     } else if (result.attempt().kind() == proto::MAP_TASK) {
-      *result.mutable_run() = job_.runs().at(result.attempt().index());
+      *result.mutable_split() = job_.mapped_splits().at(result.attempt().index());
+      *result.add_stored_runs() = create_stored_run(result.attempt().index());
     } else {
       result.mutable_range_file()->set_url(attempt_id);
     }

@@ -14,24 +14,25 @@ namespace {
 
 constexpr uint32_t kRecordSize = 2;
 
-// Divides one file with `content` into extents at `extent_ends`, and adds its records backwards.
+// Divides one file with `content` into extents at `extent_ends`, and adds one record at a time.
 proto::ContentDigest compute_file_digest(const std::string& content,
                                          const std::vector<uint64_t>& extent_ends) {
-  Extents extents;
-  uint64_t offset_bytes = 0;
-  for (const uint64_t end_bytes : extent_ends) {
-    proto::Extent& extent = *extents.Add();
-    extent.set_offset_bytes(offset_bytes);
-    extent.set_size_bytes(end_bytes - offset_bytes);
-    offset_bytes = end_bytes;
-  }
-  ExtentDigester digester(extents, kRecordSize);
   const auto records = std::as_bytes(std::span(content));
-  const uint64_t checksum = digester.add_records(kRecordSize, records.subspan(kRecordSize)) +
-                            digester.add_records(0, records.first(kRecordSize));
-  proto::ContentDigest total = digester.get_digests()[0];
-  for (int index = 1; index < extents.size(); ++index) {
-    append_digest(total, digester.get_digests()[index]);
+  proto::ContentDigest total;
+  uint64_t checksum = 0;
+  uint64_t begin_bytes = 0;
+  for (const uint64_t end_bytes : extent_ends) {
+    proto::ContentDigest digest;
+    for (uint64_t offset = begin_bytes; offset < end_bytes; offset += kRecordSize) {
+      checksum += add_to_digest(digest, records.subspan(offset, kRecordSize), kRecordSize,
+                                offset / kRecordSize, begin_bytes / kRecordSize);
+    }
+    if (begin_bytes == 0) {
+      total = digest;
+    } else {
+      append_digest(total, digest);
+    }
+    begin_bytes = end_bytes;
   }
   EXPECT_EQ(checksum, compute_record_checksum(records, kRecordSize));
   EXPECT_EQ(total.checksum(), checksum);

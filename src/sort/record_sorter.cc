@@ -89,10 +89,17 @@ class PrefixSorter final : public RecordSorter {
     }
   }
 
+  void start_sort(size_t record_count) override {
+    RS_CHECK(indexed_count_ <= record_count && record_count <= record_count_);
+    record_count_ = record_count;
+    temporary_ = entries_ + record_count_;
+    if (groups_.empty() && record_count_ > 0) sort_first_level();
+  }
+
   Result<size_t> read_records(std::span<std::byte> output) override {
     const size_t count = std::min(output.size() / record_size_, record_count_ - position_);
     const size_t end = position_ + count;
-    if (position_ == 0 && count > 0) sort_first_level();
+    if (groups_.empty() && count > 0) sort_first_level();
     while (position_ < end) {
       const Group group = groups_.back();
       gather_records(group, std::min(end, group.end),

@@ -16,6 +16,11 @@ class RecordSorter : public RecordSource {
   // Reads the keys of the first `record_count` records, unless an earlier call did. Optional: a
   // caller that has just written them saves read_records a pass over uncached memory.
   virtual void index_records(size_t record_count) = 0;
+
+  // Leaves out all but the first `record_count` records, which include the indexed ones, and does
+  // the part of the sort that precedes the first output. Optional; further calls do nothing.
+  // Requires: there is one slice, and read_records has not been called.
+  virtual void start_sort(size_t record_count) = 0;
 };
 
 // `records` is not modified, and not read before the first call of the sorter. `workspace` is

@@ -37,16 +37,16 @@ bool is_transient(const Status& status) {
 std::set<std::string_view> get_fault_points(const std::vector<proto::LogRecord>& records) {
   std::set<std::string_view> points;
   for (const proto::LogRecord& record : records) {
-    const proto::JobRecord& job = record.job();
     points.insert("append");
-    if (job.has_staging_url()) points.insert("log.job");
-    if (job.has_plan()) points.insert("log.plan");
-    if (job.has_partitioning()) points.insert("log.partitioning");
-    if (!job.ranges().empty()) points.insert("log.ranges");
-    if (!job.accepted_files().empty()) points.insert("log.acceptance");
-    if (job.commit_decided()) points.insert("log.commit");
-    if (job.state() == proto::SUCCEEDED) points.insert("log.success");
-    if (job.cleaned_up()) points.insert("log.cleanup");
+    if (record.has_creation()) points.insert("log.job");
+    if (record.has_input_change()) points.insert("log.input");
+    if (record.has_plan_change()) points.insert("log.plan");
+    if (record.has_partitioning()) points.insert("log.partitioning");
+    if (record.has_seal()) points.insert("log.ranges");
+    if (record.has_accepted_range()) points.insert("log.acceptance");
+    if (record.has_commit_decision()) points.insert("log.commit");
+    if (record.state_change().state() == proto::SUCCEEDED) points.insert("log.success");
+    if (record.cleaned_up()) points.insert("log.cleanup");
   }
   return points;
 }

@@ -11,10 +11,10 @@
 
 namespace rangesort::state_log {
 
-// Version 2 only adds fields, so both have one schema. A coordinator that ignored those fields
-// would mix versions of an input file and delete committed files, so that of release 1.0 must stop.
+// All versions have one schema, but a coordinator that ignored the fields of a later one would mix
+// versions of an input file and delete committed files, so it must stop. See proto/format2_log.h.
 inline constexpr uint32_t kMinStateLogFormatVersion = 1;
-inline constexpr uint32_t kStateLogFormatVersion = 2;
+inline constexpr uint32_t kStateLogFormatVersion = 3;
 
 std::string encode_log_segment(const proto::LogSegment& segment);
 

@@ -11,8 +11,8 @@ using Names = std::vector<std::string>;
 
 Status append_name(StateLog& log, const std::string& name) {
   proto::LogRecord record;
-  record.mutable_job()->set_job_id("job");
-  record.mutable_job()->add_rejected_attempt_ids(name);  // A repeated record would show twice.
+  record.set_job_id("job");
+  record.set_rejected_attempt_id(name);  // A repeated record would show twice.
   return log.append_records({record});
 }
 

@@ -3,10 +3,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <span>
 #include <string>
-#include <vector>
 
 #include "base/status.h"
 #include "proto/job.pb.h"
@@ -29,10 +27,6 @@ proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes, u
 // version lacks the change time, so that a chmod or a hard link does not interrupt it.
 Result<proto::InputFile> pin_file(const std::string& url);
 
-// Returns the files of `extents` that have another size or version, as they are now. Omits a file
-// whose attributes cannot be read.
-std::vector<proto::InputFile> find_modified_files(const ExtentList& extents);
-
 // Storage::read_range on the back end of `file`: its bytes as they are stored.
 Status read_stored_range(const proto::InputFile& file, uint64_t offset_bytes,
                          std::span<std::byte> buffer);
@@ -45,15 +39,6 @@ Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
 // multiple of the page size. Requires: record_size <= max_bytes.
 uint64_t get_read_size(uint64_t max_bytes, uint32_t record_size);
 
-uint64_t get_total_bytes(const ExtentList& extents);
-
-// Fills `buffer` with the concatenated extents, starting `offset_bytes` into the concatenation.
-// Reads several extents concurrently. Returns the errors of Storage::read_range.
-// Requires: offset_bytes + buffer.size() <= get_total_bytes(extents).
-// `on_read` gets the size of each completed read, on one thread at a time. Its error ends the call.
-// `on_filled` is called only if `buffer` lies in one extent, on the calling thread.
-Status read_extents(const ExtentList& extents, uint64_t offset_bytes, std::span<std::byte> buffer,
-                    const std::function<Status(uint64_t size_bytes)>& on_read = {},
-                    const FillCallback& on_filled = {});
+bool has_compressed_file(const ExtentList& extents);
 
 }  // namespace rangesort::storage

@@ -6,8 +6,8 @@
 #include <optional>
 
 #include "base/aligned_buffer.h"
-#include "base/sizes.h"
 #include "input/input_errors.h"
+#include "input/input_reader.h"
 #include "output/block_checksums.h"
 #include "output/frame_reader.h"
 #include "sort/record_layout.h"
@@ -15,10 +15,6 @@
 
 namespace rangesort::tools {
 namespace {
-
-constexpr uint64_t kMaxReadBytes = 32 * kMiB;
-// The checksums and the order check pass over this much at a time, while it is in the cache.
-constexpr uint64_t kBatchBytes = 256 * kKiB;
 
 // Requires: `records` is not empty, and `summary` does not count it yet.
 void check_order(const sort::RecordLayout& layout, const proto::Extent& extent,
@@ -45,17 +41,72 @@ void check_order(const sort::RecordLayout& layout, const proto::Extent& extent,
   summary.set_last_key(previous_key, key_size);
 }
 
-// Reads a compressed range as `read` does, so that its seek table is checked too. Returns as many
-// of the extent's last `remaining_bytes` as fit in half of `buffer`.
-Result<std::span<std::byte>> read_next_blocks(output::FrameReader& frames,
-                                              const proto::Extent& extent, uint64_t remaining_bytes,
-                                              uint64_t block_bytes, std::span<std::byte> buffer) {
-  const uint64_t max_bytes = std::min(buffer.size() / 2, kMaxReadBytes) / block_bytes * block_bytes;
+// Adds records to the summaries of a task, one extent after the other.
+class ExtentScanner {
+ public:
+  ExtentScanner(const proto::ScanTask& task, std::optional<sort::RecordLayout> layout,
+                proto::TaskResult& result)
+      : task_(task), layout_(std::move(layout)), result_(result) {
+    result_.clear_scans();
+    while (result_.scans_size() < task.extents_size()) result_.add_scans();
+  }
+
+  void add_records(int extent_index, std::span<const std::byte> records) {
+    const proto::Extent& extent = task_.extents(extent_index);
+    proto::ScanSummary& summary = *result_.mutable_scans(extent_index);
+    const uint32_t record_size = task_.record_size();
+    summary.set_checksum(summary.checksum() + sort::compute_record_checksum(records, record_size));
+    if (const uint64_t block_bytes = task_.block_bytes(); block_bytes != 0) {
+      if (!block_hasher_) block_hasher_.emplace(block_bytes, extent.offset_bytes() / block_bytes);
+      block_hasher_->add_bytes(records);
+    }
+    if (layout_) {
+      set_crc_sum(get_crc_sum(summary) + sort::compute_crc_sum(records, record_size), summary);
+      check_order(*layout_, extent, records, summary);
+    }
+    summary.set_record_count(summary.record_count() + records.size() / record_size);
+  }
+
+  void end_extent(int extent_index, const Status& corruption) {
+    proto::ScanSummary& summary = *result_.mutable_scans(extent_index);
+    summary.set_corruption(get_message(corruption));
+    if (block_hasher_) summary.set_block_digest(block_hasher_->compute_digest());
+    block_hasher_.reset();
+  }
+
+ private:
+  const proto::ScanTask& task_;
+  const std::optional<sort::RecordLayout> layout_;
+  proto::TaskResult& result_;
+  std::optional<output::BlockHasher> block_hasher_;  // Of the current extent.
+};
+
+// Reads compressed ranges as `read` does, so that their seek tables are checked too.
+Status scan_frames(const proto::ScanTask& task, std::span<std::byte> buffer, ExtentScanner& scanner,
+                   const ProgressCallback& on_progress) {
+  const uint64_t block_bytes = task.block_bytes();
+  const uint64_t max_bytes =
+      input::get_stream_buffer_bytes(buffer.size() / 2, 1) / block_bytes * block_bytes;
   RS_CHECK(max_bytes > 0);
-  const std::span<std::byte> records = take_prefix(buffer, std::min(remaining_bytes, max_bytes));
-  RS_RETURN_IF_ERROR(frames.read_blocks(
-      extent.offset_bytes() + extent.size_bytes() - remaining_bytes, records, buffer));
-  return records;
+  const std::span<std::byte> room = take_prefix(buffer, max_bytes);
+  for (int index = 0; index < task.extents_size(); ++index) {
+    const proto::Extent& extent = task.extents(index);
+    output::FrameReader frames(extent.file(), block_bytes);
+    Status status;
+    for (uint64_t offset = 0; status.ok() && offset < extent.size_bytes(); offset += max_bytes) {
+      std::span<std::byte> records = room.first(std::min(extent.size_bytes() - offset, max_bytes));
+      status = frames.read_blocks(extent.offset_bytes() + offset, records, buffer);
+      // The checksums and the order check pass over a block while it is in the cache.
+      while (status.ok() && !records.empty()) {
+        scanner.add_records(index, take_prefix(records, std::min(records.size(), block_bytes)));
+      }
+      const double fraction = index + static_cast<double>(offset) / extent.size_bytes();
+      if (on_progress) RS_RETURN_IF_ERROR(on_progress(fraction / task.extents_size()));
+    }
+    if (!absl::IsDataLoss(status)) RS_RETURN_IF_ERROR(status);
+    scanner.end_extent(index, status);
+  }
+  return absl::OkStatus();
 }
 
 Status check_whole_records(const proto::ScanTask& task) {
@@ -82,77 +133,29 @@ void set_crc_sum(sort::CrcSum sum, proto::ScanSummary& summary) {
   summary.set_crc_sum_high(static_cast<uint64_t>(sum >> 64));
 }
 
-Status execute_scan_task(const proto::ScanTask& task, input::InputReader& reader,
-                         std::span<std::byte> buffer, proto::TaskResult& result,
+Status execute_scan_task(const proto::ScanTask& task, std::span<std::byte> buffer,
+                         const input::DecompressionMemory& memory, proto::TaskResult& result,
                          const ProgressCallback& on_progress) {
   RS_RETURN_IF_ERROR(check_whole_records(task));
-  const uint32_t record_size = task.record_size();
   std::optional<sort::RecordLayout> layout;
   if (!task.key().empty()) {
-    RS_ASSIGN_OR_RETURN(layout, sort::RecordLayout::parse(task.key(), record_size));
+    RS_ASSIGN_OR_RETURN(layout, sort::RecordLayout::parse(task.key(), task.record_size()));
   }
-  const uint64_t total_bytes = storage::get_total_bytes(task.extents());
-  const uint64_t read_size =
-      storage::get_read_size(std::min(buffer.size(), kMaxReadBytes), record_size);
-  uint64_t read_offset = 0;
-  double work_bytes = 0;
-  const auto add_read_bytes = [&](uint64_t size_bytes) {
-    work_bytes += size_bytes;
-    return on_progress ? on_progress(work_bytes / reader.get_work_bytes()) : Status();
+  ExtentScanner scanner(task, std::move(layout), result);
+  if (task.block_bytes() != 0 && storage::has_compressed_file(task.extents())) {
+    return scan_frames(task, buffer, scanner, on_progress);
+  }
+  const auto add_records = [&](const input::RecordBlock& block) {
+    scanner.add_records(block.extent_index, block.records);
+    return Status();
   };
-  std::span<std::byte> unscanned;
-  for (const proto::Extent& extent : task.extents()) {
-    proto::ScanSummary& summary = *result.add_scans();
-    std::optional<output::BlockHasher> block_hasher;
-    if (task.block_bytes() != 0) {
-      block_hasher.emplace(task.block_bytes(), extent.offset_bytes() / task.block_bytes());
-    }
-    std::optional<output::FrameReader> frames;
-    if (block_hasher && extent.file().compression() != proto::COMPRESSION_NONE) {
-      frames.emplace(extent.file(), task.block_bytes());
-    }
-    for (uint64_t remaining_bytes = extent.size_bytes(); remaining_bytes > 0;) {
-      if (unscanned.empty() && frames) {
-        const Result<std::span<std::byte>> blocks =
-            read_next_blocks(*frames, extent, remaining_bytes, task.block_bytes(), buffer);
-        if (absl::IsDataLoss(blocks.status())) {
-          summary.set_corruption(get_message(blocks.status()));
-          break;
-        }
-        RS_ASSIGN_OR_RETURN(unscanned, blocks);
-        read_offset += unscanned.size();
-        if (on_progress) {
-          RS_RETURN_IF_ERROR(on_progress(static_cast<double>(read_offset) / total_bytes));
-        }
-      }
-      if (unscanned.empty()) {
-        unscanned = buffer.first(std::min(read_size, total_bytes - read_offset));
-        const Status status = reader.read_next(unscanned, add_read_bytes);
-        if (input::is_malformed_input(status) || input::is_misstated_input(status)) {
-          // The message names the file, which may be that of a later extent.
-          summary.set_corruption(get_message(status));
-          while (result.scans_size() < task.extents_size()) result.add_scans();
-          return absl::OkStatus();
-        }
-        RS_RETURN_IF_ERROR(status);
-        read_offset += unscanned.size();
-      }
-      const std::span<const std::byte> records = take_prefix(
-          unscanned,
-          std::min({remaining_bytes, unscanned.size(), kBatchBytes / record_size * record_size}));
-      summary.set_checksum(summary.checksum() +
-                           sort::compute_record_checksum(records, record_size));
-      if (block_hasher) block_hasher->add_bytes(records);
-      if (layout) {
-        set_crc_sum(get_crc_sum(summary) + sort::compute_crc_sum(records, record_size), summary);
-        check_order(*layout, extent, records, summary);
-      }
-      summary.set_record_count(summary.record_count() + records.size() / record_size);
-      remaining_bytes -= records.size();
-    }
-    if (block_hasher) summary.set_block_digest(block_hasher->compute_digest());
-  }
-  return absl::OkStatus();
+  const auto end_extent = [&](int extent_index, const proto::InputFile&, const Status& status) {
+    scanner.end_extent(extent_index, status);
+    return input::is_malformed_input(status) ? Status() : status;
+  };
+  const input::ReadOptions options = {{task.record_size(), proto::TERMINATOR_NONE}, memory};
+  return input::InputReader(task.extents(), options, {add_records, end_extent, on_progress})
+      .read_all_records(buffer);
 }
 
 }  // namespace rangesort::tools

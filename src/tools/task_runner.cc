@@ -9,7 +9,6 @@
 #include "base/resource_limits.h"
 #include "base/sizes.h"
 #include "base/zstd_limits.h"
-#include "input/file_measurement.h"
 #include "storage/url.h"
 #include "tools/generator.h"
 #include "tools/scan_task.h"
@@ -28,16 +27,11 @@ size_t get_buffer_size(const proto::Task& task) {
 }
 
 Status execute_task(const proto::Task& task, AlignedBuffer& buffer, proto::TaskResult& result) {
-  if (task.has_measure()) {
-    RS_ASSIGN_OR_RETURN(*result.mutable_measurements(), input::measure_files(task.measure(), {}));
-    return absl::OkStatus();
-  }
   if (buffer.size() != get_buffer_size(task)) {
     RS_ASSIGN_OR_RETURN(buffer, AlignedBuffer::allocate(get_buffer_size(task)));
   }
   if (task.has_generate()) return execute_generate_task(task.generate(), buffer.get_span());
-  input::InputReader reader(task.scan().extents());
-  return execute_scan_task(task.scan(), reader, buffer.get_span(), result);
+  return execute_scan_task(task.scan(), buffer.get_span(), {}, result);
 }
 
 }  // namespace

@@ -9,7 +9,6 @@
 #include "base/parallel.h"
 #include "base/s3_url.h"
 #include "base/sizes.h"
-#include "input/input_errors.h"
 #include "input/input_listing.h"
 #include "input/url_expansion.h"
 #include "output/block_checksums.h"
@@ -52,6 +51,12 @@ void append_summary(const proto::Extent& extent, const proto::ScanSummary& next,
   set_crc_sum(get_crc_sum(total) + get_crc_sum(next), total);
 }
 
+// The decompressed size of an input file may be unknown or outdated.
+uint64_t get_work_bytes(const proto::InputFile& file) {
+  return proto::is_compressed(file) && file.size_bytes() == 0 ? file.compressed_bytes()
+                                                              : file.size_bytes();
+}
+
 // Packs files into scan tasks, and combines the results into one summary for each file.
 class ScanPlan {
  public:
@@ -66,7 +71,8 @@ class ScanPlan {
     const uint64_t unit_bytes = std::max<uint64_t>(block_bytes, record_size_);
     uint64_t free_bytes = 0;
     for (const OptionalFile& file : files) {
-      for (uint64_t offset = 0; file && offset < file->size_bytes();) {
+      const uint64_t file_bytes = file ? get_work_bytes(*file) : 0;
+      for (uint64_t offset = 0; offset < file_bytes;) {
         if (free_bytes == 0 || tasks_.back().scan().extents_size() == kMaxExtentsPerTask) {
           proto::ScanTask& task = *tasks_.emplace_back().mutable_scan();
           task.set_key(key);
@@ -74,14 +80,14 @@ class ScanPlan {
           task.set_block_bytes(block_bytes);
           free_bytes = task_bytes_;
         }
-        // A compressed file has one reader.
+        // A compressed file has one reader, and only a range has a size that it must rely on.
+        const bool is_compressed = proto::is_compressed(*file);
         const uint64_t size_bytes =
-            proto::is_compressed(*file)
-                ? file->size_bytes()
-                : std::min(divide_rounding_up(free_bytes, unit_bytes) * unit_bytes,
-                           file->size_bytes() - offset);
+            is_compressed ? file_bytes
+                          : std::min(divide_rounding_up(free_bytes, unit_bytes) * unit_bytes,
+                                     file_bytes - offset);
         *tasks_.back().mutable_scan()->add_extents() =
-            storage::make_extent(*file, offset, size_bytes);
+            storage::make_extent(*file, offset, is_compressed && block_bytes == 0 ? 0 : size_bytes);
         file_indexes_.push_back(file_count_);
         offset += size_bytes;
         free_bytes -= std::min(free_bytes, size_bytes);
@@ -176,12 +182,9 @@ Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
                       listed_file.url());
   }
   if (file.ok() && proto::is_compressed(listed_file)) {
-    // The scan confirms the decompressed size.
     proto::InputFile compressed_file = listed_file;
     compressed_file.set_compressed_bytes(file->size_bytes());
     compressed_file.set_version(file->version());
-    if (file->size_bytes() == listed_file.compressed_bytes()) return compressed_file;
-    compressed_file.set_size_state(proto::SIZE_UNKNOWN);
     if (file->size_bytes() > 0) return compressed_file;
     return make_error(StatusCode::kDataLoss, "input file={} changed: size_bytes=0", file->url());
   }
@@ -224,30 +227,6 @@ Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options,
         return pin_listed_input(listed_files->files[index], manifest.record_size);
       },
       report);
-}
-
-// Decompresses the files whose size is unknown, one task for each.
-Status measure_inputs(std::vector<OptionalFile>& files, uint32_t record_size,
-                      const TaskRunner& run_tasks) {
-  std::vector<proto::InputFile*> unmeasured_files;
-  std::vector<proto::Task> tasks;
-  for (OptionalFile& file : files) {
-    if (!file || proto::is_size_known(file->size_state())) continue;
-    unmeasured_files.push_back(&*file);
-    proto::MeasureTask& task = *tasks.emplace_back().mutable_measure();
-    *task.add_extents()->mutable_file() = *file;
-    task.set_record_size(record_size);
-    task.set_entry_spacing_bytes(UINT64_MAX);
-  }
-  if (tasks.empty()) return absl::OkStatus();
-  RS_ASSIGN_OR_RETURN(const std::vector<proto::TaskResult> results, run_tasks(tasks));
-  for (size_t index = 0; index < tasks.size(); ++index) {
-    if (index >= results.size() || results[index].measurements().files_size() != 1) {
-      return make_error(StatusCode::kInternal, "task_index={} has an incomplete result", index);
-    }
-    proto::apply_measurement(results[index].measurements().files(0), *unmeasured_files[index]);
-  }
-  return absl::OkStatus();
 }
 
 // A reader that concatenates OUTPUT/part-* would get the records of an unlisted file.
@@ -410,19 +389,13 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
     }
   }
   RS_ASSIGN_OR_RETURN(auto input_files, pin_inputs(options, *manifest, report));
-  const Status measure_status = measure_inputs(input_files, manifest->record_size, run_tasks);
-  if (input::is_malformed_input(measure_status)) {
-    report.problems.push_back(get_message(measure_status));
-    return report;
-  }
-  RS_RETURN_IF_ERROR(measure_status);
   RS_RETURN_IF_ERROR(check_sources(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_unlisted_files(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_checksum_files(options.output_url, *manifest, report));
 
   uint64_t total_bytes = 0;
   for (const auto* files : {&range_files, &input_files}) {
-    for (const OptionalFile& file : *files) total_bytes += file ? file->size_bytes() : 0;
+    for (const OptionalFile& file : *files) total_bytes += file ? get_work_bytes(*file) : 0;
   }
   ScanPlan plan(manifest->record_size, total_bytes);
   plan.add_files(range_files, manifest->key,

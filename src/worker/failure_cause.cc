@@ -15,7 +15,6 @@ Failure::Cause select_cause(const Status& error, ErrorSource source) {
   switch (source) {
     case ErrorSource::kInput:
       if (input::is_malformed_input(error)) return Failure::INPUT_MALFORMED;
-      if (input::is_misstated_input(error)) return Failure::INPUT_MISSTATED;
       if (absl::IsFailedPrecondition(error)) return Failure::INPUT_CHANGED;
       return is_transient ? Failure::STORAGE_UNAVAILABLE : Failure::INPUT_UNREADABLE;
     case ErrorSource::kOutput:
@@ -32,26 +31,26 @@ Failure::Cause select_cause(const Status& error, ErrorSource source) {
 
 }  // namespace
 
-Status attach_failure_cause(Status status, Failure::Cause cause) {
+Status attach_failure(Status status, const Failure& failure) {
   if (!status.ok() && !status.GetPayload(kPayloadName)) {
-    status.SetPayload(kPayloadName, absl::Cord(Failure::Cause_Name(cause)));
+    status.SetPayload(kPayloadName, absl::Cord(failure.SerializeAsString()));
   }
   return status;
 }
 
 Status attach_failure_cause(Status status, ErrorSource source) {
   if (status.ok()) return status;
-  const Failure::Cause cause = select_cause(status, source);
-  return attach_failure_cause(std::move(status), cause);
+  Failure failure;
+  failure.set_cause(select_cause(status, source));
+  return attach_failure(std::move(status), failure);
 }
 
 Failure make_task_failure(const Status& error) {
-  Failure::Cause cause = Failure::OTHER;
-  if (const auto name = error.GetPayload(kPayloadName)) {
-    RS_CHECK(Failure::Cause_Parse(std::string(*name), &cause));
-  }
   Failure failure;
-  failure.set_cause(absl::IsCancelled(error) ? Failure::ABORTED : cause);
+  if (const auto payload = error.GetPayload(kPayloadName)) {
+    RS_CHECK(failure.ParseFromString(std::string(*payload)));
+  }
+  if (absl::IsCancelled(error)) failure.set_cause(Failure::ABORTED);
   failure.set_message(get_message(error));
   failure.set_path(get_attached_path(error));
   return failure;

@@ -16,8 +16,9 @@ enum class ErrorSource {
   kStoredRun,  // A run in the RunStore.
 };
 
-// Each returns its first argument, with a cause attached if it is an error that has none.
-Status attach_failure_cause(Status status, proto::TaskFailure::Cause cause);
+// Each returns its first argument, with a cause attached if it is an error that has none. The
+// message and the path of `failure` are those of `status`.
+Status attach_failure(Status status, const proto::TaskFailure& failure);
 Status attach_failure_cause(Status status, ErrorSource source);
 template <typename T>
 Result<T> attach_failure_cause(Result<T> result, ErrorSource source) {

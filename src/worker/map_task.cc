@@ -1,288 +1,336 @@
 #include "worker/map_task.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <atomic>
+#include <deque>
+#include <future>
 #include <utility>
-#include <vector>
 
 #include "base/fault_injection.h"
-#include "base/memory_layout.h"
-#include "input/input_reader.h"
+#include "base/parallel.h"
 #include "input/record_scanner.h"
-#include "run/run_messages.h"
-#include "run/run_reader.h"
-#include "run/run_writer.h"
-#include "sort/record_merger.h"
-#include "sort/record_sorter.h"
-#include "storage/extents.h"
-#include "worker/cache_share.h"
+#include "proto/input_file.h"
+#include "proto/job_error.h"
+#include "worker/input_memory.h"
+#include "worker/run_sorter.h"
 
 namespace rangesort::worker {
 namespace {
 
-// Bounds the time between progress reports and checks for cancellation.
-constexpr uint64_t kMaxReadBytes = 256 * kMiB;
-// A serialized ContentDigest: three tagged 8-byte fields, 63 bytes of head hashes, a tag and a
-// length.
-constexpr uint64_t kMaxAnnotationBytesPerExtent = 96;
+using Failure = proto::TaskFailure;
 
-// Accounts for the time and the progress of the source of a run that is being written.
-class MonitoredSource final : public sort::RecordSource {
+// Sorting and writing take up to twice as long as decompression, so two threads keep up with one.
+constexpr size_t kMaxBackgroundRunCount = 2;
+
+// Leaves a file pinned if it is absent, or too short for its extent: the read reports that.
+Status pin_current_versions(storage::ExtentList& extents) {
+  return run_in_parallel(extents.size(), kStorageConcurrency, [&](size_t index, size_t) -> Status {
+    proto::Extent& extent = extents[static_cast<int>(index)];
+    proto::InputFile& file = *extent.mutable_file();
+    RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(file.url()));
+    const Result<storage::FileInfo> current = storage->get_file_info(file.url());
+    if (!current.ok()) return absl::IsUnavailable(current.status()) ? current.status() : Status();
+    if (proto::is_compressed(file)) {
+      file.set_compressed_bytes(current->size_bytes);
+    } else {
+      if (current->size_bytes < file.header_bytes() + extent.offset_bytes() + extent.size_bytes())
+        return {};
+      file.set_size_bytes(current->size_bytes - file.header_bytes());
+    }
+    file.set_version(current->version);
+    return {};
+  });
+}
+
+// Counts reading and each pass of writing alike. Thread-safe.
+class MapProgress {
  public:
-  MonitoredSource(sort::RecordSource& source, TaskContext& context, uint32_t record_size)
-      : source_(source), context_(context), record_size_(record_size) {}
+  MapProgress(TaskContext& context, uint32_t pass_count)
+      : context_(context), start_fraction_(context.get_progress()), pass_count_(pass_count) {}
 
-  Result<size_t> read_records(std::span<std::byte> output) override {
-    context_.set_activity(Activity::kSort);
-    RS_ASSIGN_OR_RETURN(
-        const size_t record_count,
-        attach_failure_cause(source_.read_records(output), ErrorSource::kComputation));
-    context_.set_activity(Activity::kScratchWrite);
-    RS_RETURN_IF_ERROR(context_.add_progress(record_count * record_size_));
-    return record_count;
+  void add_read_records(uint64_t record_count) { read_count_ += record_count; }
+  Status set_read_fraction(double fraction) {
+    read_fraction_ = fraction;
+    return add_written_records(0);
+  }
+  Status skip_records(uint64_t record_count) {
+    return add_written_records(record_count * pass_count_);
+  }
+  Status add_written_records(uint64_t record_count) {
+    const double passes = static_cast<double>(written_count_ += record_count) /
+                          static_cast<double>(std::max<uint64_t>(read_count_, 1));
+    const double fraction = read_fraction_ * (1 + passes) / (1 + pass_count_);
+    return context_.set_progress(start_fraction_ + (1 - start_fraction_) * fraction);
   }
 
  private:
-  sort::RecordSource& source_;
   TaskContext& context_;
-  const uint32_t record_size_;
+  const double start_fraction_;
+  const uint32_t pass_count_;
+  std::atomic<double> read_fraction_ = 0;
+  std::atomic<uint64_t> read_count_ = 0;
+  std::atomic<uint64_t> written_count_ = 0;
 };
 
-struct SortedFile {
-  ScratchFile file;
-  run::RunSummary summary;
+// What a map keeps when it starts again for a larger zstd window.
+struct MapState {
+  const proto::MapTask& task;
+  storage::ExtentList extents;
+  const ActiveRunSet& run_set;
+  const WorkerResources& resources;
+  TaskContext& context;
+  proto::TaskResult& result;
+  // By name, the stored size of each run that is not to be written; 0 for a skipped one.
+  absl::flat_hash_map<uint64_t, uint64_t> finished_runs;
+  ActiveRunSet::Plan plan;  // The latest that the map has seen.
+
+  // Once a map has cuts, it never waits again: a new sample may need its memory.
+  bool try_update_plan() {
+    if (ActiveRunSet::Plan latest = run_set.get_plan()) plan = std::move(latest);
+    return plan != nullptr;
+  }
+  Status wait_for_plan() {
+    if (task.writes_no_runs() || try_update_plan()) return {};
+    context.set_activity(Activity::kOther);
+    RS_ASSIGN_OR_RETURN(plan, run_set.wait_for_plan(context.get_stop_token()));
+    return {};
+  }
 };
 
-class SplitSorter {
+// Reads a split once. Where the arena has idle memory, it reads the next run while other threads
+// write the previous ones.
+class SplitMapper {
  public:
-  SplitSorter(const proto::MapTask& task, uint32_t run_id, const ActiveJob& job,
-              ScratchSpace& scratch, input::InputReader& reader, std::span<std::byte> memory,
-              TaskContext& context)
-      : extents_(task.extents()),
-        needs_compression_(task.needs_compression()),
-        run_id_(run_id),
-        job_(job),
-        scratch_(scratch),
-        reader_(reader),
-        context_(context),
-        record_size_(job.plan->layout.get_record_size()),
-        record_count_(storage::get_total_bytes(extents_) / record_size_),
-        chunk_count_(
-            divide_rounding_up(record_count_, get_chunk_capacity(memory.size(), record_size_))),
-        staging_(memory.first(get_staging_bytes(memory.size()))),
-        memory_(memory.subspan(staging_.size())),
-        scanner_(extents_, {record_size_, task.record_terminator()}) {}
-
-  Result<SortedFile> sort_split() {
-    // The passes are read, sort and any merges.
-    const size_t fan_in = get_max_merge_fan_in(staging_.size() + memory_.size());
-    uint64_t remaining_bytes = reader_.get_work_bytes() + record_count_ * record_size_;
-    for (uint64_t count = chunk_count_; count > 1; count = divide_rounding_up(count, fan_in)) {
-      remaining_bytes += record_count_ * record_size_;
-    }
-    context_.set_remaining_bytes(remaining_bytes);
-    if (chunk_count_ <= 1) return sort_chunk(*job_.plan, record_count_);
-    // Chunks are only scanned, so they need no partitions.
-    const auto chunk_plan =
-        std::make_shared<const run::RunPlan>(run::RunPlan{job_.plan->layout, job_.plan->plan_hash});
-    std::vector<SortedFile> chunks;
-    for (uint64_t index = 0; index < chunk_count_; ++index) {
-      const uint64_t record_count = (record_count_ + index) / chunk_count_;
-      RS_ASSIGN_OR_RETURN(SortedFile chunk, sort_chunk(*chunk_plan, record_count));
-      chunks.push_back(std::move(chunk));
-    }
-    // Only a split of a large compressed file has more chunks than one merge takes.
-    while (chunks.size() > fan_in) {
-      std::vector<SortedFile> merged_chunks;
-      for (size_t begin = 0; begin < chunks.size(); begin += fan_in) {
-        const auto first = std::make_move_iterator(chunks.begin()) + begin;
-        const std::vector<SortedFile> group(first, first + std::min(fan_in, chunks.size() - begin));
-        RS_ASSIGN_OR_RETURN(SortedFile merged, merge_chunks(group, chunk_plan, *chunk_plan));
-        merged_chunks.push_back(std::move(merged));
-      }
-      chunks = std::move(merged_chunks);
-    }
-    return merge_chunks(chunks, chunk_plan, *job_.plan);
+  SplitMapper(MapState& state, const InputMemory& memory)
+      : state_(state),
+        task_(state.task),
+        context_(state.context),
+        record_size_(state.run_set.get_layout().get_record_size()),
+        own_memory_(memory.records),
+        progress_(context_, task_.writes_no_runs()
+                                ? 0
+                                : RunSorter::count_passes(own_memory_.size(), record_size_,
+                                                          task_.run_record_count())),
+        sort_options_{state.run_set, state.resources.scratch, task_.needs_compression(),
+                      std::bind_front(&MapProgress::add_written_records, &progress_)},
+        format_{record_size_, task_.framing().record_terminator()},
+        scanner_(task_.split_id(), state.extents.size(), format_),
+        reader_(state.extents, {format_, memory.decompression, /*checks_headers=*/true},
+                {std::bind_front(&SplitMapper::add_records, this),
+                 std::bind_front(&SplitMapper::end_extent, this),
+                 std::bind_front(&MapProgress::set_read_fraction, &progress_)}) {
+    scanner_.get_split().set_version_hash(task_.ignores_versions() ? 0 : task_.version_hash());
   }
 
- private:
-  // Fills `records` from the split and returns their checksum. They are scanned and indexed by
-  // `sorter` block by block, so that they are loaded into the cache at most once.
-  Result<uint64_t> read_input(std::span<std::byte> records, sort::RecordSorter& sorter) {
-    const size_t block_bytes = input::FramingChecker::get_block_bytes(record_size_);
-    size_t scanned_bytes = 0;
-    uint64_t checksum = 0;
-    Status scan_status;
-    const auto scan_whole_blocks = [&](size_t filled_bytes) {
-      context_.set_activity(Activity::kSort);
-      while (scan_status.ok() && scanned_bytes < records.size()) {
-        const size_t size_bytes = std::min(block_bytes, records.size() - scanned_bytes);
-        if (scanned_bytes + size_bytes > filled_bytes) break;
-        const Result<uint64_t> sum =
-            scanner_.scan_records(records.subspan(scanned_bytes, size_bytes));
-        scan_status = sum.status();
-        checksum += sum.value_or(0);
-        scanned_bytes += size_bytes;
-        sorter.index_records(scanned_bytes / record_size_);
-      }
-      context_.set_activity(Activity::kInputRead);
-    };
-    const auto add_progress = [&](uint64_t size_bytes) {
-      return context_.add_progress(size_bytes);
-    };
-    const size_t read_bytes = storage::get_read_size(kMaxReadBytes, record_size_);
+  Status map_split() {
     context_.set_activity(Activity::kInputRead);
-    for (size_t begin = 0; begin < records.size() && scan_status.ok(); begin += read_bytes) {
-      const auto part = records.subspan(begin, std::min(read_bytes, records.size() - begin));
-      // An error of the read comes first: a file that changed meanwhile can seem malformed.
-      RS_RETURN_IF_ERROR(attach_failure_cause(
-          reader_.read_next(part, add_progress,
-                            [&](size_t filled_bytes) { scan_whole_blocks(begin + filled_bytes); }),
-          ErrorSource::kInput));
-      scan_whole_blocks(begin + part.size());
-    }
-    RS_RETURN_IF_ERROR(attach_failure_cause(scan_status, ErrorSource::kInput));
-    return checksum;
+    Status status = attach_failure_cause(reader_.open_extents(), ErrorSource::kInput);
+    while (status.ok() && !reader_.has_ended()) status = map_next_run();
+    while (!background_runs_.empty()) status.Update(finish_background_run());
+    RS_RETURN_IF_ERROR(status);
+    if (has_bad_file()) return attach_failure(first_file_error_, file_failure_);
+    *state_.result.mutable_split() = describe_split();
+    return {};
   }
 
-  Result<SortedFile> sort_chunk(const run::RunPlan& plan, uint64_t record_count) {
-    RS_ASSIGN_OR_RETURN(ScratchFile file, reserve_file(plan, record_count));
-    std::span<std::byte> memory = memory_;
-    const size_t size_bytes = record_count * record_size_;
-    const std::span<std::byte> records =
-        take_prefix(memory, divide_rounding_up(size_bytes, 16) * 16).first(size_bytes);
-    const std::unique_ptr<sort::RecordSorter> sorter = sort::make_record_sorter(
-        plan.layout, records, take_prefix(memory, record_count * kSortBytesPerRecord));
-    RS_ASSIGN_OR_RETURN(const uint64_t checksum, read_input(records, *sorter));
-    return write_file(std::move(file), plan, *sorter, record_count, checksum);
-  }
+ private:
+  struct BackgroundRun {
+    bool uses_own_memory;
+    std::future<Result<run::RunSummary>> summary;
+  };
 
-  Result<SortedFile> merge_chunks(const std::vector<SortedFile>& chunks,
-                                  const std::shared_ptr<const run::RunPlan>& chunk_plan,
-                                  const run::RunPlan& plan) {
-    struct ChunkScan {
-      std::unique_ptr<run::RunReader> reader;
-      std::span<std::byte> buffer;
-      run::BlockBoundary cursor;
-    };
-    uint64_t record_count = 0;
-    for (const SortedFile& chunk : chunks) record_count += chunk.summary.record_count;
-    RS_ASSIGN_OR_RETURN(ScratchFile file, reserve_file(plan, record_count));
-    std::span<std::byte> memory = memory_;
-    const std::span<std::byte> workspace = take_prefix(memory, run::kRunWorkspaceBytes);
-    run::RunIndexCache unused_cache(0);
-    std::vector<ChunkScan> scans;
-    uint64_t checksum = 0;
-    for (const SortedFile& chunk : chunks) {
-      ChunkScan& scan = scans.emplace_back();
-      RS_ASSIGN_OR_RETURN(
-          scan.reader, attach_failure_cause(run::RunReader::open(chunk.file.get_path(), chunk_plan,
-                                                                 run_id_, unused_cache),
-                                            ErrorSource::kScratch));
-      scan.buffer = take_prefix(memory, run::kMaxBlockRecordBytes);
-      checksum += chunk.summary.checksum;
-    }
-    const auto read_block = [&](size_t index) {
-      ChunkScan& scan = scans[index];
-      context_.set_activity(Activity::kScratchRead);
-      auto records = scan.reader->read_next_block(scan.cursor, scan.buffer, workspace);
-      context_.set_activity(Activity::kSort);
-      return attach_failure_cause(std::move(records), ErrorSource::kScratch);
-    };
-    const std::unique_ptr<sort::RecordSource> merger =
-        sort::make_record_merger(chunk_plan->layout, scans.size(), read_block);
-    return write_file(std::move(file), plan, *merger, record_count, checksum);
-  }
+  bool has_bad_file() const { return !first_file_error_.ok(); }
+  bool is_sorting() const { return !task_.writes_no_runs() && !has_bad_file(); }
 
-  std::string create_annotation() const {
-    proto::RunSummary summary;
-    summary.set_version_hash(sort::compute_version_hash(extents_));
-    *summary.mutable_extent_digests() = scanner_.get_digests();
-    return summary.SerializeAsString();
-  }
-
-  // If scratch is scarce, reserves nothing, and write_file reserves what it writes.
-  Result<ScratchFile> reserve_file(const run::RunPlan& plan, uint64_t record_count) {
-    context_.set_activity(Activity::kScratchWrite);
-    const uint64_t max_bytes = run::get_max_run_file_bytes(plan, record_count) +
-                               (extents_.size() + 1) * kMaxAnnotationBytesPerExtent;
-    if (!needs_compression_ && scratch_.get_free_bytes() >= max_bytes) {
-      if (Result<ScratchFile> file = scratch_.reserve_file(max_bytes); file.ok()) return file;
-    }
-    needs_compression_ = true;
-    return attach_failure_cause(scratch_.reserve_file(0), ErrorSource::kScratch);
-  }
-
-  Result<SortedFile> write_file(ScratchFile file, const run::RunPlan& plan,
-                                sort::RecordSource& source, uint64_t record_count,
-                                uint64_t expected_checksum) {
-    context_.set_activity(Activity::kScratchWrite);
-    MonitoredSource monitored_source(source, context_, record_size_);
-    // Runs beyond the share would evict earlier ones. Half of it is left for reading those runs.
-    const bool is_cached = scratch_.get_used_bytes() <= estimate_cache_share_bytes() / 2;
-    run::RunWriteOptions options = {
-        .path = file.get_path(),
-        .run_id = run_id_,
-        .record_count = record_count,
-        .stored_byte_cost = is_cached && job_.is_shuffle_local && !needs_compression_
-                                ? run::kInMemoryStoredByteCost
-                                : run::kDefaultStoredByteCost,
-        .use_direct_io = !is_cached,
-        .staging = staging_,
-        .annotation = create_annotation()};
-    if (needs_compression_) {
-      options.on_growth = [&](uint64_t file_bytes) {
-        return scratch_.extend_file(file, file_bytes);
-      };
-    }
-    RS_ASSIGN_OR_RETURN(const run::RunSummary summary,
-                        attach_failure_cause(run::write_run(plan, options, monitored_source),
-                                             ErrorSource::kScratch));
+  Status add_records(const input::RecordBlock& block) {
     context_.set_activity(Activity::kSort);
-    if (summary.checksum != expected_checksum) {
-      return make_error(StatusCode::kDataLoss,
-                        "run_id={}: sorted records have checksum={:016x}, expected {:016x}",
-                        run_id_, summary.checksum, expected_checksum);
-    }
-    return SortedFile{std::move(file), summary};
+    const uint64_t record_count = block.records.size() / record_size_;
+    Status status = scanner_.add_records(block);
+    if (is_sorting()) sorter_->add_records(record_count);
+    progress_.add_read_records(record_count);
+    context_.set_activity(Activity::kInputRead);
+    return status;
   }
 
-  const storage::ExtentList& extents_;
-  bool needs_compression_;
-  const uint32_t run_id_;
-  const ActiveJob& job_;
-  ScratchSpace& scratch_;
-  input::InputReader& reader_;
+  Status end_extent(int extent_index, const proto::InputFile& file, const Status& status) {
+    scanner_.end_extent(extent_index, file);
+    if (status.ok()) return {};
+    const Failure failure = make_task_failure(attach_failure_cause(status, ErrorSource::kInput));
+    if (failure.cause() == Failure::INPUT_CHANGED) return status;
+    proto::BadFile& bad_file = *file_failure_.add_bad_files();
+    bad_file.set_url(file.url());
+    bad_file.set_code(proto::convert_to_job_error(failure, "").code());
+    bad_file.set_message(failure.message());
+    if (!has_bad_file() || (failure.cause() == Failure::INPUT_UNREADABLE &&
+                            file_failure_.cause() != Failure::INPUT_UNREADABLE)) {
+      first_file_error_ = status;
+      file_failure_.set_cause(failure.cause());
+    }
+    return {};
+  }
+
+  Status map_next_run() {
+    RS_ASSIGN_OR_RETURN(TaskArena::Lease borrowed_memory, wait_for_memory());
+    // The sorter's chunks are deleted, and the memory is returned, whenever this run ends.
+    auto sorter = std::make_unique<RunSorter>(
+        sort_options_,
+        borrowed_memory ? borrowed_memory->get_span().first(own_memory_.size()) : own_memory_);
+    sorter_ = sorter.get();
+    RS_RETURN_IF_ERROR(read_run());
+    const proto::RunSummary run = scanner_.finish_run();
+    if (!is_sorting() || state_.finished_runs.contains(run.name())) {
+      return progress_.skip_records(run.record_count());
+    }
+    if (!state_.try_update_plan()) {
+      context_.set_activity(Activity::kSort);
+      sorter->start_sort();
+      RS_RETURN_IF_ERROR(state_.wait_for_plan());
+    }
+
+    proto::StoredRun annotation = describe_run(run.name());
+    if (reader_.has_ended()) {
+      while (!background_runs_.empty()) RS_RETURN_IF_ERROR(finish_background_run());
+      *annotation.mutable_split() = describe_split();
+    }
+    run::RunSummary expected = {run.name(), run.record_count(), run.checksum(), 0,
+                                annotation.SerializeAsString()};
+    if (reader_.has_ended())
+      return record_run(store_run(*sorter, *state_.plan, expected, context_));
+    const bool uses_own_memory = borrowed_memory == nullptr;
+    auto store = [this, sorter = std::move(sorter), memory = std::move(borrowed_memory),
+                  plan = state_.plan, expected = std::move(expected)]() mutable {
+      TaskContext unreported_context({});
+      Result<run::RunSummary> summary = store_run(*sorter, *plan, expected, unreported_context);
+      sorter.reset();
+      memory.reset();
+      return summary;
+    };
+    background_runs_.push_back({uses_own_memory, std::async(std::launch::async, std::move(store))});
+    return {};
+  }
+
+  // Returns null for the task's own memory.
+  Result<TaskArena::Lease> wait_for_memory() {
+    while (std::ranges::any_of(background_runs_, &BackgroundRun::uses_own_memory)) {
+      const bool has_finished = background_runs_.front().summary.wait_for(
+                                    std::chrono::seconds(0)) == std::future_status::ready;
+      if (!has_finished && background_runs_.size() <= kMaxBackgroundRunCount) {
+        RS_ASSIGN_OR_RETURN(TaskArena::Lease lease,
+                            state_.resources.arena.try_acquire_memory(own_memory_.size()));
+        if (lease) return lease;
+      }
+      RS_RETURN_IF_ERROR(finish_background_run());
+    }
+    return TaskArena::Lease();
+  }
+
+  Status read_run() {
+    const uint64_t max_digested_count =
+        input::get_stream_buffer_bytes(own_memory_.size(), record_size_) / record_size_;
+    for (uint64_t count = task_.run_record_count(); count > 0 && !reader_.has_ended();) {
+      if (has_bad_file()) sorter_->discard_records();
+      RS_ASSIGN_OR_RETURN(
+          const std::span<std::byte> buffer,
+          sorter_->start_load(is_sorting() ? count : std::min(count, max_digested_count),
+                              context_));
+      context_.set_activity(Activity::kInputRead);
+      RS_ASSIGN_OR_RETURN(const size_t size_bytes,
+                          attach_failure_cause(reader_.read_records(buffer), ErrorSource::kInput));
+      count -= size_bytes / record_size_;
+    }
+    return {};
+  }
+
+  // Thread-safe.
+  Result<run::RunSummary> store_run(RunSorter& sorter, const run::RunPlan& plan,
+                                    const run::RunSummary& expected, TaskContext& context) const {
+    RS_ASSIGN_OR_RETURN(SortedFile run, sorter.write_run(plan, expected, context));
+    RS_RETURN_IF_ERROR(attach_failure_cause(
+        state_.resources.runs.add_run(state_.run_set.get_id(), run.summary, std::move(run.file)),
+        ErrorSource::kScratch));
+    return run.summary;
+  }
+
+  Status finish_background_run() {
+    context_.set_activity(Activity::kSort);
+    const Result<run::RunSummary> summary = background_runs_.front().summary.get();
+    background_runs_.pop_front();
+    return record_run(summary);
+  }
+
+  Status record_run(const Result<run::RunSummary>& summary) {
+    RS_RETURN_IF_ERROR(summary.status());
+    state_.finished_runs[summary->name] = summary->stored_bytes;
+    *state_.result.add_stored_runs() = describe_run(summary->name);
+    state_.result.mutable_stored_runs()->rbegin()->set_stored_bytes(summary->stored_bytes);
+    return {};
+  }
+
+  proto::StoredRun describe_run(uint64_t name) const {
+    proto::StoredRun run;
+    run.set_name(name);
+    run.set_split_id(task_.split_id());
+    return run;
+  }
+
+  proto::MappedSplit describe_split() {
+    for (proto::RunSummary& run : *scanner_.get_split().mutable_runs()) {
+      const auto finished = state_.finished_runs.find(run.name());
+      if (finished != state_.finished_runs.end()) run.set_stored_bytes(finished->second);
+    }
+    return scanner_.get_split();
+  }
+
+  MapState& state_;
+  const proto::MapTask& task_;
   TaskContext& context_;
   const uint32_t record_size_;
-  const uint64_t record_count_;
-  const uint64_t chunk_count_;
-  const std::span<std::byte> staging_;
-  const std::span<std::byte> memory_;
+  const std::span<std::byte> own_memory_;
+  MapProgress progress_;
+  const RunSorter::Options sort_options_;
+  const input::RecordFormat format_;
   input::RecordScanner scanner_;
+  input::InputReader reader_;
+  RunSorter* sorter_ = nullptr;  // Of the run that is being read.
+  Status first_file_error_;      // The first that has the cause of `file_failure_`.
+  Failure file_failure_;
+  std::deque<BackgroundRun> background_runs_;  // In input order.
 };
 
 }  // namespace
 
-Status execute_map_task(const proto::MapTask& task, const ActiveJob& job,
+Status execute_map_task(const proto::MapTask& task, const ActiveRunSet& run_set,
                         const WorkerResources& resources, TaskContext& context,
                         proto::TaskResult& result) {
-  RS_RETURN_IF_ERROR(inject_fault("map.start"));
-  RS_ASSIGN_OR_RETURN(
-      TaskArena::Lease memory,
-      resources.arena.acquire_memory(context.get_memory().memory_bytes, TaskArena::Priority::kHigh,
-                                     context.get_stop_token()));
-  std::span<std::byte> sort_memory = memory->get_span();
-  input::InputReader reader(task.extents(), sort_memory);
-  SplitSorter sorter(task, result.attempt().index(), job, resources.scratch, reader, sort_memory,
-                     context);
-  RS_ASSIGN_OR_RETURN(SortedFile run, sorter.sort_split());
-  memory.reset();
-  context.set_activity(Activity::kScratchWrite);
-  RS_RETURN_IF_ERROR(attach_failure_cause(
-      resources.runs.add_run(job.plan->plan_hash, run.summary, std::move(run.file)),
-      ErrorSource::kScratch));
-  *result.mutable_run() = run::make_run_message(run.summary);
-  return inject_fault("map.done");
+  RS_RETURN_IF_ERROR(inject_fault(task.writes_no_runs() ? "digest.start" : "map.start"));
+  if (task.run_record_count() == 0) {
+    return make_error(StatusCode::kInvalidArgument, "run_record_count=0 in a map task");
+  }
+  MapState state{task, task.extents(), run_set, resources, context, result};
+  for (const uint64_t name : task.skipped_run_names()) state.finished_runs[name] = 0;
+  if (task.ignores_versions()) {
+    RS_RETURN_IF_ERROR(
+        attach_failure_cause(pin_current_versions(state.extents), ErrorSource::kInput));
+  }
+  // A map takes more than its share only after the sample, which may need that memory.
+  RS_RETURN_IF_ERROR(execute_with_input_memory(
+      state.extents, resources.arena, context,
+      [&](const InputMemory& memory) { return SplitMapper(state, memory).map_split(); },
+      [&] { return state.wait_for_plan(); }));
+  return task.writes_no_runs() ? Status() : inject_fault("map.done");
+}
+
+proto::StoredRun describe_stored_run(const run::RunSummary& summary) {
+  proto::StoredRun run;
+  if (!run.ParseFromString(summary.annotation)) run.Clear();
+  run.set_name(summary.name);
+  run.set_stored_bytes(summary.stored_bytes);
+  if (!run.split().runs().empty()) {
+    run.mutable_split()->mutable_runs()->rbegin()->set_stored_bytes(summary.stored_bytes);
+  }
+  return run;
 }
 
 }  // namespace rangesort::worker

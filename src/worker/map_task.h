@@ -6,10 +6,13 @@
 
 namespace rangesort::worker {
 
-// Sorts the task's split into run `result.attempt.index`, adds it to the run store and sets
-// `result.run`. A split that exceeds its memory is sorted in chunks, which are spilled and merged.
-Status execute_map_task(const proto::MapTask& task, const ActiveJob& job,
+// Adds each run of the task to the run store and to `result.stored_runs` as soon as it is sorted,
+// and finally sets `result.split`.
+Status execute_map_task(const proto::MapTask& task, const ActiveRunSet& run_set,
                         const WorkerResources& resources, TaskContext& context,
                         proto::TaskResult& result);
+
+// Returns the inventory entry of a run that a map has stored.
+proto::StoredRun describe_stored_run(const run::RunSummary& summary);
 
 }  // namespace rangesort::worker

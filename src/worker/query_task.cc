@@ -78,23 +78,23 @@ class StoredRun final : public partition::QueriedRun {
 
 }  // namespace
 
-Status execute_query(const proto::Query& query, const run::RunPlan& plan, fetch::RunSource& runs,
+Status execute_query(const proto::Query& query, const ActiveJob& job, fetch::RunSource& runs,
                      TaskContext& context, proto::TaskResult& result) {
   RS_RETURN_IF_ERROR(inject_fault("query.start"));
-  const uint32_t key_size = plan.layout.get_key_size();
+  const uint32_t key_size = job.plan->layout.get_key_size();
   RS_ASSIGN_OR_RETURN(auto evaluator, partition::QueryEvaluator::create(query, key_size));
   std::vector<std::byte> workspace(run::kRunWorkspaceBytes);
   context.set_activity(Activity::kScratchRead);
   for (const uint32_t run_id : query.run_ids()) {
     std::shared_ptr<const run::RunReader> reader;
     const Status status = [&]() -> Status {
-      RS_ASSIGN_OR_RETURN(reader, runs.get_run_reader(plan.plan_hash, run_id));
+      RS_ASSIGN_OR_RETURN(reader, runs.get_run_reader(job.ranks->seal_hash, run_id));
       StoredRun run(*reader, run_id, key_size, query.record_stride(), workspace);
       return evaluator.add_run(run);
     }();
     if (!status.ok()) {
       if (!absl::IsUnavailable(status)) {
-        runs.report_lost_run(plan.plan_hash, run_id, reader.get(), status);
+        runs.report_lost_run(job.ranks->seal_hash, run_id, reader.get(), status);
       }
       return attach_failure_cause(status, ErrorSource::kStoredRun);
     }

@@ -79,8 +79,8 @@ class RangeMerger {
     const auto sizes_bytes = std::span(window_sizes_bytes_).first(end_index).subspan(begin_index);
     const bool is_one_window =
         std::reduce(sizes_bytes.begin(), sizes_bytes.end()) <= limits_.memory_bytes;
-    fetch::Batch::Shape shape{job_.plan->plan_hash,
-                              limits_.run_count,
+    fetch::Batch::Shape shape{job_.ranks->seal_hash,
+                              job_.ranks->names,
                               record_size_,
                               {0},
                               task_.range().max_count_error()};

@@ -2,6 +2,7 @@
 // and closed after the lock is released.
 #include "worker/run_store.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -36,177 +37,213 @@ Status check_file_unchanged(const run::RunReader& reader) {
 RunStore::RunStore(ScratchSpace& scratch, Options options)
     : options_(std::move(options)), index_cache_(options_.index_cache_bytes) {
   for (ScratchSpace::RecoveredRun& run : scratch.recover_files()) {
-    StoredPlan& plan = plans_[run.plan_hash];
-    plan.last_use_time = std::max(plan.last_use_time, run.modification_time);
-    plan.files.try_emplace(run.run_id, std::move(run.file));
+    StoredSet& set = sets_[run.run_set_id];
+    set.last_use_time = std::max(set.last_use_time, run.modification_time);
+    set.files.try_emplace(run.run_name, std::move(run.file));
   }
 }
 
 RunStore::~RunStore() {
-  for (auto& [plan_hash, plan] : plans_) {
-    for (auto& [run_id, file] : plan.files) file.retain_file();
+  for (auto& [run_set_id, set] : sets_) {
+    for (auto& [run_name, file] : set.files) file.retain_file();
   }
 }
 
-bool RunStore::is_active(uint64_t plan_hash) const {
-  return active_plan_ != nullptr && active_plan_->plan_hash == plan_hash;
+bool RunStore::is_active(uint64_t run_set_id) const {
+  return active_.plan != nullptr && active_.run_set_id == run_set_id;
 }
 
-const ScratchFile* RunStore::find_file(uint64_t plan_hash, uint32_t run_id) const {
-  const auto plan = plans_.find(plan_hash);
-  if (plan == plans_.end()) return nullptr;
-  const auto file = plan->second.files.find(run_id);
-  return file == plan->second.files.end() ? nullptr : &file->second;
-}
-
-void RunStore::activate_plan(std::shared_ptr<const run::RunPlan> plan) {
-  ReadersByRun closed_readers;
-  const MutexLock lock(&mutex_);
-  if (!is_active(plan->plan_hash)) closed_readers.swap(open_readers_);
-  plans_[plan->plan_hash].last_use_time = Clock::now();
-  active_plan_ = std::move(plan);
-}
-
-std::vector<uint64_t> RunStore::get_plan_hashes() const {
-  const MutexLock lock(&mutex_);
-  std::vector<uint64_t> plan_hashes;
-  for (const auto& [plan_hash, plan] : plans_) {
-    if (!plan.files.empty() || is_active(plan_hash)) plan_hashes.push_back(plan_hash);
+Result<uint64_t> RunStore::get_run_name(uint64_t seal_hash, uint32_t run_id) const {
+  if (active_.ranks == nullptr || active_.ranks->seal_hash != seal_hash) {
+    return make_error(StatusCode::kUnavailable, "seal_hash={:016x} is not active", seal_hash);
   }
-  return plan_hashes;
+  if (run_id < active_.ranks->names.size()) return active_.ranks->names[run_id];
+  return make_error(StatusCode::kNotFound, "run_id={} is not below run_count={}", run_id,
+                    active_.ranks->names.size());
 }
 
-std::vector<run::RunSummary> RunStore::read_inventory(uint64_t plan_hash) {
-  std::vector<uint32_t> run_ids;
-  if (const MutexLock lock(&mutex_); is_active(plan_hash)) {
-    for (const auto& [run_id, file] : plans_.at(plan_hash).files) run_ids.push_back(run_id);
+const ScratchFile* RunStore::find_file(uint64_t run_set_id, uint64_t run_name) const {
+  const auto set = sets_.find(run_set_id);
+  if (set == sets_.end()) return nullptr;
+  const auto file = set->second.files.find(run_name);
+  return file == set->second.files.end() ? nullptr : &file->second;
+}
+
+void RunStore::activate_set(ActiveSet set) {
+  ReadersByName closed_readers;
+  const MutexLock lock(&mutex_);
+  if (set.plan != active_.plan || set.ranks != active_.ranks) closed_readers.swap(open_readers_);
+  sets_[set.run_set_id].last_use_time = Clock::now();
+  active_ = std::move(set);
+}
+
+std::vector<uint64_t> RunStore::get_run_set_ids() const {
+  const MutexLock lock(&mutex_);
+  std::vector<uint64_t> run_set_ids;
+  for (const auto& [run_set_id, set] : sets_) {
+    if (!set.files.empty() || is_active(run_set_id)) run_set_ids.push_back(run_set_id);
+  }
+  return run_set_ids;
+}
+
+std::vector<run::RunSummary> RunStore::read_inventory(
+    uint64_t run_set_id, const std::shared_ptr<const run::RunPlan>& plan) {
+  std::map<uint64_t, std::string> paths;
+  if (const MutexLock lock(&mutex_); sets_.contains(run_set_id)) {
+    for (const auto& [name, file] : sets_.at(run_set_id).files) paths[name] = file.get_path();
   }
   std::vector<run::RunSummary> summaries;
-  for (const uint32_t run_id : run_ids) {
-    const Result<std::shared_ptr<const run::RunReader>> reader = get_run_reader(plan_hash, run_id);
-    if (reader.ok()) summaries.push_back((*reader)->get_summary());
+  for (const auto& [name, path] : paths) {
+    const auto reader = run::RunReader::open(path, plan, {name}, index_cache_);
+    if (reader.ok()) {
+      if (summaries.empty()) ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
+      summaries.push_back((*reader)->get_summary());
+    } else if (!absl::IsUnavailable(reader.status())) {
+      discard_copy(run_set_id, name, path, reader.status());
+    }
   }
   return summaries;
 }
 
-Status RunStore::add_run(uint64_t plan_hash, const run::RunSummary& summary, ScratchFile file) {
-  RS_RETURN_IF_ERROR(file.rename_to_run(plan_hash, summary.run_id, summary.stored_bytes));
-  FilesByRun::node_type replaced_file;
-  ReadersByRun::node_type replaced_reader;
+Status RunStore::add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file) {
+  RS_RETURN_IF_ERROR(file.rename_to_run(run_set_id, summary.name, summary.stored_bytes));
+  FilesByName::node_type replaced_file;
+  ReadersByName::node_type replaced_reader;
   const MutexLock lock(&mutex_);
-  if (!is_active(plan_hash)) {
-    return make_error(StatusCode::kCancelled, "plan_hash={:016x} is no longer active", plan_hash);
+  if (!is_active(run_set_id)) {
+    return make_error(StatusCode::kCancelled, "run_set_id={:016x} is no longer active", run_set_id);
   }
-  StoredPlan& plan = plans_.at(plan_hash);
-  plan.last_use_time = Clock::now();
-  replaced_file = plan.files.extract(summary.run_id);
-  replaced_reader = open_readers_.extract(summary.run_id);
-  plan.files.emplace(summary.run_id, std::move(file));
+  StoredSet& set = sets_.at(run_set_id);
+  set.last_use_time = Clock::now();
+  replaced_file = set.files.extract(summary.name);
+  replaced_reader = open_readers_.extract(summary.name);
+  set.files.emplace(summary.name, std::move(file));
   return absl::OkStatus();
 }
 
-std::vector<ScratchFile> RunStore::remove_plan(uint64_t plan_hash) {
+std::vector<ScratchFile> RunStore::remove_runs(uint64_t run_set_id,
+                                               std::span<const uint64_t> run_names) {
   std::vector<ScratchFile> files;
-  ReadersByRun closed_readers;
+  ReadersByName closed_readers;
   const MutexLock lock(&mutex_);
-  if (is_active(plan_hash)) {
-    active_plan_.reset();
+  for (const uint64_t name : run_names) {
+    if (find_file(run_set_id, name) == nullptr) continue;
+    files.push_back(std::move(sets_.at(run_set_id).files.extract(name).mapped()));
+    if (is_active(run_set_id)) closed_readers.insert(open_readers_.extract(name));
+  }
+  return files;
+}
+
+std::vector<ScratchFile> RunStore::remove_set(uint64_t run_set_id) {
+  std::vector<ScratchFile> files;
+  ReadersByName closed_readers;
+  const MutexLock lock(&mutex_);
+  if (is_active(run_set_id)) {
+    active_ = {};
     closed_readers.swap(open_readers_);
   }
-  if (auto plan = plans_.extract(plan_hash)) {
-    for (auto& [run_id, file] : plan.mapped().files) files.push_back(std::move(file));
+  if (auto set = sets_.extract(run_set_id)) {
+    for (auto& [name, file] : set.mapped().files) files.push_back(std::move(file));
   }
   return files;
 }
 
 void RunStore::delete_unused_runs(ScratchSpace::TimePoint cutoff) {
-  std::vector<FilesByRun> expired_files;
-  ReadersByRun closed_readers;
+  std::vector<FilesByName> expired_files;
+  ReadersByName closed_readers;
   const MutexLock lock(&mutex_);
-  for (auto& [plan_hash, plan] : plans_) {
-    if (plan.last_use_time >= cutoff) continue;
-    expired_files.emplace_back().swap(plan.files);
-    if (is_active(plan_hash)) closed_readers.swap(open_readers_);
+  for (auto& [run_set_id, set] : sets_) {
+    if (set.last_use_time >= cutoff) continue;
+    expired_files.emplace_back().swap(set.files);
+    if (is_active(run_set_id)) closed_readers.swap(open_readers_);
   }
-  std::erase_if(plans_, [&](const auto& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+  std::erase_if(sets_, [&](const auto& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return entry.second.files.empty() && !is_active(entry.first);
   });
 }
 
-Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t plan_hash,
+Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t seal_hash,
                                                                        uint32_t run_id) {
   std::shared_ptr<const run::RunReader> reader;
-  std::shared_ptr<const run::RunPlan> plan;
+  ActiveSet set;
+  uint64_t name = 0;
   std::string path;
   {
     const MutexLock lock(&mutex_);
-    const ScratchFile* file = find_file(plan_hash, run_id);
+    RS_ASSIGN_OR_RETURN(name, get_run_name(seal_hash, run_id));
+    set = active_;
+    const ScratchFile* file = find_file(set.run_set_id, name);
     if (file == nullptr) {
-      return make_error(StatusCode::kNotFound, "run_id={} of plan_hash={:016x} is not in scratch",
-                        run_id, plan_hash);
+      return make_error(StatusCode::kNotFound, "run_id={} with run_name={:016x} is not in scratch",
+                        run_id, name);
     }
-    if (!is_active(plan_hash)) {
-      return make_error(StatusCode::kUnavailable, "plan_hash={:016x} is not active", plan_hash);
-    }
-    plans_.at(plan_hash).last_use_time = Clock::now();
-    if (const auto entry = open_readers_.find(run_id); entry != open_readers_.end()) {
+    sets_.at(set.run_set_id).last_use_time = Clock::now();
+    if (const auto entry = open_readers_.find(name); entry != open_readers_.end()) {
       reader = entry->second;
     } else {
-      plan = active_plan_;
       path = file->get_path();
     }
   }
-  if (reader == nullptr) return open_run(plan, run_id, path);
+  if (reader == nullptr) return open_run(set, {name, run_id}, path);
   const Status status = check_file_unchanged(*reader);
   if (status.ok()) return reader;
-  discard_copy(plan_hash, run_id, reader->get_path(), status);
+  discard_copy(set.run_set_id, name, reader->get_path(), status);
   return status;
 }
 
-Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(
-    const std::shared_ptr<const run::RunPlan>& plan, uint32_t run_id, const std::string& path) {
+Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(const ActiveSet& set,
+                                                                 run::RunIdentity identity,
+                                                                 const std::string& path) {
   // What a reader has loaded is of no use to the next reader of the same run.
   run::ReadCache* read_cache = nullptr;
   if (const MutexLock lock(&mutex_); open_readers_.size() < options_.max_open_run_count) {
     read_cache = &read_cache_;
   }
   Result<std::shared_ptr<const run::RunReader>> reader =
-      run::RunReader::open(path, plan, run_id, index_cache_, read_cache);
+      run::RunReader::open(path, set.plan, identity, index_cache_, read_cache);
   bool is_kept_open = false;
   if (reader.ok()) {
     disable_read_ahead((*reader)->get_file_descriptor());
     const MutexLock lock(&mutex_);
-    const ScratchFile* file = find_file(plan->plan_hash, run_id);
-    is_kept_open = is_active(plan->plan_hash) && file != nullptr && file->get_path() == path &&
-                   open_readers_.size() < options_.max_open_run_count &&
-                   open_readers_.emplace(run_id, *reader).second;
+    const ScratchFile* file = find_file(set.run_set_id, identity.name);
+    is_kept_open = set.plan == active_.plan && set.ranks == active_.ranks && file != nullptr &&
+                   file->get_path() == path && open_readers_.size() < options_.max_open_run_count &&
+                   open_readers_.emplace(identity.name, *reader).second;
   } else if (!absl::IsUnavailable(reader.status())) {
-    discard_copy(plan->plan_hash, run_id, path, reader.status());
+    discard_copy(set.run_set_id, identity.name, path, reader.status());
   }
   // The request that needs a corrupt page reports it.
   if (is_kept_open) (*reader)->load_cut_index().IgnoreError();
   return reader;
 }
 
-void RunStore::report_lost_run(uint64_t plan_hash, uint32_t run_id, const run::RunReader* reader,
+// Under other ranks, the next request for the run finds the same fault.
+void RunStore::report_lost_run(uint64_t seal_hash, uint32_t run_id, const run::RunReader* reader,
                                const Status& reason) {
-  discard_copy(plan_hash, run_id, reader == nullptr ? "" : reader->get_path(), reason);
-}
-
-void RunStore::discard_copy(uint64_t plan_hash, uint32_t run_id, const std::string& path,
-                            const Status& reason) {
-  FilesByRun::node_type lost_file;
-  ReadersByRun::node_type lost_reader;
+  uint64_t run_set_id = 0;
+  Result<uint64_t> name;
   {
     const MutexLock lock(&mutex_);
-    if (const ScratchFile* file = find_file(plan_hash, run_id)) {
-      if (file->get_path() != path) return;
-      lost_file = plans_.at(plan_hash).files.extract(run_id);
-      if (is_active(plan_hash)) lost_reader = open_readers_.extract(run_id);
-    }
-    options_.on_run_lost(plan_hash, run_id, reason);
+    run_set_id = active_.run_set_id;
+    name = get_run_name(seal_hash, run_id);
   }
-  if (lost_file) log_warning("run_lost run_id={}: {}", run_id, get_message(reason));
+  if (name.ok()) discard_copy(run_set_id, *name, reader ? reader->get_path() : "", reason);
+}
+
+void RunStore::discard_copy(uint64_t run_set_id, uint64_t run_name, const std::string& path,
+                            const Status& reason) {
+  FilesByName::node_type lost_file;
+  ReadersByName::node_type lost_reader;
+  {
+    const MutexLock lock(&mutex_);
+    if (const ScratchFile* file = find_file(run_set_id, run_name)) {
+      if (file->get_path() != path) return;
+      lost_file = sets_.at(run_set_id).files.extract(run_name);
+      if (is_active(run_set_id)) lost_reader = open_readers_.extract(run_name);
+    }
+    options_.on_run_lost(run_set_id, run_name, reason);
+  }
+  if (lost_file) log_warning("run_lost run_name={:016x}: {}", run_name, get_message(reason));
 }
 
 }  // namespace rangesort::worker

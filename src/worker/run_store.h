@@ -4,6 +4,8 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "base/mutex.h"
@@ -16,8 +18,15 @@
 
 namespace rangesort::worker {
 
-// The runs in a worker's scratch, by plan. Only those of the active plan can be read or added.
-// Destruction leaves the files for the next process. Thread-safe; no lock is held during I/O.
+// The runs of one set in the order of a seal.
+struct RankedRuns {
+  uint64_t seal_hash = 0;
+  std::vector<uint64_t> names;  // By run id.
+};
+
+// The runs in a worker's scratch, by set and name. Runs are added only to the active set, and read
+// only under its active ranks. Destruction leaves the files for the next process. Thread-safe; no
+// lock is held during I/O.
 class RunStore final : public fetch::RunSource {
  public:
   struct Options {
@@ -25,53 +34,67 @@ class RunStore final : public fetch::RunSource {
     // Further runs are opened for each use. Access is cyclic, so eviction would gain no hit.
     size_t max_open_run_count = 0;
     // Called for each loss, before a replacement of the run can be added. Must not block.
-    std::function<void(uint64_t plan_hash, uint32_t run_id, const Status& reason)> on_run_lost;
+    std::function<void(uint64_t run_set_id, uint64_t run_name, const Status& reason)> on_run_lost;
     std::function<uint64_t()> get_read_cache_bytes = [] { return kHugePageBytes; };
+  };
+
+  struct ActiveSet {
+    uint64_t run_set_id = 0;
+    std::shared_ptr<const run::RunPlan> plan;
+    std::shared_ptr<const RankedRuns> ranks;  // Null before the seal.
   };
 
   // Adopts the runs that earlier processes left in `scratch`, which must outlive the store.
   RunStore(ScratchSpace& scratch, Options options);
   ~RunStore() override;
 
-  void activate_plan(std::shared_ptr<const run::RunPlan> plan);
+  // Closes all runs, unless `set` has the pointers of the active one.
+  void activate_set(ActiveSet set);
 
-  // Returns the plans that have runs, and the active one.
-  std::vector<uint64_t> get_plan_hashes() const;
+  // Returns the sets that have runs, and the active one.
+  std::vector<uint64_t> get_run_set_ids() const;
 
-  // Returns the complete runs of the active plan `plan_hash`, and deletes its other files.
-  std::vector<run::RunSummary> read_inventory(uint64_t plan_hash);
+  // Returns the complete runs of a set, and deletes its other files. A later process counts the
+  // retention of the set from this call.
+  std::vector<run::RunSummary> read_inventory(uint64_t run_set_id,
+                                              const std::shared_ptr<const run::RunPlan>& plan);
 
-  // Stores `file`, replacing any copy of the run. Returns kCancelled unless the plan is active.
-  Status add_run(uint64_t plan_hash, const run::RunSummary& summary, ScratchFile file);
+  // Stores `file`, replacing any copy of the run. Returns kCancelled unless the set is active.
+  Status add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file);
 
-  // Removes a plan without waiting for a disk. Destroying the result deletes its runs.
-  std::vector<ScratchFile> remove_plan(uint64_t plan_hash);
+  // Neither waits for a disk. Destroying the result deletes the runs.
+  std::vector<ScratchFile> remove_runs(uint64_t run_set_id, std::span<const uint64_t> run_names);
+  std::vector<ScratchFile> remove_set(uint64_t run_set_id);
 
-  // Deletes the runs of the plans that were last activated, read or written before `cutoff`.
+  // Deletes the runs of the sets that were last activated, read or written before `cutoff`.
   void delete_unused_runs(ScratchSpace::TimePoint cutoff);
 
-  Result<std::shared_ptr<const run::RunReader>> get_run_reader(uint64_t plan_hash,
+  Result<std::shared_ptr<const run::RunReader>> get_run_reader(uint64_t seal_hash,
                                                                uint32_t run_id) override;
-  void report_lost_run(uint64_t plan_hash, uint32_t run_id, const run::RunReader* reader,
+  void report_lost_run(uint64_t seal_hash, uint32_t run_id, const run::RunReader* reader,
                        const Status& reason) override;
 
  private:
-  using FilesByRun = std::map<uint32_t, ScratchFile>;
-  using ReadersByRun = std::map<uint32_t, std::shared_ptr<const run::RunReader>>;
+  using FilesByName = std::map<uint64_t, ScratchFile>;
+  using ReadersByName = std::map<uint64_t, std::shared_ptr<const run::RunReader>>;
 
-  struct StoredPlan {
+  struct StoredSet {
     ScratchSpace::TimePoint last_use_time;
-    FilesByRun files;
+    FilesByName files;
   };
 
-  bool is_active(uint64_t plan_hash) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  const ScratchFile* find_file(uint64_t plan_hash, uint32_t run_id) const
+  bool is_active(uint64_t run_set_id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns kUnavailable unless the ranks of `seal_hash` are active.
+  Result<uint64_t> get_run_name(uint64_t seal_hash, uint32_t run_id) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  const ScratchFile* find_file(uint64_t run_set_id, uint64_t run_name) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  Result<std::shared_ptr<const run::RunReader>> open_run(
-      const std::shared_ptr<const run::RunPlan>& plan, uint32_t run_id, const std::string& path);
+  Result<std::shared_ptr<const run::RunReader>> open_run(const ActiveSet& set,
+                                                         run::RunIdentity identity,
+                                                         const std::string& path);
   // Deletes the copy at `path` and reports the loss, unless another copy has replaced it.
-  void discard_copy(uint64_t plan_hash, uint32_t run_id, const std::string& path,
+  void discard_copy(uint64_t run_set_id, uint64_t run_name, const std::string& path,
                     const Status& reason);
 
   const Options options_;
@@ -79,9 +102,9 @@ class RunStore final : public fetch::RunSource {
   run::ReadCache read_cache_{options_.get_read_cache_bytes};
 
   mutable Mutex mutex_;
-  std::map<uint64_t, StoredPlan> plans_ ABSL_GUARDED_BY(mutex_);
-  std::shared_ptr<const run::RunPlan> active_plan_ ABSL_GUARDED_BY(mutex_);
-  ReadersByRun open_readers_ ABSL_GUARDED_BY(mutex_);  // Of the active plan.
+  std::map<uint64_t, StoredSet> sets_ ABSL_GUARDED_BY(mutex_);
+  ActiveSet active_ ABSL_GUARDED_BY(mutex_);            // Its plan is null if no set is active.
+  ReadersByName open_readers_ ABSL_GUARDED_BY(mutex_);  // Under `active_`.
 };
 
 }  // namespace rangesort::worker

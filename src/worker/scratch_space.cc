@@ -30,20 +30,21 @@ struct OwnedFile {
   uint64_t size_bytes = 0;
   ScratchSpace::TimePoint modification_time;
   bool is_run = false;
-  uint64_t plan_hash = 0;
-  uint32_t run_id = 0;
+  uint64_t run_set_id = 0;
+  uint64_t run_name = 0;
 };
 
 std::vector<std::string> list_names(const std::string& directory_path) {
   return storage::read_directory(directory_path).value_or(std::vector<std::string>());
 }
 
-// Returns the runs and temporary files of a subdirectory.
+// Returns the runs and temporary files of a subdirectory. A run of release 1.1, whose second number
+// is a decimal run id, counts as temporary.
 std::vector<OwnedFile> list_owned_files(const std::string& directory_path) {
   std::vector<OwnedFile> files;
   for (const std::string& name : list_names(directory_path)) {
     static const std::regex kNamePattern(
-        R"(([0-9a-f]{16})-([0-9]{1,9})-[0-9a-f]{16}\.run|[0-9a-f]{16}\.tmp)");
+        R"(([0-9a-f]{16})-(?:([0-9a-f]{16})|[0-9]{1,9})-[0-9a-f]{16}\.run|[0-9a-f]{16}\.tmp)");
     OwnedFile file{storage::join_url(directory_path, name)};
     std::smatch match;
     struct stat attributes {};
@@ -53,10 +54,10 @@ std::vector<OwnedFile> list_owned_files(const std::string& directory_path) {
     }
     file.size_bytes = attributes.st_size;
     file.modification_time = std::chrono::system_clock::from_time_t(attributes.st_mtime);
-    file.is_run = match[1].matched;
+    file.is_run = match[2].matched;
     if (file.is_run) {
-      file.plan_hash = std::stoull(match[1], nullptr, 16);
-      file.run_id = std::stoul(match[2]);
+      file.run_set_id = std::stoull(match[1], nullptr, 16);
+      file.run_name = std::stoull(match[2], nullptr, 16);
     }
     files.push_back(std::move(file));
   }
@@ -116,9 +117,9 @@ ScratchFile::~ScratchFile() {
   used_bytes_ -= size_bytes_;
 }
 
-Status ScratchFile::rename_to_run(uint64_t plan_hash, uint32_t run_id, uint64_t size_bytes) {
-  std::string run_path = fmt::format("{}/{:016x}-{}-{}.run", storage::get_parent_url(path_),
-                                     plan_hash, run_id, generate_random_id());
+Status ScratchFile::rename_to_run(uint64_t run_set_id, uint64_t run_name, uint64_t size_bytes) {
+  std::string run_path = fmt::format("{}/{:016x}-{:016x}-{}.run", storage::get_parent_url(path_),
+                                     run_set_id, run_name, generate_random_id());
   if (std::rename(path_.c_str(), run_path.c_str()) != 0) {
     return make_errno_error(errno, "rename", path_);
   }
@@ -174,35 +175,39 @@ std::vector<ScratchSpace::RecoveredRun> ScratchSpace::recover_files() {
     for (const OwnedFile& owned : list_owned_files(directory.path)) {
       ScratchFile file(owned.path, owned.size_bytes, used_bytes_);
       if (!owned.is_run) continue;
-      runs.push_back({owned.plan_hash, owned.run_id, owned.modification_time, std::move(file)});
+      runs.push_back({owned.run_set_id, owned.run_name, owned.modification_time, std::move(file)});
     }
   }
   measure_capacity();
   return runs;
 }
 
-// Returns the next directory with room, or else just the next one: the file may compress.
-size_t ScratchSpace::choose_directory(uint64_t size_bytes) {
-  for (size_t count = 0;; ++count) {
+size_t ScratchSpace::choose_directory(uint64_t max_bytes) {
+  std::vector<uint64_t> available_bytes(root_paths_.size());
+  for (size_t count = 0; count < root_paths_.size(); ++count) {
     const size_t index = next_directory_index_++ % root_paths_.size();
-    if (count == root_paths_.size() || get_available_bytes(root_paths_[index]) >= size_bytes) {
-      return index;
-    }
+    available_bytes[index] = get_available_bytes(root_paths_[index]);
+    if (available_bytes[index] >= max_bytes) return index;
   }
+  return std::ranges::max_element(available_bytes) - available_bytes.begin();
 }
 
-Result<ScratchFile> ScratchSpace::reserve_file(uint64_t size_bytes) {
+Result<ScratchFile> ScratchSpace::create_file(uint64_t max_bytes) {
   const MutexLock lock(&mutex_);
-  const size_t index = choose_directory(size_bytes);
+  const size_t index = choose_directory(max_bytes);
   LockedDirectory& directory = directories_[index];
   struct stat attributes {};
   if (::fstat(directory.lock.get(), &attributes) != 0 || attributes.st_nlink == 0) {
     RS_ASSIGN_OR_RETURN(directory, lock_subdirectory(root_paths_[index]));  // It was deleted.
   }
-  ScratchFile file(storage::join_url(directory.path, generate_random_id() + ".tmp"), 0,
-                   used_bytes_);
-  RS_RETURN_IF_ERROR(extend_file(file, size_bytes));
-  return file;
+  return ScratchFile(storage::join_url(directory.path, generate_random_id() + ".tmp"), 0,
+                     used_bytes_);
+}
+
+bool ScratchSpace::try_reserve_bytes(ScratchFile& file, uint64_t size_bytes) {
+  return get_free_bytes() >= size_bytes &&
+         get_available_bytes(std::string(storage::get_parent_url(file.path_))) >= size_bytes &&
+         extend_file(file, size_bytes).ok();
 }
 
 Status ScratchSpace::extend_file(ScratchFile& file, uint64_t size_bytes) {

@@ -1,8 +1,8 @@
 // The scratch directories of one worker: locks, identity, placement of files and the size limit.
 //
 // A worker locks the first free subdirectory `rangesort-worker-N` of each scratch directory. It
-// holds `worker_id`, unfinished files UNIQUE.tmp and runs PLAN_HASH-RUN_ID-UNIQUE.run. Files with
-// other names are never read or deleted.
+// holds `worker_id`, unfinished files UNIQUE.tmp and runs RUN_SET_ID-RUN_NAME-UNIQUE.run. Files
+// with other names are never read or deleted.
 #pragma once
 
 #include <atomic>
@@ -30,7 +30,7 @@ class ScratchFile {
 
   // Renames a finished temporary file, so that a later process finds it, and counts `size_bytes`
   // instead of the reserved size.
-  Status rename_to_run(uint64_t plan_hash, uint32_t run_id, uint64_t size_bytes);
+  Status rename_to_run(uint64_t run_set_id, uint64_t run_name, uint64_t size_bytes);
 
   // Makes destruction leave the file.
   void retain_file() { path_.clear(); }
@@ -50,8 +50,8 @@ class ScratchSpace {
   using TimePoint = std::chrono::system_clock::time_point;
 
   struct RecoveredRun {
-    uint64_t plan_hash;
-    uint32_t run_id;
+    uint64_t run_set_id;
+    uint64_t run_name;
     TimePoint modification_time;
     ScratchFile file;
   };
@@ -67,14 +67,18 @@ class ScratchSpace {
   const std::string& get_file_system_id() const { return file_system_id_; }
 
   // Deletes the temporary files of earlier processes and returns their runs, without reading them.
-  // Call it once, before reserve_file.
+  // Call it once, before create_file.
   std::vector<RecoveredRun> recover_files();
 
-  // Returns an unused temporary path for at most `size_bytes`, using the directories in turn.
-  // Returns kResourceExhausted if that would exceed the limit.
-  Result<ScratchFile> reserve_file(uint64_t size_bytes);
+  // Returns an unused temporary path for at most `max_bytes`, and reserves nothing. The directories
+  // with room for that take turns. If none has it, the file may still compress into the largest.
+  Result<ScratchFile> create_file(uint64_t max_bytes);
 
-  // Raises the reservation of `file` to at least `size_bytes`. The error is as above. Never waits.
+  // Reserves `size_bytes` for `file` if both its file system and the limit have room for them.
+  bool try_reserve_bytes(ScratchFile& file, uint64_t size_bytes);
+
+  // Raises the reservation of `file` to at least `size_bytes`. Returns kResourceExhausted if that
+  // would exceed the limit. Never waits.
   Status extend_file(ScratchFile& file, uint64_t size_bytes);
 
   // Deletes files older than `cutoff` in the subdirectories that no worker has locked.
@@ -101,7 +105,7 @@ class ScratchSpace {
 
   ScratchSpace() = default;
   static Result<LockedDirectory> lock_subdirectory(const std::string& root_path);
-  size_t choose_directory(uint64_t size_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  size_t choose_directory(uint64_t max_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::vector<std::string> root_paths_;
   uint64_t limit_bytes_ = 0;

@@ -17,10 +17,11 @@ namespace {
 namespace fs = std::filesystem;
 using std::chrono::hours;
 using std::chrono::system_clock;
-using RunIds = std::vector<uint32_t>;
+using Names = std::vector<uint64_t>;
 
-constexpr uint64_t kPlanHash = 0xfedcba9876543210;
-constexpr uint64_t kOtherPlanHash = 7;
+constexpr uint64_t kRunSetId = 0xfedcba9876543210;
+constexpr uint64_t kOtherRunSetId = 7;
+constexpr uint64_t kSealHash = 3;
 
 void write_text_file(const fs::path& path) { std::ofstream(path) << "content"; }
 
@@ -67,14 +68,17 @@ TEST_F(ScratchSpaceTest, NamesAnUnusableDirectory) {
 TEST_F(ScratchSpaceTest, EnforcesLimitAndReturnsUnusedSpace) {
   const auto space = open_space(1000);
   {
-    ScratchFile file = space->reserve_file(600).value();
+    ScratchFile file = space->create_file(600).value();
+    ScratchFile other = space->create_file(900).value();
+    EXPECT_TRUE(space->try_reserve_bytes(file, 600));
     EXPECT_EQ(space->get_free_bytes(), 400);
-    const Status refusal = space->reserve_file(401).status();
+    EXPECT_FALSE(space->try_reserve_bytes(other, 401));
+    const Status refusal = space->extend_file(other, 401);
     EXPECT_TRUE(absl::IsResourceExhausted(refusal));
     EXPECT_EQ(get_attached_path(refusal), root_);
     write_text_file(file.get_path());
-    ASSERT_TRUE(file.rename_to_run(kPlanHash, 0, 100).ok());
-    EXPECT_TRUE(space->reserve_file(900).ok());
+    ASSERT_TRUE(file.rename_to_run(kRunSetId, 0, 100).ok());
+    EXPECT_TRUE(space->try_reserve_bytes(other, 900));
   }
   EXPECT_EQ(space->get_free_bytes(), 1000);
   EXPECT_TRUE(list_files(".run").empty());
@@ -83,7 +87,7 @@ TEST_F(ScratchSpaceTest, EnforcesLimitAndReturnsUnusedSpace) {
 TEST_F(ScratchSpaceTest, UsesDirectoriesInTurn) {
   const auto space = ScratchSpace::open({root_ / "a", root_ / "b"}, {}).value();
   for (const char* name : {"a", "b", "a"}) {
-    const fs::path path = space->reserve_file(1)->get_path();
+    const fs::path path = space->create_file(1)->get_path();
     EXPECT_EQ(path.parent_path().parent_path(), root_ / name);
   }
 }
@@ -91,7 +95,7 @@ TEST_F(ScratchSpaceTest, UsesDirectoriesInTurn) {
 TEST_F(ScratchSpaceTest, RecreatesDeletedDirectory) {
   const auto space = open_space();
   fs::remove_all(root_);
-  EXPECT_TRUE(fs::is_directory(fs::path(space->reserve_file(1)->get_path()).parent_path()));
+  EXPECT_TRUE(fs::is_directory(fs::path(space->create_file(1)->get_path()).parent_path()));
 }
 
 TEST_F(ScratchSpaceTest, DeletesOrphanedFilesAndLeavesUnrelatedOnes) {
@@ -101,6 +105,7 @@ TEST_F(ScratchSpaceTest, DeletesOrphanedFilesAndLeavesUnrelatedOnes) {
   for (const fs::path& path : unrelated) write_text_file(path);
   write_text_file(directory / "0123456789abcdef.tmp");
   write_text_file(directory / "nightly.run");
+  write_text_file(directory / "0000000000000007-3-0123456789abcdef.run");  // Of release 1.1.
 
   const auto space = open_space();
   EXPECT_TRUE(space->recover_files().empty());
@@ -112,7 +117,8 @@ TEST_F(ScratchSpaceTest, DeletesOrphanedFilesAndLeavesUnrelatedOnes) {
 TEST_F(ScratchSpaceTest, DeletesOnlyExpiredFilesOfAbsentWorkers) {
   const auto space = open_space();
   auto neighbor = open_space();
-  const fs::path path = root_ / "rangesort-worker-1/0000000000000007-3-0123456789abcdef.run";
+  const fs::path path =
+      root_ / "rangesort-worker-1/0000000000000007-0000000000000003-0123456789abcdef.run";
   write_text_file(path);
   space->delete_abandoned_files(system_clock::now() + hours(1));
   EXPECT_TRUE(fs::exists(path)) << "locked";
@@ -127,53 +133,53 @@ class RunStoreTest : public ScratchSpaceTest {
  protected:
   RunStoreTest() {
     restart_store();
-    activate_plan(kPlanHash);
+    activate_set(kRunSetId);
   }
 
   void restart_store(size_t max_open_run_count = 16) {
     store_.reset();
     space_.reset();
     space_ = open_space();
-    const auto record_loss = [this](uint64_t, uint32_t run_id, const Status&) {
-      lost_run_ids_.push_back(run_id);
+    const auto record_loss = [this](uint64_t, uint64_t name, const Status&) {
+      lost_names_.push_back(name);
     };
     store_ = std::make_unique<RunStore>(*space_,
                                         RunStore::Options{kMiB, max_open_run_count, record_loss});
   }
 
-  void activate_plan(uint64_t plan_hash) {
-    plan_ = std::make_shared<run::RunPlan>(
-        run::RunPlan{sort::RecordLayout::parse("0:2", 2).value(), plan_hash});
-    store_->activate_plan(plan_);
+  // By default, the name of each run is its id.
+  void activate_set(uint64_t run_set_id, RankedRuns ranks = {kSealHash, {0, 1, 2, 3, 4, 5}}) {
+    run_set_id_ = run_set_id;
+    store_->activate_set({run_set_id, plan_, std::make_shared<RankedRuns>(std::move(ranks))});
   }
 
-  Status add_run(uint32_t run_id) {
+  Status add_run(uint64_t name) {
     const std::span<const std::byte> records = std::as_bytes(std::span("aabbcc", 6));
     const AlignedBuffer staging = AlignedBuffer::allocate(kMiB).value();
-    ScratchFile file = space_->reserve_file(run::get_max_run_file_bytes(*plan_, 3)).value();
-    const run::RunWriteOptions options = {.path = file.get_path(),
-                                          .run_id = run_id,
-                                          .record_count = 3,
-                                          .staging = staging.get_span()};
+    ScratchFile file = space_->create_file(run::get_max_run_file_bytes(*plan_, 3)).value();
+    const run::RunWriteOptions options = {
+        .path = file.get_path(), .name = name, .record_count = 3, .staging = staging.get_span()};
     const run::RunSummary summary =
         run::write_run(*plan_, options, *sort::make_record_merger(plan_->layout, {&records, 1}))
             .value();
-    return store_->add_run(plan_->plan_hash, summary, std::move(file));
+    return store_->add_run(run_set_id_, summary, std::move(file));
   }
 
-  RunIds read_run_ids(uint64_t plan_hash) {
-    RunIds run_ids;
-    for (const run::RunSummary& run : store_->read_inventory(plan_hash))
-      run_ids.push_back(run.run_id);
-    return run_ids;
+  Names read_names(uint64_t run_set_id) {
+    Names names;
+    for (const run::RunSummary& run : store_->read_inventory(run_set_id, plan_))
+      names.push_back(run.name);
+    return names;
   }
 
   std::shared_ptr<const run::RunReader> get_reader(uint32_t run_id) {
-    return store_->get_run_reader(kPlanHash, run_id).value();
+    return store_->get_run_reader(kSealHash, run_id).value();
   }
 
-  RunIds lost_run_ids_;
-  std::shared_ptr<const run::RunPlan> plan_;
+  Names lost_names_;
+  uint64_t run_set_id_ = 0;
+  const std::shared_ptr<const run::RunPlan> plan_ =
+      std::make_shared<run::RunPlan>(run::RunPlan{sort::RecordLayout::parse("0:2", 2).value()});
   std::unique_ptr<ScratchSpace> space_;
   std::unique_ptr<RunStore> store_;
 };
@@ -184,10 +190,10 @@ TEST_F(RunStoreTest, AdoptsOnlyCompleteRunsAfterRestart) {
   const uint64_t run_bytes = get_reader(0)->get_summary().stored_bytes;
 
   restart_store();
-  EXPECT_EQ(store_->get_plan_hashes(), std::vector{kPlanHash});
-  EXPECT_TRUE(absl::IsUnavailable(store_->get_run_reader(kPlanHash, 0).status()));
-  activate_plan(kPlanHash);
-  EXPECT_EQ(read_run_ids(kPlanHash), (RunIds{0, 9}));
+  EXPECT_EQ(store_->get_run_set_ids(), std::vector{kRunSetId});
+  EXPECT_TRUE(absl::IsUnavailable(store_->get_run_reader(kSealHash, 0).status()));
+  activate_set(kRunSetId);
+  EXPECT_EQ(read_names(kRunSetId), (Names{0, 9}));
   EXPECT_EQ(list_files(".run").size(), 2);
   EXPECT_EQ(space_->get_used_bytes(), 2 * run_bytes);
 }
@@ -196,8 +202,8 @@ TEST_F(RunStoreTest, ReportsOpenRunsThatWereDeletedOrTruncated) {
   for (const uint32_t run_id : {0, 1, 2}) ASSERT_TRUE(add_run(run_id).ok());
   fs::remove(get_reader(0)->get_path());
   fs::resize_file(get_reader(1)->get_path(), 10);
-  EXPECT_EQ(read_run_ids(kPlanHash), RunIds{2});
-  EXPECT_EQ(lost_run_ids_, (RunIds{0, 1}));
+  EXPECT_EQ(read_names(kRunSetId), Names{2});
+  EXPECT_EQ(lost_names_, (Names{0, 1}));
 }
 
 TEST_F(RunStoreTest, KeepsReplacementOfReportedCopy) {
@@ -205,20 +211,20 @@ TEST_F(RunStoreTest, KeepsReplacementOfReportedCopy) {
   ASSERT_TRUE(add_run(4).ok());
   const auto replaced_reader = get_reader(4);
   ASSERT_TRUE(add_run(4).ok());
-  store_->report_lost_run(kPlanHash, 4, replaced_reader.get(), reason);
-  store_->report_lost_run(kPlanHash, 4, nullptr, reason);
-  EXPECT_EQ(lost_run_ids_, RunIds{});
+  store_->report_lost_run(kSealHash, 4, replaced_reader.get(), reason);
+  store_->report_lost_run(kSealHash, 4, nullptr, reason);
+  EXPECT_EQ(lost_names_, Names{});
   EXPECT_EQ(list_files(".run").size(), 1);
 
-  store_->report_lost_run(kPlanHash, 4, get_reader(4).get(), reason);
-  EXPECT_EQ(lost_run_ids_, RunIds{4});
-  EXPECT_TRUE(absl::IsNotFound(store_->get_run_reader(kPlanHash, 4).status()));
+  store_->report_lost_run(kSealHash, 4, get_reader(4).get(), reason);
+  EXPECT_EQ(lost_names_, Names{4});
+  EXPECT_TRUE(absl::IsNotFound(store_->get_run_reader(kSealHash, 4).status()));
   EXPECT_TRUE(list_files(".run").empty());
 }
 
 TEST_F(RunStoreTest, LimitsOpenRuns) {
   restart_store(/*max_open_run_count=*/1);
-  activate_plan(kPlanHash);
+  activate_set(kRunSetId);
   for (const uint32_t run_id : {0, 1}) ASSERT_TRUE(add_run(run_id).ok());
   const std::weak_ptr<const run::RunReader> first_reader = get_reader(0);
   const std::weak_ptr<const run::RunReader> second_reader = get_reader(1);
@@ -226,25 +232,61 @@ TEST_F(RunStoreTest, LimitsOpenRuns) {
   EXPECT_TRUE(second_reader.expired());
 }
 
-TEST_F(RunStoreTest, RemovesOnePlanAndRefusesItsLateRuns) {
+TEST_F(RunStoreTest, RemovesOneSetAndRefusesItsLateRuns) {
   ASSERT_TRUE(add_run(0).ok());
-  activate_plan(kOtherPlanHash);
+  activate_set(kOtherRunSetId);
   ASSERT_TRUE(add_run(1).ok());
-  store_->remove_plan(kOtherPlanHash);
+  store_->remove_set(kOtherRunSetId);
   EXPECT_TRUE(absl::IsCancelled(add_run(2)));
   EXPECT_EQ(list_files(".run").size(), 1);
-  activate_plan(kPlanHash);
-  EXPECT_EQ(read_run_ids(kPlanHash), RunIds{0});
+  activate_set(kRunSetId);
+  EXPECT_EQ(read_names(kRunSetId), Names{0});
+}
+
+TEST_F(RunStoreTest, ServesRunsOnlyUnderTheActiveRanks) {
+  for (const uint64_t name : {0, 1}) ASSERT_TRUE(add_run(name).ok());
+  const auto stale_reader = get_reader(0);
+  activate_set(kRunSetId, {kSealHash + 1, {1, 0}});
+  EXPECT_TRUE(absl::IsUnavailable(store_->get_run_reader(kSealHash, 0).status()));
+  store_->report_lost_run(kSealHash, 0, stale_reader.get(), absl::DataLossError(""));
+  EXPECT_EQ(lost_names_, Names{});
+
+  const auto reader = store_->get_run_reader(kSealHash + 1, 1).value();
+  EXPECT_EQ(reader->get_summary().name, 0U);
+  std::vector<std::byte> workspace(run::kRunWorkspaceBytes);
+  EXPECT_EQ(reader->locate_cut({"bb", 1, 1}, workspace).value().ordinal, 1U);
+  EXPECT_EQ(stale_reader->locate_cut({"bb", 1, 1}, workspace).value().ordinal, 2U);
+  EXPECT_TRUE(absl::IsNotFound(store_->get_run_reader(kSealHash + 1, 2).status()));
+}
+
+TEST_F(RunStoreTest, RemovesNamedRunsOfAnySet) {
+  for (const uint64_t name : {0, 1, 2}) ASSERT_TRUE(add_run(name).ok());
+  get_reader(0);
+  store_->remove_runs(kRunSetId, Names{0, 9});
+  EXPECT_TRUE(absl::IsNotFound(store_->get_run_reader(kSealHash, 0).status()));
+  activate_set(kOtherRunSetId);
+  store_->remove_runs(kRunSetId, Names{1});
+  EXPECT_EQ(read_names(kRunSetId), Names{2});
+  EXPECT_EQ(list_files(".run").size(), 1);
+}
+
+TEST_F(RunStoreTest, InventoryRenewsRetentionAcrossARestart) {
+  ASSERT_TRUE(add_run(0).ok());
+  fs::last_write_time(get_reader(0)->get_path(), fs::file_time_type::clock::now() - hours(2));
+  read_names(kRunSetId);
+  restart_store();
+  store_->delete_unused_runs(system_clock::now() - hours(1));
+  EXPECT_EQ(list_files(".run").size(), 1);
 }
 
 TEST_F(RunStoreTest, DeletesRunsOnlyAfterRetention) {
   ASSERT_TRUE(add_run(0).ok());
   fs::last_write_time(get_reader(0)->get_path(), fs::file_time_type::clock::now() - hours(2));
-  activate_plan(kOtherPlanHash);
+  activate_set(kOtherRunSetId);
   ASSERT_TRUE(add_run(0).ok());
   restart_store();
   store_->delete_unused_runs(system_clock::now() - hours(1));
-  EXPECT_EQ(store_->get_plan_hashes(), std::vector{kOtherPlanHash});
+  EXPECT_EQ(store_->get_run_set_ids(), std::vector{kOtherRunSetId});
   EXPECT_EQ(list_files(".run").size(), 1);
 }
 

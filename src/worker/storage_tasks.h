@@ -7,7 +7,7 @@
 
 namespace rangesort::worker {
 
-// Runs a sample, generate, scan or digest task in memory from `arena`, or a probe task without any.
+// Runs a sample, generate or scan task in memory from `arena`, or a probe task without any.
 Status execute_storage_task(const proto::Task& task, TaskArena& arena, TaskContext& context,
                             proto::TaskResult& result);
 

@@ -58,6 +58,17 @@ Result<TaskArena::Lease> TaskArena::acquire_memory(size_t size_bytes, Priority p
   return make_contiguous(std::move(lease), size_bytes);
 }
 
+Result<TaskArena::Lease> TaskArena::try_acquire_memory(size_t size_bytes) {
+  size_bytes = round_up_to_pages(size_bytes);
+  Lease lease;
+  {
+    const MutexLock lock(&mutex_);
+    if (!high_priority_sizes_.empty() || free_bytes_ < size_bytes) return lease;
+    lease = allocate_pages(size_bytes, End::kBottom);
+  }
+  return make_contiguous(std::move(lease), size_bytes);
+}
+
 Result<TaskArena::Lease> TaskArena::acquire_output_buffer(const TaskMemory& task,
                                                           const std::stop_token& stop_token) {
   const size_t size_bytes = round_up_to_pages(task.output_buffer_bytes);

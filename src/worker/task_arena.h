@@ -59,6 +59,9 @@ class TaskArena {
   Result<Lease> acquire_memory(size_t size_bytes, Priority priority,
                                const std::stop_token& stop_token);
 
+  // Returns null instead of waiting, and whenever a high-priority caller waits.
+  Result<Lease> try_acquire_memory(size_t size_bytes);
+
   // Leases task.output_buffer_bytes at low priority. Waits until the task.memory_bytes of all
   // holders of output buffers fit too, so that each of them can continue. Errors are as above.
   Result<Lease> acquire_output_buffer(const TaskMemory& task, const std::stop_token& stop_token);

@@ -14,7 +14,10 @@ Status TaskContext::add_progress(uint64_t size_bytes) {
 }
 
 Status TaskContext::set_progress(double fraction) {
-  progress_ = std::clamp(fraction, progress_.load(), 1.0);
+  fraction = std::min(fraction, 1.0);
+  double previous = progress_;
+  while (previous < fraction && !progress_.compare_exchange_weak(previous, fraction)) {
+  }
   if (!stop_source_.stop_requested()) return absl::OkStatus();
   return make_error(StatusCode::kCancelled, "the task was aborted at fraction={:.3f}",
                     progress_.load());

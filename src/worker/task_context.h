@@ -12,6 +12,7 @@
 #include "fetch/run_location_table.h"
 #include "proto/worker.pb.h"
 #include "run/run_plan.h"
+#include "worker/active_run_set.h"
 #include "worker/failure_cause.h"
 #include "worker/run_store.h"
 #include "worker/scratch_space.h"
@@ -28,11 +29,11 @@ struct WorkerResources {
   fetch::FetchClient& fetch_client;
 };
 
-// Shared by the map, query and reduce tasks of one JobContext.
+// Shared by the query and reduce tasks of one RunRanks.
 struct ActiveJob {
   std::shared_ptr<const run::RunPlan> plan;
-  std::unique_ptr<fetch::RunLocationTable> locations;
-  bool is_shuffle_local = false;  // Whether only this host can fetch this worker's runs.
+  std::shared_ptr<const RankedRuns> ranks;
+  std::shared_ptr<fetch::RunLocationTable> locations;
 };
 
 // What a task spends its time on. Affects only TaskResult.activity_seconds.
@@ -47,8 +48,8 @@ enum class Activity {
   kOutputWrite,
 };
 
-// The state of one attempt. request_stop and get_progress are thread-safe; the other methods are
-// called by one of the task's threads at a time.
+// The state of one attempt. request_stop, get_progress and set_progress are thread-safe; the other
+// methods are called by one of the task's threads at a time.
 class TaskContext {
  public:
   explicit TaskContext(const TaskMemory& memory) : memory_(memory) {}

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "storage/extents.h"
 #include "worker/map_task.h"
 #include "worker/query_task.h"
 #include "worker/reduce_task.h"
@@ -14,15 +13,7 @@
 namespace rangesort::worker {
 namespace {
 
-bool needs_job(const proto::Task& task) {
-  return task.has_map() || task.has_reduce() || task.has_query();
-}
-
-const storage::ExtentList& get_input_extents(const proto::Task& task) {
-  if (task.has_sample()) return task.sample().extents();
-  if (task.has_measure()) return task.measure().extents();
-  return task.has_digest() ? task.digest().extents() : task.map().extents();
-}
+bool needs_ranks(const proto::Task& task) { return task.has_reduce() || task.has_query(); }
 
 TaskMemory get_task_memory(const proto::Task& task, TaskMemory memory) {
   if (task.memory_bytes() > 0) memory.memory_bytes = task.memory_bytes();
@@ -42,28 +33,31 @@ TaskExecutor::~TaskExecutor() {
   task_ended_.wait(mutex_, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return tasks_.empty(); });
 }
 
-void TaskExecutor::start_task(proto::Task task, std::shared_ptr<const ActiveJob> job) {
+void TaskExecutor::start_task(proto::Task task, std::shared_ptr<const ActiveRunSet> run_set,
+                              std::shared_ptr<const ActiveJob> job) {
   const MutexLock lock(&mutex_);
   const auto running =
       tasks_.emplace(tasks_.end(), get_task_memory(task, resources_.default_memory));
-  if (needs_job(task)) running->job = std::move(job);
+  if (task.has_map()) running->run_set = std::move(run_set);
+  if (needs_ranks(task)) running->job = std::move(job);
   running->task = std::move(task);
   running->thread = std::jthread([this, running] { run_task(running); });
 }
 
-void TaskExecutor::abort_attempt(const std::string& attempt_id) {
+void TaskExecutor::abort_tasks(const std::function<bool(const proto::Task&)>& is_aborted) {
   const MutexLock lock(&mutex_);
   for (RunningTask& running : tasks_) {
-    if (running.task.attempt().attempt_id() == attempt_id) running.context.request_stop();
+    if (is_aborted(running.task)) running.context.request_stop();
   }
 }
 
-void TaskExecutor::abort_job_tasks(const ActiveJob& job) {
-  const MutexLock lock(&mutex_);
-  for (RunningTask& running : tasks_) {
-    if (running.job.get() == &job) running.context.request_stop();
-  }
+void TaskExecutor::abort_attempt(const std::string& attempt_id) {
+  abort_tasks([&](const proto::Task& task) { return task.attempt().attempt_id() == attempt_id; });
 }
+
+void TaskExecutor::abort_maps() { abort_tasks(&proto::Task::has_map); }
+
+void TaskExecutor::abort_reduces_and_queries() { abort_tasks(needs_ranks); }
 
 void TaskExecutor::add_progress(proto::Heartbeat& heartbeat) const {
   const MutexLock lock(&mutex_);
@@ -77,15 +71,19 @@ void TaskExecutor::add_progress(proto::Heartbeat& heartbeat) const {
 Status TaskExecutor::execute_task(RunningTask& running, proto::TaskResult& result) const {
   const proto::Task& task = running.task;
   TaskContext& context = running.context;
-  if (!needs_job(task)) return execute_storage_task(task, resources_.arena, context, result);
+  if (!task.has_map() && !needs_ranks(task)) {
+    return execute_storage_task(task, resources_.arena, context, result);
+  }
+  if (running.run_set != nullptr) {
+    return execute_map_task(task.map(), *running.run_set, resources_, context, result);
+  }
   if (running.job == nullptr) {
     return make_error(StatusCode::kInternal, "job_id={} has no context on this worker",
                       task.attempt().job_id());
   }
   const ActiveJob& job = *running.job;
-  if (task.has_map()) return execute_map_task(task.map(), job, resources_, context, result);
   if (task.has_query()) {
-    return execute_query(task.query(), *job.plan, resources_.runs, context, result);
+    return execute_query(task.query(), job, resources_.runs, context, result);
   }
   // Reducers on all hosts wait for this host's serving threads, so those get the CPU first. On
   // Linux, nice(2) applies to the calling thread.
@@ -99,11 +97,6 @@ void TaskExecutor::run_task(std::list<RunningTask>::iterator running) {
   *result.mutable_attempt() = attempt;
   const Status status = execute_task(*running, result);
   running->context.finish_result(status, result);
-  if (result.failure().cause() == proto::TaskFailure::INPUT_CHANGED) {
-    for (proto::InputFile& file : storage::find_modified_files(get_input_extents(running->task))) {
-      *result.mutable_failure()->add_modified_files() = std::move(file);
-    }
-  }
   if (!status.ok() && !absl::IsCancelled(status)) {
     log_warning("task_failed kind={} index={} attempt_id={}: {}",
                 proto::TaskKind_Name(attempt.kind()), attempt.index(), attempt.attempt_id(),

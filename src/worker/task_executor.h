@@ -22,11 +22,13 @@ class TaskExecutor {
   // Aborts all tasks and waits for them.
   ~TaskExecutor();
 
-  // `job` is the last JobContext of the session, or null.
-  void start_task(proto::Task task, std::shared_ptr<const ActiveJob> job);
+  // `run_set` is from the last JobContext and `job` from its RunRanks. Either may be null.
+  void start_task(proto::Task task, std::shared_ptr<const ActiveRunSet> run_set,
+                  std::shared_ptr<const ActiveJob> job);
 
   void abort_attempt(const std::string& attempt_id);
-  void abort_job_tasks(const ActiveJob& job);
+  void abort_maps();
+  void abort_reduces_and_queries();
 
   void add_progress(proto::Heartbeat& heartbeat) const;
 
@@ -35,11 +37,14 @@ class TaskExecutor {
     explicit RunningTask(const TaskMemory& memory) : context(memory) {}
 
     proto::Task task;
-    std::shared_ptr<const ActiveJob> job;  // Null unless the task uses it.
+    // Each is null unless the task uses it.
+    std::shared_ptr<const ActiveRunSet> run_set;
+    std::shared_ptr<const ActiveJob> job;
     TaskContext context;
     std::jthread thread;
   };
 
+  void abort_tasks(const std::function<bool(const proto::Task&)>& is_aborted);
   Status execute_task(RunningTask& running, proto::TaskResult& result) const;
   void run_task(std::list<RunningTask>::iterator running);
 

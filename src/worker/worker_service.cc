@@ -11,9 +11,10 @@
 #include "fetch/fetch_limits.h"
 #include "net/socket.h"
 #include "net/tls_socket.h"
-#include "run/run_messages.h"
+#include "sort/byte_hash.h"
 #include "sort/cut_message.h"
 #include "storage/retry_status.h"
+#include "worker/map_task.h"
 #include "worker/process_info.h"
 
 namespace rangesort::worker {
@@ -34,6 +35,15 @@ Status check_options(const WorkerOptions& options) {
     return make_error(StatusCode::kInvalidArgument, "a worker needs a scratch directory");
   }
   return absl::OkStatus();
+}
+
+uint64_t hash_cuts(const proto::Partitioning& partitioning) {
+  uint64_t hash = 0;
+  for (const proto::Cut& cut : partitioning.cuts()) {
+    const std::string bytes = cut.SerializeAsString();
+    hash = sort::hash_bytes(std::as_bytes(std::span(bytes)), hash);
+  }
+  return hash;
 }
 
 }  // namespace
@@ -69,10 +79,10 @@ Status WorkerService::parse_addresses() {
 }
 
 Status WorkerService::create_components() {
-  const auto report_lost_run = [this](uint64_t plan_hash, uint32_t run_id, const Status& reason) {
+  const auto report_lost_run = [this](uint64_t run_set_id, uint64_t name, const Status& reason) {
     proto::WorkerMessage message;
-    message.mutable_runs_lost()->set_plan_hash(plan_hash);
-    message.mutable_runs_lost()->add_run_ids(run_id);
+    message.mutable_runs_lost()->set_run_set_id(run_set_id);
+    message.mutable_runs_lost()->add_run_names(name);
     message.mutable_runs_lost()->set_reason(get_message(reason));
     outbox_.add_message(std::move(message));
   };
@@ -161,7 +171,7 @@ Result<proto::Hello> WorkerService::create_hello(const net::Address& local_addre
   hello.set_scratch_free_bytes(scratch_->get_free_bytes());
   if (!options_.scratch_limit_bytes) hello.set_shared_scratch_id(scratch_->get_file_system_id());
   hello.set_scratch_path(options_.scratch_directories.front());
-  for (const uint64_t plan_hash : runs_->get_plan_hashes()) hello.add_stored_plan_hashes(plan_hash);
+  for (const uint64_t id : runs_->get_run_set_ids()) hello.add_stored_run_set_ids(id);
   return hello;
 }
 
@@ -185,12 +195,14 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
   using Message = proto::CoordinatorMessage;
   switch (message.body_case()) {
     case Message::kJobContext:
-      return activate_job(message.job_context());
+      return apply_context(message.job_context());
+    case Message::kRunRanks:
+      return apply_ranks(message.run_ranks());
     case Message::kRunLocations:
       return job_ ? job_->locations->apply_update(message.run_locations()) : absl::OkStatus();
     case Message::kTask:
       outbox_.add_running_attempt(message.task().attempt());
-      executor_->start_task(std::move(*message.mutable_task()), job_);
+      executor_->start_task(std::move(*message.mutable_task()), run_set_, job_);
       break;
     case Message::kAbortAttemptId:
       executor_->abort_attempt(message.abort_attempt_id());
@@ -198,8 +210,8 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
     case Message::kAcknowledgedAttemptId:
       outbox_.acknowledge_result(message.acknowledged_attempt_id());
       break;
-    case Message::kReleasedPlanHash:
-      release_plan(message.released_plan_hash());
+    case Message::kRunDeletion:
+      delete_runs(message.run_deletion());
       break;
     case Message::kExit:
       delete_scratch_data();
@@ -210,46 +222,76 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
   return absl::OkStatus();
 }
 
-Status WorkerService::activate_job(const proto::JobContext& context) {
-  const uint64_t plan_hash = context.partitioning().plan_hash();
-  if (!job_ || job_->plan->plan_hash != plan_hash) {
-    deactivate_job();
+Status WorkerService::apply_context(const proto::JobContext& context) {
+  if (!run_set_ || run_set_->get_id() != context.run_set_id()) {
+    deactivate_run_set();
     RS_ASSIGN_OR_RETURN(sort::RecordLayout layout,
                         sort::RecordLayout::parse(context.key(), context.record_size()));
-    run::RunPlan plan = {std::move(layout), plan_hash,
-                         sort::read_cut_messages(context.partitioning().cuts())};
-    job_ = std::make_shared<const ActiveJob>(
-        ActiveJob{std::make_shared<const run::RunPlan>(std::move(plan)),
-                  std::make_unique<fetch::RunLocationTable>(plan_hash, context.run_count()),
-                  net::is_loopback_address(fetch_server_->get_address())});
+    run_set_ =
+        std::make_shared<ActiveRunSet>(context.run_set_id(), std::move(layout),
+                                       net::is_loopback_address(fetch_server_->get_address()));
   }
-  runs_->activate_plan(job_->plan);
-  maintenance_thread_->post_work([this, plan_hash] {
-    proto::WorkerMessage message;
-    message.mutable_inventory()->set_plan_hash(plan_hash);
-    for (const run::RunSummary& run : runs_->read_inventory(plan_hash)) {
-      *message.mutable_inventory()->add_runs() = run::make_run_message(run);
-    }
-    outbox_.add_message(std::move(message));
-  });
+  const uint64_t cuts_hash = hash_cuts(context.partitioning());
+  if (!plan_ || plan_->cuts_hash != cuts_hash) {
+    plan_ = std::make_shared<const run::RunPlan>(run::RunPlan{
+        run_set_->get_layout(), cuts_hash, sort::read_cut_messages(context.partitioning().cuts())});
+    if (job_)
+      job_ = std::make_shared<const ActiveJob>(ActiveJob{plan_, job_->ranks, job_->locations});
+  }
+  runs_->activate_set({run_set_->get_id(), plan_, job_ ? job_->ranks : nullptr});
+  run_set_->set_plan(context.has_partitioning() ? plan_ : nullptr);
+  if (context.requests_inventory()) send_inventory();
   return absl::OkStatus();
 }
 
-void WorkerService::deactivate_job() {
-  if (job_) executor_->abort_job_tasks(*job_);
+Status WorkerService::apply_ranks(const proto::RunRanks& ranks) {
+  const uint64_t seal_hash = ranks.seal_hash();
+  if (!run_set_) {
+    return make_error(StatusCode::kDataLoss, "seal_hash={:016x} precedes any context", seal_hash);
+  }
+  if (job_ && job_->ranks->seal_hash == seal_hash) return absl::OkStatus();
+  executor_->abort_reduces_and_queries();
+  job_ = std::make_shared<const ActiveJob>(
+      ActiveJob{plan_,
+                std::make_shared<const RankedRuns>(
+                    RankedRuns{seal_hash, {ranks.run_names().begin(), ranks.run_names().end()}}),
+                std::make_shared<fetch::RunLocationTable>(seal_hash, ranks.run_names_size())});
+  runs_->activate_set({run_set_->get_id(), plan_, job_->ranks});
+  return absl::OkStatus();
+}
+
+void WorkerService::deactivate_run_set() {
+  executor_->abort_maps();
+  executor_->abort_reduces_and_queries();
+  run_set_.reset();
+  plan_.reset();
   job_.reset();
+}
+
+void WorkerService::send_inventory() {
+  maintenance_thread_->post_work([this, run_set_id = run_set_->get_id(), plan = plan_] {
+    proto::WorkerMessage message;
+    message.mutable_inventory()->set_run_set_id(run_set_id);
+    for (const run::RunSummary& run : runs_->read_inventory(run_set_id, plan)) {
+      *message.mutable_inventory()->add_runs() = describe_stored_run(run);
+    }
+    outbox_.add_message(std::move(message));
+  });
 }
 
 // Runs before the session closes, so the host can be removed as soon as it is listed as drained.
 void WorkerService::delete_scratch_data() {
-  deactivate_job();
-  for (const uint64_t plan_hash : runs_->get_plan_hashes()) runs_->remove_plan(plan_hash);
+  deactivate_run_set();
+  for (const uint64_t run_set_id : runs_->get_run_set_ids()) runs_->remove_set(run_set_id);
   scratch_->delete_all_files();
 }
 
-void WorkerService::release_plan(uint64_t plan_hash) {
-  if (job_ && job_->plan->plan_hash == plan_hash) deactivate_job();
-  const auto files = std::make_shared<std::vector<ScratchFile>>(runs_->remove_plan(plan_hash));
+void WorkerService::delete_runs(const proto::RunDeletion& deletion) {
+  const uint64_t run_set_id = deletion.run_set_id();
+  const std::span names(deletion.run_names().data(), deletion.run_names().size());
+  if (names.empty() && run_set_ && run_set_->get_id() == run_set_id) deactivate_run_set();
+  const auto files = std::make_shared<std::vector<ScratchFile>>(
+      names.empty() ? runs_->remove_set(run_set_id) : runs_->remove_runs(run_set_id, names));
   maintenance_thread_->post_work([this, files] {
     files->clear();
     scratch_->measure_capacity();

@@ -37,10 +37,12 @@ class WorkerService final : private SessionHandler {
   proto::WorkerMessage create_heartbeat() const override;
   Status handle_message(proto::CoordinatorMessage message) override;
 
-  Status activate_job(const proto::JobContext& context);
-  void deactivate_job();
+  Status apply_context(const proto::JobContext& context);
+  Status apply_ranks(const proto::RunRanks& ranks);
+  void deactivate_run_set();
+  void send_inventory();
   void delete_scratch_data();
-  void release_plan(uint64_t plan_hash);
+  void delete_runs(const proto::RunDeletion& deletion);
 
   const WorkerOptions options_;
   const net::ClusterSecret secret_;
@@ -52,7 +54,9 @@ class WorkerService final : private SessionHandler {
   fetch::FetchServerOptions server_options_;
 
   // Used only by the thread in serve_coordinator.
-  std::shared_ptr<const ActiveJob> job_;
+  std::shared_ptr<ActiveRunSet> run_set_;
+  std::shared_ptr<const run::RunPlan> plan_;  // Of `run_set_`, without cuts until it has them.
+  std::shared_ptr<const ActiveJob> job_;      // Null until `run_set_` has ranks.
 
   // Used only by the maintenance thread.
   uint64_t maintenance_count_ = 0;

@@ -7,21 +7,15 @@ import pytest
 from support.checker import read_manifest
 from support.compressors import (COMPRESSORS, compress_gzip, compress_zstd,
                                  create_compressed_job, make_compressible_records)
-from support.gated_job import RANGE_COUNT, RECORD_COUNT, SLOTS_PER_WORKER, GatedJob
+from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
 from support.process import wait_until
-from support.records import Job
-
-MEASURE_TRACE_RULE = "measure.start=sleep:0"
+from support.records import Job, make_random_records
 
 
 def create_gated_job(cluster, names, *gate_options):
     job = create_compressed_job(cluster.storage, make_compressible_records(RECORD_COUNT), names,
                                 "--ranges", RANGE_COUNT)
     return GatedJob(cluster, *gate_options, job=job)
-
-
-def count_measurements(cluster):
-    return cluster.count_faults("measure.start", "sleep:0")
 
 
 def pad_gzip(content, size_bytes):
@@ -33,52 +27,77 @@ def pad_gzip(content, size_bytes):
 
 
 @pytest.mark.all_storages
-def test_lost_maps_are_rerun_without_another_measurement(cluster):
+def test_only_the_maps_of_lost_runs_are_rerun(cluster):
     gated_job = create_gated_job(cluster, list(COMPRESSORS))
-    workers = gated_job.add_workers(3, faults=MEASURE_TRACE_RULE)
+    workers = gated_job.add_workers(3)
     gated_job.run_to_gate()
-    measurement_count = count_measurements(cluster)
-    lost_count = gated_job.count_runs(workers[:1])
-    workers[0].destroy()
-    assert gated_job.run_to_success()["maps"]["reruns"] >= lost_count
-    assert count_measurements(cluster) == measurement_count
+    holder = max(workers, key=lambda worker: worker.count_faults("map.start"))
+    lost_count = holder.count_faults("map.start")
+    holder.destroy()
+    status = gated_job.run_to_success()
+    assert status["maps"]["reruns"] == lost_count
+    assert gated_job.count_starts("map") == status["maps"]["total"] + lost_count
 
 
-def test_a_restarted_coordinator_keeps_finished_and_running_measurements(cluster):
-    gated_job = create_gated_job(cluster, ["gzip.gz"] * 4, "measure.start")
-    [worker] = gated_job.add_workers(1, faults=MEASURE_TRACE_RULE)
+def test_a_restarted_coordinator_keeps_finished_and_running_streams(cluster):
+    gated_job = create_gated_job(cluster, ["gzip.gz"] * 4, "map.done")
+    gated_job.add_workers(1)
     gated_job.run_to_gate()
-    # A reply waits for the log, and so for the record of the first measurement.
+    # A reply waits for the log, and so for the record of the first map.
     gated_job.submit()
     cluster.coordinators[0].kill()
     cluster.coordinators[0].start()
     cluster.wait_for_workers()
-    gated_job.run_to_success()
-    assert worker.count_faults("measure.start", "block") >= 2
-    assert count_measurements(cluster) == 4
+    assert gated_job.run_to_success()["maps"]["total"] == gated_job.count_starts("map") == 4
 
 
-def test_a_measurement_of_a_lost_worker_is_repeated(cluster):
-    gated_job = create_gated_job(cluster, ["gzip.gz"] * 4, "measure.start", 1)
+def test_the_stream_of_a_lost_worker_is_read_again(cluster):
+    gated_job = create_gated_job(cluster, ["gzip.gz"] * 4, "map.done", 1)
     workers = gated_job.add_workers(2)
     gated_job.run_to_gate()
+    assert workers[0].list_run_files()
     workers[0].destroy()
     gated_job.run_to_success()
 
 
-def test_finished_runs_are_kept_when_a_file_has_more_frames_than_it_states(cluster):
-    gated_job = create_gated_job(cluster, ["zstd.zst"] * 8, "map.start", 3)
+def test_only_the_lost_run_of_a_stream_is_written_again(cluster):
+    gated_job = create_gated_job(cluster, ["zstd.zst"], "reduce.start", 1)
+    commit_gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=commit_gate.make_rule("publish.start"))
+    [worker] = gated_job.add_workers(1)
+    gated_job.run_to_gate()
+    lost_path, *kept_paths = worker.list_run_files()
+    assert len(kept_paths) > 3
+    lost_path.unlink()
+    gated_job.gate.open()
+    coordinator.wait_for_fault("publish.start")
+    paths = worker.list_run_files()
+    assert len(paths) == len(kept_paths) + 1 and set(kept_paths) < set(paths)
+    commit_gate.open()
+    assert gated_job.run_to_success()["maps"]["reruns"] == 1
+
+
+@pytest.mark.parametrize("name", ["gzip.gz", "zstd.zst"])
+def test_a_stream_continues_on_other_workers_when_scratch_is_full(cluster, name):
+    records = make_random_records(RECORD_COUNT)
+    gated_job = GatedJob(cluster, "reduce.start", 1, create_compressed_job(
+        cluster.storage, records, [name], "--ranges", RANGE_COUNT))
+    workers = gated_job.add_workers(8, "--scratch-limit", records.size // 5)
+    gated_job.submit()
+    gated_job.wait_for_status(lambda _: cluster.count_faults("reduce.start", "block"))
+    paths = [path for worker in workers for path in worker.list_run_files()]
+    assert sum(bool(worker.list_run_files()) for worker in workers) > 5
+    assert sum(path.stat().st_size for path in paths) < 1.05 * records.size
+    assert gated_job.run_to_success()["maps"]["total"] == 1
+
+
+def test_a_file_with_more_frames_than_it_states_repeats_no_map(cluster):
+    gated_job = create_gated_job(cluster, ["zstd.zst"] * 8)
     content = gated_job.job.records[RECORD_COUNT // 2:RECORD_COUNT * 5 // 8].tobytes()
     cluster.storage.write_file("input/0004-zstd.zst",
                                compress_zstd(content[:-700]) + compress_zstd(content[-700:]))
     gated_job.add_workers(1)
-    gated_job.submit()
-    gated_job.wait_for_status(lambda status: status["maps"]["completed"] == 2)
-    status = gated_job.run_to_success()
-    assert len(gated_job.list_events("size_misstated")) == 1
-    assert status["maps"]["reruns"] == 0
-    # Only the maps that were running start again.
-    assert gated_job.count_starts("map") <= status["maps"]["total"] + SLOTS_PER_WORKER
+    gated_job.check_repeated_work(gated_job.run_to_success())
 
 
 @pytest.mark.parametrize("is_changed", [False, True], ids=["resent", "changed"])
@@ -99,7 +118,7 @@ def test_a_file_of_equal_compressed_size_is_compared_after_its_maps(cluster, is_
 
 
 @pytest.mark.parametrize("keeps_size", [True, False])
-def test_a_file_that_changes_after_its_measurement_is_measured_again(cluster, keeps_size):
+def test_a_file_that_changes_before_its_map_is_read_as_it_is_now(cluster, keeps_size):
     records = make_compressible_records(RECORD_COUNT)
     size_bytes = len(compress_gzip(records.tobytes())) * 11 // 10
     cluster.storage.write_file("input/a.gz", pad_gzip(records[:-7].tobytes(), size_bytes))
@@ -110,23 +129,19 @@ def test_a_file_that_changes_after_its_measurement_is_measured_again(cluster, ke
     wait_until(lambda: worker.count_faults("map.start", "block") > 0, "a map is blocked")
     cluster.storage.write_file(
         "input/a.gz", pad_gzip(records.tobytes(), size_bytes + (0 if keeps_size else 1)))
-    if not keeps_size:
-        assert gated_job.run_to_failure()["code"] == "input_changed"
-        gated_job.submit()
     gated_job.run_to_success()
-    assert len(gated_job.list_events("size_misstated")) == keeps_size
+    assert gated_job.list_events("input_reconciled")
 
 
-def test_a_replacement_that_does_not_decompress_as_measured_counts_as_changed(cluster):
-    """Other member boundaries give the same failure, unless another task fails first."""
+def test_a_replacement_that_does_not_decompress_fails_the_job_only_once_a_run_is_lost(cluster):
     gated_job = create_gated_job(cluster, ["gzip.gz"])
     workers = gated_job.add_workers(2)
     gated_job.run_to_gate()
     path = "input/0000-gzip.gz"
     content = cluster.storage.read_file(path)
     cluster.storage.write_file(path, bytes(2) + content[2:])
-    workers[0].destroy()
-    assert gated_job.run_to_failure()["code"] == "input_changed"
+    next(worker for worker in workers if worker.list_run_files()).destroy()
+    assert gated_job.run_to_failure()["code"] == "input_malformed"
     cluster.storage.write_file(path, pad_gzip(gated_job.job.records.tobytes(), 2 * len(content)))
     gated_job.submit()
     gated_job.run_to_success()

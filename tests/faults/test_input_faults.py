@@ -66,7 +66,7 @@ def test_read_errors_on_one_worker_only_delay_the_job(cluster):
 @pytest.mark.all_storages
 @pytest.mark.parametrize("record_count", [RECORD_COUNT - 4, RECORD_COUNT, RECORD_COUNT + 4],
                          ids=["shorter", "same_size", "longer"])
-def test_changed_input_fails_the_job_and_the_next_one_sorts_the_new_data(cluster, record_count):
+def test_job_sorts_input_that_is_replaced_during_its_maps_as_it_is_now(cluster, record_count):
     if record_count == RECORD_COUNT:
         # At equal size, only a recorded run can show the change.
         gated = GatedJob(cluster, "map.start", 2)
@@ -79,14 +79,9 @@ def test_changed_input_fails_the_job_and_the_next_one_sorts_the_new_data(cluster
         gated.run_to_gate()
     new_job = gated.job.replace(records=make_records(record_count, seed=7))
     write_records(cluster.storage, "input", new_job.records)
-    error = gated.run_to_failure()
-    assert error["code"] == "input_changed"
-    assert error["path"].startswith(cluster.storage.get_url("input/scans-"))
-
-    result = cluster.run_command("submit", *cluster.get_coordinator_option(),
-                                 *new_job.get_options())
-    assert "starting a new job" in result.stderr
-    assert check_output(new_job)["job_id"] != gated.job_id
+    gated.job = new_job
+    assert gated.run_to_success()["changed_files"] == []
+    assert gated.list_events("input_reconciled")
 
 
 def test_map_rerun_detects_a_change_that_keeps_size_and_modification_time(cluster):
@@ -101,9 +96,10 @@ def test_map_rerun_detects_a_change_that_keeps_size_and_modification_time(cluste
     os.utime(path, ns=(attributes.st_atime_ns, attributes.st_mtime_ns))
     victim.destroy()
     gated.add_workers(1)
-    error = gated.run_to_failure()
-    assert error["code"] == "input_changed" and not error["retryable"]
-    assert error["path"] == str(path)
+    gated.job.records[-1, -8:] = list(b"modified")
+    assert gated.run_to_success()["changed_files"] == []
+    [event] = gated.list_events("job_unsealed")
+    assert str(path) in event["message"]
 
 
 @pytest.mark.all_storages

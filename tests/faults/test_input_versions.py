@@ -1,5 +1,6 @@
 """Input files that get another version, with equal or other content, at equal size."""
 
+import math
 import os
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 from support.checker import check_output, read_manifest
 from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
 from support.process import wait_until
-from support.records import create_job, make_records, write_records
+from support.records import create_job, make_records, read_records, write_records
 
 FIRST_FILE = "input/scans-000000.dat"
 
@@ -80,17 +81,14 @@ def check_complete(job, status):
 
 @pytest.mark.parametrize("replace_file", [overwrite_in_place, replace_by_rename])
 @pytest.mark.parametrize("change", ["other_records", "other_order"])
-def test_replacement_with_equal_size_and_time_fails_the_job(cluster, replace_file, change):
+def test_replacement_with_equal_size_and_time_is_not_mixed_with_mapped_records(cluster, replace_file, change):
     gated_job = start_single_file_job(cluster)
     new_job = gated_job.job.replace(
         records=make_records(RECORD_COUNT, seed=7) if change == "other_records"
         else swap_neighbors(gated_job.job.records))
     replace_file(cluster.storage.root / FIRST_FILE, new_job.records.tobytes())
-    error = gated_job.run_to_failure()
-    assert error["code"] == "input_changed" and "has other records" in error["message"]
-    assert error["path"] == cluster.storage.get_url(FIRST_FILE)
-    cluster.run_job(new_job)
-    check_output(new_job)
+    gated_job.job = new_job
+    check_complete(new_job, gated_job.run_to_success())
 
 
 @pytest.mark.parametrize("storage, change_version", [
@@ -100,8 +98,8 @@ def test_equal_content_during_the_maps_costs_one_read_of_the_mapped_part(cluster
     change_version(cluster.storage, FIRST_FILE)
     status = gated_job.run_to_success()
     check_complete(gated_job.job, status)
-    assert cluster.count_faults("digest.start") == status["maps"]["reruns"] == 1
-    assert gated_job.list_events("input_repinned")
+    assert status["maps"]["reruns"] == 1
+    assert gated_job.list_events("input_reconciled")
 
 
 @pytest.mark.parametrize("storage, change_version", [
@@ -123,21 +121,24 @@ def test_lost_run_of_a_file_that_was_sent_again_is_recomputed(cluster):
     send_again(cluster.storage, FIRST_FILE)
     killed_worker.destroy()
     gated_job.add_workers(1)
-    check_complete(gated_job.job, gated_job.run_to_success())
-    assert gated_job.list_events("input_repinned")
+    status = gated_job.run_to_success()
+    check_complete(gated_job.job, status)
+    assert gated_job.count_starts("map") == 2 * status["maps"]["total"]
+    assert not gated_job.list_events("job_unsealed")
 
 
 def test_map_that_read_the_earlier_version_is_not_mixed_in(cluster):
     """The blocked maps have stored their runs, and report them after the new version is pinned."""
     job = create_job(cluster.storage, make_records(RECORD_COUNT), "--ranges", RANGE_COUNT,
                      file_count=1)
-    gated_job = GatedJob(cluster, "map.done", 1, job=job)
+    gated_job = GatedJob(cluster, "map.done", 1, job=job.replace(options=(*job.options, "--prepare")))
     [early_worker] = gated_job.add_workers(1)
     gated_job.run_to_gate()
     gated_job.job = job.replace(records=swap_neighbors(job.records))
     replace_by_rename(cluster.storage.root / FIRST_FILE, gated_job.job.records.tobytes())
     cluster.start(1)
-    gated_job.wait_for_events("input_repinned")
+    gated_job.submit()
+    gated_job.wait_for_events("input_reconciled")
     check_complete(gated_job.job, gated_job.run_to_success())
     assert early_worker.count_faults("map.done", "block") >= 2
 
@@ -150,11 +151,11 @@ def test_input_that_is_replaced_before_any_map_is_sorted_as_it_is_now(cluster):
     gated_job.job = gated_job.job.replace(records=make_records(RECORD_COUNT, seed=7))
     write_records(cluster.storage, "input", gated_job.job.records)
     check_complete(gated_job.job, gated_job.run_to_success())
-    assert gated_job.list_events("input_repinned")
+    assert gated_job.list_events("input_reconciled")
 
 
 @pytest.mark.parametrize("leaves_new_file", [False, True])
-def test_mapped_file_that_moves_over_an_unmapped_one_fails_the_job(cluster, leaves_new_file):
+def test_small_mapped_file_that_moves_over_an_unmapped_one_is_sorted_once(cluster, leaves_new_file):
     storage = cluster.storage
     job = create_job(storage, make_records(RECORD_COUNT), "--ranges", RANGE_COUNT, file_count=240)
     gated_job = GatedJob(cluster, "map.start", 3, job)
@@ -165,9 +166,8 @@ def test_mapped_file_that_moves_over_an_unmapped_one_fails_the_job(cluster, leav
     (storage.root / FIRST_FILE).rename(storage.root / "input/scans-000239.dat")
     if leaves_new_file:
         storage.write_file(FIRST_FILE, make_records(1, seed=7).tobytes())
-    error = gated_job.run_to_failure()
-    assert error["code"] == "input_duplicate" and storage.get_url(FIRST_FILE) in error["message"]
-    assert error["path"] == storage.get_url("input/scans-000239.dat")
+    gated_job.job = job.replace(records=read_records(storage, storage.list_files("input")))
+    check_complete(gated_job.job, gated_job.run_to_success())
 
 
 def test_successor_repeats_an_unfinished_comparison(cluster):
@@ -217,10 +217,13 @@ def test_failed_job_resumes_with_the_current_content(cluster, is_equal):
     else:
         gated_job.job.records[0, 50:] ^= 1
         cluster.storage.write_file(FIRST_FILE, gated_job.job.records[:RECORD_COUNT // 4].tobytes())
+    attempt_count = cluster.get_status(gated_job.job_id)["reduces"]["attempts"]
     worker.restart(gated_job.faults)
     status = gated_job.resume_to_success()
     check_complete(gated_job.job, status)
-    assert gated_job.count_starts("map") == status["maps"]["total"] * (1 if is_equal else 2)
+    # The maps of that file compare it, and store runs only if it differs.
+    assert gated_job.count_starts("map") == math.ceil(status["maps"]["total"] * 5 / 4)
+    assert status["reduces"]["attempts"] - attempt_count == RANGE_COUNT - 2 * is_equal
     gated_job.wait_for_empty_scratch()
 
 

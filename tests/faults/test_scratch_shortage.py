@@ -2,7 +2,9 @@
 
 import time
 
+from support.checker import check_output
 from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
+from support.namespace import Namespace
 from support.records import create_job, make_random_records, make_records
 from support.waste import check_within_budget, compute_budget_bytes
 
@@ -83,3 +85,17 @@ def test_compressible_input_needs_less_scratch_than_its_size(cluster):
     status = gated.run_to_success()
     assert status["shuffle_bytes"] < status["input_bytes"] / 2
     check_within_budget(status)
+
+
+def test_runs_avoid_a_full_scratch_directory_while_space_is_scarce(cluster):
+    job = create_incompressible_job(cluster).job
+    namespace = cluster.enter_context(Namespace("mount"))
+    full_path, free_path = cluster.directory / "full", cluster.directory / "free"
+    namespace.mount_tmpfs(full_path, 2**20)
+    namespace.mount_tmpfs(free_path, job.records.size * 3 // 2)
+    namespace.resolve_path(full_path / "other").write_bytes(bytes(2**20 - 2**16))
+    [worker] = cluster.start(1, "--scratch", free_path, scratch_directory=full_path,
+                             prefix=namespace.prefix)
+    cluster.run_job(job)
+    check_output(job)
+    assert "task_failed" not in worker.read_log()

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from support.checker import check_output
-from support.gated_job import SLOTS_PER_WORKER, GatedJob
+from support.gated_job import RANGE_COUNT, RECORD_COUNT, SLOTS_PER_WORKER, GatedJob
 from support.process import wait_until
 from support.records import create_job, make_records
 from support.storage import parametrize_points
@@ -24,6 +24,12 @@ def test_worker_crash_at_each_step(cluster, point):
     victim.wait_for_kill(point)
     assert status["workers"] == {"alive": 2, "lost": 1}
     assert status["reduces"]["reruns"] == 0
+
+
+def create_job_with_one_map_per_slot(cluster, worker_count):
+    return GatedJob(cluster, job=create_job(
+        cluster.storage, make_records(RECORD_COUNT), "--ranges", RANGE_COUNT,
+        file_count=worker_count * SLOTS_PER_WORKER))
 
 
 @pytest.mark.all_storages
@@ -80,7 +86,7 @@ def test_reducers_keep_their_partial_output(cluster):
 
 @pytest.mark.all_storages
 def test_second_loss_during_recovery(cluster):
-    gated = GatedJob(cluster)
+    gated = create_job_with_one_map_per_slot(cluster, worker_count=3)
     [second_victim] = gated.add_workers(1, faults=f"map.done=kill@{SLOTS_PER_WORKER + 1}")
     first_victim, _ = gated.add_workers(2)
     gated.run_to_gate()
@@ -106,7 +112,7 @@ def test_job_without_workers_waits_for_a_new_one(cluster):
 
 @pytest.mark.all_storages
 def test_runs_of_a_returning_worker_are_adopted(cluster):
-    gated = GatedJob(cluster)
+    gated = create_job_with_one_map_per_slot(cluster, worker_count=3)
     victim, *_ = gated.add_workers(
         3, faults=gated.gate.make_rule("map.start", SLOTS_PER_WORKER + 1))
     gated.run_to_gate()

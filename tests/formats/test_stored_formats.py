@@ -21,7 +21,7 @@ def copy_sample(name, tmp_path):
     return shutil.copytree(Path(__file__).parent / name, tmp_path / "sample")
 
 
-@pytest.fixture(params=["version-1", "version-2"])
+@pytest.fixture(params=["version-1", "version-2", "version-3"])
 def sample_directory(request, tmp_path):
     return copy_sample(request.param, tmp_path)
 
@@ -38,7 +38,8 @@ def test_output_and_manifest_are_readable(cluster, sample_directory):
     cluster.run_command("verify", output_path, "--input", sample_directory / "input")
 
 
-@pytest.mark.parametrize("name, keeps_plan", [("version-1", False), ("version-2", True)])
+@pytest.mark.parametrize("name, keeps_plan", [
+    ("version-1", False), ("version-2", False), ("version-3", True)])
 def test_state_opens_with_its_history_and_its_job_finishes(cluster, tmp_path, name, keeps_plan):
     sample_directory = copy_sample(name, tmp_path)
     mount_sample(cluster, sample_directory)
@@ -59,28 +60,46 @@ def test_state_opens_with_its_history_and_its_job_finishes(cluster, tmp_path, na
     assert status["input_warning"] is None
     assert bool(cluster.list_events(unfinished["job_id"], "plan_discarded")) != keeps_plan
     # A later release need not adopt the runs of a plan that it keeps.
-    assert keeps_plan or worker.count_faults("map.start") == status["maps"]["total"]
+    assert keeps_plan or worker.count_faults("map.start") >= status["maps"]["total"]
     # The copy has given the staged ranges other versions, so all ranges are computed.
     assert worker.count_faults("reduce.start") == RANGE_COUNT
     wait_until(lambda: not worker.list_run_files(), "the runs of every plan are deleted")
 
 
+@pytest.mark.parametrize("version", [1, 2, 3])
 @pytest.mark.parametrize("loses_range", [False, True])
-def test_decided_commit_of_version_1_is_finished(cluster, tmp_path, loses_range):
-    sample_directory = copy_sample("version-1-decided", tmp_path)
+def test_decided_commit_is_finished(cluster, tmp_path, version, loses_range):
+    sample_directory = copy_sample(f"version-{version}-decided", tmp_path)
     mount_sample(cluster, sample_directory)
     if loses_range:
         next(sample_directory.glob(".decided.*/part-*")).unlink()
-    cluster.start(1 if loses_range else 0)
+    # From version 2 on, the state has the versions of the staged files, which the copy changes.
+    needs_worker = loses_range or version > 1
+    cluster.start(1 if needs_worker else 0)
     [job_id] = (status["job_id"] for status in cluster.run_client("status")["jobs"])
     assert cluster.wait_for_job(job_id)["input_warning"] is None
     assert check_output(load_job(sample_directory, "decided"))["job_id"] == job_id
-    assert bool(cluster.list_events(job_id, "plan_discarded")) == loses_range
+    assert bool(cluster.list_events(job_id, "range_revoked")) == needs_worker
 
 
-def test_opened_state_gets_a_version_that_release_1_0_refuses(cluster, tmp_path):
-    sample_directory = copy_sample("version-1", tmp_path)
+@pytest.mark.parametrize("version", [2, 3])
+def test_failed_job_keeps_its_error_and_continues(cluster, tmp_path, version):
+    sample_directory = copy_sample(f"version-{version}-failed", tmp_path)
+    mount_sample(cluster, sample_directory)
+    # The sample is older than the default retention.
+    cluster.start_coordinator("--retain-failed", "876000h")
+    cluster.start(1)
+    [failed] = cluster.run_client("status")["jobs"]
+    assert (failed["state"], failed["error"]["code"]) == ("failed", "output_unwritable")
+    job = load_job(sample_directory, "failed")
+    status = cluster.run_job(job.replace(storage=PosixStorage(MOUNT_POINT)))
+    assert check_output(job)["job_id"] == status["job_id"] == failed["job_id"]
+    assert status["maps"]["attempts"] > failed["maps"]["attempts"] > 0
+
+
+def test_opened_state_gets_a_version_that_earlier_releases_refuse(cluster, tmp_path):
+    sample_directory = copy_sample("version-2", tmp_path)
     mount_sample(cluster, sample_directory)
     cluster.start(0)
     last_segment = max((sample_directory / "state").glob("*.segment"))
-    assert last_segment.read_bytes()[:8] == b"RSLG" + (2).to_bytes(4, "little")
+    assert last_segment.read_bytes()[:8] == b"RSLG" + (3).to_bytes(4, "little")

@@ -24,7 +24,7 @@ void append_slice(FuzzedDataProvider& input, uint32_t run_id, std::span<const st
   response.insert(response.end(), header_bytes.begin(), header_bytes.end());
   const auto end_bytes = std::as_bytes(window_ends.first(window_ends.size() - 1));
   response.insert(response.end(), end_bytes.begin(), end_bytes.end());
-  run::BlockAddress address{kPlanHash, run_id, header.first_ordinal};
+  run::BlockAddress address{/*run_name=*/run_id, header.first_ordinal};
   while (!records.empty()) {
     const auto record_count = input.ConsumeIntegralInRange<size_t>(1, records.size() / record_size);
     const run::BlockCodec codec = input.PickValueInArray(
@@ -87,8 +87,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   // Of the exact size, so that AddressSanitizer reports a write past its end.
   Bytes memory(std::ranges::max(record_counts) * record_size +
                (record_counts.size() == 1 ? 0 : UINT16_MAX - input.ConsumeIntegral<uint16_t>()));
-  const std::unique_ptr<fetch::Batch> batch = fetch::Batch::create(
-      {kPlanHash, static_cast<uint32_t>(runs.size()), record_size, record_counts}, memory);
+  std::vector<uint64_t> run_names(runs.size());
+  std::iota(run_names.begin(), run_names.end(), 0);
+  const std::unique_ptr<fetch::Batch> batch =
+      fetch::Batch::create({kPlanHash, run_names, record_size, record_counts}, memory);
 
   // The second request is a reducer's retry of the runs that the first did not deliver.
   const bool has_damage = input.ConsumeBool();

@@ -102,7 +102,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   RS_CHECK(pwrite(file.get(), content.data(), content.size(), 0) == std::ssize(content));
   run::RunIndexCache cache(16 * kKiB);
   const auto reader =
-      run::RunReader::open(fmt::format("/proc/self/fd/{}", file.get()), plan, 0, cache);
+      run::RunReader::open(fmt::format("/proc/self/fd/{}", file.get()), plan, {}, cache);
   if (reader.ok()) check_reads(**reader, cut_ordinal);
   return 0;
 }

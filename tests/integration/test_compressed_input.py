@@ -1,16 +1,19 @@
 """Files named *.gz and *.zst sort like their raw contents."""
 
+import itertools
 import json
+import re
 
 import numpy as np
 import pytest
 
-from support.checker import check_output
+from support.checker import check_no_output, check_output
 from support.compressors import (COMPRESSORS, compress_gzip, compress_seekable, compress_zstd,
                                  create_compressed_job, encode_seek_table,
                                  make_compressible_records, run_compressor, split_content)
 from support.inputs import InputTree, read_input_list
-from support.records import Job, encode_integers, sort_records
+from support.records import Job, encode_integers, make_random_records, sort_records
+from support.s3_proxy import insert_s3_proxy
 
 MIB = 2**20
 
@@ -20,12 +23,6 @@ def run_sort(cluster, job):
     check_output(job)
     assert status["input_bytes"] == job.records.size
     return status
-
-
-def count_stated_files(cluster, status):
-    """Returns one count for each time that the input was measured."""
-    return [int(event["message"].rpartition("stated_file_count=")[2])
-            for event in cluster.list_events(status["job_id"], "measured")]
 
 
 def check_memory(cluster, memory_bytes):
@@ -45,12 +42,12 @@ def test_files_of_every_compressor_are_sorted_with_raw_files(cluster, header):
     cluster.storage.write_file("input/empty.gz", compress_gzip(b""))
     cluster.storage.write_file("input/header-only.zst", compress_zstd(header))
     plan = cluster.run_client("submit", "--dry-run", *job.get_options())
-    assert (plan["record_count"], plan["is_size_estimated"]) == (len(records), False)
+    assert plan["is_size_estimated"]
+    assert plan["record_count"] == pytest.approx(len(records), rel=0.02)
     assert len(plan["sample_keys"]) == 5
 
     job = job.replace(options=(*job.options, "--expect-records", len(records)))
     status = run_sort(cluster, job)
-    assert count_stated_files(cluster, status) == [2]
     entry = read_input_list(job)["files"][0]
     assert entry["size_bytes"] == len(cluster.storage.read_file("input/0000-gzip.gz"))
     assert (entry["compression"], entry["decompressed_bytes"]) == ("gzip", len(header) + 4_000_000)
@@ -71,18 +68,17 @@ def test_many_small_files_are_sorted(cluster):
 
 
 @pytest.mark.parametrize("name", ["gzip.gz", "zstd.zst", "bgzip.gz", "seekable.zst"])
-def test_one_large_file_is_divided_at_its_frames_or_among_four_readers(cluster, name):
+def test_one_large_file_is_divided_only_by_a_seek_table(cluster, name):
     cluster.start(3, memory="16MiB")
     # The start of sorted input is the worst sample.
     records = sort_records(make_compressible_records(400_000), "0:20")
     job = create_compressed_job(cluster.storage, records, [name], "--ranges", 9)
     map_count = run_sort(cluster, job)["maps"]["total"]
-    assert map_count == 4 if name in ("gzip.gz", "zstd.zst") else map_count > 6
+    assert map_count > 6 if name == "seekable.zst" else map_count == 1
 
 
 @pytest.mark.parametrize("name", ["gzip.gz", "zstd.zst"])
 def test_a_file_that_expands_a_thousandfold_stays_within_the_memory(cluster, name):
-    """Beside the zstd window, a split also has more chunks than one merge takes."""
     cluster.start(2, memory="16MiB")
     records = np.zeros((3500, 65_536), np.uint8)
     records[:, :8] = encode_integers(np.arange(len(records)) % 97, ">u8")
@@ -112,17 +108,63 @@ def test_tasks_grow_to_hold_a_large_window(cluster):
     check_memory(cluster, 64 * MIB)
 
 
+def test_a_large_window_is_read_by_the_workers_that_can_hold_it(cluster):
+    large_workers = cluster.start(2, memory="96MiB", faults="map.done=sleep:0")
+    cluster.start(3, memory="16MiB", faults="map.done=sleep:0")
+    records = make_compressible_records(200_000)
+    for index, part in enumerate(np.array_split(records, 8)):
+        cluster.storage.write_file(f"input/{index}.zst",
+                                   run_compressor(part.tobytes(), "zstd", "--long=25"))
+    status = run_sort(cluster, Job(cluster.storage, records))
+    assert (sum(worker.count_faults("map.done") for worker in large_workers)
+            == cluster.count_faults("map.done") >= status["maps"]["total"])
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+@pytest.mark.parametrize("name", ["gzip.gz", "zstd.zst", "piped.zst", "seekable.zst"])
+def test_a_file_is_read_once(cluster, minio_server, name):
+    """The listing and the sample read a little more, whatever the size of the file."""
+    read_sizes = []
+
+    def count_bytes(request):
+        first, last = re.fullmatch(r"bytes=(\d+)-(\d+)", request.headers["range"]).groups()
+        read_sizes.append(int(last) - int(first) + 1)
+        request.forward_request()
+
+    insert_s3_proxy(cluster, minio_server).add_rule(rf"^GET [^?\s]*/input/0000-{name}\s",
+                                                    itertools.repeat(count_bytes))
+    cluster.start(2)
+    job = create_compressed_job(cluster.storage, make_random_records(600_000), [name], "--ranges", 2)
+    run_sort(cluster, job)
+    assert 1 <= sum(read_sizes) / len(cluster.storage.read_file(f"input/0000-{name}")) < 1.25
+
+
+def test_scratch_is_not_judged_by_an_incompressible_start(cluster):
+    records = make_compressible_records(400_000)
+    records[:20_000] = make_random_records(20_000)
+    records[20_000:, 28:] = 0
+    cluster.start(1, "--scratch-limit", int(records.size * 0.7))
+    run_sort(cluster, create_compressed_job(cluster.storage, records, ["zstd.zst"]))
+
+
+def test_only_files_with_the_prefix_have_a_header(cluster):
+    cluster.start(2, memory="16MiB")
+    records = make_compressible_records(480_000)
+    names = ["gzip.gz", "zstd.zst", "seekable.zst"] * 2
+    for index, (name, part) in enumerate(zip(names, np.array_split(records, len(names)))):
+        header = b"SCANS v2\n" if index < 3 else b""
+        cluster.storage.write_file(f"input/{index}-{name}",
+                                   COMPRESSORS[name](header + part.tobytes()))
+    job = Job(cluster.storage, records, options=("--header-bytes", 9, "--header-prefix", "SCANS"))
+    assert run_sort(cluster, job)["maps"]["total"] > len(names)
+    assert [entry.get("header_bytes", 0)
+            for entry in read_input_list(job)["files"]] == [9, 9, 9, 0, 0, 0]
+    for options in [(), ("--input", cluster.storage.get_url("input"))]:
+        cluster.run_command("verify", cluster.storage.get_url("output"), *options)
+
+
 def append_frame(content):
     return compress_zstd(content[:-100]) + compress_zstd(content[-100:])
-
-
-def falsify_seek_table(content):
-    parts = split_content(content, 500_000)
-    frames = [compress_zstd(part) for part in parts]
-    sizes = [[len(frame), len(part)] for frame, part in zip(frames, parts)]
-    sizes[3][1] -= 100
-    sizes[4][1] += 100
-    return b"".join(frames) + encode_seek_table(sizes)
 
 
 def enlarge_later_window(content):
@@ -135,25 +177,37 @@ def append_large_frame(content):
     return compress_zstd(content[:-1_500_000]) + compress_zstd(content[-1_500_000:])
 
 
-@pytest.mark.parametrize("compress, expects_records, plan_count", [
-    (append_frame, False, 1), (append_frame, True, 1), (append_large_frame, False, 2),
-    (falsify_seek_table, False, 2), (enlarge_later_window, False, 2)])
-def test_a_misstated_size_is_measured_again(cluster, compress, expects_records, plan_count):
+def concatenate_seekable_files(content):
+    return b"".join(compress_seekable(part) for part in split_content(content, 8_000_000))
+
+
+@pytest.mark.parametrize("compress", [append_frame, append_large_frame, enlarge_later_window,
+                                      concatenate_seekable_files])
+def test_the_first_frame_does_not_speak_for_the_file(cluster, compress):
     cluster.start(2, memory="16MiB")
     records = make_compressible_records(150_000)
     cluster.storage.write_file("input/a.zst", compress(records.tobytes()))
-    options = ("--expect-records", len(records)) if expects_records else ()
-    status = run_sort(cluster, Job(cluster.storage, records, options=options))
-    assert count_stated_files(cluster, status) == [1, 0]
-    assert len(cluster.list_events(status["job_id"], "planned")) == plan_count
+    job = Job(cluster.storage, records, options=("--expect-records", len(records)))
+    assert cluster.run_client("submit", "--dry-run", *job.get_options())["is_size_estimated"]
+    maps = run_sort(cluster, job)["maps"]
+    assert (maps["completed"], maps["reruns"]) == (maps["total"], 0)
 
 
-def test_concatenated_seekable_files_are_one_file(cluster):
-    cluster.start(2)
-    records = make_compressible_records(60_000)
-    cluster.storage.write_file("input/a.zst", b"".join(
-        compress_seekable(part.tobytes()) for part in np.array_split(records, 2)))
-    assert count_stated_files(cluster, run_sort(cluster, Job(cluster.storage, records))) == [0]
+def test_a_seek_table_with_false_offsets_is_malformed(cluster):
+    cluster.start(2, memory="16MiB")
+    records = make_compressible_records(150_000)
+    parts = split_content(records.tobytes(), 500_000)
+    frames = [compress_zstd(part) for part in parts]
+    sizes = [[len(frame), len(part)] for frame, part in zip(frames, parts)]
+    sizes[0][1] -= 100
+    sizes[-1][1] += 100
+    cluster.storage.write_file("input/a.zst", b"".join(frames) + encode_seek_table(sizes))
+    job = Job(cluster.storage, records)
+    error = cluster.run_job(job, expected_status=1)["error"]
+    assert error["code"] == "input_malformed" and "seek table is corrupt" in error["message"]
+    check_no_output(job)
+    cluster.storage.write_file("input/a.zst", b"".join(frames))
+    run_sort(cluster, job)
 
 
 def test_a_dry_run_extrapolates_from_some_files(cluster):

@@ -3,7 +3,9 @@
 import io
 import json
 import tarfile
+import tempfile
 import zipfile
+from pathlib import Path
 
 import pytest
 
@@ -40,6 +42,14 @@ def make_archive(is_zip):
     return pad_to_records(archive.getvalue())
 
 
+def compress_with_dictionary(content):
+    with tempfile.TemporaryDirectory() as directory:
+        samples, dictionary = Path(directory, "samples"), Path(directory, "dictionary")
+        samples.write_bytes(content[:200_000])
+        run_compressor(b"", "zstd", "--train", "-B1000", "--maxdict=2000", samples, "-o", dictionary)
+        return run_compressor(content, "zstd", "-D", dictionary)
+
+
 def list_stream_cases(name):
     content = COMPRESSORS[name](CONTENT)
     return [
@@ -71,6 +81,7 @@ def list_content_cases():
         ("a.gz", compress_gzip(b"a,b,c\n1,2,3\n" * 25_000), "CSV"),
         ("a.gz", compress_gzip(line * 5000 + b"\n" + line[1:] + line), "line 5001"),
         ("a.zst", compress_zstd(shifted_lines), "line 1 has 50 bytes"),
+        ("a.zst", compress_with_dictionary(CONTENT), "needs the dictionary"),
         ("a.zst", run_compressor(CONTENT, "zstd", "--long=27"), "window_bytes=134217728"),
         ("a.zst", run_compressor(CONTENT, "zstd", "--long=23"), "raise --memory")]
 
@@ -117,8 +128,9 @@ def test_record_counts_and_headers_are_checked_after_decompression(cluster):
     cluster.start(1)
     job = create_compressed_job(cluster.storage, RECORDS, ["gzip.gz", "zstd.zst"],
                                 "--expect-records", 30_001)
-    cluster.run_command("submit", *cluster.get_coordinator_option(), "--dry-run",
-                        *job.get_options(), expected_status=2)
+    result = cluster.run_command("submit", *cluster.get_coordinator_option(), "--dry-run",
+                                 *job.get_options())
+    assert "only the job counts their records" in result.stderr
     error = check_failure(cluster, job, "record_count=30000", "--expect-records=30001")
     assert error["code"] == "record_count_mismatch"
     check_failure(cluster, job.replace(output="header", options=("--header-bytes", 2_000_000)),

@@ -6,7 +6,6 @@
 #include "base/memory_layout.h"
 #include "fetch/fetch_protocol.h"
 #include "partition/query_evaluator.h"
-#include "sort/extent_digester.h"
 #include "worker/batch_planner.h"
 
 namespace rangesort::simulation {
@@ -103,6 +102,7 @@ void CostModelWorker::send_heartbeat() {
 void CostModelWorker::handle_message(const MessagePointer& message) {
   if (!process_->is_alive) return;
   if (message->has_job_context()) context_message_ = message;
+  if (message->has_run_ranks()) ranks_message_ = message;
   if (message->has_task()) start_task(message);
   if (message->has_abort_attempt_id())
     finish_task(message->abort_attempt_id(), /*is_aborted=*/true);
@@ -158,7 +158,7 @@ void CostModelWorker::plan_reduce_steps(RunningTask& running) {
   for (const proto::Window& window : windows) {
     sizes_bytes.push_back(window.record_count() * CostModel::kRecordSize);
   }
-  const uint32_t run_count = context_message_->job_context().run_count();
+  const uint32_t run_count = ranks_message_->run_ranks().run_names_size();
   const std::vector<size_t> window_counts = worker::plan_batches(
       sizes_bytes, {.memory_bytes = CostModel::kRecordSize *
                                     get_window_capacity(task.memory_bytes(), CostModel::kRecordSize,
@@ -213,7 +213,7 @@ bool CostModelWorker::is_hint(double key_fraction) const {
 
 uint64_t CostModelWorker::count_records(const proto::Query& query) const {
   uint64_t record_count = 0;
-  for (const uint32_t run_id : query.run_ids()) record_count += run_sizes_.at(run_id);
+  for (const uint32_t run_id : query.run_ids()) record_count += get_run_size(run_id);
   return record_count;
 }
 
@@ -307,7 +307,7 @@ void CostModelWorker::receive_fetch_response(const TaskReference& reference) {
   const double cpu_seconds =
       stored_bytes * costs_.exchange_cpu_cost +
       share * (cluster_.holder_count * costs_.fetch_request_cpu_seconds +
-               context_message_->job_context().run_count() *
+               ranks_message_->run_ranks().run_names_size() *
                    (costs_.slice_cpu_seconds + edge_count * costs_.edge_cpu_seconds));
   const double end_time_ms =
       std::max({host_.inbound_link.reserve_time(loop_, stored_bytes / costs_.link_rate),
@@ -324,14 +324,39 @@ void CostModelWorker::receive_fetch_response(const TaskReference& reference) {
                         });
 }
 
-void CostModelWorker::add_run(uint32_t run_id, uint64_t record_count) {
+uint64_t CostModelWorker::get_run_size(uint32_t run_id) const {
+  return run_sizes_.at(ranks_message_->run_ranks().run_names(static_cast<int>(run_id)));
+}
+
+// A split of raw files is one run, which has the split's id as its name.
+void CostModelWorker::fill_map_result(const proto::MapTask& map, uint64_t record_count,
+                                      proto::TaskResult& result) {
+  add_run(map.split_id(), record_count);
+  proto::StoredRun& run = *result.add_stored_runs();
+  run.set_name(map.split_id());
+  run.set_split_id(map.split_id());
+  run.set_stored_bytes(std::llround(static_cast<double>(record_count * CostModel::kRecordSize) *
+                                    costs_.stored_fraction));
+  proto::MappedSplit& split = *result.mutable_split();
+  split.set_split_id(map.split_id());
+  split.set_version_hash(map.version_hash());
+  split.add_runs()->set_name(run.name());
+  split.mutable_runs(0)->set_record_count(record_count);
+  for (const proto::Extent& extent : map.extents()) {
+    proto::MappedSplit::Content& content = *split.add_contents();
+    content.set_size_bytes(extent.size_bytes());
+    content.mutable_digest()->set_checksum(0);
+  }
+}
+
+void CostModelWorker::add_run(uint64_t name, uint64_t record_count) {
   if (!holder_.has_runs()) {
     ++cluster_.holder_count;
     // Hosts are sampled evenly over their speeds, which grow with the index.
     const uint64_t stride = std::max(1U, costs_.host_count / costs_.sampled_host_count);
     if (get_host_index() % stride == 0) cluster_.sampled_holders.push_back(&holder_);
   }
-  run_sizes_[run_id] = record_count;
+  run_sizes_[name] = record_count;
   holder_.add_run(static_cast<double>(record_count * CostModel::kRecordSize) *
                   costs_.stored_fraction);
 }
@@ -359,7 +384,7 @@ void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult&
           create_key(loop_.draw_bits() >> (costs_.has_biased_sample ? 1 : 0)));
     }
   } else if (task.has_map()) {
-    add_run(task.attempt().index(), running.record_count);
+    fill_map_result(task.map(), running.record_count, result);
     // As KeyIndexWriter, for keys that do not compress.
     const double index_bytes = std::min<double>(
         costs_.stored_fraction *
@@ -370,12 +395,6 @@ void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult&
         index_stride_,
         std::bit_ceil(static_cast<uint64_t>(
             static_cast<double>(running.record_count * CostModel::kKeySize) / index_bytes)));
-    result.mutable_run()->set_stored_bytes(
-        std::llround(static_cast<double>(running.record_count * CostModel::kRecordSize) *
-                     costs_.stored_fraction));
-    result.mutable_run()->set_run_id(task.attempt().index());
-    result.mutable_run()->set_record_count(running.record_count);
-    result.mutable_run()->set_version_hash(sort::compute_version_hash(task.map().extents()));
   } else if (task.has_reduce()) {
     proto::RangeFile& file = *result.mutable_range_file();
     file.set_url(task.reduce().output_url());

@@ -86,7 +86,9 @@ class CostModelWorker {
   void send_fetch_request(const std::shared_ptr<RunningTask>& running);
   void receive_fetch_response(const TaskReference& reference);
   void finish_task(const std::string& attempt_id, bool is_aborted);
-  void add_run(uint32_t run_id, uint64_t record_count);
+  void add_run(uint64_t name, uint64_t record_count);
+  uint64_t get_run_size(uint32_t run_id) const;
+  void fill_map_result(const proto::MapTask& map, uint64_t record_count, proto::TaskResult& result);
   void fill_result(const RunningTask& running, proto::TaskResult& result);
 
   CostModelCluster& cluster_;
@@ -97,9 +99,10 @@ class CostModelWorker {
   Sender send_message_;
   ProcessPointer process_ = std::make_shared<Process>();
   MessagePointer context_message_;
+  MessagePointer ranks_message_;
   std::map<std::string, std::shared_ptr<RunningTask>> tasks_;
-  std::map<uint32_t, uint64_t> run_sizes_;
-  uint64_t index_stride_ = 1;  // The largest among its runs.
+  std::map<uint64_t, uint64_t> run_sizes_;  // By name.
+  uint64_t index_stride_ = 1;               // The largest among its runs.
   CostModelHolder holder_;
 };
 

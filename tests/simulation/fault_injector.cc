@@ -174,7 +174,7 @@ void FaultInjector::cut_power() {
   const int64_t delay_ms = draw_duration_ms();
   for (ModelWorker* worker : draw_workers()) {
     worker->kill_process(/*is_silent=*/true);
-    for (auto& [plan_hash, runs] : worker->get_disk().runs) {
+    for (auto& [run_set_id, runs] : worker->get_disk().runs) {
       std::erase_if(runs, [&](const auto&) { return loop_.draw_percent(30); });
     }
     restart_later(*worker, delay_ms);
@@ -282,10 +282,10 @@ void FaultInjector::block_fetches() {
 }
 
 void FaultInjector::delete_run() {
-  for (auto& [plan_hash, runs] : draw_worker().get_disk().runs) {
+  for (auto& [run_set_id, runs] : draw_worker().get_disk().runs) {
     if (runs.empty()) continue;
     const auto run = std::next(runs.begin(), loop_.draw_integer(0, std::ssize(runs) - 1));
-    world_.waste.record_run_loss(plan_hash, run->first);
+    world_.waste.record_run_loss(run_set_id, run->first);
     runs.erase(run);
   }
 }
@@ -320,7 +320,7 @@ void FaultInjector::replace_input(bool keeps_content) {
   if (++replacement_count_ > kMaxReplacementCount) return;
   world_.record_event(keeps_content ? "input_resent" : "input_changed");
   world_.has_replaced_input = true;
-  world_.input.replace_file(loop_, keeps_content);
+  world_.input.replace_file(keeps_content);
 }
 
 void FaultInjector::cancel_job() {

@@ -2,7 +2,6 @@
 
 #include <cstring>
 
-#include "output/input_list.h"
 #include "output/manifest.h"
 #include "proto/persistent_state.h"
 #include "state_log/state_log_format.h"
@@ -48,6 +47,11 @@ void InvariantChecker::handle_write(const std::string& url) {
         *state_log::decode_log_segment(*storage_.read_file(url, UINT32_MAX), url);
     if (segment_numbers_.insert(segment.number()).second) {
       record_counts_[segment.epoch_id()] += segment.records_size();
+      for (const proto::LogRecord& record : segment.records()) {
+        for (const proto::Split& split : record.plan_change().added_splits())
+          logged_split_ids_.insert(split.id());
+        if (record.has_seal()) logged_seals_.emplace(record.job_id(), record.seal().seal_hash());
+      }
     }
   }
 }
@@ -67,6 +71,19 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
       output::parse_input_list(read_listed_file(manifest.input_list_path))
           .value_or(output::InputList());
   for (const output::ChecksumFile& file : manifest.checksum_files) read_listed_file(file.path);
+  check_recorded_input(manifest, inputs);
+  std::vector<Record> expected_output;
+  for (size_t index = 0; index < inputs.files.size(); ++index) {
+    const proto::InputFile& file = inputs.files[index];
+    const FileContent& content = input_.get_content(file.version());
+    check_condition(
+        !content.is_truncated && file.size_bytes() == content.records.size() * kRecordSize &&
+            inputs.digests[index].value_or(proto::ContentDigest()).checksum() ==
+                compute_checksum(content.records),
+        "I1: a recorded file is truncated, or has another size or checksum:", file.url());
+    expected_output.insert(expected_output.end(), content.records.begin(), content.records.end());
+  }
+  sort_stably(expected_output);
   std::vector<Record> output;
   for (const output::ManifestRange& range : manifest.ranges) {
     const std::string records = read_listed_file(range.path);
@@ -77,11 +94,10 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
     output.resize(start + count);
     records.copy(reinterpret_cast<char*>(output.data() + start), records.size());
     check_condition(
-        count > 0 && count <= get_balance_limit(input_.get_record_count(), manifest.ranges.size()),
+        count > 0 && count <= get_balance_limit(expected_output.size(), manifest.ranges.size()),
         "a range is empty or above the balance limit:", range.path);
   }
-  check_condition(output.size() == input_.get_record_count() &&
-                      output == input_.compute_expected_output(inputs.files),
+  check_condition(output == expected_output,
                   "I1: the output is not the stable sort of the input:", output_url);
   if (has_state_rollback_) return;
   const proto::JobRecord* job = find_logged_job(manifest.job_id);
@@ -90,16 +106,61 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
       "I4: published without a commit record, or after cancellation:", manifest.job_id);
 }
 
+void InvariantChecker::check_recorded_input(const output::Manifest& manifest,
+                                            const output::InputList& inputs) {
+  check_condition(std::ranges::adjacent_find(inputs.files, std::greater_equal(),
+                                             &proto::InputFile::url) == inputs.files.end(),
+                  "I1: the recorded files are not in input order:", manifest.job_id);
+  ModelInput::Versions recorded_versions;
+  for (const proto::InputFile& file : inputs.files) recorded_versions[file.url()] = file.version();
+  std::set<std::string> omitted_urls(manifest.late_files.begin(), manifest.late_files.end());
+  for (const output::OmittedFile& file : manifest.omitted_files) omitted_urls.insert(file.url);
+  const proto::Provenance provenance = inputs.provenance.value_or(proto::Provenance());
+  for (const proto::SkippedFile& file : provenance.skipped_files()) omitted_urls.insert(file.url());
+
+  const auto is_recorded = [&](const ModelInput::Versions::value_type& file) {
+    const auto recorded = recorded_versions.find(file.first);
+    if (recorded == recorded_versions.end()) return false;
+    const FileContent& content = input_.get_content(file.second);
+    return !content.is_truncated && content.records == input_.get_content(recorded->second).records;
+  };
+  const std::span history = input_.get_history();
+  check_condition(std::ranges::any_of(history,
+                                      [&](const ModelInput::Versions& files) {
+                                        return std::ranges::count_if(files, is_recorded) ==
+                                               std::ssize(recorded_versions);
+                                      }),
+                  "I1: the recorded files never existed together:", manifest.job_id);
+
+  // Without a listing at the commit, only the submission's files are known.
+  const bool knows_late_files = manifest.input_warning.find("unknown") == std::string::npos;
+  const auto is_reported = [&](const ModelInput::Versions::value_type& file) {
+    if (!recorded_versions.contains(file.first)) return omitted_urls.contains(file.first);
+    return !knows_late_files || is_recorded(file) ||
+           std::ranges::count(manifest.changed_files, file.first) > 0;
+  };
+  check_condition(
+      std::ranges::any_of(
+          history.subspan(knows_late_files ? commit_history_indexes_[manifest.job_id] : 0),
+          [&](const ModelInput::Versions& files) {
+            return std::ranges::all_of(files, is_reported);
+          }),
+      "I1: a file is neither in the output nor reported:", manifest.job_id);
+}
+
+void InvariantChecker::handle_commit_started(const std::string& job_id) {
+  commit_history_indexes_.emplace(job_id, input_.get_history().size() - 1);
+}
+
 void InvariantChecker::check_record(const proto::LogRecord& record,
                                     const proto::PersistentState& state) {
-  for (const auto& [index, file] : record.job().accepted_files()) {
-    check_condition(
-        !proto::find_job(state, record.job().job_id())->accepted_files().contains(index),
-        "I3: a second attempt was accepted:", file.url());
+  const proto::JobRecord* job = proto::find_job(state, record.job_id());
+  if (record.has_accepted_range()) {
+    check_condition(!job->accepted_files().contains(record.accepted_range().range_index()),
+                    "I3: a second attempt was accepted:", record.accepted_range().file().url());
   }
-  for (const uint32_t index : record.revoked_range_indexes()) {
-    const std::string& job_id = record.job().job_id();
-    const proto::RangeFile& file = proto::find_job(state, job_id)->accepted_files().at(index);
+  for (const uint32_t index : record.revocation().range_indexes()) {
+    const proto::RangeFile& file = job->accepted_files().at(index);
     const Result<storage::FileInfo> current = storage_.get_file_info(file.url());
     check_condition(!current.ok() || current->version != file.version(),
                     "I6: an intact file was revoked:", file.url());
@@ -108,16 +169,28 @@ void InvariantChecker::check_record(const proto::LogRecord& record,
 
 void InvariantChecker::check_assignment(const proto::Task& task,
                                         const proto::PersistentState& state) {
+  check_condition(!task.has_map() || logged_split_ids_.contains(task.map().split_id()),
+                  "a map was assigned before its split was durable:", task.attempt().attempt_id());
+  if (!task.has_reduce()) return;
   const proto::Attempt& attempt = task.attempt();
-  check_condition(
-      !task.has_reduce() ||
-          !proto::find_job(state, attempt.job_id())->accepted_files().contains(attempt.index()),
-      "I6: an accepted range was assigned again:", attempt.attempt_id());
-  if (has_state_rollback_ || !(task.has_map() || task.has_reduce())) return;
-  const proto::JobRecord* job = find_logged_job(attempt.job_id());
-  check_condition(
-      job != nullptr && proto::get_phase(*job) >= (task.has_map() ? proto::MAP : proto::REDUCE),
-      "a task was assigned before its cuts were durable:", attempt.attempt_id());
+  const proto::JobRecord& job = *proto::find_job(state, attempt.job_id());
+  check_condition(!job.accepted_files().contains(attempt.index()),
+                  "I6: an accepted range was assigned again:", attempt.attempt_id());
+  check_condition(proto::is_sealed(job) && logged_seals_.contains({job.job_id(), job.seal_hash()}),
+                  "a reduce was assigned before its seal was durable:", attempt.attempt_id());
+}
+
+void InvariantChecker::check_deletion(const proto::RunDeletion& deletion) {
+  if (has_state_rollback_ || deletion.run_names().empty()) return;
+  find_logged_job("");
+  for (const proto::JobRecord& job : observer_.get_state().jobs()) {
+    for (const auto& [split_id, split] : job.mapped_splits()) {
+      for (const proto::RunSummary& run : split.runs()) {
+        check_condition(std::ranges::count(deletion.run_names(), run.name()) == 0,
+                        "I6: a run was deleted although the log names it:", job.job_id());
+      }
+    }
+  }
 }
 
 void InvariantChecker::check_durable_sequence(const std::string& epoch_id, uint64_t sequence) {

@@ -51,7 +51,12 @@ void LossMonitor::handle_record(const proto::LogRecord& record) {
     drained_incarnations_.insert(incarnation);
     for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
   }
-  if (record.job().state() != proto::FAILED && record.job().state() != proto::CANCELLED) return;
+  const bool ends_execution =
+      record.has_input_change() || record.request_change().discards_plan() ||
+      (record.has_phase() && record.phase() == proto::MAP) ||
+      (record.has_state_change() && record.state_change().state() != proto::RUNNING &&
+       record.state_change().state() != proto::SUCCEEDED);
+  if (!ends_execution) return;
   // Its attempts are aborted, but it may be resumed, or this record may never become durable.
   for (Node node = 0; node < workers_.size(); ++node) record_attempt_losses(node);
 }
@@ -187,10 +192,13 @@ void LossMonitor::find_slow_holders() {
 void LossMonitor::record_relocatable_runs(Node node) {
   WorkerHistory& worker = workers_[node];
   if (!worker.slow_disk.has_lasted(world_.loop.get_time(), kSlowConfirmationMs)) return;
-  for (const auto& [plan_hash, runs] : world_.workers[node]->get_disk().runs) {
-    for (const auto& [run_id, run] : runs) {
-      if (worker.relocatable_runs.emplace(run).second)
-        world_.waste.record_run_loss(plan_hash, run_id);
+  std::set<uint64_t> split_ids;
+  for (const auto& [run_set_id, runs] : world_.workers[node]->get_disk().runs) {
+    for (const auto& [name, run] : runs) {
+      if (worker.relocatable_runs.emplace(run).second &&
+          split_ids.insert(run->description.split_id()).second) {
+        world_.waste.record_run_loss(run_set_id, name);
+      }
     }
   }
 }
@@ -255,8 +263,12 @@ void LossMonitor::record_attempt_losses(Node node) {
 }
 
 void LossMonitor::record_run_losses(Node node) {
-  for (const auto& [plan_hash, runs] : world_.workers[node]->get_disk().runs) {
-    for (const auto& [run_id, run] : runs) world_.waste.record_run_loss(plan_hash, run_id);
+  std::set<uint64_t> split_ids;  // One attempt recomputes all runs of a split.
+  for (const auto& [run_set_id, runs] : world_.workers[node]->get_disk().runs) {
+    for (const auto& [name, run] : runs) {
+      if (split_ids.insert(run->description.split_id()).second)
+        world_.waste.record_run_loss(run_set_id, name);
+    }
   }
 }
 

@@ -14,7 +14,7 @@
 
 namespace rangesort::simulation {
 
-struct ModelRun;
+struct StoredRun;
 struct World;
 
 class LossMonitor {
@@ -57,7 +57,7 @@ class LossMonitor {
     Outage slow_disk;
     Outage intermittent_silence;
     // Those that slow_disk has counted as lost.
-    std::set<std::weak_ptr<const ModelRun>, std::owner_less<>> relocatable_runs;
+    std::set<std::weak_ptr<const StoredRun>, std::owner_less<>> relocatable_runs;
     std::set<uint64_t> absent_epochs;                  // Of the leaders that do not hear from it.
     std::map<std::string, Progress> attempt_progress;  // By attempt id.
     uint64_t served_bytes = 0;

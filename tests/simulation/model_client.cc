@@ -90,7 +90,7 @@ void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
       status.state() != proto::FAILED ||
           error.message().find("injected task failure") != std::string::npos ||
           (proto::has_code(error, proto::ErrorCode::kInputChanged) &&
-           world_.event_counts.contains("input_changed")) ||
+           world_.event_counts.contains("input_modified_in_place")) ||
           (proto::has_code(error, proto::ErrorCode::kScratchExhausted) &&
            world_.event_counts.contains("fill_scratch")),
       "I8: a recoverable fault failed a job:", error.message());

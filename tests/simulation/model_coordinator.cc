@@ -138,8 +138,11 @@ void ModelCoordinator::observe_effects(const scheduler::Scheduler& scheduler,
     } else if (const auto* operation = std::get_if<scheduler::OutputOperation>(&effect)) {
       if (operation->kind != scheduler::OutputOperation::Kind::kCheck) continue;
       world_.record_event("commit_started");
+      world_.checker.handle_commit_started(operation->job.job_id());
       world_.has_commit_started = true;
     } else if (const auto* send = std::get_if<scheduler::SendMessage>(&effect)) {
+      if (send->message->has_run_deletion())
+        world_.checker.check_deletion(send->message->run_deletion());
       if (!send->message->has_task()) continue;
       const proto::Task& task = send->message->task();
       world_.checker.check_assignment(task, state_);
@@ -155,9 +158,9 @@ void ModelCoordinator::observe_effects(const scheduler::Scheduler& scheduler,
 
 void ModelCoordinator::observe_record(const proto::LogRecord& record) {
   world_.checker.check_record(record, state_);
-  world_.waste.handle_record(record);
+  world_.waste.handle_record(record, state_);
   world_.losses.handle_record(record);
-  if (record.job().state() == proto::FAILED) world_.has_job_failed = true;
+  if (record.state_change().state() == proto::FAILED) world_.has_job_failed = true;
   proto::apply_log_record(record, state_);
 }
 

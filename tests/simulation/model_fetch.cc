@@ -46,6 +46,16 @@ double ModelFetch::get_progress() const {
   return static_cast<double>(fetched_run_count_) / job_.locations.get_run_count();
 }
 
+std::vector<Record> ModelFetch::merge_slices() {
+  std::ranges::stable_sort(records_, {}, [](const FetchedRecord& entry) {
+    return std::pair(entry.second >> kKeyShift, entry.first);
+  });
+  std::vector<Record> records;
+  records.reserve(records_.size());
+  for (const auto& [run_id, record] : records_) records.push_back(record);
+  return records;
+}
+
 void ModelFetch::find_unreachable_holders(std::set<Node>& nodes) const {
   for (const Transfer& transfer : transfers_) {
     if (!is_reachable(world_, reducer_, *transfer.holder))
@@ -120,11 +130,11 @@ void ModelFetch::accept_request(Transfer& transfer) {
   }
   transfer.holder_process = holder.get_process();
   for (const uint32_t run_id : transfer.request.run_ids) {
-    const ModelRun* run = holder.find_run(job_.get_plan_hash(), run_id);
-    if (run == nullptr) continue;
-    const std::span<const Record> slice = run->find_slice(interval_);
+    const std::optional<ModelRun> run = holder.find_run(job_.get_seal_hash(), run_id);
+    if (!run) continue;
     transfer.found_run_ids.push_back(run_id);
-    transfer.records.insert(transfer.records.end(), slice.begin(), slice.end());
+    for (const Record record : run->find_slice(interval_))
+      transfer.records.emplace_back(run_id, record);
   }
   const uint64_t size_bytes = transfer.records.size() * kRecordSize;
   transfer.work = {holder.serve_slices(transfer.found_run_ids.size(), size_bytes)};

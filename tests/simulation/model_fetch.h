@@ -25,10 +25,11 @@ class ModelFetch {
   bool is_blocked() const { return schedule_.is_blocked(); }
   // Adds the holders that it has asked and cannot reach.
   void find_unreachable_holders(std::set<Node>& nodes) const;
-  std::vector<Record> take_records() { return std::move(records_); }
+  std::vector<Record> merge_slices();
 
  private:
   using Outcome = fetch::FetchSchedule::Outcome;
+  using FetchedRecord = std::pair<uint32_t, Record>;  // With its run id.
 
   struct Transfer {
     fetch::FetchSchedule::Request request;
@@ -39,7 +40,7 @@ class ModelFetch {
     ProcessPointer holder_process;
     absl::InlinedVector<Reservation, 3> work;  // The disk's comes first.
     absl::InlinedVector<uint32_t, 4> found_run_ids;
-    absl::InlinedVector<Record, 4> records;
+    absl::InlinedVector<FetchedRecord, 4> records;
   };
 
   void cancel_outdated_transfers();
@@ -57,7 +58,7 @@ class ModelFetch {
   fetch::DeliveredRuns slices_;
   fetch::FetchSchedule schedule_;
   std::vector<Transfer> transfers_;
-  std::vector<Record> records_;
+  std::vector<FetchedRecord> records_;
   size_t fetched_run_count_ = 0;
   int64_t next_report_check_ms_ = 0;
 };

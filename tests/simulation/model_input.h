@@ -12,7 +12,6 @@
 
 #include "event_loop.h"
 #include "proto/worker.pb.h"
-#include "sort/extent_digester.h"
 #include "storage/memory_storage.h"
 
 namespace rangesort::simulation {
@@ -21,12 +20,13 @@ inline constexpr uint32_t kRecordSize = 65536;
 inline constexpr const char* kKeySpecification = "0:2,2:1";
 inline constexpr const char* kInputUrl = "s3://bucket/input";
 
-// The key in the high half. The low half identifies the content: the record's index in the input.
-// Numeric order is therefore the stable order.
+// The key in the high half. The low half is a serial number, so no two records are equal.
 using Record = uint64_t;
+inline constexpr int kKeyShift = 32;
 
 std::string get_key(Record record);
-uint64_t hash_record(Record record);
+void sort_stably(std::vector<Record>& records);
+uint64_t compute_checksum(std::span<const Record> records);
 
 // A stored file holds one Record for each record of kRecordSize bytes.
 std::string encode_records(std::span<const Record> records);
@@ -47,59 +47,82 @@ struct ModelInterval {
   std::optional<ModelCut> upper;
 };
 
+struct StoredRun {
+  proto::StoredRun description;
+  std::vector<Record> records;  // Sorted.
+};
+using RunPointer = std::shared_ptr<const StoredRun>;
+
+// A stored run under the ranks of one seal.
 struct ModelRun {
   // Returns the number of records left of `cut`.
   size_t count_left(const ModelCut& cut) const;
   std::span<const Record> find_slice(const ModelInterval& interval) const;
 
-  proto::RunSummary summary;
-  std::vector<Record> records;  // Sorted.
+  uint32_t run_id;
+  std::span<const Record> records;
 };
-using RunPointer = std::shared_ptr<const ModelRun>;
+
+// One version of a file. It is compressed if its name ends with .zst.
+struct FileContent {
+  std::vector<Record> records;
+  // It ends within a further record, or within its stream, whose trailer is then missing.
+  bool is_truncated = false;
+  // The rest is for a compressed file.
+  uint32_t frame_count = 0;  // 0: it has no seek table.
+  int64_t estimated_percent = 100;
+  size_t padding_bytes = 0;  // Another compression level gives another stored size.
+};
 
 class ModelInput {
  public:
   using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
+  using Versions = std::map<std::string, std::string>;  // By URL.
 
   // Writes files with these record counts to `storage`. Draws the key distribution if `is_skewed`.
   ModelInput(EventLoop& loop, storage::MemoryStorage& storage,
              const std::vector<int64_t>& file_record_counts, bool is_skewed,
              bool has_compressed_files);
 
+  // At the start.
   size_t get_record_count() const { return record_count_; }
-  // Gives a random file a new version, with its keys in reverse order unless `keeps_content`.
-  void replace_file(EventLoop& loop, bool keeps_content);
-  // Returns the files of `extents` that have another version now.
-  std::vector<proto::InputFile> find_modified_files(const Extents& extents) const;
+  const Versions& get_versions() const { return history_.back(); }
+  // Each state that the input has had, oldest first.
+  const std::vector<Versions>& get_history() const { return history_; }
+  const FileContent& get_content(const std::string& version) const { return contents_.at(version); }
+  // Returns an empty string if the file is absent.
+  std::string find_version(const std::string& url) const;
+  bool has_other_version(const Extents& extents) const;
+  // Returns the part of `extent` that this version has.
+  std::span<const Record> get_records(const proto::Extent& extent,
+                                      const std::string& version) const;
+  // As input::estimate_sizes.
+  void estimate_size(proto::InputFile& file) const;
 
-  // These use the versions that `extents` name.
-  proto::Measurements measure_files(const proto::MeasureTask& task) const;
-  // Returns the URL of a file that does not end where it is said to, if `extents` reach that end.
-  std::optional<std::string> find_misstated_file(const Extents& extents) const;
-  std::vector<Record> read_records(const Extents& extents) const;
-  sort::ContentDigests compute_digests(const Extents& extents) const;
-  // With `is_modified`, one record has content that the input never had.
-  RunPointer create_run(uint32_t run_id, const Extents& extents, bool is_modified) const;
-  // Returns the records of these versions in the order of std::stable_sort.
-  std::vector<Record> compute_expected_output(const std::vector<proto::InputFile>& files) const;
+  std::string draw_url() const;
+  std::vector<Record> draw_records(size_t record_count);
+  // Draws how a compressed file stores `records`.
+  FileContent draw_encoding(std::vector<Record> records) const;
+  void write_file(const std::string& url, FileContent content);
+  // Gives a random file a new version, with its records in reverse order unless `keeps_content`.
+  void replace_file(bool keeps_content);
 
  private:
-  struct CompressedFile {
-    bool states_size;
-    int64_t size_error;  // Stated minus true records.
-    uint64_t frame_record_count;
-  };
+  void store_file(const std::string& url, FileContent content);
 
-  void write_file(const std::string& url, std::vector<Record> records);
-  std::span<const Record> get_records(const proto::Extent& extent) const;
-
+  EventLoop& loop_;
   storage::MemoryStorage& storage_;
-  size_t record_count_ = 0;
-  std::map<std::string, std::string> current_versions_;     // By URL.
-  std::map<std::string, CompressedFile> compressed_files_;  // By URL.
-  std::map<std::string, std::vector<Record>> contents_;     // By version, which no two files share.
+  const size_t record_count_;
+  const int64_t hot_percent_;
+  const int64_t hot_value_;
+  const int64_t max_value_;
+  const int64_t max_time_;
+  uint64_t next_serial_number_ = 0;
+  std::vector<Versions> history_{1};
+  std::map<std::string, FileContent> contents_;  // By version, which no two files share.
 };
 
+// Uses the estimated size of a compressed file.
 uint64_t sum_bytes(const ModelInput::Extents& extents);
 
 }  // namespace rangesort::simulation

@@ -12,7 +12,7 @@ constexpr int64_t kMaxLateWriteMs = 5000;
 bool holds_records(const std::string& url) { return url.ends_with(".dat"); }
 
 void set_nominal_size(storage::FileInfo& file) {
-  if (holds_records(file.url)) file.size_bytes = file.size_bytes / sizeof(Record) * kRecordSize;
+  if (holds_records(file.url)) file.size_bytes = file.size_bytes * kRecordSize / sizeof(Record);
 }
 
 // Its size is prime, so that records at different offsets differ.

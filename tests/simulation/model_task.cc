@@ -6,6 +6,7 @@
 #include "fetch/fetch_protocol.h"
 #include "output/checksum_staging.h"
 #include "partition/query_evaluator.h"
+#include "proto/job_error.h"
 #include "sort/cut_message.h"
 #include "worker/batch_planner.h"
 
@@ -17,8 +18,6 @@ constexpr int64_t kPollIntervalMs = 250;
 constexpr int64_t kMemoryPollIntervalMs = 50;
 // Transfers of one task interleave with those of others in this many pieces.
 constexpr int kPieceCount = 3;
-// That of scan events.
-constexpr uint64_t kCompressionRatio = 6;
 // The product retries a storage call for this long.
 constexpr int64_t kStorageRetryMs = 30'000;
 // A store may apply a PUT this long after its client has gone.
@@ -26,7 +25,7 @@ constexpr int64_t kMaxLateUploadMs = 3000;
 
 class QueriedModelRun final : public partition::QueriedRun {
  public:
-  QueriedModelRun(const ModelRun& run, uint32_t run_id) : run_(run), run_id_(run_id) {}
+  explicit QueriedModelRun(const ModelRun& run) : run_(run) {}
 
   uint64_t get_record_count() const override { return run_.records.size(); }
 
@@ -41,14 +40,13 @@ class QueriedModelRun final : public partition::QueriedRun {
   Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
                         std::vector<sort::Cut>& samples) override {
     for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
-      samples.push_back({get_key(run_.records[ordinal]), run_id_, ordinal});
+      samples.push_back({get_key(run_.records[ordinal]), run_.run_id, ordinal});
     }
     return {};
   }
 
  private:
   const ModelRun& run_;
-  const uint32_t run_id_;
 };
 
 }  // namespace
@@ -63,20 +61,20 @@ double ModelTask::get_progress() const {
 
 proto::TaskResult ModelTask::run_task() {
   *result_.mutable_attempt() = task_.attempt();
+  const bool has_context =
+      task_.has_sample() || (task_.has_map() ? run_set_ != nullptr : job_ != nullptr);
   world_.checker.check_condition(
-      task_.has_measure() || task_.has_sample() || task_.has_digest() || job_ != nullptr,
-      "a task has no job context:", task_.attempt().attempt_id());
+      has_context, "a task has no job context or no ranks:", task_.attempt().attempt_id());
   Status status;
-  if (task_.has_measure()) {
-    status = run_measure();
-  } else if (task_.has_sample()) {
+  if (task_.has_sample()) {
     status = run_sample();
-  } else if (task_.has_digest()) {
-    status = run_digest();
-  } else if (job_ != nullptr) {
+  } else if (has_context) {
     status = task_.has_map() ? run_map() : task_.has_reduce() ? run_reduce() : run_query();
   }
   RS_CHECK(status.ok() != result_.has_failure());
+  if (task_.has_map() && is_aborted_ && world_.input.has_other_version(task_.map().extents())) {
+    world_.waste.record_loss(task_.attempt());  // It would have failed.
+  }
   release_memory();
   return std::move(result_);
 }
@@ -85,76 +83,107 @@ void ModelTask::handle_process_killed() const {
   if (is_upload_sent_) world_.checker.exempt_file(task_.reduce().output_url());
 }
 
-Status ModelTask::run_measure() {
-  proto::Measurements measurements = world_.input.measure_files(task_.measure());
-  uint64_t size_bytes = 0;
-  for (const auto& file : measurements.files()) size_bytes += file.size_bytes();
-  RS_RETURN_IF_ERROR(acquire_memory());
-  RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
-                                         size_bytes / kCompressionRatio, 1, 1));
-  RS_RETURN_IF_ERROR(draw_failure());
-  RS_RETURN_IF_ERROR(check_versions(task_.measure().extents()));
-  *result_.mutable_measurements() = std::move(measurements);
-  return {};
-}
-
 Status ModelTask::run_sample() {
   RS_RETURN_IF_ERROR(acquire_memory());
   // The reads of a sample are concurrent.
   RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
                                          sum_bytes(task_.sample().extents()), 1, 1));
   RS_RETURN_IF_ERROR(draw_failure());
-  RS_RETURN_IF_ERROR(check_extents(task_.sample().extents()));
-  for (const Record record : world_.input.read_records(task_.sample().extents())) {
-    result_.mutable_sampled_keys()->append(get_key(record));
+  for (const proto::Extent& extent : task_.sample().extents()) {
+    const std::string& version = extent.file().version();
+    if (world_.input.find_version(extent.file().url()) != version) continue;
+    for (const Record record : world_.input.get_records(extent, version)) {
+      result_.mutable_sampled_keys()->append(get_key(record));
+    }
   }
-  return {};
-}
-
-Status ModelTask::run_digest() {
-  const ModelInput::Extents& extents = task_.digest().extents();
-  RS_RETURN_IF_ERROR(acquire_memory());
-  RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
-                                         sum_bytes(extents), extents.size(), 1));
-  RS_RETURN_IF_ERROR(check_extents(extents));
-  RS_RETURN_IF_ERROR(draw_failure());
-  *result_.mutable_digests() = world_.input.compute_digests(extents);
   return {};
 }
 
 Status ModelTask::run_map() {
-  const ModelInput::Extents& extents = task_.map().extents();
-  const uint64_t size_bytes = sum_bytes(extents);
-  Hardware& hardware = worker_.get_hardware();
+  const proto::MapTask& map = task_.map();
   RS_RETURN_IF_ERROR(acquire_memory());
-  RS_RETURN_IF_ERROR(
-      transfer_with_store(hardware.host.inbound_link, size_bytes, extents.size(), 0.5));
-  RS_RETURN_IF_ERROR(check_extents(extents));
-  RS_RETURN_IF_ERROR(draw_failure());
+  ModelSplitReader reader(world_.input, map);
+  if (draw_modification()) reader.modify_last_record();
+  while (!reader.has_ended()) {
+    const uint64_t record_count = reader.count_next_records();
+    const double half_share = 0.5 * record_count / std::max<uint64_t>(reader.get_record_count(), 1);
+    RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
+                                           record_count * kRecordSize, reader.count_next_extents(),
+                                           half_share));
+    std::vector<Record> records = reader.read_run();
+    if (reader.get_failure()) continue;
+    // One draw for each attempt, so that a stream of many runs can succeed.
+    if (reader.has_ended()) RS_RETURN_IF_ERROR(draw_failure());
+    if (records.empty() || map.writes_no_runs() ||
+        std::ranges::count(map.skipped_run_names(), reader.get_split().runs().rbegin()->name()) >
+            0) {
+      progress_ += half_share;
+    } else {
+      RS_RETURN_IF_ERROR(write_run(std::move(records), reader, half_share));
+    }
+  }
+  if (reader.get_failure()) {
+    *result_.mutable_failure() = *reader.get_failure();
+    return absl::UnknownError("");
+  }
+  *result_.mutable_split() = reader.get_split();
+  return {};
+}
+
+// Returns whether this map reads other content under the version of a logged result.
+bool ModelTask::draw_modification() {
+  const proto::MapTask& map = task_.map();
+  if (map.writes_no_runs() || !world_.loop.draw_percent(world_.fault_rates.input_change_percent)) {
+    return false;
+  }
+  const proto::JobRecord* job = world_.checker.find_logged_job(task_.attempt().job_id());
+  if (job == nullptr || !job->mapped_splits().contains(map.split_id()) ||
+      job->mapped_splits().at(map.split_id()).version_hash() != map.version_hash()) {
+    return false;
+  }
+  world_.record_event("input_modified_in_place");
+  world_.waste.record_modification(task_);
+  return true;
+}
+
+Status ModelTask::write_run(std::vector<Record> records, ModelSplitReader& reader,
+                            double progress_share) {
+  const uint64_t size_bytes = records.size() * kRecordSize;
+  Hardware& hardware = worker_.get_hardware();
   RS_RETURN_IF_ERROR(check_scratch_space(size_bytes));
   const uint64_t sort_bytes = size_bytes * world_.loop.draw_integer(80, 120) / 100;
   RS_RETURN_IF_ERROR(wait_for_work({hardware.processor.reserve_work(sort_bytes)}, 0));
+  RS_RETURN_IF_ERROR(wait_for_cuts());
   for (int piece = 0; piece < kPieceCount; ++piece) {
     Reservation write = hardware.disk.reserve_work(size_bytes / kPieceCount);
     if (world_.shape.has_write_cache) write = hardware.processor.reserve_work(size_bytes / 10);
-    RS_RETURN_IF_ERROR(wait_for_work({write}, 0.5 / kPieceCount));
+    RS_RETURN_IF_ERROR(wait_for_work({write}, progress_share / kPieceCount));
   }
-  if (is_aborted_ && !worker_.get_disk().runs.contains(job_->get_plan_hash())) {
-    return fail_task(proto::TaskFailure::ABORTED, "the plan was released");
+  if (is_aborted_ && !worker_.get_disk().runs.contains(run_set_->get_id())) {
+    return fail_task(proto::TaskFailure::ABORTED, "the run set was released");
   }
   RS_RETURN_IF_ERROR(check_scratch_space(size_bytes));
-  const uint32_t run_id = task_.attempt().index();
-  const proto::JobRecord* job = world_.loop.draw_percent(world_.fault_rates.input_change_percent)
-                                    ? world_.checker.find_logged_job(task_.attempt().job_id())
-                                    : nullptr;
-  const bool is_modified = job != nullptr && job->runs().contains(run_id);
-  if (is_modified) {
-    world_.record_event("input_changed");
-    world_.waste.record_loss(task_.attempt());  // No coordinator accepts this run.
+  proto::RunSummary& summary = *reader.get_split().mutable_runs()->rbegin();
+  summary.set_stored_bytes(size_bytes);
+  proto::StoredRun& description = *result_.add_stored_runs();
+  description.set_name(summary.name());
+  description.set_split_id(task_.map().split_id());
+  description.set_stored_bytes(size_bytes);
+  const auto run = std::make_shared<StoredRun>(StoredRun{description, std::move(records)});
+  sort_stably(run->records);
+  if (reader.has_ended()) *run->description.mutable_split() = reader.get_split();
+  world_.waste.handle_stored_run(description);
+  worker_.get_disk().runs[run_set_->get_id()][summary.name()] = run;
+  world_.losses.record_relocatable_runs(worker_.get_node());
+  return {};
+}
+
+// Once a map has cuts, it never waits again.
+Status ModelTask::wait_for_cuts() {
+  while (!has_cuts_ && !run_set_->context->has_partitioning()) {
+    RS_RETURN_IF_ERROR(sleep_for(kMemoryPollIntervalMs));
   }
-  RunPointer run = world_.input.create_run(run_id, extents, is_modified);
-  *result_.mutable_run() = run->summary;
-  worker_.store_run(job_->get_plan_hash(), std::move(run));
+  has_cuts_ = true;
   return {};
 }
 
@@ -165,9 +194,9 @@ Status ModelTask::run_query() {
   RS_RETURN_IF_ERROR(sleep_for(world_.loop.draw_integer(0, 50)));
   auto evaluator = partition::QueryEvaluator::create(task_.query(), get_key(0).size()).value();
   for (const uint32_t run_id : run_ids) {
-    const ModelRun* run = worker_.find_run(job_->get_plan_hash(), run_id);
-    if (run == nullptr) return fail_task(proto::TaskFailure::RUN_MISSING, "a run is missing");
-    QueriedModelRun queried_run(*run, run_id);
+    const std::optional<ModelRun> run = worker_.find_run(job_->get_seal_hash(), run_id);
+    if (!run) return fail_task(proto::TaskFailure::RUN_MISSING, "a run is missing");
+    QueriedModelRun queried_run(*run);
     RS_CHECK(evaluator.add_run(queried_run).ok());
   }
   evaluator.write_answer(result_);
@@ -188,7 +217,7 @@ Status ModelTask::run_reduce() {
   }
   RS_ASSIGN_OR_RETURN(const std::string version, finish_upload(output));
   proto::RangeFile& file = *result_.mutable_range_file();
-  for (const Record record : output) file.set_checksum(file.checksum() + hash_record(record));
+  file.set_checksum(compute_checksum(output));
   file.set_url(task_.reduce().output_url());
   file.set_version(version);
   file.set_record_count(output.size());
@@ -245,13 +274,12 @@ Result<bool> ModelTask::try_write_batch(int begin_index, int end_index,
     RS_RETURN_IF_ERROR(sleep_for(delay_ms));
   }
   progress_ = initial_progress + half_share;
-  std::vector<Record> records = fetch.take_records();
+  const std::vector<Record> records = fetch.merge_slices();
   fetch_.reset();
   const uint64_t size_bytes = records.size() * kRecordSize;
   world_.checker.check_condition(
       records.size() == record_count && size_bytes < task_.memory_bytes(),
       "I7: a batch has the wrong size or exceeds its memory:", task_.reduce().output_url());
-  std::ranges::sort(records);
   output.insert(output.end(), records.begin(), records.end());
 
   Hardware& hardware = worker_.get_hardware();
@@ -281,21 +309,6 @@ Result<std::string> ModelTask::finish_upload(const std::vector<Record>& output) 
   return *version;
 }
 
-Status ModelTask::check_versions(const ModelInput::Extents& extents) {
-  const std::vector<proto::InputFile> files = world_.input.find_modified_files(extents);
-  if (files.empty()) return {};
-  result_.mutable_failure()->mutable_modified_files()->Add(files.begin(), files.end());
-  return fail_task(proto::TaskFailure::INPUT_CHANGED, "a file has another version");
-}
-
-Status ModelTask::check_extents(const ModelInput::Extents& extents) {
-  RS_RETURN_IF_ERROR(check_versions(extents));
-  const std::optional<std::string> url = world_.input.find_misstated_file(extents);
-  if (!url) return {};
-  result_.mutable_failure()->set_path(*url);
-  return fail_task(proto::TaskFailure::INPUT_MISSTATED, "a file has another size");
-}
-
 Status ModelTask::check_scratch_space(uint64_t size_bytes) {
   if (worker_.get_scratch_free_bytes() >= size_bytes) return {};
   return fail_task(proto::TaskFailure::SCRATCH_FULL, "no space left in scratch");
@@ -305,7 +318,7 @@ Status ModelTask::check_scratch_space(uint64_t size_bytes) {
 Status ModelTask::acquire_memory() {
   ModelWorker::Arena& arena = worker_.get_arena();
   const uint64_t size_bytes = task_.memory_bytes();
-  const bool has_priority = task_.has_map() || task_.has_digest();
+  const bool has_priority = task_.has_map();
   const uint64_t awaited_bytes = has_priority ? size_bytes : 0;
   Status status;
   arena.awaited_map_bytes += awaited_bytes;
@@ -392,9 +405,16 @@ Status ModelTask::fail_task(proto::TaskFailure::Cause cause, std::string_view me
 
 Status ModelTask::draw_failure() {
   if (!world_.loop.draw_percent(world_.fault_rates.task_failure_percent)) return {};
-  return fail_task(static_cast<proto::TaskFailure::Cause>(
-                       world_.loop.draw_integer(0, proto::TaskFailure::SCRATCH_FAILED)),
-                   "injected task failure");
+  const auto cause = static_cast<proto::TaskFailure::Cause>(
+      world_.loop.draw_integer(0, proto::TaskFailure::SCRATCH_FAILED));
+  Status status = fail_task(cause, "injected task failure");
+  if (task_.has_map() && cause == proto::TaskFailure::INPUT_UNREADABLE) {
+    proto::BadFile& file = *result_.mutable_failure()->add_bad_files();
+    file.set_url(task_.map().extents(0).file().url());
+    file.set_code(proto::convert_to_job_error(result_.failure(), "").code());
+    file.set_message(result_.failure().message());
+  }
+  return status;
 }
 
 }  // namespace rangesort::simulation

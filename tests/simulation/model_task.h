@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model_fetch.h"
+#include "model_split_reader.h"
 
 namespace rangesort::simulation {
 
@@ -14,8 +15,13 @@ namespace rangesort::simulation {
 // of its worker's hardware and of the store give it.
 class ModelTask {
  public:
-  ModelTask(World& world, ModelWorker& worker, proto::Task task, std::shared_ptr<ActiveJob> job)
-      : world_(world), worker_(worker), task_(std::move(task)), job_(std::move(job)) {}
+  ModelTask(World& world, ModelWorker& worker, proto::Task task,
+            std::shared_ptr<const ActiveRunSet> run_set, std::shared_ptr<ActiveJob> job)
+      : world_(world),
+        worker_(worker),
+        task_(std::move(task)),
+        run_set_(std::move(run_set)),
+        job_(std::move(job)) {}
 
   const proto::Task& get_task() const { return task_; }
   double get_progress() const;
@@ -34,10 +40,11 @@ class ModelTask {
   using Reservations = absl::InlinedVector<Reservation, 2>;
 
   // After an error, result_ has its failure.
-  Status run_measure();
   Status run_sample();
   Status run_map();
-  Status run_digest();
+  bool draw_modification();
+  Status write_run(std::vector<Record> records, ModelSplitReader& reader, double progress_share);
+  Status wait_for_cuts();
   Status run_query();
   Status run_reduce();
   std::vector<size_t> plan_batches() const;
@@ -46,9 +53,6 @@ class ModelTask {
   // Returns the version that the write gave the file.
   Result<std::string> finish_upload(const std::vector<Record>& output);
 
-  Status check_versions(const ModelInput::Extents& extents);
-  // Also checks the versions.
-  Status check_extents(const ModelInput::Extents& extents);
   Status check_scratch_space(uint64_t size_bytes);
   Status acquire_memory();
   void release_memory();
@@ -63,10 +67,12 @@ class ModelTask {
   World& world_;
   ModelWorker& worker_;
   const proto::Task task_;
+  const std::shared_ptr<const ActiveRunSet> run_set_;
   const std::shared_ptr<ActiveJob> job_;
   proto::TaskResult result_;
   bool is_aborted_ = false;
   bool is_retrying_storage_ = false;
+  bool has_cuts_ = false;
   bool has_memory_ = false;
   bool is_upload_sent_ = false;
   double progress_ = 0;    // Before the current step.

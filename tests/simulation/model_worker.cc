@@ -27,15 +27,18 @@ std::shared_ptr<const proto::CoordinatorMessage> parse_shared_frame(const rpc::F
 
 uint64_t Disk::get_used_bytes() const {
   uint64_t used_bytes = 0;
-  for (const auto& [plan_hash, plan_runs] : runs) {
-    for (const auto& [run_id, run] : plan_runs) used_bytes += run->summary.stored_bytes();
+  for (const auto& [run_set_id, set_runs] : runs) {
+    for (const auto& [name, run] : set_runs) used_bytes += run->description.stored_bytes();
   }
   return used_bytes;
 }
 
-bool Disk::has_run(const proto::Attempt& attempt) const {
-  const auto plan = runs.find(attempt.task_hash());
-  return plan != runs.end() && plan->second.contains(attempt.index());
+bool Disk::has_split(uint64_t split_id) const {
+  return std::ranges::any_of(runs, [&](const auto& run_set) {
+    return std::ranges::any_of(run_set.second, [&](const auto& run) {
+      return run.second->description.split().split_id() == split_id;
+    });
+  });
 }
 
 ModelWorker::ModelWorker(World& world, Node node, size_t host_index, uint64_t memory_bytes)
@@ -214,8 +217,8 @@ void ModelWorker::open_session() {
   for (const auto& [attempt_id, result] : memory_.unacknowledged_results) {
     *hello.add_unacknowledged_results() = result;
   }
-  for (const auto& [plan_hash, runs] : disk_.runs) hello.add_stored_plan_hashes(plan_hash);
-  if (get_plan_hash() != 0) hello.add_stored_plan_hashes(get_plan_hash());
+  for (const auto& [run_set_id, runs] : disk_.runs) hello.add_stored_run_set_ids(run_set_id);
+  if (get_run_set_id() != 0) hello.add_stored_run_set_ids(get_run_set_id());
   send_message(message);
 }
 
@@ -264,10 +267,10 @@ void ModelWorker::handle_message(const std::shared_ptr<const proto::CoordinatorM
         world_.checker.check_condition(status.ok(), "invalid run locations:", get_message(status));
       }
       return;
-    case Message::kReleasedPlanHash:
-      disk_.runs.erase(message->released_plan_hash());
-      if (message->released_plan_hash() == get_plan_hash()) end_job();
-      return;
+    case Message::kRunRanks:
+      return set_ranks({message, &message->run_ranks()});
+    case Message::kRunDeletion:
+      return delete_runs(message->run_deletion());
     case Message::kExit:
       return kill_process(/*is_silent=*/false);
     case Message::kLogBlocked:
@@ -279,23 +282,44 @@ void ModelWorker::handle_message(const std::shared_ptr<const proto::CoordinatorM
 }
 
 void ModelWorker::set_context(const std::shared_ptr<const proto::JobContext>& context) {
-  const uint64_t plan_hash = context->partitioning().plan_hash();
-  if (plan_hash != get_plan_hash()) {
+  if (context->run_set_id() != get_run_set_id()) {
     end_job();
-    memory_.job.reset(new ActiveJob{context, {plan_hash, context->run_count()}});
+    memory_.run_set = std::make_shared<ActiveRunSet>();
   }
+  memory_.run_set->context = context;
+  if (!context->requests_inventory()) return;
   proto::WorkerMessage message;
-  message.mutable_inventory()->set_plan_hash(plan_hash);
-  for (const auto& [run_id, run] : disk_.runs[plan_hash]) {
-    *message.mutable_inventory()->add_runs() = run->summary;
+  message.mutable_inventory()->set_run_set_id(get_run_set_id());
+  for (const auto& [name, run] : disk_.runs[get_run_set_id()]) {
+    *message.mutable_inventory()->add_runs() = run->description;
   }
   send_message(message);
 }
 
+void ModelWorker::set_ranks(const std::shared_ptr<const proto::RunRanks>& ranks) {
+  world_.checker.check_condition(memory_.run_set != nullptr, "ranks precede any job context");
+  if (memory_.job && memory_.job->get_seal_hash() == ranks->seal_hash()) return;
+  for (ModelTask& task : memory_.tasks) {
+    if (!task.get_task().has_sample() && !task.get_task().has_map()) task.request_abort();
+  }
+  memory_.job.reset(
+      new ActiveJob{ranks, {ranks->seal_hash(), static_cast<uint32_t>(ranks->run_names_size())}});
+}
+
+void ModelWorker::delete_runs(const proto::RunDeletion& deletion) {
+  if (deletion.run_names().empty()) {
+    disk_.runs.erase(deletion.run_set_id());
+    if (deletion.run_set_id() == get_run_set_id()) end_job();
+  } else if (const auto runs = disk_.runs.find(deletion.run_set_id()); runs != disk_.runs.end()) {
+    for (const uint64_t name : deletion.run_names()) runs->second.erase(name);
+  }
+}
+
 void ModelWorker::end_job() {
   for (ModelTask& task : memory_.tasks) {
-    if (!task.get_task().has_sample() && !task.get_task().has_measure()) task.request_abort();
+    if (!task.get_task().has_sample()) task.request_abort();
   }
+  memory_.run_set.reset();
   memory_.job.reset();
 }
 
@@ -317,17 +341,20 @@ void ModelWorker::start_task(proto::Task task) {
     }
     check_task_fits(task);
   }
-  if (task.has_map() && world_.has_only_crashes) check_map_is_needed(attempt.index());
+  if (attempt.kind() == proto::MAP_TASK && world_.has_only_crashes) check_map_is_needed(task.map());
   memory_.session_attempt_ids.insert(attempt.attempt_id());
   world_.losses.handle_task_received(node_, attempt);
-  const auto running =
-      memory_.tasks.emplace(memory_.tasks.end(), world_, *this, std::move(task), memory_.job);
+  const auto running = memory_.tasks.emplace(memory_.tasks.end(), world_, *this, std::move(task),
+                                             memory_.run_set, memory_.job);
   world_.loop.start_fiber(process_, [this, running] {
     proto::WorkerMessage message;
     proto::TaskResult& result = *message.mutable_result() = running->run_task();
     memory_.tasks.erase(running);
     if (result.has_range_file()) {
       memory_.unacknowledged_results[result.attempt().attempt_id()] = result;
+    }
+    for (const proto::StoredRun& run : result.stored_runs()) {
+      memory_.run_report_times_ms[run.split_id()][run.name()] = world_.loop.get_time();
     }
     world_.waste.handle_result(result);
     send_message(message);
@@ -339,8 +366,8 @@ void ModelWorker::check_task_fits(const proto::Task& task) const {
   uint64_t used_bytes = task.memory_bytes() + task.output_buffer_bytes();
   for (const ModelTask& running : memory_.tasks) {
     const proto::Task& other = running.get_task();
-    const bool is_ignored = other.attempt().kind() == proto::QUERY_TASK ||
-                            ((task.has_map() || task.has_digest()) && other.has_reduce());
+    const bool is_ignored =
+        other.attempt().kind() == proto::QUERY_TASK || (task.has_map() && other.has_reduce());
     task_count += is_ignored ? 0 : 1;
     // A coordinator does not know the memory of an aborted attempt of an earlier session.
     if (running.is_aborted() && !memory_.session_attempt_ids.contains(other.attempt().attempt_id()))
@@ -352,34 +379,32 @@ void ModelWorker::check_task_fits(const proto::Task& task) const {
       "I7: a task exceeds its worker's arena or task count:", task.attempt().attempt_id());
 }
 
-void ModelWorker::check_map_is_needed(uint32_t run_id) const {
+void ModelWorker::check_map_is_needed(const proto::MapTask& map) const {
   constexpr int64_t kMaxRoundTripMs = 500;
   for (const auto& worker : world_.workers) {
-    const auto& times_ms = worker->memory_.run_report_times_ms;
-    const auto report = times_ms.find({get_plan_hash(), run_id});
-    world_.checker.check_condition(
-        report == times_ms.end() || world_.loop.get_time() - report->second < kMaxRoundTripMs,
-        "I6: a map reran although its run is on healthy worker", worker->disk_.worker_id);
+    const auto reports = worker->memory_.run_report_times_ms.find(map.split_id());
+    if (reports == worker->memory_.run_report_times_ms.end()) continue;
+    for (const auto& [name, time_ms] : reports->second) {
+      world_.checker.check_condition(std::ranges::count(map.skipped_run_names(), name) > 0 ||
+                                         world_.loop.get_time() - time_ms < kMaxRoundTripMs,
+                                     "I6: a map reran although its run is on healthy worker",
+                                     worker->disk_.worker_id);
+    }
   }
 }
 
-const ModelRun* ModelWorker::find_run(uint64_t plan_hash, uint32_t run_id) {
-  if (const auto plan = disk_.runs.find(plan_hash); plan != disk_.runs.end()) {
-    const auto run = plan->second.find(run_id);
-    if (run != plan->second.end()) return run->second.get();
+std::optional<ModelRun> ModelWorker::find_run(uint64_t seal_hash, uint32_t run_id) {
+  if (!memory_.job || memory_.job->get_seal_hash() != seal_hash) return std::nullopt;
+  const uint64_t name = memory_.job->ranks->run_names(static_cast<int>(run_id));
+  if (const auto runs = disk_.runs.find(get_run_set_id()); runs != disk_.runs.end()) {
+    const auto run = runs->second.find(name);
+    if (run != runs->second.end()) return ModelRun{run_id, run->second->records};
   }
   proto::WorkerMessage message;
-  message.mutable_runs_lost()->set_plan_hash(plan_hash);
-  message.mutable_runs_lost()->add_run_ids(run_id);
+  message.mutable_runs_lost()->set_run_set_id(get_run_set_id());
+  message.mutable_runs_lost()->add_run_names(name);
   send_message(message);
-  return nullptr;
-}
-
-void ModelWorker::store_run(uint64_t plan_hash, RunPointer run) {
-  const uint32_t run_id = run->summary.run_id();
-  disk_.runs[plan_hash][run_id] = std::move(run);
-  world_.losses.record_relocatable_runs(node_);
-  memory_.run_report_times_ms[{plan_hash, run_id}] = world_.loop.get_time();
+  return std::nullopt;
 }
 
 }  // namespace rangesort::simulation

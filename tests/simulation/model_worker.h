@@ -16,23 +16,30 @@ namespace rangesort::simulation {
 
 class ModelTask;
 
-// What the tasks of one plan share.
-struct ActiveJob {
-  uint64_t get_plan_hash() const { return locations.get_plan_hash(); }
+// What the maps of one job share.
+struct ActiveRunSet {
+  uint64_t get_id() const { return context->run_set_id(); }
 
-  std::shared_ptr<const proto::JobContext> context;
+  std::shared_ptr<const proto::JobContext> context;  // The latest.
+};
+
+// What the queries and reduces of one seal share.
+struct ActiveJob {
+  uint64_t get_seal_hash() const { return ranks->seal_hash(); }
+
+  std::shared_ptr<const proto::RunRanks> ranks;
   fetch::RunLocationTable locations;
 };
 
 // Scratch space, which outlives the process.
 struct Disk {
   uint64_t get_used_bytes() const;
-  // Whether it holds the run that `attempt` computes.
-  bool has_run(const proto::Attempt& attempt) const;
+  // Whether it holds the last run of the split, and so its result.
+  bool has_split(uint64_t split_id) const;
 
   std::string worker_id;
   uint64_t highest_epoch = 0;
-  std::map<uint64_t, std::map<uint32_t, RunPointer>> runs;  // By plan hash and run id.
+  std::map<uint64_t, std::map<uint64_t, RunPointer>> runs;  // By run set id and name.
 };
 
 // A worker's share of its host, and the faults that affect it.
@@ -87,9 +94,8 @@ class ModelWorker {
 
   // The following are for tasks.
   void send_message(const proto::WorkerMessage& message);
-  // Returns null, and tells the coordinator, if the run is absent.
-  const ModelRun* find_run(uint64_t plan_hash, uint32_t run_id);
-  void store_run(uint64_t plan_hash, RunPointer run);
+  // Returns nothing under other ranks, or if the run is absent, which it tells the coordinator.
+  std::optional<ModelRun> find_run(uint64_t seal_hash, uint32_t run_id);
   // Queues the disk reads of one fetch request.
   Reservation serve_slices(size_t slice_count, uint64_t size_bytes);
 
@@ -106,11 +112,12 @@ class ModelWorker {
     proto::Welcome welcome;
     std::set<std::string> session_attempt_ids;
     int64_t last_message_ms = 0;
+    std::shared_ptr<ActiveRunSet> run_set;
     std::shared_ptr<ActiveJob> job;
     Arena arena;
     std::list<ModelTask> tasks;
     std::map<std::string, proto::TaskResult> unacknowledged_results;
-    std::map<std::pair<uint64_t, uint32_t>, int64_t> run_report_times_ms;
+    std::map<uint64_t, std::map<uint64_t, int64_t>> run_report_times_ms;  // By split id and name.
     std::deque<ServedRequest> served_requests;
     uint64_t served_bytes = 0;
     int64_t serving_busy_ms = 0;
@@ -118,7 +125,7 @@ class ModelWorker {
     int64_t probe_ms = 0;  // When the disk last answered.
   };
 
-  uint64_t get_plan_hash() const { return memory_.job ? memory_.job->get_plan_hash() : 0; }
+  uint64_t get_run_set_id() const { return memory_.run_set ? memory_.run_set->get_id() : 0; }
   uint64_t get_arena_bytes() const;
   // Calls handle_timer once the thread that was due at `due_ms` has waited for a processor.
   void wait_for_processor(int64_t due_ms, int64_t delay_ms);
@@ -129,10 +136,12 @@ class ModelWorker {
   bool has_successor() const;
   void handle_message(const std::shared_ptr<const proto::CoordinatorMessage>& message);
   void set_context(const std::shared_ptr<const proto::JobContext>& context);
+  void set_ranks(const std::shared_ptr<const proto::RunRanks>& ranks);
+  void delete_runs(const proto::RunDeletion& deletion);
   void end_job();
   void start_task(proto::Task task);
   void check_task_fits(const proto::Task& task) const;
-  void check_map_is_needed(uint32_t run_id) const;
+  void check_map_is_needed(const proto::MapTask& map) const;
   void abort_attempt(const std::string& attempt_id);
 
   World& world_;

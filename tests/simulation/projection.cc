@@ -105,10 +105,13 @@ class Projection {
   scheduler::Submission create_submission() {
     scheduler::Submission submission{.job_id = "job",
                                      .staging_url = "s3://bucket/output/_data/job"};
+    submission.request.add_input_urls("s3://bucket/input");
     submission.request.set_output_url("s3://bucket/output");
     submission.request.set_key("0:20,20:8:int-be");
     submission.request.set_record_size(CostModel::kRecordSize);
+    submission.request.mutable_input_options()->set_duplicate_files(proto::DUPLICATES_KEEP);
     submission.request.set_range_count(scenario_.range_count);
+    cluster_.record_count = 0;
     for (uint32_t index = 0; index < scenario_.input_file_count; ++index) {
       proto::InputFile& file = submission.inputs->emplace_back();
       file.set_url(fmt::format("s3://bucket/input/scans-{:08}.dat", index));
@@ -147,11 +150,14 @@ class Projection {
       scheduler::OutputResult result;
       if (operation->kind == scheduler::OutputOperation::Kind::kPublish)
         result.manifest = scheduler::OutputResult::Manifest::kPublished;
-      // kCheck lists the input and the staged files concurrently.
-      const uint64_t listed_count =
-          operation->kind == scheduler::OutputOperation::Kind::kCheck
-              ? std::max<uint64_t>(scenario_.input_file_count, operation->job.ranges_size())
-              : 0;
+      uint64_t listed_count = 0;
+      if (operation->kind == scheduler::OutputOperation::Kind::kListInput) {
+        result.listing.files = create_submission().inputs.value();
+        listed_count = scenario_.input_file_count;
+      } else if (operation->kind == scheduler::OutputOperation::Kind::kCheck) {
+        // It lists the input and the staged files concurrently.
+        listed_count = std::max<uint64_t>(scenario_.input_file_count, operation->job.ranges_size());
+      }
       const int64_t delay_ms =
           kStorageLatencyMs + std::llround(1000 * get_list_seconds(listed_count));
       loop_.schedule_action(delay_ms, [this, result] {

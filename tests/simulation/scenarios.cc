@@ -138,12 +138,14 @@ void cut_power_of_leader_in_reduce(World& world) {
 }
 
 void delete_run_repeatedly(World& world) {
+  std::optional<uint64_t> name;
   for (uint64_t count = 0; count < kRunLossCount; ++count) {
     // More than there are slots, so some range was completed with the current copy.
     wait_for_event(world, "REDUCE_TASK", 6);
     for (const auto& worker : world.workers) {
-      for (auto& [plan_hash, runs] : worker->get_disk().runs) {
-        if (runs.erase(0) > 0) world.waste.record_run_loss(plan_hash, 0);
+      for (auto& [run_set_id, runs] : worker->get_disk().runs) {
+        if (!name && !runs.empty()) name = runs.begin()->first;
+        if (runs.erase(name.value_or(0)) > 0) world.waste.record_run_loss(run_set_id, *name);
       }
     }
     wait_for_event(world, "run_lost");
@@ -203,13 +205,13 @@ void pause_workers_across_takeover(World& world) {
 void resend_input_twice(World& world) {
   wait_for_event(world, "MAP_TASK");
   world.has_replaced_input = true;
-  world.input.replace_file(world.loop, /*keeps_content=*/true);
+  world.input.replace_file(/*keeps_content=*/true);
   for (Node node = 1; node < world.workers.size(); ++node) {
     cut_link(world, node, world.coordinators[0]->get_node(),
              1000 + 400 * static_cast<int64_t>(node));
   }
   world.loop.sleep_for(800);
-  world.input.replace_file(world.loop, /*keeps_content=*/true);
+  world.input.replace_file(/*keeps_content=*/true);
 }
 
 }  // namespace

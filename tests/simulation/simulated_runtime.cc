@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "base/random_id.h"
 #include "base/runtime.h"
+#include "input/size_estimate.h"
 #include "world.h"
 
 namespace rangesort {
@@ -74,6 +75,15 @@ Status inject_fault(std::string_view point, std::string_view /*path*/) {
   if (point == "coordinator.after_inspection" &&
       world.loop.draw_percent(world.fault_rates.late_inspection_percent)) {
     world.loop.sleep_for(world.loop.draw_integer(0, 3000));
+  }
+  return {};
+}
+
+// The content of a compressed file is not modelled.
+Status input::estimate_sizes(const proto::JobRequest& /*request*/,
+                             std::vector<proto::InputFile>& files) {
+  for (proto::InputFile& file : files) {
+    if (file.is_size_estimated()) World::current->input.estimate_size(file);
   }
   return {};
 }

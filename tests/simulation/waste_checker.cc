@@ -1,6 +1,9 @@
 #include "waste_checker.h"
 
+#include <numeric>
+
 #include "model_task.h"
+#include "partition/splits.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::simulation {
@@ -19,7 +22,9 @@ uint64_t get_range_bytes(const proto::Range& range) {
 }  // namespace
 
 uint64_t WasteChecker::TaskHistory::get_optional_bytes() const {
-  return size_bytes * (attempt_count - std::min(attempt_count, 1 + loss_count));
+  return std::reduce(
+      attempt_bytes.begin() + static_cast<ptrdiff_t>(std::min(attempt_count, 1 + loss_count)),
+      attempt_bytes.end());
 }
 
 WasteChecker::Totals WasteChecker::compute_totals() const {
@@ -31,7 +36,8 @@ WasteChecker::Totals WasteChecker::compute_totals() const {
       ++(is_map ? totals.map_count : totals.reduce_count);
       (is_map ? totals.map_attempt_count : totals.reduce_attempt_count) += task.attempt_count;
       totals.map_rerun_count += task.rerun_count;
-      totals.reexecuted_bytes += task.size_bytes * (task.attempt_count - 1);
+      totals.reexecuted_bytes +=
+          std::reduce(task.attempt_bytes.begin() + 1, task.attempt_bytes.end());
       totals.optional_bytes += task.get_optional_bytes();
     }
   }
@@ -40,27 +46,17 @@ WasteChecker::Totals WasteChecker::compute_totals() const {
 
 void WasteChecker::handle_assignment(Node node, const proto::Task& task,
                                      const proto::PersistentState& state) {
-  if (!task.has_map() && !task.has_reduce()) return;
   const proto::Attempt& attempt = task.attempt();
+  if (attempt.kind() != proto::MAP_TASK && !task.has_reduce()) return;
   const proto::JobRecord& record = *proto::find_job(state, attempt.job_id());
-  plan_job_ids_[record.partitioning().plan_hash()] = attempt.job_id();
-  attempts_[attempt.attempt_id()] = attempt;
+  const TaskKey key = {attempt.kind(), task.has_map() ? task.map().split_id() : attempt.index()};
+  job_ids_[record.run_set_id()] = attempt.job_id();
+  attempts_[attempt.attempt_id()] = {attempt.job_id(), key};
   JobHistory& job = jobs_[attempt.job_id()];
-  TaskHistory& history = job.tasks[{attempt.kind(), attempt.index()}];
-  history.size_bytes =
-      task.has_map() ? sum_bytes(task.map().extents()) : get_range_bytes(task.reduce().range());
-  if (task.has_map()) {
-    if (record.runs().contains(attempt.index())) ++history.rerun_count;
-    // The earlier attempts are lost if they read other versions and logged no run.
-    std::vector<std::string> versions;
-    for (const proto::Extent& extent : task.map().extents())
-      versions.push_back(extent.file().version());
-    if (history.attempted_versions.insert(std::move(versions)).second &&
-        !record.runs().contains(attempt.index()) && history.attempt_count > history.loss_count) {
-      ++history.loss_count;
-    }
-  }
-  job.input_bytes = record.input_bytes();
+  if (task.has_map()) handle_map(task.map(), record, job);
+  TaskHistory& history = job.tasks[key];
+  if (task.has_reduce()) history.attempt_bytes.push_back(get_range_bytes(task.reduce().range()));
+  job.input_bytes = std::max(job.input_bytes, record.input_bytes());
   ++history.attempt_count;
   if (history.get_optional_bytes() > 0) {
     world_.record_event("repeated_without_loss",
@@ -69,6 +65,38 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
                                     record.optional_bytes()));
     optional_attempt_ids_.insert(attempt.attempt_id());
     check_budget(job, attempt);
+  }
+}
+
+void WasteChecker::handle_map(const proto::MapTask& map, const proto::JobRecord& record,
+                              JobHistory& job) {
+  TaskHistory& history = job.tasks[{proto::MAP_TASK, map.split_id()}];
+  std::vector<std::string> versions;
+  uint32_t modification_count = 0;
+  uint64_t size_bytes = 0;
+  for (const proto::Extent& extent : map.extents()) {
+    versions.push_back(extent.file().version());
+    modification_count += modification_counts_[extent.file().url()];
+    size_bytes += world_.input.get_records(extent, versions.back()).size() * kRecordSize;
+  }
+  job.largest_task_bytes = std::max(job.largest_task_bytes, size_bytes);
+  const auto result = record.mapped_splits().find(map.split_id());
+  const bool has_result = result != record.mapped_splits().end();
+  const bool is_mapped = has_result && result->second.version_hash() == map.version_hash();
+  history.attempt_bytes.push_back(is_mapped ? size_bytes
+                                            : std::min(size_bytes, sum_bytes(map.extents())));
+  if (has_result) ++history.rerun_count;
+  // That result did not reach the log.
+  if (std::exchange(history.unstored_version_hash, std::nullopt) == map.version_hash() &&
+      !is_mapped) {
+    ++history.loss_count;
+  }
+  // The earlier attempts are lost if they read other versions, or other content under them.
+  const auto split = std::ranges::find(record.splits(), map.split_id(), &proto::Split::id);
+  versions.push_back(std::to_string(std::min(split->reread_count(), modification_count)));
+  if (history.attempted_versions.insert(std::move(versions)).second &&
+      history.attempt_count > history.loss_count) {
+    ++history.loss_count;
   }
 }
 
@@ -92,42 +120,47 @@ void WasteChecker::check_failure(const proto::JobError& error) {
   if (position == std::string::npos) return;
   const std::string attempt_id = error.message().substr(position + kPrefix.size());
   if (!optional_attempt_ids_.contains(attempt_id)) return;
-  const proto::Attempt& failed = attempts_.at(attempt_id);
-  const TaskHistory& history = jobs_[failed.job_id()].tasks[{failed.kind(), failed.index()}];
+  const AttemptHistory& failed = attempts_.at(attempt_id);
+  const TaskHistory& history = jobs_[failed.job_id].tasks[failed.key];
   const auto is_original = [&](const ModelTask& task) {
-    const proto::Attempt& attempt = task.get_task().attempt();
-    return !task.is_aborted() && attempt.kind() == failed.kind() &&
-           attempt.index() == failed.index() && attempt.job_id() == failed.job_id() &&
-           !optional_attempt_ids_.contains(attempt.attempt_id());
+    const auto other = attempts_.find(task.get_task().attempt().attempt_id());
+    return !task.is_aborted() && other != attempts_.end() && other->second.key == failed.key &&
+           other->second.job_id == failed.job_id && !optional_attempt_ids_.contains(other->first);
   };
   // Any loss but that of the failed attempt may have made it necessary.
   const bool has_original =
       history.loss_count == 1 && std::ranges::any_of(world_.workers, [&](const auto& worker) {
-        return worker->get_disk().has_run(failed) ||
+        return (failed.key.first == proto::MAP_TASK &&
+                worker->get_disk().has_split(failed.key.second)) ||
                std::ranges::any_of(worker->get_tasks(), is_original);
       });
   world_.checker.check_condition(!has_original, "I8: optional work failed a job:", error.message());
 }
 
-void WasteChecker::handle_record(const proto::LogRecord& record) {
-  const std::string& job_id = record.job().job_id();
-  // Running maps are aborted, and another plan may follow.
-  if (record.job().size_state() == proto::SIZE_MISSTATED || record.discards_plan())
-    jobs_[job_id].tasks.clear();
-  for (const proto::Range& range : record.job().ranges()) {
-    uint64_t& largest_bytes = jobs_[job_id].largest_task_bytes;
-    largest_bytes = std::max(largest_bytes, get_range_bytes(range));
+void WasteChecker::handle_record(const proto::LogRecord& record,
+                                 const proto::PersistentState& state) {
+  const proto::JobRecord* before = proto::find_job(state, record.job_id());
+  if (before == nullptr) return;
+  JobHistory& job = jobs_[record.job_id()];
+  // Another seal has other ranges. The maps of unchanged files are not lost with it.
+  if (record.has_seal() && record.seal().seal_hash() != before->seal_hash()) {
+    for (auto& [key, task] : job.tasks) {
+      if (key.first == proto::REDUCE_TASK && task.attempt_count > task.loss_count)
+        ++task.loss_count;
+    }
   }
-  uint64_t split_start = 0;
-  for (const uint64_t split_end : record.job().plan().split_ends()) {
-    uint64_t& largest_bytes = jobs_[job_id].largest_task_bytes;
-    largest_bytes =
-        std::max(largest_bytes, (split_end - std::exchange(split_start, split_end)) * kRecordSize);
+  for (const proto::Range& range : record.seal().ranges()) {
+    job.largest_task_bytes = std::max(job.largest_task_bytes, get_range_bytes(range));
   }
-  for (const uint32_t index : record.revoked_range_indexes()) {
-    ++jobs_[job_id].tasks[{proto::REDUCE_TASK, index}].loss_count;
+  const proto::PinnedInputs inputs(*before);
+  for (const proto::Split& split : record.plan_change().added_splits()) {
+    job.largest_task_bytes =
+        std::max(job.largest_task_bytes, sum_bytes(partition::get_split_extents(inputs, split)));
   }
-  if (record.job().state() == proto::FAILED) check_failure(record.job().error());
+  for (const uint32_t index : record.revocation().range_indexes()) {
+    ++job.tasks[{proto::REDUCE_TASK, index}].loss_count;
+  }
+  if (record.state_change().state() == proto::FAILED) check_failure(record.state_change().error());
 }
 
 void WasteChecker::handle_state_rollback() {
@@ -140,17 +173,33 @@ void WasteChecker::handle_result(const proto::TaskResult& result) {
   if (result.has_failure() && result.failure().cause() != proto::TaskFailure::ABORTED) {
     record_loss(attempt);
   }
+  if (attempt.kind() != proto::MAP_TASK || result.has_failure()) return;
+  const proto::MappedSplit& split = result.split();
+  if (split.runs().empty() || split.runs().rbegin()->stored_bytes() == 0) {
+    jobs_[attempt.job_id()].tasks[{proto::MAP_TASK, split.split_id()}].unstored_version_hash =
+        split.version_hash();
+  }
 }
 
-void WasteChecker::record_run_loss(uint64_t plan_hash, uint32_t run_id) {
-  const auto job_id = plan_job_ids_.find(plan_hash);
-  if (job_id != plan_job_ids_.end())
-    ++jobs_[job_id->second].tasks[{proto::MAP_TASK, run_id}].loss_count;
+void WasteChecker::handle_stored_run(const proto::StoredRun& run) {
+  split_ids_[run.name()] = run.split_id();
+}
+
+void WasteChecker::record_run_loss(uint64_t run_set_id, uint64_t name) {
+  const auto job_id = job_ids_.find(run_set_id);
+  if (job_id != job_ids_.end())
+    ++jobs_[job_id->second].tasks[{proto::MAP_TASK, split_ids_.at(name)}].loss_count;
+}
+
+void WasteChecker::record_modification(const proto::Task& task) {
+  record_loss(task.attempt());  // No coordinator accepts its result.
+  for (const proto::Extent& extent : task.map().extents())
+    ++modification_counts_[extent.file().url()];
 }
 
 void WasteChecker::record_loss(const proto::Attempt& attempt) {
-  if (!attempts_.contains(attempt.attempt_id())) return;
-  ++jobs_[attempt.job_id()].tasks[{attempt.kind(), attempt.index()}].loss_count;
+  const auto history = attempts_.find(attempt.attempt_id());
+  if (history != attempts_.end()) ++jobs_[attempt.job_id()].tasks[history->second.key].loss_count;
 }
 
 }  // namespace rangesort::simulation

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -34,38 +35,51 @@ class WasteChecker {
 
   // What coordinators decide. `state` is that of the deciding one.
   void handle_assignment(Node node, const proto::Task& task, const proto::PersistentState& state);
-  void handle_record(const proto::LogRecord& record);
+  void handle_record(const proto::LogRecord& record, const proto::PersistentState& state);
   // The log has forgotten work and the spent budget, so the counts restart.
   void handle_state_rollback();
 
   void handle_result(const proto::TaskResult& result);
+  void handle_stored_run(const proto::StoredRun& run);
   // Each loss justifies one more attempt of its task.
   void record_loss(const proto::Attempt& attempt);
-  void record_run_loss(uint64_t plan_hash, uint32_t run_id);
+  void record_run_loss(uint64_t run_set_id, uint64_t name);
+  // The files of `task` have changed under their versions, so all their splits may be read again.
+  void record_modification(const proto::Task& task);
 
  private:
+  using TaskKey = std::pair<proto::TaskKind, uint64_t>;  // With a split id or a range index.
   struct TaskHistory {
-    uint64_t size_bytes = 0;
+    std::vector<uint64_t> attempt_bytes;  // The size of each attempt, as far as it was known.
     uint64_t attempt_count = 0;
     uint64_t rerun_count = 0;
     uint64_t loss_count = 0;  // Of attempts, stored runs and accepted files.
     std::set<std::vector<std::string>> attempted_versions;  // Of a map's files.
+    // Of a result that no stored run holds, because the map skipped its last run.
+    std::optional<uint64_t> unstored_version_hash;
 
     uint64_t get_optional_bytes() const;
   };
   struct JobHistory {
     uint64_t input_bytes = 0;
     uint64_t largest_task_bytes = 0;
-    std::map<std::pair<proto::TaskKind, uint32_t>, TaskHistory> tasks;
+    std::map<TaskKey, TaskHistory> tasks;
+  };
+  struct AttemptHistory {
+    std::string job_id;
+    TaskKey key;
   };
 
+  void handle_map(const proto::MapTask& map, const proto::JobRecord& record, JobHistory& job);
   void check_failure(const proto::JobError& error);
   void check_budget(const JobHistory& job, const proto::Attempt& attempt);
 
   World& world_;
-  std::map<std::string, JobHistory> jobs_;          // By job id.
-  std::map<uint64_t, std::string> plan_job_ids_;    // By plan hash.
-  std::map<std::string, proto::Attempt> attempts_;  // By attempt id.
+  std::map<std::string, JobHistory> jobs_;               // By job id.
+  std::map<uint64_t, std::string> job_ids_;              // By run set id.
+  std::map<uint64_t, uint64_t> split_ids_;               // By run name.
+  std::map<std::string, AttemptHistory> attempts_;       // By attempt id.
+  std::map<std::string, uint32_t> modification_counts_;  // By URL.
   std::set<std::string> optional_attempt_ids_;
 };
 

@@ -3,8 +3,10 @@
 To add the samples of a new format version, run this in tests/:
     python3 -m support.format_sample formats/version-N
     python3 -m support.format_sample formats/version-N-decided
+    python3 -m support.format_sample formats/version-N-failed
 
 A sample whose name ends in -decided has one job, whose commit is decided but not published.
+One whose name ends in -failed has one job, which failed to write its second range.
 """
 
 import os
@@ -54,6 +56,13 @@ def create_decided_sample(cluster, directory):
     coordinator.wait_for_pause()
 
 
+def create_failed_sample(cluster, directory):
+    job = create_mounted_job(cluster, directory, "failed")
+    cluster.start(1, faults="output.create=enospc@2+")
+    cluster.run_job(job, expected_status=1)
+    cluster.coordinators[0].terminate()
+
+
 def create_sample(cluster, directory):
     job = create_mounted_job(cluster, directory, "finished")
     cluster.start(1, scratch_directory=directory / "scratch",
@@ -72,5 +81,6 @@ if __name__ == "__main__":
     sample_directory.mkdir()
     with (tempfile.TemporaryDirectory() as temporary_directory,
           Cluster(Path(temporary_directory), PosixStorage(sample_directory)) as sample_cluster):
-        create = create_decided_sample if sys.argv[1].endswith("-decided") else create_sample
+        create = {"decided": create_decided_sample, "failed": create_failed_sample}.get(
+            sys.argv[1].rpartition("-")[2], create_sample)
         create(sample_cluster, sample_directory)

@@ -59,8 +59,8 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   worker.hello = hello;
   worker.hello.clear_running_attempts();
   worker.hello.clear_unacknowledged_results();
-  worker.hello.clear_stored_plan_hashes();
-  worker.plan_hashes = {hello.stored_plan_hashes().begin(), hello.stored_plan_hashes().end()};
+  worker.hello.clear_stored_run_set_ids();
+  worker.run_set_ids = {hello.stored_run_set_ids().begin(), hello.stored_run_set_ids().end()};
   worker.heartbeat.Clear();
   worker.heartbeat.set_scratch_free_bytes(hello.scratch_free_bytes());
   worker.session_id = session_id;

@@ -19,7 +19,7 @@ struct Worker {
   uint32_t index_on_host = 0;
   proto::Hello hello;  // Without its lists.
   proto::Heartbeat heartbeat;
-  std::set<uint64_t> plan_hashes;  // Plans of which it may hold runs.
+  std::set<uint64_t> run_set_ids;  // Those of which it may hold runs.
   SessionId session_id = 0;        // 0 once lost.
   bool draining = false;
   bool was_told_to_exit = false;

@@ -1,17 +1,15 @@
 #include "scheduler/jobs/job_admission.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <map>
 #include <set>
 
-#include "base/file_version.h"
-#include "proto/input_file.h"
+#include "partition/identity_hash.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
-#include "scheduler/jobs/job_statistics.h"
+#include "scheduler/jobs/input_reconciliation.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -22,83 +20,70 @@ const std::vector<proto::InputFile>* get_listed_files(const Submission& submissi
   return submission.refused_inputs ? &*submission.refused_inputs : nullptr;
 }
 
-using FilesByUrl = absl::flat_hash_map<std::string_view, const proto::InputFile*>;
-
-FilesByUrl index_files(const std::vector<proto::InputFile>& files) {
-  FilesByUrl files_by_url(files.size());
-  for (const proto::InputFile& file : files) files_by_url[file.url()] = &file;
-  return files_by_url;
-}
-
-// Returns the URLs of those of `files` that `job` has not pinned, in their order.
-std::vector<std::string_view> find_unpinned_urls(const proto::JobRecord& job,
-                                                 const std::vector<proto::InputFile>& files) {
-  FilesByUrl unpinned_files = index_files(files);
+// Returns the URLs of those of `files` that `job` has neither pinned nor left out, in their order.
+std::vector<std::string_view> find_late_urls(const proto::JobRecord& job,
+                                             const std::vector<proto::InputFile>& files) {
+  absl::flat_hash_set<std::string_view> late_urls(files.size());
+  for (const proto::InputFile& file : files) late_urls.insert(file.url());
   const proto::PinnedInputs inputs(job);
-  for (const proto::InputFile& file : inputs.get_files()) unpinned_files.erase(file.url());
+  for (const proto::InputFile& file : inputs.get_files()) late_urls.erase(file.url());
+  for (const proto::BadFile& file : job.provenance().bad_files()) late_urls.erase(file.url());
+  for (const proto::SkippedFile& file : job.provenance().skipped_files()) {
+    if (file.reason() == proto::SkippedFile::DUPLICATE) late_urls.erase(file.url());
+  }
   std::vector<std::string_view> urls;
   for (const proto::InputFile& file : files) {
-    if (unpinned_files.contains(file.url())) urls.push_back(file.url());
+    if (late_urls.contains(file.url())) urls.push_back(file.url());
   }
   return urls;
+}
+
+bool includes_values(const auto& values, const auto& subset) {
+  return std::ranges::includes(std::set<std::string_view>(values.begin(), values.end()),
+                               std::set<std::string_view>(subset.begin(), subset.end()));
 }
 
 // Exclusions count by their effect: one that is added for an unrelated file changes nothing.
 bool has_same_selection(const proto::JobRecord& job, const Submission& submission) {
   const auto includes_exclusions = [](const proto::JobRequest& outer,
                                       const proto::JobRequest& inner) {
-    const auto includes = [](const auto& values, const auto& subset) {
-      return std::ranges::includes(std::set<std::string_view>(values.begin(), values.end()),
-                                   std::set<std::string_view>(subset.begin(), subset.end()));
-    };
-    return includes(outer.input_options().exclude_patterns(),
-                    inner.input_options().exclude_patterns()) &&
-           includes(outer.input_options().excluded_output_urls(),
-                    inner.input_options().excluded_output_urls());
+    return includes_values(outer.input_options().exclude_patterns(),
+                           inner.input_options().exclude_patterns()) &&
+           includes_values(outer.input_options().excluded_output_urls(),
+                           inner.input_options().excluded_output_urls());
   };
   const bool keeps_exclusions = includes_exclusions(submission.request, job.request());
   if (keeps_exclusions && includes_exclusions(job.request(), submission.request)) return true;
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
-  if (files == nullptr) return false;
-  const FilesByUrl listed_files = index_files(*files);
-  const proto::PinnedInputs inputs(job);
-  return (keeps_exclusions || listed_files.size() == inputs.get_count()) &&
-         std::ranges::all_of(inputs.get_files(), [&](const proto::InputFile& file) {
-           return listed_files.contains(file.url());
-         });
+  return files != nullptr && (keeps_exclusions || find_late_urls(job, *files).empty()) &&
+         InputDifference(job, *files).missing_indexes.empty();
+}
+
+// Jobs with equal values can use each other's runs.
+std::string serialize_record_format(const proto::JobRequest& request) {
+  proto::JobRequest format;
+  format.set_key(request.key());
+  format.set_record_size(request.record_size());
+  *format.mutable_input_options() = proto::get_framing(request);
+  return format.SerializeAsString();
+}
+
+bool has_same_format(const proto::JobRecord& job, const Submission& submission) {
+  return serialize_record_format(job.request()) == serialize_record_format(submission.request);
 }
 
 bool is_same_job(const proto::JobRecord& job, const Submission& submission) {
-  const proto::JobRequest& left = job.request();
-  const proto::JobRequest& right = submission.request;
-  return std::ranges::equal(left.input_urls(), right.input_urls()) && left.key() == right.key() &&
-         left.record_size() == right.record_size() && left.compression() == right.compression() &&
-         left.input_options().record_terminator() == right.input_options().record_terminator() &&
-         left.input_options().header_bytes() == right.input_options().header_bytes() &&
-         left.input_options().header_prefix() == right.input_options().header_prefix() &&
+  return has_same_format(job, submission) &&
+         std::ranges::equal(job.request().input_urls(), submission.request.input_urls()) &&
+         job.request().compression() == submission.request.compression() &&
          has_same_selection(job, submission);
 }
-
-// How the pinned input of a job differs from a submission's.
-struct InputDifference {
-  bool is_empty() const { return change.empty() && other_versions.empty(); }
-
-  // Requires: !is_empty().
-  std::string format_difference(const proto::JobRecord& job) const {
-    if (!change.empty()) return change;
-    return fmt::format("path={} has a different version",
-                       proto::PinnedInputs(job).get_file(other_versions.begin()->first).url());
-  }
-
-  std::string change;  // The first difference that implies other content.
-  std::map<uint32_t, std::string> other_versions;  // By file index; the sizes are equal.
-};
 
 // Returns why `job` cannot meet the --expect-records of `request`, or an empty string.
 std::string compare_record_count(const proto::JobRecord& job, const proto::JobRequest& request) {
   if (!request.has_expected_record_count()) return {};
   const uint64_t expected_count = request.expected_record_count();
-  if (!proto::is_size_known(job.size_state())) {
+  if (job.is_size_estimated()) {
     if (job.request().has_expected_record_count() &&
         job.request().expected_record_count() == expected_count) {
       return {};
@@ -112,37 +97,26 @@ std::string compare_record_count(const proto::JobRecord& job, const proto::JobRe
                      expected_count);
 }
 
-InputDifference compare_input(const proto::JobRecord& job, const Submission& submission) {
+// Returns how the input of `job` differs from the submission's, or an empty string.
+std::string compare_input(const proto::JobRecord& job, const Submission& submission) {
   if (std::string change = compare_record_count(job, submission.request); !change.empty()) {
-    return {std::move(change)};
+    return change;
   }
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
   if (files == nullptr) return {};
-  const FilesByUrl current_files = index_files(*files);
-  const proto::PinnedInputs inputs(job);
-  InputDifference difference;
-  for (uint32_t index = 0; index < inputs.get_count(); ++index) {
-    const proto::InputFile& file = inputs.get_file(index);
-    const auto current = current_files.find(file.url());
-    if (current == current_files.end())
-      return {fmt::format("path={} no longer exists", file.url())};
-    if (proto::get_stored_bytes(*current->second) != proto::get_stored_bytes(file)) {
-      return {fmt::format("path={} has a different size", file.url())};
-    }
-    if (!is_same_version(file.version(), current->second->version())) {
-      if (proto::is_empty_stream(file)) {
-        return {fmt::format("path={} has a different version", file.url())};
-      }
-      difference.other_versions[index] = current->second->version();
-    }
-  }
-  return difference;
+  const InputDifference difference(job, *files);
+  return difference.is_empty() ? "" : get_message(difference.describe_first(job));
 }
 
-// With other content the job would be planned again, which must neither read a refused file nor
-// reuse the metadata files that a rejected publication left in its staging directory.
-bool can_compare_content(const proto::JobRecord& job, const Submission& submission) {
-  return submission.inputs.ok() && !(job.has_commit_decided() && proto::is_published_in_place(job));
+bool has_same_ranges(const proto::JobRequest& left, const proto::JobRequest& right) {
+  return left.range_count() == right.range_count() &&
+         left.range_size_bytes() == right.range_size_bytes();
+}
+
+void add_ranges_notice(const proto::JobRecord& job, Submission& submission) {
+  if (has_same_ranges(submission.request, job.request())) return;
+  submission.notices.push_back(fmt::format(
+      "job_id={} keeps the --ranges or --range-size of its first submission", job.job_id()));
 }
 
 void add_columns_notice(const proto::JobRecord& job, Submission& submission) {
@@ -177,78 +151,116 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
     RS_RETURN_IF_ERROR(submission.output_status);
     return create_job(submission, latest);
   }
-  const bool is_restartable =
-      latest->state() == proto::FAILED && !latest->commit_decided() && !submission.published_job;
-  const bool is_same = is_same_job(*latest, submission);
-  // Other options are the usual fix for malformed input.
-  if (!is_same &&
-      !(is_restartable && (proto::has_code(latest->error(), proto::ErrorCode::kInputMalformed) ||
-                           proto::has_code(latest->error(), proto::ErrorCode::kInputDuplicate)))) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "output={} is in use by job_id={}, which has other inputs, key or record "
-                      "size, or other exclusions, header, terminator or compression: cancel that "
-                      "job or choose another output",
-                      request.output_url(), latest->job_id());
+  const proto::JobRecord& job = *latest;
+  const bool is_finishing =
+      !job.request().prepare() && (proto::is_unfinished(job.state()) || !job.ranges().empty());
+  if (request.prepare() && is_finishing && has_same_format(job, submission)) return &job;
+  const bool accepts_changes = (proto::is_stopped(job.state()) || job.request().prepare()) &&
+                               !(job.commit_decided() && proto::is_sealed(job)) &&
+                               !submission.published_job;
+  if (accepts_changes && has_same_format(job, submission)) return continue_job(job, submission);
+  // Another record size or framing is the usual fix for malformed input.
+  if (accepts_changes && !job.commit_decided() && job.state() == proto::FAILED &&
+      proto::has_code(job.error(), proto::ErrorCode::kInputMalformed)) {
+    return replace_job(job, submission);
   }
-  InputDifference difference;
-  if (is_restartable) {
-    if (get_listed_files(submission) == nullptr) return submission.inputs.status();
-    RS_RETURN_IF_ERROR(submission.output_status);
-    difference = compare_input(*latest, submission);
-    std::string reason;
-    if (!is_same || !latest->error().retryable()) {
-      reason = "it failed with: " + latest->error().message();
-    } else if (!difference.change.empty() ||
-               (!difference.is_empty() && !can_compare_content(*latest, submission))) {
-      reason = "its input changed: " + difference.format_difference(*latest);
-    }
-    // Without a plan there is no work to keep, and the new options may be the fix.
-    if (!reason.empty() || !latest->has_plan()) {
-      RS_RETURN_IF_ERROR(submission.inputs.status());
-      if (!reason.empty()) {
-        submission.notices.push_back(fmt::format(
-            "starting a new job in place of job_id={}, because {}", latest->job_id(), reason));
-      }
-      registry_.release_job(*latest);
-      return create_job(submission, latest);
-    }
-  }
-  if (request.range_count() != latest->request().range_count() ||
-      request.range_size_bytes() != latest->request().range_size_bytes()) {
-    submission.notices.push_back(fmt::format(
-        "job_id={} keeps the --ranges or --range-size of its first submission", latest->job_id()));
-  }
-  add_columns_notice(*latest, submission);
-  return attach_to_job(*latest, submission, difference.other_versions);
+  if (is_same_job(job, submission)) return attach_to_job(job, submission);
+  return make_error(StatusCode::kInvalidArgument,
+                    "output={} is in use by job_id={}, which has other inputs, key or record size, "
+                    "or other exclusions, header, terminator or compression: cancel that job or "
+                    "choose another output",
+                    request.output_url(), job.job_id());
 }
 
-Result<const proto::JobRecord*> JobAdmission::attach_to_job(
-    const proto::JobRecord& job, const Submission& submission,
-    const std::map<uint32_t, std::string>& resubmitted_versions) {
+Result<const proto::JobRecord*> JobAdmission::replace_job(const proto::JobRecord& job,
+                                                          Submission& submission) {
+  RS_RETURN_IF_ERROR(submission.inputs.status());
+  RS_RETURN_IF_ERROR(submission.output_status);
+  submission.notices.push_back(
+      fmt::format("starting a new job in place of job_id={}, because it failed with: {}",
+                  job.job_id(), job.error().message()));
+  registry_.release_job(job);
+  return create_job(submission, &job);
+}
+
+Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecord& job,
+                                                           Submission& submission) {
+  const bool has_failed = job.state() == proto::FAILED;
+  if (has_failed && !job.error().retryable()) return replace_job(job, submission);
+  const std::vector<proto::InputFile>* const files = get_listed_files(submission);
+  if (files == nullptr) return submission.inputs.status();
+  RS_RETURN_IF_ERROR(submission.output_status);
+  proto::JobRequest request = submission.request;
+  const InputDifference difference(job, *files);
+  // New files would cost a job its ranges, so they are late unless it loses those anyway.
+  const bool keeps_files = !job.ranges().empty() && difference.has_same_files() &&
+                           is_same_job(job, submission) &&
+                           compare_record_count(job, request).empty() &&
+                           job.provenance().bad_files().size() <=
+                               static_cast<int64_t>(request.input_options().max_bad_file_count());
+  if (keeps_files) {
+    add_ranges_notice(job, submission);
+    request.set_range_count(job.request().range_count());
+    request.set_range_size_bytes(job.request().range_size_bytes());
+  } else {
+    RS_RETURN_IF_ERROR(submission.inputs.status());
+  }
+  // The absence of a file may be due to other --input or --exclude-sorted arguments.
+  const bool reports_removals =
+      includes_values(request.input_urls(), job.request().input_urls()) &&
+      includes_values(job.request().input_options().excluded_output_urls(),
+                      request.input_options().excluded_output_urls());
+  const bool discards_plan =
+      !has_same_ranges(request, job.request()) ||
+      request.compression() != job.request().compression() ||
+      (has_failed && proto::has_code(job.error(), proto::ErrorCode::kPlanImpossible));
+  const int64_t deadline_unix_ms = request.deadline_unix_ms();
+  dispatcher_.queue_job(job);
+  update_request(job, std::move(request), deadline_unix_ms, discards_plan);
+  if (!keeps_files) {
+    replace_input(context_, job, *std::move(submission.inputs), std::move(submission.provenance),
+                  reports_removals, /*change_count=*/0);
+    return &job;
+  }
+  if (!difference.is_empty() || !proto::is_sealed(job)) {
+    update_versions(context_, job, difference, /*change_count=*/0);
+  }
+  update_late_files(job, job, submission);
+  return &job;
+}
+
+void JobAdmission::update_request(const proto::JobRecord& job, proto::JobRequest request,
+                                  int64_t deadline_unix_ms, bool discards_plan) {
+  proto::LogRecord record;
+  proto::RequestChange& change = *record.mutable_request_change();
+  *change.mutable_request() = std::move(request);
+  change.set_deadline_unix_ms(deadline_unix_ms);
+  change.set_discards_plan(discards_plan);
+  context_.update_job(job, std::move(record));
+}
+
+Result<const proto::JobRecord*> JobAdmission::attach_to_job(const proto::JobRecord& job,
+                                                            Submission& submission) {
   const proto::JobRequest& request = submission.request;
   if (const std::string change = compare_record_count(job, request); !change.empty()) {
     return make_error(StatusCode::kInvalidArgument, "job_id={} already writes output={}, and {}",
                       job.job_id(), request.output_url(), change);
   }
+  add_ranges_notice(job, submission);
+  add_columns_notice(job, submission);
   update_late_files(job, job, submission);
-  if (job.state() == proto::FAILED) {
-    proto::JobRecord update;
-    update.set_state(proto::QUEUED);
-    update.set_end_unix_ms(0);
-    update.mutable_resubmitted_versions()->insert(resubmitted_versions.begin(),
-                                                  resubmitted_versions.end());
-    update.set_stopped_ms(
-        job.stopped_ms() +
-        std::max<int64_t>(convert_to_unix_ms(context_.get_now()) - job.end_unix_ms(), 0));
-    update.set_deadline_unix_ms(request.deadline_unix_ms());
-    registry_.set_job_state(job.job_id(), std::move(update));
-    context_.record_event(job, LifecycleEvent::kResumed, "submitted again");
-  } else if (job.deadline_unix_ms() == 0 && request.deadline_unix_ms() != 0) {
-    // An existing deadline stays: repeating `--deadline 4h` would postpone it each time.
-    proto::JobRecord update;
-    update.set_deadline_unix_ms(request.deadline_unix_ms());
-    context_.update_job(job, std::move(update));
+  // A running job's deadline stays: repeating `--deadline 4h` would postpone it each time.
+  const bool is_stopped = proto::is_stopped(job.state());
+  const int64_t deadline_unix_ms = is_stopped || job.deadline_unix_ms() == 0
+                                       ? request.deadline_unix_ms()
+                                       : job.deadline_unix_ms();
+  if (deadline_unix_ms != job.deadline_unix_ms() ||
+      request.priority() != job.request().priority()) {
+    proto::JobRequest updated = job.request();
+    updated.set_priority(request.priority());
+    update_request(job, std::move(updated), deadline_unix_ms, /*discards_plan=*/false);
   }
+  if (is_stopped) dispatcher_.queue_job(job);
   return &job;
 }
 
@@ -257,7 +269,9 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
   RS_CHECK(submission.published_job.has_value());
   const proto::JobRecord& published = *submission.published_job;
   const std::string& output_url = submission.request.output_url();
-  if (!is_same_job(published, submission)) {
+  // A preparation that comes too late has nothing to report.
+  const bool is_compared = !submission.request.prepare() || !has_same_format(published, submission);
+  if (is_compared && !is_same_job(published, submission)) {
     return make_error(
         StatusCode::kInvalidArgument,
         "output={} is not empty: it holds the result of job_id={}, which had other "
@@ -265,16 +279,16 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
         "nothing is overwritten",
         output_url, published.job_id());
   }
-  if (get_listed_files(submission) == nullptr || !submission.is_listing_complete) {
+  if (is_compared && (get_listed_files(submission) == nullptr || !submission.is_listing_complete)) {
     return submission.inputs.status();
   }
-  if (const InputDifference difference = compare_input(published, submission);
-      !difference.is_empty()) {
+  if (const std::string change = compare_input(published, submission);
+      is_compared && !change.empty()) {
     RS_RETURN_IF_ERROR(submission.inputs.status());
     return make_error(StatusCode::kInvalidArgument,
                       "output={} holds the result of job_id={}, whose input changed: {}; nothing "
                       "is overwritten, so choose another output",
-                      output_url, published.job_id(), difference.format_difference(published));
+                      output_url, published.job_id(), change);
   }
   const proto::JobRecord* job = proto::find_job(context_.get_state(), published.job_id());
   if (job != nullptr && !job->released()) {
@@ -284,50 +298,50 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
                       output_url, job->job_id(), job->request().output_url());
   }
   if (job == nullptr || job->state() != proto::SUCCEEDED) {
-    proto::JobRecord update;
+    proto::JobRecord record = job == nullptr ? published : *job;
     if (job == nullptr) {
-      *update.mutable_request() = submission.request;
-      update.set_staging_url(submission.published_staging_url);
-      *update.mutable_provenance() = published.provenance();
+      *record.mutable_request() = submission.request;
+      record.set_staging_url(submission.published_staging_url);
     }
-    update.set_input_bytes(published.input_bytes());
-    update.set_stored_input_bytes(published.stored_input_bytes());
-    update.set_stored_output_bytes(sum_stored_output_bytes(published));
-    update.set_submit_unix_ms(published.submit_unix_ms());
-    update.set_end_unix_ms(published.end_unix_ms());
-    update.set_state(proto::SUCCEEDED);
-    registry_.set_job_state(published.job_id(), std::move(update));
-    job = proto::find_job(context_.get_state(), published.job_id());
+    record.set_input_bytes(published.input_bytes());
+    record.set_stored_input_bytes(published.stored_input_bytes());
+    record.set_submit_unix_ms(published.submit_unix_ms());
+    record.set_end_unix_ms(published.end_unix_ms());
+    record.set_state(proto::SUCCEEDED);
+    record.set_phase(proto::DONE);
+    proto::release_job(record);
+    record.set_stored_output_bytes(proto::sum_stored_output_bytes(published));
+    job = &registry_.create_job(std::move(record));
     registry_.release_job(*job);
   }
-  update_late_files(*job, published, submission);
+  if (is_compared) update_late_files(*job, published, submission);
   return job;
 }
 
 const proto::JobRecord* JobAdmission::create_job(Submission& submission,
                                                  const proto::JobRecord* previous) {
   proto::JobRecord record;
+  record.set_job_id(submission.job_id);
   *record.mutable_request() = submission.request;
   record.set_staging_url(submission.staging_url);
   record.set_state(proto::QUEUED);
+  record.set_phase(proto::PLAN);
   record.set_submit_unix_ms(convert_to_unix_ms(context_.get_now()));
   record.set_deadline_unix_ms(submission.request.deadline_unix_ms());
-  if (previous != nullptr) record.set_previous_job_id(previous->job_id());
-  uint64_t input_bytes = 0;
-  for (const proto::InputFile& file : *submission.inputs) input_bytes += file.size_bytes();
-  if (std::ranges::any_of(*submission.inputs, proto::is_compressed)) {
-    record.set_size_state(proto::SIZE_UNKNOWN);
-  }
+  // A job whose log was lost finds its runs again, but none finds those of a released job.
+  record.set_run_set_id(partition::IdentityHash()
+                            .add_bytes(submission.request.output_url())
+                            .add_bytes(serialize_record_format(submission.request))
+                            .add_bytes(previous == nullptr ? "" : previous->job_id())
+                            .get_hash());
   proto::set_pinned_inputs(record, *std::move(submission.inputs));
-  record.set_input_bytes(input_bytes);
   *record.mutable_provenance() = std::move(submission.provenance);
-  registry_.set_job_state(submission.job_id, std::move(record));
-  const proto::JobRecord* job = proto::find_job(context_.get_state(), submission.job_id);
+  const proto::JobRecord& job = registry_.create_job(std::move(record));
   context_.record_event(
-      *job, LifecycleEvent::kSubmitted,
-      fmt::format("input_files={} input_bytes={} output={}", proto::PinnedInputs(*job).get_count(),
-                  input_bytes, submission.request.output_url()));
-  return job;
+      job, LifecycleEvent::kSubmitted,
+      fmt::format("input_files={} input_bytes={} output={}", proto::PinnedInputs(job).get_count(),
+                  job.input_bytes(), submission.request.output_url()));
+  return &job;
 }
 
 void JobAdmission::update_late_files(const proto::JobRecord& job, const proto::JobRecord& pinned,
@@ -337,23 +351,21 @@ void JobAdmission::update_late_files(const proto::JobRecord& job, const proto::J
   const bool is_committing = proto::is_unfinished(job.state()) && job.commit_decided();
   if (files == nullptr || !submission.is_listing_complete || is_committing) return;
   proto::LogRecord record;
-  for (const std::string_view url : find_unpinned_urls(pinned, *files)) {
-    record.mutable_job()->add_late_files(url.data(), url.size());
+  proto::LateFiles& update = *record.mutable_late_files();
+  for (const std::string_view url : find_late_urls(pinned, *files)) {
+    update.add_late_files(url.data(), url.size());
   }
-  if (compare_input(pinned, submission).is_empty()) {
-    record.mutable_job()->set_input_warning(submission.input_warning);
+  if (compare_input(pinned, submission).empty()) {
+    update.set_input_warning(submission.input_warning);
   } else {
-    record.mutable_job()->set_input_warning(job.input_warning());
-    *record.mutable_job()->mutable_changed_files() = job.changed_files();
+    update.set_input_warning(job.input_warning());
+    *update.mutable_changed_files() = job.changed_files();
   }
-  if (record.job().input_warning() == job.input_warning() &&
-      record.job().changed_files_size() == job.changed_files_size() &&
-      std::ranges::equal(record.job().late_files(), job.late_files())) {
-    return;
+  if (update.input_warning() != job.input_warning() ||
+      update.changed_files_size() != job.changed_files_size() ||
+      !std::ranges::equal(update.late_files(), job.late_files())) {
+    context_.update_job(job, std::move(record));
   }
-  record.set_replaces_late_files(true);
-  record.mutable_job()->set_job_id(job.job_id());
-  context_.append_record(std::move(record));
 }
 
 }  // namespace rangesort::scheduler

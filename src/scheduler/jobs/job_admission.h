@@ -1,17 +1,18 @@
 #pragma once
 
-#include <map>
 #include <string>
 
+#include "scheduler/dispatcher.h"
 #include "scheduler/jobs/job_registry.h"
 #include "scheduler/scheduler.h"
 
 namespace rangesort::scheduler {
 
-// Makes submissions idempotent: decides whether one attaches to, resumes or starts a job.
+// Makes submissions idempotent: decides whether one attaches to, continues or starts a job.
 class JobAdmission {
  public:
-  JobAdmission(Context& context, JobRegistry& registry) : context_(context), registry_(registry) {}
+  JobAdmission(Context& context, JobRegistry& registry, Dispatcher& dispatcher)
+      : context_(context), registry_(registry), dispatcher_(dispatcher) {}
 
   // Returns the submission's job, or the refusal. A job that is known only from its manifest is
   // entered as succeeded. Adds to `submission.notices`.
@@ -20,16 +21,21 @@ class JobAdmission {
  private:
   const proto::JobRecord* find_latest_job(const std::string& output_url) const;
   Result<const proto::JobRecord*> attach_to_published_job(const Submission& submission);
-  // A failed job resumes, and compares the content of `resubmitted_versions` with its runs.
-  Result<const proto::JobRecord*> attach_to_job(
-      const proto::JobRecord& job, const Submission& submission,
-      const std::map<uint32_t, std::string>& resubmitted_versions);
+  // Keeps the job's input and request. A stopped job resumes.
+  Result<const proto::JobRecord*> attach_to_job(const proto::JobRecord& job,
+                                                Submission& submission);
+  // Gives the job the submission's input and request.
+  Result<const proto::JobRecord*> continue_job(const proto::JobRecord& job, Submission& submission);
+  Result<const proto::JobRecord*> replace_job(const proto::JobRecord& job, Submission& submission);
+  void update_request(const proto::JobRecord& job, proto::JobRequest request,
+                      int64_t deadline_unix_ms, bool discards_plan);
   const proto::JobRecord* create_job(Submission& submission, const proto::JobRecord* previous);
   void update_late_files(const proto::JobRecord& job, const proto::JobRecord& pinned,
                          const Submission& submission);
 
   Context& context_;
   JobRegistry& registry_;
+  Dispatcher& dispatcher_;
 };
 
 }  // namespace rangesort::scheduler

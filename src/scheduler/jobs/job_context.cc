@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "proto/persistent_state.h"
+
 namespace rangesort::scheduler {
 
 JobContext::JobContext(Context& context, Cluster& cluster, const proto::JobRecord& job,
@@ -11,21 +13,48 @@ JobContext::JobContext(Context& context, Cluster& cluster, const proto::JobRecor
       job(job),
       details(details),
       layout(sort::RecordLayout::parse(job.request().key(), job.request().record_size()).value()),
-      input(job),
       statistics(context, cluster, job, details),
       budget(context, job) {}
 
-void JobContext::report_shortage(proto::JobError cause) {
+Duration JobContext::get_membership_age() const {
   const WorkerTable& workers = cluster.workers;
+  return context.get_now() -
+         std::max(workers.get_last_join_time(), workers.get_last_departure_time());
+}
+
+void JobContext::report_shortage(proto::JobError cause) {
   const size_t expected_count = job.request().expected_worker_count();
-  const Duration constant_time =
-      context.get_now() - std::max(workers.get_last_join_time(), workers.get_last_departure_time());
-  if ((expected_count > 0 && workers.get_connected_count() >= expected_count) ||
-      constant_time >= context.get_policy().shortage_timeout) {
+  if ((expected_count > 0 && cluster.workers.get_connected_count() >= expected_count) ||
+      get_membership_age() >= context.get_policy().shortage_timeout) {
     error = std::move(cause);
   } else {
     shortage = "waiting for more workers, memory or scratch: " + cause.message();
   }
+}
+
+bool JobContext::try_change_input(proto::JobError cause) {
+  if (job.input_change_count() >= context.get_policy().max_input_changes) {
+    error = std::move(cause);
+    return false;
+  }
+  needs_restart = true;
+  return true;
+}
+
+void JobContext::set_phase(proto::Phase phase) {
+  proto::LogRecord record;
+  record.set_phase(phase);
+  context.update_job(job, std::move(record));
+}
+
+proto::MapTask JobContext::create_map_task(const proto::Split& split,
+                                           partition::Extents extents) const {
+  proto::MapTask task;
+  *task.mutable_extents() = std::move(extents);
+  *task.mutable_framing() = proto::get_framing(job.request());
+  task.set_split_id(split.id());
+  task.set_run_record_count(split.run_record_count());
+  return task;
 }
 
 }  // namespace rangesort::scheduler

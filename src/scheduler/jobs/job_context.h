@@ -3,10 +3,11 @@
 #include <optional>
 #include <string>
 
-#include "partition/planner.h"
+#include "partition/splits.h"
 #include "scheduler/cluster/cluster.h"
 #include "scheduler/jobs/job_statistics.h"
 #include "scheduler/jobs/optional_work_budget.h"
+#include "sort/record_layout.h"
 
 namespace rangesort::scheduler {
 
@@ -18,17 +19,25 @@ struct JobContext {
   // Fails the job if more workers are not to be expected. Otherwise only sets `shortage`, and the
   // caller reports it again while it lasts.
   void report_shortage(proto::JobError cause);
+  // Returns how long no worker has joined or left.
+  Duration get_membership_age() const;
+  // Call before logging a change that the input has undergone. Returns true and sets needs_restart,
+  // unless the input has changed too often. The job then fails with `cause`.
+  bool try_change_input(proto::JobError cause);
+  void set_phase(proto::Phase phase);
+
+  proto::MapTask create_map_task(const proto::Split& split, partition::Extents extents) const;
 
   Context& context;
   Cluster& cluster;
   const proto::JobRecord& job;
   proto::JobDetails& details;
   const sort::RecordLayout layout;
-  const partition::InputIndex input;
   JobStatistics statistics;
   OptionalWorkBudget budget;
 
   std::optional<proto::JobError> error;  // Set once the job cannot continue.
+  bool needs_restart = false;            // Set once its stages are out of date.
   std::string shortage;                  // Why it waits for more memory or scratch.
 };
 

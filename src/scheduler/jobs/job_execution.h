@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "scheduler/jobs/input_seal.h"
 #include "scheduler/jobs/map_stage.h"
-#include "scheduler/jobs/measure_stage.h"
 #include "scheduler/jobs/output_commit.h"
 #include "scheduler/jobs/plan_stage.h"
 #include "scheduler/jobs/rebalance_stage.h"
@@ -15,8 +15,9 @@
 
 namespace rangesort::scheduler {
 
-// Sequences the stages of the running job, starting from whatever its record holds, and routes
-// events to them. It keeps only what workers can report again, and is destroyed when the job ends.
+// Sequences the stages of the running job, starting from the phase in its record, and routes events
+// to them. It keeps only what workers can report again, and is destroyed when the job ends or is
+// suspended, or its input or plan changes.
 class JobExecution {
  public:
   JobExecution(Context& context, Cluster& cluster, const proto::JobRecord& job,
@@ -25,12 +26,9 @@ class JobExecution {
   const proto::JobRecord& get_job() const { return job_.job; }
   const JobStatistics& get_statistics() const { return job_.statistics; }
   bool is_published() const { return commit_.get_state() == OutputCommit::State::kPublished; }
-  // Whether this execution must be replaced by one that starts from a new plan.
-  bool needs_new_plan() const;
-  // Whether it must be replaced because the sizes of compressed input files have changed or will.
-  bool needs_restart() const {
-    return remeasurement_ != Remeasurement::kNone || (measuring_ && measuring_->is_finished());
-  }
+  bool is_prepared() const { return seal_ && seal_->is_prepared(); }
+  // Whether this execution must be replaced by a new one.
+  bool needs_restart() const { return job_.needs_restart; }
   const std::optional<proto::JobError>& get_error() const { return job_.error; }
 
   // Starts all work that the last events made possible.
@@ -61,23 +59,26 @@ class JobExecution {
   void check_invariants();
 
  private:
-  void advance_data_stages();
-  TaskSet* find_task_set(proto::TaskKind kind);
+  bool is_interrupted() const { return job_.error || job_.needs_restart; }
+  void advance_mapping();
+  void advance_sealing();
+  void assign_tasks();
+  std::vector<Stage*> list_stages();
+  Stage* find_stage(proto::TaskKind kind);
   std::vector<TaskSet*> list_task_sets();
-  void handle_final_failure(const Attempt& attempt, const proto::TaskFailure& failure);
   double compute_progress();
 
   JobContext job_;
-  InputRecheck recheck_;
   OutputCommit commit_;
-  std::optional<MeasureStage> measuring_;
-  Remeasurement remeasurement_ = Remeasurement::kNone;
   PlanStage planning_;
   std::optional<SampleStage> sampling_;
   std::optional<MapStage> maps_;
+  std::optional<InputSeal> seal_;
+  std::optional<proto::Seal> pending_seal_;  // Without its input, and the ranges being sought.
   std::optional<RebalanceStage> rebalancing_;
   std::optional<ReduceStage> reduces_;
-  uint64_t barrier_sequence_;  // The next stage waits for this record.
+  uint64_t plan_sequence_ = 0;  // Maps wait for this record.
+  uint64_t seal_sequence_ = 0;  // Reduces wait for this record.
 };
 
 }  // namespace rangesort::scheduler

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "partition/key_sample.h"
+#include "partition/mapped_input.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 
@@ -15,11 +15,7 @@ JobRegistry::JobRegistry(Context& context, Cluster& cluster)
                [this](const proto::JobRecord& job) { end_job(job, proto::SUCCEEDED); }) {
   for (const proto::JobRecord& job : context.get_state().jobs()) {
     durable_states_[job.job_id()] = job.state();
-    released_plan_hashes_.insert(job.discarded_plan_hashes().begin(),
-                                 job.discarded_plan_hashes().end());
-    if (job.released() && job.has_partitioning()) {
-      released_plan_hashes_.insert(job.partitioning().plan_hash());
-    }
+    if (job.released()) released_run_set_ids_.insert(job.run_set_id());
   }
 }
 
@@ -27,35 +23,69 @@ const proto::JobRecord* JobRegistry::find_next_job() const {
   const proto::JobRecord* next = nullptr;
   for (const proto::JobRecord& job : context_.get_state().jobs()) {
     if (job.state() == proto::RUNNING) return &job;
-    if (job.state() == proto::QUEUED && next == nullptr) next = &job;
+    if (job.state() == proto::QUEUED &&
+        (next == nullptr || job.request().priority() > next->request().priority())) {
+      next = &job;
+    }
   }
   return next;
 }
 
-void JobRegistry::set_job_state(std::string job_id, proto::JobRecord update) {
-  const proto::JobState state = update.state();
+bool JobRegistry::is_outranked(const proto::JobRecord& job) const {
+  return std::ranges::any_of(context_.get_state().jobs(), [&](const proto::JobRecord& other) {
+    return other.state() == proto::QUEUED && other.request().priority() > job.request().priority();
+  });
+}
+
+const proto::JobRecord& JobRegistry::create_job(proto::JobRecord job) {
+  // A job that has left the history may have had this id.
+  released_run_set_ids_.erase(job.run_set_id());
+  const std::string job_id = job.job_id();
   proto::LogRecord record;
-  update.set_job_id(job_id);
-  *record.mutable_job() = std::move(update);
+  record.set_job_id(job_id);
+  *record.mutable_creation() = std::move(job);
   context_.append_record(std::move(record));
+  const proto::JobRecord& created = *proto::find_job(context_.get_state(), job_id);
+  record_durable_state(created);
+  return created;
+}
+
+void JobRegistry::set_job_state(const proto::JobRecord& job, proto::StateChange change) {
+  proto::LogRecord record;
+  *record.mutable_state_change() = std::move(change);
+  context_.update_job(job, std::move(record));
+  record_durable_state(job);
+}
+
+void JobRegistry::record_durable_state(const proto::JobRecord& job) {
   context_.run_when_durable(
-      [this, job_id = std::move(job_id), state] { durable_states_[job_id] = state; });
+      [this, job_id = job.job_id(), state = job.state()] { durable_states_[job_id] = state; });
 }
 
 void JobRegistry::start_job(const proto::JobRecord& job) {
-  proto::JobRecord update;
-  if (job.state() == proto::RUNNING) {
-    if (job.request().stops_with_client()) {
-      int64_t stopped_ms = convert_to_unix_ms(context_.get_now()) - job.submit_unix_ms();
-      for (const auto& [phase, duration_ms] : job.phase_ms()) stopped_ms -= duration_ms;
-      update.set_stopped_ms(std::max<int64_t>(stopped_ms, 0));
-      context_.update_job(job, std::move(update));
-    }
-    return context_.record_event(job, "coordinator_started",
-                                 fmt::format("epoch={}", context_.get_options().epoch));
+  proto::StateChange change;
+  change.set_state(proto::RUNNING);
+  if (job.state() != proto::RUNNING) return set_job_state(job, std::move(change));
+  if (job.request().stops_with_client()) {
+    int64_t stopped_ms = convert_to_unix_ms(context_.get_now()) - job.submit_unix_ms();
+    for (const auto& [phase, duration_ms] : job.phase_ms()) stopped_ms -= duration_ms;
+    change.set_stopped_ms(std::max<int64_t>(stopped_ms, 0));
+    set_job_state(job, std::move(change));
   }
-  update.set_state(proto::RUNNING);
-  set_job_state(job.job_id(), std::move(update));
+  context_.record_event(job, "coordinator_started",
+                        fmt::format("epoch={}", context_.get_options().epoch));
+}
+
+void JobRegistry::queue_job(const proto::JobRecord& job) {
+  proto::StateChange change;
+  change.set_state(proto::QUEUED);
+  if (proto::is_stopped(job.state())) {
+    change.set_stopped_ms(
+        job.stopped_ms() +
+        std::max<int64_t>(convert_to_unix_ms(context_.get_now()) - job.end_unix_ms(), 0));
+    context_.record_event(job, LifecycleEvent::kResumed, "submitted again");
+  }
+  set_job_state(job, std::move(change));
 }
 
 void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
@@ -65,60 +95,41 @@ void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
                                     "the output may or may not be published: " + error->message(),
                                     error->path());
   }
+  proto::StateChange change;
+  change.set_state(state);
+  change.set_end_unix_ms(convert_to_unix_ms(context_.get_now()));
   if (error) {
     context_.record_event(job, LifecycleEvent::kFailed,
                           fmt::format("{}: {}", error->code(), error->message()));
+    *change.mutable_error() = *std::move(error);
   } else {
-    context_.record_event(
-        job, state == proto::SUCCEEDED ? LifecycleEvent::kSucceeded : LifecycleEvent::kCancelled,
-        fmt::format("output={}", job.request().output_url()));
+    const LifecycleEvent event = state == proto::SUCCEEDED  ? LifecycleEvent::kSucceeded
+                                 : state == proto::PREPARED ? LifecycleEvent::kPrepared
+                                                            : LifecycleEvent::kCancelled;
+    context_.record_event(job, event, fmt::format("output={}", job.request().output_url()));
   }
-  proto::JobRecord update;
-  update.set_state(state);
-  update.set_end_unix_ms(convert_to_unix_ms(context_.get_now()));
-  if (error) *update.mutable_error() = *error;
-  if (state != proto::FAILED) update.set_released(true);
-  set_job_state(job.job_id(), std::move(update));
-  if (state != proto::FAILED) release_job(job);
+  set_job_state(job, std::move(change));
+  if (job.released()) release_job(job);
 }
 
 void JobRegistry::release_job(const proto::JobRecord& job) {
-  proto::JobRecord update;
-  update.set_released(true);
-  update.set_cleaned_up(false);
-  if (!job.released()) context_.update_job(job, std::move(update));
-  cleanup_.add_job(job);
-  if (job.has_partitioning()) release_plan(job.partitioning().plan_hash());
-}
-
-void JobRegistry::discard_plan(const proto::JobRecord& job) {
-  const bool has_runs = job.has_partitioning();
-  const uint64_t plan_hash = job.partitioning().plan_hash();
-  context_.record_event(job, "plan_discarded",
-                        fmt::format("plan_format_version={} resubmitted_file_count={}",
-                                    job.plan().format_version(), job.resubmitted_versions_size()));
   proto::LogRecord record;
-  record.mutable_job()->set_job_id(job.job_id());
-  record.set_discards_plan(true);
-  *record.mutable_pinned_versions() = job.resubmitted_versions();
-  context_.append_record(std::move(record));
-  if (has_runs) release_plan(plan_hash);
-}
-
-void JobRegistry::release_plan(uint64_t plan_hash) {
-  context_.run_when_durable([this, plan_hash] {
-    released_plan_hashes_.insert(plan_hash);
+  record.set_release(true);
+  if (!job.released()) context_.update_job(job, std::move(record));
+  cleanup_.add_job(job);
+  context_.run_when_durable([this, run_set_id = job.run_set_id()] {
+    released_run_set_ids_.insert(run_set_id);
     for (const Worker& worker : cluster_.workers.get_workers()) {
-      if (worker.is_connected()) send_released_plans(cluster_.workers.get_worker(worker.index));
+      if (worker.is_connected()) send_released_run_sets(cluster_.workers.get_worker(worker.index));
     }
   });
 }
 
-void JobRegistry::send_released_plans(Worker& worker) {
-  std::erase_if(worker.plan_hashes, [&](uint64_t plan_hash) {
-    if (!released_plan_hashes_.contains(plan_hash)) return false;
+void JobRegistry::send_released_run_sets(Worker& worker) {
+  std::erase_if(worker.run_set_ids, [&](uint64_t run_set_id) {
+    if (!released_run_set_ids_.contains(run_set_id)) return false;
     proto::CoordinatorMessage message;
-    message.set_released_plan_hash(plan_hash);
+    message.mutable_run_deletion()->set_run_set_id(run_set_id);
     context_.send_message(worker.session_id, std::move(message));
     return true;
   });
@@ -137,16 +148,17 @@ bool JobRegistry::try_accept_reduce_result(const proto::TaskResult& result) {
   const bool is_acceptable =
       !is_taken && attempt.index() < static_cast<uint32_t>(job->ranges_size()) &&
       attempt.task_hash() == partition::compute_range_hash(*job, attempt.index());
-  proto::JobRecord update;
+  proto::LogRecord record;
   if (is_acceptable) {
-    (*update.mutable_accepted_files())[attempt.index()] = result.range_file();
+    record.mutable_accepted_range()->set_range_index(attempt.index());
+    *record.mutable_accepted_range()->mutable_file() = result.range_file();
   } else {
-    update.add_rejected_attempt_ids(attempt.attempt_id());
+    record.set_rejected_attempt_id(attempt.attempt_id());
     context_.record_event(
         *job, "stale_commit_rejected",
         fmt::format("range_index={} attempt_id={}", attempt.index(), attempt.attempt_id()));
   }
-  context_.update_job(*job, std::move(update));
+  context_.update_job(*job, std::move(record));
   return is_acceptable;
 }
 
@@ -155,7 +167,7 @@ void JobRegistry::maintain_jobs() {
   if (now >= next_expiry_check_time_) {
     next_expiry_check_time_ = now + context_.get_policy().expiry_check_interval;
     for (const proto::JobRecord& job : context_.get_state().jobs()) {
-      if (job.state() != proto::FAILED || job.released() || job.commit_decided() ||
+      if (!proto::is_stopped(job.state()) || job.released() || job.commit_decided() ||
           now - convert_to_instant(job.end_unix_ms()) <
               Duration(context_.get_options().retain_failed_ms)) {
         continue;

@@ -2,18 +2,9 @@
 
 #include <algorithm>
 
-#include "proto/output_file.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::scheduler {
-
-uint64_t sum_stored_output_bytes(const proto::JobRecord& job) {
-  uint64_t sum = 0;
-  for (const auto& [range_index, file] : job.accepted_files()) {
-    sum += proto::get_range_file_bytes(job.request(), file);
-  }
-  return sum;
-}
 
 JobStatistics::JobStatistics(Context& context, Cluster& cluster, const proto::JobRecord& job,
                              proto::JobDetails& details)
@@ -21,7 +12,7 @@ JobStatistics::JobStatistics(Context& context, Cluster& cluster, const proto::Jo
       cluster_(cluster),
       job_(job),
       details_(details),
-      phase_(proto::get_phase(job)),
+      phase_(job.phase()),
       phase_start_time_(context.get_now()) {
   *counters_.mutable_maps() = job.maps();
   *counters_.mutable_reduces() = job.reduces();
@@ -38,9 +29,8 @@ JobStatistics::~JobStatistics() {
       attempt->timeline_index = -1;
     }
   }
-  counters_.set_stored_output_bytes(sum_stored_output_bytes(job_));
   has_changed_ = true;
-  append_changes(/*is_rebalancing=*/false);
+  append_changes();
 }
 
 proto::TimelineEntry& JobStatistics::add_timeline_entry(Attempt& attempt) {
@@ -57,7 +47,7 @@ void JobStatistics::record_start(Attempt& attempt, bool is_rerun, bool is_backup
   proto::TimelineEntry& entry = add_timeline_entry(attempt);
   entry.set_rerun(is_rerun);
   entry.set_backup(is_backup);
-  if (entry.kind() == proto::SAMPLE_TASK || entry.kind() == proto::MEASURE_TASK) return;
+  if (entry.kind() == proto::SAMPLE_TASK) return;
   proto::TaskCounters& counters =
       entry.kind() == proto::REDUCE_TASK ? *counters_.mutable_reduces() : *counters_.mutable_maps();
   counters.set_attempts(counters.attempts() + 1);
@@ -101,8 +91,8 @@ void JobStatistics::record_progress(double progress) {
   estimator_.add_sample(context_.get_now(), progress);
 }
 
-void JobStatistics::append_changes(bool is_rebalancing) {
-  const proto::Phase phase = is_rebalancing ? proto::REBALANCE : proto::get_phase(job_);
+void JobStatistics::append_changes() {
+  const proto::Phase phase = job_.phase();
   if (!has_changed_ && phase == phase_) return;
   (*counters_.mutable_phase_ms())[phase_] += (context_.get_now() - phase_start_time_).count();
   phase_ = phase;
@@ -110,16 +100,17 @@ void JobStatistics::append_changes(bool is_rebalancing) {
   // Starts that an earlier coordinator did not log show up as results.
   proto::TaskCounters& maps = *counters_.mutable_maps();
   proto::TaskCounters& reduces = *counters_.mutable_reduces();
-  maps.set_attempts(std::max<uint64_t>(maps.attempts(), job_.runs_size()));
+  maps.set_attempts(std::max<uint64_t>(maps.attempts(), job_.mapped_splits_size()));
   reduces.set_attempts(std::max<uint64_t>(reduces.attempts(), job_.accepted_files_size()));
-  context_.update_job(job_, counters_);
+  proto::LogRecord record;
+  *record.mutable_counters() = counters_;
+  context_.update_job(job_, std::move(record));
   has_changed_ = false;
 }
 
 void JobStatistics::fill_status(double progress, const std::string& blocked_reason,
                                 proto::JobStatus& status) const {
   const Instant now = context_.get_now();
-  if (phase_ == proto::REBALANCE) status.set_phase(phase_);
   (*status.mutable_phase_seconds())[proto::get_phase_name(phase_)] +=
       std::chrono::duration<double>(now - phase_start_time_).count();
   status.set_progress(progress);

@@ -8,8 +8,6 @@
 
 namespace rangesort::scheduler {
 
-uint64_t sum_stored_output_bytes(const proto::JobRecord& job);
-
 // The counters, phase times and task timeline of the running job. Nothing waits for them to be
 // durable, so a coordinator crash can lose the last few milliseconds of counts.
 class JobStatistics {
@@ -31,7 +29,7 @@ class JobStatistics {
   void record_progress(double progress);
 
   // Logs the counters if they or the phase changed.
-  void append_changes(bool is_rebalancing);
+  void append_changes();
 
   // Adds what the job's record lacks to its status. `blocked_reason` may be empty.
   void fill_status(double progress, const std::string& blocked_reason,
@@ -48,7 +46,7 @@ class JobStatistics {
   Cluster& cluster_;
   const proto::JobRecord& job_;
   proto::JobDetails& details_;
-  proto::JobRecord counters_;
+  proto::JobCounters counters_;
   bool has_changed_ = false;
   proto::Phase phase_;
   Instant phase_start_time_;

@@ -2,46 +2,40 @@
 
 #include <algorithm>
 
+#include "partition/identity_hash.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
+#include "scheduler/jobs/input_reconciliation.h"
 #include "scheduler/jobs/plan_stage.h"
 
 namespace rangesort::scheduler {
 namespace {
 
+using Failure = proto::TaskFailure;
+
 // Below this multiple of the input, scratch must also have space for reruns and for uneven
 // placement, so maps compress even where that costs time.
-constexpr uint64_t kAmpleScratchFactor = 2;
-
-std::shared_ptr<const proto::CoordinatorMessage> create_context_message(
-    const proto::JobRecord& job) {
-  auto message = std::make_shared<proto::CoordinatorMessage>();
-  proto::JobContext& context = *message->mutable_job_context();
-  context.set_job_id(job.job_id());
-  context.set_key(job.request().key());
-  context.set_record_size(job.request().record_size());
-  context.set_run_count(job.plan().split_ends_size());
-  *context.mutable_partitioning() = job.partitioning();
-  context.mutable_partitioning()->clear_boundary_cut_indexes();
-  return message;
-}
+constexpr uint64_t kScratchHeadroomFactor = 2;
 
 }  // namespace
 
 MapStage::MapStage(JobContext& job)
     : job_(job),
-      run_count_(job.job.plan().split_ends_size()),
-      context_message_(create_context_message(job.job)),
-      ledger_(job),
-      runs_(job.context, job.cluster, run_count_, job.job.partitioning().plan_hash()),
-      tasks_(job.context, job.cluster, run_count_, create_policy()) {
+      runs_(job.context, job.cluster),
+      catalog_(job, runs_),
+      tasks_(job.context, job.cluster, catalog_.get_split_count(), create_policy()),
+      task_states_(catalog_.get_split_count()),
+      context_message_(create_context(/*requests_inventory=*/true)),
+      are_runs_required_(job.job.phase() != proto::COMMIT) {
+  if (proto::is_sealed(job.job)) runs_.set_ranks(partition::rank_runs(job.job));
   for (const Worker& worker : job.cluster.workers.get_workers()) {
     if (worker.is_connected()) handle_worker_joined(job.cluster.workers.get_worker(worker.index));
   }
-  for (uint32_t run_id = 0; run_id < run_count_; ++run_id) {
-    job.budget.add_task(get_split_bytes(run_id));
+  for (uint32_t index = 0; index < catalog_.get_split_count(); ++index) {
+    job.budget.add_task(catalog_.get_entry(index).size_bytes);
+    indexes_by_task_hash_[compute_task_hash(index)] = index;
+    update_need(index);
   }
-  update_needs();
   update_placement();
 }
 
@@ -49,35 +43,84 @@ TaskSet::Policy MapStage::create_policy() {
   return {.job_id = job_.job.job_id(),
           .kind = proto::MAP_TASK,
           .memory = {job_.job.plan().slot_bytes()},
-          .fill_task =
-              [this](proto::Task& task) {
-                task.mutable_attempt()->set_task_hash(job_.job.partitioning().plan_hash());
-                task.mutable_map()->set_needs_compression(needs_compression_);
-                task.mutable_map()->set_record_terminator(
-                    job_.job.request().input_options().record_terminator());
-                job_.input.append_split_extents(task.attempt().index(),
-                                                *task.mutable_map()->mutable_extents());
-              },
+          .fill_task = [this](proto::Task& task) { fill_task(task); },
           .rate_worker = [this](const Worker& worker,
-                                uint32_t run_id) { return rate_worker(worker, run_id); },
+                                uint32_t index) { return rate_worker(worker, index); },
           .handle_start =
               [this](Attempt& attempt, bool is_backup) {
-                const uint32_t run_id = attempt.identity.index();
-                const bool is_rerun = job_.job.runs().contains(run_id);
+                const RunCatalog::Entry& entry = catalog_.get_entry(attempt.identity.index());
+                const bool is_rerun = job_.job.mapped_splits().contains(entry.split.id());
                 job_.statistics.record_start(attempt, is_rerun, is_backup);
-                if (is_rerun || is_backup) attempt.repeated_bytes = get_split_bytes(run_id);
+                if (is_rerun || is_backup) attempt.repeated_bytes = entry.size_bytes;
               },
           .try_charge_budget =
-              [this](uint32_t run_id) { return job_.budget.try_charge(get_split_bytes(run_id)); }};
+              [this](uint32_t index) {
+                return job_.budget.try_charge(catalog_.get_entry(index).size_bytes);
+              }};
 }
 
-uint64_t MapStage::get_split_bytes(uint32_t run_id) const {
-  return job_.input.get_split_record_count(run_id) * job_.job.request().record_size();
+std::shared_ptr<const proto::CoordinatorMessage> MapStage::create_context(
+    bool requests_inventory) const {
+  const proto::JobRecord& job = job_.job;
+  auto message = std::make_shared<proto::CoordinatorMessage>();
+  proto::JobContext& context = *message->mutable_job_context();
+  context.set_run_set_id(job.run_set_id());
+  context.set_key(job.request().key());
+  context.set_record_size(job.request().record_size());
+  context.set_requests_inventory(requests_inventory);
+  if (job.has_partitioning()) *context.mutable_partitioning() = job.partitioning();
+  return message;
 }
 
-Rating MapStage::rate_worker(const Worker& worker, uint32_t run_id) const {
+void MapStage::send_cuts() {
+  context_message_ = create_context(/*requests_inventory=*/true);
+  const auto message = create_context(/*requests_inventory=*/false);
+  for (const Worker& worker : job_.cluster.workers.get_workers()) {
+    if (worker.is_connected()) job_.context.add_effect(SendMessage{worker.session_id, message});
+  }
+}
+
+uint64_t MapStage::compute_task_hash(uint32_t index) const {
+  const RunCatalog::Entry& entry = catalog_.get_entry(index);
+  return partition::IdentityHash(entry.split.id()).add_values({entry.version_hash}).get_hash();
+}
+
+std::optional<uint32_t> MapStage::find_task(const proto::Attempt& identity) const {
+  const auto match = indexes_by_task_hash_.find(identity.task_hash());
+  return match == indexes_by_task_hash_.end() ? std::nullopt : std::optional(match->second);
+}
+
+void MapStage::fill_task(proto::Task& task) const {
+  const uint32_t index = task.attempt().index();
+  const RunCatalog::Entry& entry = catalog_.get_entry(index);
+  task.mutable_attempt()->set_task_hash(compute_task_hash(index));
+  proto::MapTask& map = *task.mutable_map();
+  map = job_.create_map_task(entry.split, catalog_.get_extents(index));
+  map.set_version_hash(entry.version_hash);
+  map.set_ignores_versions(proto::is_sealed(job_.job));
+  map.set_needs_compression(needs_compression_);
+  for (const auto& [name, stored_bytes] : entry.stored_bytes_by_run) {
+    if (!std::ranges::binary_search(task_states_[index].missing_names, name)) {
+      map.add_skipped_run_names(name);
+    }
+  }
+}
+
+uint64_t MapStage::get_run_bytes(uint32_t index) const {
+  const RunCatalog::Entry& entry = catalog_.get_entry(index);
+  return std::min(entry.size_bytes, entry.split.run_record_count() * job_.layout.get_record_size());
+}
+
+Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
+  const Task& task = task_states_[index];
+  const auto arena_failure = arena_failures_.find(index);
+  const std::set<RunName>& held_names = runs_.get_runs_on(worker.index);
   if (!has_memory_for_plan(worker, job_.job.plan()) ||
-      std::ranges::count(runs_.get_holders(run_id), worker.index) != 0) {
+      (arena_failure != arena_failures_.end() &&
+       worker.hello.arena_bytes() < arena_failure->second.required_arena_bytes()) ||
+      (catalog_.get_entry(index).is_mapped &&
+       std::ranges::all_of(task.missing_names,
+                           [&](RunName name) { return held_names.contains(name); }))) {
     return Rating::kUnable;
   }
   const Health& health = job_.cluster.health.get_health(worker.index);
@@ -87,10 +130,11 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t run_id) const {
     return Rating::kLastResort;
   }
   // A spare worker starts at once, whereas a reducer first finishes its upload.
-  const bool are_reducers_waiting = proto::get_phase(job_.job) == proto::REDUCE;
+  const bool are_reducers_waiting = job_.job.phase() == proto::REDUCE;
   const bool is_avoided = (!are_reducers_waiting && worker.index < is_oversubscribed_.size() &&
                            is_oversubscribed_[worker.index]) ||
-                          worker.heartbeat.scratch_free_bytes() < get_split_bytes(run_id);
+                          worker.heartbeat.scratch_free_bytes() < get_run_bytes(index) ||
+                          task.unreadable_host_indexes.contains(worker.host_index);
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
 }
 
@@ -98,30 +142,47 @@ void MapStage::update_placement() {
   const proto::JobRecord& job = job_.job;
   is_oversubscribed_ =
       find_oversubscribed_workers(job_.cluster, proto::MAP_TASK, [&](const Worker& worker) {
-        return run_count_ > 0 && has_memory_for_plan(worker, job.plan()) &&
-               worker.heartbeat.scratch_free_bytes() >= get_split_bytes(0);
+        return !task_states_.empty() && has_memory_for_plan(worker, job.plan()) &&
+               worker.heartbeat.scratch_free_bytes() >= get_run_bytes(0);
       });
-  needs_compression_ =
-      sum_scratch_bytes(job_.cluster.workers, job.plan()) < kAmpleScratchFactor * job.input_bytes();
+  needs_compression_ = sum_scratch_bytes(job_.context, job_.cluster.workers, job) <
+                       kScratchHeadroomFactor * job.input_bytes();
 }
 
 void MapStage::handle_tick() {
   // A slow holder may have become slower since its verdict.
+  std::set<uint32_t> indexes;
   for (const Worker& worker : job_.cluster.workers.get_workers()) {
     if (job_.cluster.health.get_health(worker.index).state != HealthState::kSlow) continue;
-    for (const uint32_t run_id : runs_.get_runs_on(worker.index)) {
-      if (tasks_.get_need(run_id) < Need::kRelocation) update_need(run_id);
+    for (const RunName name : runs_.get_runs_on(worker.index)) {
+      indexes.insert(catalog_.find_split_of_run(name).value());
     }
   }
+  for (const uint32_t index : indexes) {
+    if (tasks_.get_need(index) < Need::kRelocation) update_need(index);
+  }
   if (tasks_.has_queued_tasks()) update_placement();
+  check_arena_sizes();
   tasks_.handle_tick();
 }
 
+void MapStage::check_arena_sizes() {
+  for (const auto& [index, failure] : arena_failures_) {
+    const auto is_large_enough = [&failure = failure](const Worker& worker) {
+      return worker.is_connected() && worker.hello.arena_bytes() >= failure.required_arena_bytes();
+    };
+    if (tasks_.get_need(index) == Need::kRequired &&
+        std::ranges::none_of(job_.cluster.workers.get_workers(), is_large_enough)) {
+      return job_.report_shortage(proto::create_job_error(proto::ErrorCode::kPlanImpossible,
+                                                          failure.message(), failure.path()));
+    }
+  }
+}
+
 void MapStage::handle_worker_joined(Worker& worker) {
-  if (!has_memory_for_plan(worker, job_.job.plan())) return;
   job_.context.add_effect(SendMessage{worker.session_id, context_message_});
   runs_.subscribe_worker(worker.index);
-  if (!worker.plan_hashes.insert(job_.job.partitioning().plan_hash()).second) {
+  if (!worker.run_set_ids.insert(job_.job.run_set_id()).second) {
     inventory_deadlines_[worker.index] =
         job_.context.get_now() + job_.context.get_policy().inventory_timeout;
   }
@@ -140,36 +201,56 @@ bool MapStage::is_awaiting_runs() const {
          });
 }
 
-void MapStage::handle_inventory(const Worker& worker, const proto::RunInventory& inventory) {
-  if (inventory.plan_hash() != job_.job.partitioning().plan_hash()) return;
-  inventory_deadlines_.erase(worker.index);
-  size_t adopted_count = 0;
-  for (const proto::RunSummary& run : inventory.runs()) {
-    if (!ledger_.try_adopt_run(run)) continue;
-    runs_.add_copy(run.run_id(), worker.index);
-    ++adopted_count;
+void MapStage::handle_worker_message(const Worker& worker, const proto::WorkerMessage& message) {
+  const proto::JobRecord& job = job_.job;
+  if (message.has_result() && message.result().attempt().job_id() == job.job_id() &&
+      message.result().attempt().kind() == proto::MAP_TASK) {
+    handle_result(worker, message.result());
+  } else if (message.has_inventory() && message.inventory().run_set_id() == job.run_set_id()) {
+    inventory_deadlines_.erase(worker.index);
+    if (const size_t count = catalog_.add_stored_runs(worker, message.inventory().runs())) {
+      job_.context.record_event(job, "runs_adopted",
+                                fmt::format("worker_id={} run_count={}", worker.get_id(), count));
+    }
+  } else if (message.has_runs_lost() && message.runs_lost().run_set_id() == job.run_set_id()) {
+    for (const RunName name : message.runs_lost().run_names()) {
+      handle_run_lost(worker, name, message.runs_lost().reason());
+    }
   }
-  if (adopted_count == 0) return;
-  job_.context.record_event(
-      job_.job, "runs_adopted",
-      fmt::format("worker_id={} run_count={}", worker.get_id(), adopted_count));
 }
 
-void MapStage::handle_run_stored(const Worker& worker, const proto::RunSummary& run) {
-  const bool is_holder = runs_.get_runs_on(worker.index).contains(run.run_id());
-  if (ledger_.try_accept_run(run, worker, is_holder)) runs_.add_copy(run.run_id(), worker.index);
+void MapStage::handle_result(const Worker& worker, const proto::TaskResult& result) {
+  if (catalog_.add_stored_runs(worker, result.stored_runs()) > 0) job_.shortage.clear();
+  if (result.has_failure() || catalog_.try_add_result(result.split())) return;
+  const uint32_t index = catalog_.find_split(result.split().split_id()).value();
+  const proto::Split& split = catalog_.get_entry(index).split;
+  Failure failure;
+  failure.set_cause(Failure::INPUT_CHANGED);
+  failure.set_path(catalog_.get_extents(index)[0].file().url());
+  failure.set_message(fmt::format(
+      "input changed: path={}{} has other records from offset={} than when it was first read",
+      failure.path(), split.file_count() > 1 ? " or a small file after it" : "",
+      split.offset_bytes()));
+  if (result.split().version_hash() == 0 || proto::is_sealed(job_.job)) {
+    return handle_input_failure(index, failure);
+  }
+  // No listing shows such a change, and the file's other splits may hold either content.
+  if (job_.try_change_input(proto::convert_to_job_error(failure, worker.get_id()))) {
+    reread_files(job_.context, job_.job, split.first_file_index(), split.file_count());
+  }
 }
 
-void MapStage::handle_run_lost(const Worker& worker, uint32_t run_id, const std::string& reason) {
-  if (run_id >= run_count_ || !runs_.remove_copy(run_id, worker.index)) return;
+void MapStage::handle_run_lost(const Worker& worker, RunName name, const std::string& reason) {
+  if (!runs_.remove_copy(name, worker.index)) return;
+  const uint32_t index = catalog_.find_split_of_run(name).value();
   const std::string message =
-      fmt::format("run_id={} worker_id={}: {}", run_id, worker.get_id(), reason);
+      fmt::format("run_name={:016x} worker_id={}: {}", name, worker.get_id(), reason);
   job_.context.record_event(job_.job, "run_lost", message);
-  tasks_.record_failure(worker.index, run_id);
+  tasks_.record_failure(worker.index, index);
   const int accepted_count = job_.job.accepted_files_size();
   if (std::exchange(last_accepted_count_, accepted_count) != accepted_count) loss_counts_.clear();
   const uint32_t max_loss_count = job_.context.get_policy().max_losses_per_run;
-  if (++loss_counts_[run_id] < max_loss_count) return;
+  if (++loss_counts_[name] < max_loss_count) return;
   job_.error = proto::create_job_error(
       proto::ErrorCode::kScratchFailed,
       fmt::format("scratch lost a run {} times: {}", max_loss_count, message),
@@ -177,8 +258,86 @@ void MapStage::handle_run_lost(const Worker& worker, uint32_t run_id, const std:
   job_.error->set_worker(worker.get_id());
 }
 
-bool MapStage::has_lasting_copy(uint32_t run_id) const {
-  return std::ranges::any_of(runs_.get_holders(run_id), [&](WorkerIndex holder) {
+bool MapStage::has_other_host(uint32_t index) const {
+  return std::ranges::any_of(job_.cluster.workers.get_workers(), [&](const Worker& worker) {
+    return worker.is_connected() && !worker.draining &&
+           !task_states_[index].unreadable_host_indexes.contains(worker.host_index) &&
+           rate_worker(worker, index) != Rating::kUnable;
+  });
+}
+
+bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
+                              bool is_final) {
+  const uint32_t index = attempt.identity.index();
+  const Worker& worker = job_.cluster.workers.get_worker(attempt.worker_index);
+  const Failure::Cause cause = failure.cause();
+  if (cause == Failure::ARENA_TOO_SMALL) {
+    arena_failures_[index] = failure;
+    return false;
+  }
+  if (cause == Failure::INPUT_UNREADABLE) {
+    // One host's missing mount or credentials say nothing about the file.
+    std::set<uint32_t>& host_indexes = task_states_[index].unreadable_host_indexes;
+    host_indexes.insert(worker.host_index);
+    if (host_indexes.size() < 2 && has_other_host(index)) return false;
+  }
+  if (!is_final) return false;
+  const std::vector<RunName>& missing_names = task_states_[index].missing_names;
+  const auto has_holder = [&](RunName name) { return !runs_.get_holders(name).empty(); };
+  if (cause != Failure::INPUT_CHANGED && catalog_.get_entry(index).is_mapped &&
+      std::ranges::all_of(missing_names, has_holder)) {
+    // The runs are intact on workers that are paused, cut off or draining.
+    if (delayed_indexes_.contains(index)) {
+      job_.shortage = "waiting for the holder of a run whose map fails on all other workers: " +
+                      failure.message();
+    }
+  } else if (cause == Failure::INPUT_CHANGED || cause == Failure::INPUT_UNREADABLE ||
+             cause == Failure::INPUT_MALFORMED) {
+    // The files are at fault, so their failures must not slow down the verdicts on other files.
+    if (cause == Failure::INPUT_UNREADABLE) job_.cluster.health.clear_histories(proto::MAP_TASK);
+    handle_input_failure(index, failure);
+  } else if (cause == Failure::SCRATCH_FULL) {
+    job_.report_shortage(proto::convert_to_job_error(failure, worker.get_id()));
+  } else {
+    return true;
+  }
+  return false;
+}
+
+void MapStage::handle_input_failure(uint32_t index, const proto::TaskFailure& failure) {
+  input_failures_[index] = failure;
+  update_need(index);
+  if (failure.cause() != Failure::INPUT_CHANGED || failure.path().empty()) return;
+  // The other parts of the file would fail alike.
+  const uint32_t file_index = catalog_.get_entry(index).split.first_file_index();
+  for (uint32_t other = 0; other < catalog_.get_split_count(); ++other) {
+    const RunCatalog::Entry& entry = catalog_.get_entry(other);
+    if (!entry.is_mapped && entry.split.first_file_index() == file_index &&
+        input_failures_.emplace(other, failure).second) {
+      update_need(other);
+    }
+  }
+}
+
+bool MapStage::has_read_all_splits() const {
+  return catalog_.get_unmapped_count() <= input_failures_.size() &&
+         std::cmp_equal(catalog_.get_unmapped_count(),
+                        std::ranges::count_if(input_failures_, [&](const auto& entry) {
+                          return !catalog_.get_entry(entry.first).is_mapped;
+                        }));
+}
+
+double MapStage::compute_progress() const {
+  if (catalog_.get_unmapped_count() == 0) return 1;
+  const double running_bytes = tasks_.sum_progress([&](uint32_t index) {
+    return catalog_.get_entry(index).is_mapped ? 0 : catalog_.get_entry(index).size_bytes;
+  });
+  return (catalog_.get_mapped_bytes() + running_bytes) /
+         std::max<uint64_t>(job_.job.input_bytes(), 1);
+}
+
+bool MapStage::has_available_copy(RunName name) const {
+  return std::ranges::any_of(runs_.get_holders(name), [&](WorkerIndex holder) {
     return job_.cluster.health.get_health(holder).runs != Availability::kLost &&
            !job_.cluster.workers.get_worker(holder).draining;
   });
@@ -186,8 +345,8 @@ bool MapStage::has_lasting_copy(uint32_t run_id) const {
 
 bool MapStage::needs_holder(const Worker& worker) const {
   return are_runs_required_ &&
-         std::ranges::any_of(runs_.get_runs_on(worker.index), [&](uint32_t run_id) {
-           return runs_.find_best_holder(run_id) == worker.index;
+         std::ranges::any_of(runs_.get_runs_on(worker.index), [&](RunName name) {
+           return runs_.find_best_holder(name) == worker.index;
          });
 }
 
@@ -195,7 +354,8 @@ bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder, double bytes_per
   const proto::JobRecord& job = job_.job;
   const double remaining_fraction = 1 - 1.0 * job.accepted_files_size() / job.plan().range_count();
   const double unread_bytes = remaining_fraction * job.shuffle_bytes() /
-                              std::max(job.runs_size(), 1) * runs_.get_runs_on(holder).size();
+                              std::max<size_t>(catalog_.get_run_count(), 1) *
+                              runs_.get_runs_on(holder).size();
   // Reduces take at least as long as maps did, and a holder that keeps that pace delays nothing.
   const auto map_phase = job.phase_ms().find(proto::MAP);
   const std::chrono::duration<double> remaining_time =
@@ -204,45 +364,69 @@ bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder, double bytes_per
   return unread_bytes > bytes_per_second * remaining_time.count();
 }
 
-Need MapStage::compute_need(uint32_t run_id) {
+Need MapStage::compute_run_need(RunName name, bool is_running) {
   if (!are_runs_required_) {
     // A running rerun continues, because the commit may revoke a range and need the run again.
-    return tasks_.is_running(run_id) && !has_lasting_copy(run_id) ? Need::kOptional : Need::kNone;
+    return is_running && !has_available_copy(name) ? Need::kOptional : Need::kNone;
   }
-  const Availability availability = runs_.get_availability(run_id);
+  const Availability availability = runs_.get_availability(name);
   if (availability == Availability::kLost) return Need::kRequired;
-  if (!has_lasting_copy(run_id)) return Need::kRelocation;
+  if (!has_available_copy(name)) return Need::kRelocation;
   const auto is_at_risk = [&](WorkerIndex holder) {
     return job_.cluster.health.get_health(holder).runs == Availability::kAtRisk;
   };
   if (availability == Availability::kAvailable ||
-      std::ranges::count_if(runs_.get_holders(run_id), is_at_risk) > 1) {
+      std::ranges::count_if(runs_.get_holders(name), is_at_risk) > 1) {
     return Need::kNone;
   }
-  const WorkerIndex holder = *runs_.find_best_holder(run_id);
+  const WorkerIndex holder = *runs_.find_best_holder(name);
   const std::optional<double> rate = job_.cluster.health.get_serving().get_slow_rate(holder);
   if (!rate) return Need::kOptional;  // Nothing confirms that the holder is slow.
   return is_rerun_faster_than_waiting(holder, *rate) ? Need::kRelocation : Need::kNone;
 }
 
-void MapStage::update_need(uint32_t run_id) {
-  tasks_.set_need(run_id, compute_need(run_id));
+void MapStage::update_need(uint32_t index) {
+  const RunCatalog::Entry& entry = catalog_.get_entry(index);
+  std::vector<RunName>& missing_names = task_states_[index].missing_names;
+  missing_names.clear();
+  delayed_indexes_.erase(index);
+  Need need = entry.is_mapped ? Need::kNone : Need::kRequired;
+  bool has_lost_run = false;
+  for (const auto& [name, stored_bytes] : entry.stored_bytes_by_run) {
+    const Need run_need = compute_run_need(name, tasks_.is_running(index));
+    if (run_need != Need::kNone) missing_names.push_back(name);
+    need = std::max(need, run_need);
+    const std::optional<WorkerIndex> holder = runs_.find_best_holder(name);
+    has_lost_run |= runs_.get_availability(name) == Availability::kLost;
+    if (has_lost_run ||
+        (holder && job_.cluster.health.get_health(*holder).state >= HealthState::kUnreachable)) {
+      delayed_indexes_.insert(index);
+    }
+  }
+  // Another attempt has succeeded, or a holder has returned.
+  if (need == Need::kNone) input_failures_.erase(index);
+  const bool has_input_failure = input_failures_.contains(index);
+  tasks_.set_need(index, has_input_failure ? Need::kNone : need);
   if (tasks_.get_required_count() == 0) job_.shortage.clear();
-  const std::optional<WorkerIndex> holder = runs_.find_best_holder(run_id);
-  if (runs_.get_availability(run_id) == Availability::kLost ||
-      (holder && job_.cluster.health.get_health(*holder).state >= HealthState::kUnreachable)) {
-    delayed_run_ids_.insert(run_id);
-  } else {
-    delayed_run_ids_.erase(run_id);
+  if (has_input_failure && has_lost_run && job_.job.phase() == proto::REDUCE &&
+      !job_.needs_restart) {
+    job_.context.record_event(job_.job, "job_unsealed", input_failures_.at(index).message());
+    job_.set_phase(proto::MAP);
+    job_.needs_restart = true;
   }
 }
 
 void MapStage::update_needs() {
-  const bool are_required = proto::get_phase(job_.job) != proto::COMMIT;
-  if (std::exchange(are_runs_required_, are_required) != are_required) {
-    for (uint32_t run_id = 0; run_id < run_count_; ++run_id) update_need(run_id);
+  std::set<uint32_t> indexes = catalog_.take_changed_splits();
+  for (const RunName name : runs_.take_changed_runs()) {
+    if (const std::optional<uint32_t> index = catalog_.find_split_of_run(name))
+      indexes.insert(*index);
   }
-  for (const uint32_t run_id : runs_.take_changed_runs()) update_need(run_id);
+  const bool are_required = job_.job.phase() != proto::COMMIT;
+  if (std::exchange(are_runs_required_, are_required) != are_required) {
+    for (uint32_t index = 0; index < task_states_.size(); ++index) indexes.insert(index);
+  }
+  for (const uint32_t index : indexes) update_need(index);
 }
 
 }  // namespace rangesort::scheduler

@@ -7,63 +7,93 @@
 #include <vector>
 
 #include "scheduler/jobs/job_context.h"
-#include "scheduler/jobs/run_ledger.h"
+#include "scheduler/jobs/run_catalog.h"
 #include "scheduler/jobs/run_table.h"
-#include "scheduler/tasks/task_set.h"
+#include "scheduler/jobs/stage.h"
 
 namespace rangesort::scheduler {
 
-// Keeps every run available until all ranges are accepted. A map is required while its run has no
-// copy, or only lost ones. It relocates a run from a draining or slow holder, and is optional if
-// the one copy is at risk. Requires: the job's partitioning is durable.
-class MapStage {
+// Gets a result for every split, and keeps every run available until all ranges are accepted. A map
+// is required while its split has no result, or one of its runs has only lost copies. It relocates
+// runs from a draining or slow holder, and is optional if a run's one copy is at risk.
+// Requires: the job has a plan, and its splits stay the same.
+class MapStage final : public Stage {
  public:
+  // The final failure of each map whose files have changed or are bad. It does not run again.
+  using InputFailures = std::map<uint32_t, proto::TaskFailure>;
+
   explicit MapStage(JobContext& job);
 
   TaskSet& get_tasks() { return tasks_; }
-  RunTable& get_runs() { return runs_; }
-  RunLedger& get_ledger() { return ledger_; }
+  TaskSet* find_tasks() override { return &tasks_; }
+  void handle_tick() override;
+  std::optional<uint32_t> find_task(const proto::Attempt& identity) const override;
+  bool handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
+                      bool is_final) override;
 
-  // Sends the job's context to a worker with enough memory.
+  RunTable& get_runs() { return runs_; }
+  const RunCatalog& get_catalog() const { return catalog_; }
+  const InputFailures& get_input_failures() const { return input_failures_; }
+  // Whether every split has a result or an input failure.
+  bool has_read_all_splits() const;
+  // Returns the share of the input's bytes that have been mapped.
+  double compute_progress() const;
+
+  // Call once the job has its cuts, for which maps wait before their first write.
+  void send_cuts();
   void handle_worker_joined(Worker& worker);
   void handle_worker_lost(const Worker& worker);
-  void handle_inventory(const Worker& worker, const proto::RunInventory& inventory);
-  void handle_run_stored(const Worker& worker, const proto::RunSummary& run);
-  void handle_run_lost(const Worker& worker, uint32_t run_id, const std::string& reason);
-  void handle_tick();
+  // Takes map results, whoever started the attempt, inventories and lost runs.
+  void handle_worker_message(const Worker& worker, const proto::WorkerMessage& message);
+  void handle_run_lost(const Worker& worker, RunName name, const std::string& reason);
 
   // Decides which maps are needed.
   void update_needs();
   // True while a worker that may hold runs has not listed them.
   bool is_awaiting_runs() const;
   // Whether some run is missing, or only on a holder that does not answer.
-  bool is_delaying_reducers() const { return !delayed_run_ids_.empty(); }
+  bool is_delaying_reducers() const { return !delayed_indexes_.empty(); }
   // Whether `worker` holds the best copy of a run that reducers may still read.
   bool needs_holder(const Worker& worker) const;
 
  private:
+  struct Task {
+    std::vector<RunName> missing_names;  // Increasing: the known runs that it must store.
+    std::set<uint32_t> unreadable_host_indexes;
+  };
+
   TaskSet::Policy create_policy();
-  Rating rate_worker(const Worker& worker, uint32_t run_id) const;
-  uint64_t get_split_bytes(uint32_t run_id) const;
+  std::shared_ptr<const proto::CoordinatorMessage> create_context(bool requests_inventory) const;
+  void fill_task(proto::Task& task) const;
+  uint64_t compute_task_hash(uint32_t index) const;
+  Rating rate_worker(const Worker& worker, uint32_t index) const;
+  uint64_t get_run_bytes(uint32_t index) const;
   void update_placement();
-  bool has_lasting_copy(uint32_t run_id) const;
+  void handle_result(const Worker& worker, const proto::TaskResult& result);
+  bool has_other_host(uint32_t index) const;
+  void handle_input_failure(uint32_t index, const proto::TaskFailure& failure);
+  void check_arena_sizes();
+  bool has_available_copy(RunName name) const;
   bool is_rerun_faster_than_waiting(WorkerIndex holder, double bytes_per_second);
-  Need compute_need(uint32_t run_id);
-  void update_need(uint32_t run_id);
+  Need compute_run_need(RunName name, bool is_running);
+  void update_need(uint32_t index);
 
   JobContext& job_;
-  const uint32_t run_count_;
-  const std::shared_ptr<const proto::CoordinatorMessage> context_message_;
-  RunLedger ledger_;
   RunTable runs_;
+  RunCatalog catalog_;
   TaskSet tasks_;
+  std::vector<Task> task_states_;
+  std::shared_ptr<const proto::CoordinatorMessage> context_message_;
+  std::map<uint64_t, uint32_t> indexes_by_task_hash_;
+  InputFailures input_failures_;
+  InputFailures arena_failures_;  // The last ARENA_TOO_SMALL of each map.
   bool are_runs_required_ = true;
-  std::set<uint32_t> delayed_run_ids_;
+  std::set<uint32_t> delayed_indexes_;
   // By worker. Maps avoid these, because each window costs one request per holder.
   std::vector<bool> is_oversubscribed_;
   bool needs_compression_ = false;
   std::map<WorkerIndex, Instant> inventory_deadlines_;
-  std::map<uint32_t, uint32_t> loss_counts_;  // By run, since a range was last accepted.
+  std::map<RunName, uint32_t> loss_counts_;  // Since a range was last accepted.
   int last_accepted_count_ = 0;
 };
 

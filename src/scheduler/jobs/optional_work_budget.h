@@ -31,10 +31,10 @@ class OptionalWorkBudget {
     if (required_bytes > limit_bytes) return false;
     if (context_.is_durable(reservation_sequence_)) reserved_bytes_ = job_.optional_bytes();
     if (required_bytes > job_.optional_bytes()) {
-      proto::JobRecord update;
-      update.set_optional_bytes(
+      proto::LogRecord record;
+      record.set_optional_bytes(
           std::clamp(spent_bytes_ + limit_bytes / kReservationCount, required_bytes, limit_bytes));
-      reservation_sequence_ = context_.update_job(job_, std::move(update));
+      reservation_sequence_ = context_.update_job(job_, std::move(record));
     }
     if (required_bytes > reserved_bytes_) return false;
     spent_bytes_ = required_bytes;

@@ -14,11 +14,13 @@ using Kind = OutputOperation::Kind;
 // difference. Requires: every range has an accepted file.
 std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
   uint64_t input_checksum = 0;
-  for (const auto& [run_id, run] : job.runs()) input_checksum += run.checksum();
+  for (const auto& [split_id, split] : job.mapped_splits()) {
+    for (const proto::RunSummary& run : split.runs()) input_checksum += run.checksum();
+  }
   uint64_t record_count = 0;
   uint64_t checksum = 0;
   const std::string* previous_key = nullptr;
-  for (uint32_t index = 0; index < job.plan().range_count(); ++index) {
+  for (uint32_t index = 0; index < job.accepted_files().size(); ++index) {
     const proto::RangeFile& file = job.accepted_files().at(index);
     if (file.last_key() < file.first_key() ||
         (previous_key != nullptr && file.first_key() < *previous_key)) {
@@ -35,40 +37,19 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
       record_count, checksum, input_count, input_checksum);
 }
 
-// A file that got another version before its map may hold the records of one that was moved or
-// replaced after its map, as when logs rotate. A decided commit has passed this check.
-std::optional<proto::JobError> find_mixed_input(const proto::JobRecord& job,
-                                                const proto::JobRecord& update,
-                                                const std::vector<std::string>& removed_urls) {
-  if (!job.has_unverified_version() || job.commit_decided() ||
-      (removed_urls.empty() && update.changed_files().empty())) {
-    return std::nullopt;
-  }
-  const std::string& url = removed_urls.empty() ? update.changed_files(0) : removed_urls.front();
-  proto::JobError error = proto::create_job_error(
-      proto::ErrorCode::kInputChanged,
-      fmt::format("input changed: path={} was removed or changed after it was read, and another "
-                  "file before it was read, so the output could mix two states of the input",
-                  url),
-      url);
-  error.set_retryable(false);
-  return error;
-}
-
-void add_committed_urls(const proto::JobRecord& job, proto::JobRecord& update) {
+void add_committed_urls(const proto::JobRecord& job, proto::CommitDecision& decision) {
   const std::set<uint64_t> known_hashes(job.committed_url_hashes().begin(),
                                         job.committed_url_hashes().end());
-  for (uint32_t index = 0; index < job.plan().range_count(); ++index) {
+  for (uint32_t index = 0; index < job.accepted_files().size(); ++index) {
     const uint64_t hash = proto::hash_committed_url(job.accepted_files().at(index).url());
-    if (!known_hashes.contains(hash)) update.add_committed_url_hashes(hash);
+    if (!known_hashes.contains(hash)) decision.add_added_url_hashes(hash);
   }
 }
 
 }  // namespace
 
-OutputCommit::OutputCommit(JobContext& job, InputRecheck& recheck)
+OutputCommit::OutputCommit(JobContext& job)
     : job_(job),
-      recheck_(recheck),
       barrier_sequence_(job.job.state() == proto::RUNNING ? 0 : job.context.get_last_sequence()) {}
 
 std::vector<uint32_t> OutputCommit::advance() {
@@ -78,10 +59,18 @@ std::vector<uint32_t> OutputCommit::advance() {
   if (state_ == State::kPreparing) {
     const auto result = context.poll_output_operation(job, Kind::kPrepare);
     if (result && handle_result(*result)) state_ = State::kStaging;
+    // The decided files are no longer all there, and earlier publishers have now lost their links.
+    // A store's delayed request cannot be ruled out, but its manifest would list a missing file.
+    if (state_ == State::kStaging && job.commit_decided() && job.phase() != proto::COMMIT &&
+        !proto::is_published_in_place(job)) {
+      withdraw_commit(/*clears_committed_urls=*/false);
+    }
   }
-  if (state_ == State::kStaging && proto::get_phase(job) == proto::COMMIT &&
-      !recheck_.is_active()) {
-    state_ = State::kChecking;
+  if (state_ == State::kStaging && job.phase() == proto::COMMIT) state_ = State::kChecking;
+  if (comparison_) {
+    comparison_->find_tasks()->assign_tasks();
+    if (comparison_->is_finished()) decide_commit(*comparison_);
+    return {};
   }
   if (state_ == State::kDeciding) state_ = State::kPublishing;
   if (state_ != State::kChecking && state_ != State::kPublishing) return {};
@@ -124,71 +113,68 @@ bool OutputCommit::handle_result(const OutputResult& result) {
 }
 
 void OutputCommit::handle_check(const OutputResult& check) {
-  if (std::optional<std::string> difference = verify_accepted_files(job_.job)) {
+  // A job that was migrated in its commit has passed this check, and has no plan and no runs.
+  if (std::optional<std::string> difference =
+          job_.job.has_plan() ? verify_accepted_files(job_.job) : std::nullopt) {
     job_.error = proto::create_job_error(proto::ErrorCode::kVerificationFailed,
                                          *std::move(difference), job_.job.request().output_url());
     return job_.error->set_retryable(false);
   }
-  proto::LogRecord record;
-  proto::JobRecord& update = *record.mutable_job();
+  // The seal has confirmed the input, so this listing only informs the user.
+  late_files_.Clear();
   if (check.input_changes.ok()) {
-    record.set_replaces_late_files(true);
-    update.set_input_warning("");
-    for (const std::string& url : check.input_changes->late_urls) update.add_late_files(url);
-    for (const proto::InputFile& file : check.input_changes->modified_files) {
-      if (!recheck_.try_add_file(file)) update.add_changed_files(file.url());
-    }
-    job_.error = find_mixed_input(job_.job, update, check.input_changes->removed_urls);
-    if (job_.error) return;
+    const std::vector<std::string>& urls = check.input_changes->late_urls;
+    late_files_.mutable_late_files()->Add(urls.begin(), urls.end());
   } else {
-    update.set_input_warning("late files are unknown until the job is submitted again: " +
-                             get_message(check.input_changes.status()));
+    *late_files_.mutable_late_files() = job_.job.late_files();
+    late_files_.set_input_warning("late files are unknown until the job is submitted again: " +
+                                  get_message(check.input_changes.status()));
   }
-  if (recheck_.is_active()) {
-    state_ = State::kStaging;
-  } else {
-    listing_expiry_time_ = check.listing_expiry_time;
-    decide_commit(std::move(record));
-  }
+  listing_expiry_time_ = check.listing_expiry_time;
+  comparison_.emplace(job_,
+                      check.input_changes.value_or(OutputResult::InputChanges()).modified_files);
+  state_ = State::kComparing;
+  advance();
 }
 
-void OutputCommit::decide_commit(proto::LogRecord record) {
+void OutputCommit::decide_commit(const VersionComparison& comparison) {
   const proto::JobRecord& job = job_.job;
   is_only_publisher_ = !job.commit_decided();
   is_only_decision_ = job.committed_url_hashes().empty();
-  record.mutable_job()->set_job_id(job.job_id());
-  record.mutable_job()->set_commit_decided(true);
-  if (proto::is_published_in_place(job)) add_committed_urls(job, *record.mutable_job());
-  barrier_sequence_ = job_.context.append_record(std::move(record));
+  proto::LogRecord late_record;
+  proto::LogRecord record;
+  *late_record.mutable_late_files() = std::move(late_files_);
+  comparison.fill_results(*late_record.mutable_late_files(), *record.mutable_commit_decision());
+  comparison_.reset();
+  if (proto::is_published_in_place(job)) add_committed_urls(job, *record.mutable_commit_decision());
+  job_.context.update_job(job, std::move(late_record));
+  barrier_sequence_ = job_.context.update_job(job, std::move(record));
   state_ = State::kDeciding;
 }
 
 // Lets the job be cancelled, be replaced or expire. Requires: no publication can still succeed.
 void OutputCommit::withdraw_commit(bool clears_committed_urls) {
   proto::LogRecord record;
-  record.set_clears_committed_urls(clears_committed_urls);
-  record.mutable_job()->set_job_id(job_.job.job_id());
-  record.mutable_job()->set_commit_decided(false);
-  job_.context.append_record(std::move(record));
+  record.mutable_commit_withdrawal()->set_clears_committed_urls(clears_committed_urls);
+  job_.context.update_job(job_.job, std::move(record));
 }
 
 void OutputCommit::revoke_ranges(const std::vector<uint32_t>& range_indexes) {
   proto::LogRecord record;
-  record.mutable_job()->set_job_id(job_.job.job_id());
   for (const uint32_t index : range_indexes) {
     const std::string url = job_.job.accepted_files().at(index).url();
     const std::string message = fmt::format(
         "range_index={}: accepted file path={} is absent or has another size or version", index,
         url);
     job_.context.record_event(job_.job, "range_revoked", message);
-    record.add_revoked_range_indexes(index);
+    record.mutable_revocation()->add_range_indexes(index);
     if (++revocation_counts_[index] > job_.context.get_policy().max_revocations_per_range) {
       job_.error = proto::create_job_error(
           proto::ErrorCode::kOutputLost,
           message + "; workers and coordinator must see the same storage", url);
     }
   }
-  job_.context.append_record(std::move(record));
+  barrier_sequence_ = job_.context.update_job(job_.job, std::move(record));
   state_ = State::kPreparing;  // The staging directory may be gone too.
 }
 

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "scheduler/jobs/input_recheck.h"
 #include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/version_comparison.h"
 
 namespace rangesort::scheduler {
 
@@ -18,16 +18,18 @@ class OutputCommit {
     // The staging directory is being created. An earlier coordinator may turn out to have
     // published the output, so no task starts.
     kPreparing,
-    kStaging,     // Some range has no accepted file, or InputRecheck is comparing input files.
+    kStaging,     // The job is not sealed, or some range has no accepted file.
     kChecking,    // The staged files and the input are being listed.
+    kComparing,   // Input files with another version are being read.
     kDeciding,    // The commit record is not durable yet.
     kPublishing,  // The output may become visible at any time.
     kPublished,
   };
 
-  OutputCommit(JobContext& job, InputRecheck& recheck);
+  explicit OutputCommit(JobContext& job);
 
   State get_state() const { return state_; }
+  Stage* find_comparison() { return comparison_ ? &*comparison_ : nullptr; }
   // Makes every transition that is possible now. Returns the ranges whose files it revoked.
   std::vector<uint32_t> advance();
   // A reduce fails if its staging directory was deleted.
@@ -37,18 +39,19 @@ class OutputCommit {
   // Returns true if the operation succeeded and the job has more to do.
   bool handle_result(const OutputResult& result);
   void handle_check(const OutputResult& check);
-  void decide_commit(proto::LogRecord record);
+  void decide_commit(const VersionComparison& comparison);
   void withdraw_commit(bool clears_committed_urls);
   void revoke_ranges(const std::vector<uint32_t>& range_indexes);
 
   JobContext& job_;
-  InputRecheck& recheck_;
   State state_ = State::kPreparing;
   uint64_t barrier_sequence_;  // The next operation waits for this record.
   // False if the job already had a commit record, on which an earlier leader may still act.
   bool is_only_publisher_ = false;
   // False if files of an earlier commit record may have been published.
   bool is_only_decision_ = false;
+  proto::LateFiles late_files_;  // Of the last check.
+  std::optional<VersionComparison> comparison_;
   std::optional<SteadyTime> listing_expiry_time_;  // Of the last check.
   std::map<uint32_t, size_t> revocation_counts_;   // By range.
 };

@@ -29,7 +29,7 @@ class OutputCommitTest : public CommitFixture {
 };
 
 TEST_F(OutputCommitTest, NoTaskStartsUntilTheOutputIsPrepared) {
-  get_job().mutable_accepted_files()->erase(1);
+  erase_accepted_file(1);
   start_epoch();
   EXPECT_THAT(tasks, IsEmpty());
   answer_operation(Kind::kPrepare);
@@ -43,7 +43,7 @@ TEST_F(OutputCommitTest, ManifestOfAnEarlierCoordinatorEndsTheJob) {
 }
 
 TEST_F(OutputCommitTest, FailedReducePreparesTheStagingDirectoryAgain) {
-  get_job().mutable_accepted_files()->erase(1);
+  erase_accepted_file(1);
   run_to_check();
   proto::TaskResult result;
   result.mutable_failure()->set_cause(proto::TaskFailure::OUTPUT_UNWRITABLE);
@@ -52,7 +52,7 @@ TEST_F(OutputCommitTest, FailedReducePreparesTheStagingDirectoryAgain) {
 }
 
 TEST_F(OutputCommitTest, LastAcceptedRangeStartsTheCheck) {
-  get_job().mutable_accepted_files()->erase(1);
+  erase_accepted_file(1);
   run_to_check();
   EXPECT_FALSE(operation.has_value());
   finish_reduce();
@@ -99,6 +99,69 @@ TEST_F(OutputCommitTest, DecisionRecordsAFailedListingAndKeepsTheKnownLateFiles)
   EXPECT_THAT(get_job().late_files(), ElementsAre("late"));
   EXPECT_THAT(get_job().input_warning(), HasSubstr("outage"));
   answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+}
+
+class VersionComparisonTest : public OutputCommitTest {
+ protected:
+  void start_comparison(const proto::InputFile& modified_file) {
+    run_to_check();
+    answer_operation(Kind::kCheck,
+                     {.input_changes = OutputResult::InputChanges{{}, {modified_file}}});
+  }
+
+  void finish_digest(uint64_t digest) {
+    const proto::Task task = take_task(proto::DIGEST_TASK);
+    EXPECT_TRUE(task.map().writes_no_runs());
+    proto::TaskResult result;
+    *result.mutable_split() = create_result(task.map().split_id(), digest);
+    finish_task(task, result);
+  }
+};
+
+TEST_F(VersionComparisonTest, FileIsPinnedAgainOnceAllItsDigestsAreEqual) {
+  start_comparison(create_file(0, "resent"));
+  ASSERT_EQ(tasks.size(), 2);
+  EXPECT_EQ(tasks.front().map().extents(0).file().version(), "resent");
+  finish_digest(kRecordedDigest);
+  EXPECT_FALSE(get_job().commit_decided());
+  finish_digest(kRecordedDigest);
+  EXPECT_EQ(get_pinned_version(0), "resent");
+  EXPECT_THAT(get_job().changed_files(), IsEmpty());
+  answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+}
+
+TEST_F(VersionComparisonTest, OtherDigestKeepsTheEarlierContentAndSaysSo) {
+  start_comparison(create_file(0, "corrected"));
+  finish_digest(kRecordedDigest);
+  finish_digest(kRecordedDigest + 1);
+  EXPECT_EQ(get_pinned_version(0), "listed");
+  EXPECT_THAT(get_job().changed_files(), ElementsAre(create_file(0, "").url()));
+  answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+}
+
+TEST_F(VersionComparisonTest, FileThatCannotBeComparedCountsAsChanged) {
+  start_comparison(create_file(1, "resent"));
+  fail_attempts(proto::DIGEST_TASK, proto::TaskFailure::INPUT_UNREADABLE);
+  EXPECT_EQ(get_job().changed_files_size(), 1);
+  answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+}
+
+TEST_F(OutputCommitTest, LostRangeWithdrawsTheDecisionWhereItsPublishersCanBeStopped) {
+  get_job().set_staging_url("/.output.rangesort-job");
+  run_to_publication();
+  run_to_check();
+  answer_operation(Kind::kCheck, {.damaged_range_indexes = {1}});
+  EXPECT_TRUE(get_job().commit_decided());
+  answer_operation(Kind::kPrepare);
+  EXPECT_TRUE(try_cancel_job());
+}
+
+TEST_F(OutputCommitTest, LostRangeKeepsTheDecisionOnAStore) {
+  run_to_publication();
+  run_to_check();
+  answer_operation(Kind::kCheck, {.damaged_range_indexes = {1}});
+  answer_operation(Kind::kPrepare);
+  EXPECT_FALSE(try_cancel_job());
 }
 
 TEST_F(OutputCommitTest, DifferentChecksumFailsTheJobBeforeTheDecision) {

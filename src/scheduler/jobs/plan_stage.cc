@@ -17,8 +17,10 @@ std::vector<partition::WorkerCapacity> get_worker_capacities(const Cluster& clus
   std::vector<partition::WorkerCapacity> capacities;
   for (const Worker& worker : cluster.workers.get_workers()) {
     if (!worker.is_connected() || worker.draining) continue;
-    capacities.push_back({worker.hello.memory_bytes(), worker.hello.thread_count(),
-                          !skips_maps[worker.index], !skips_reduces[worker.index]});
+    capacities.push_back(
+        {worker.hello.memory_bytes(), worker.hello.thread_count(), !skips_maps[worker.index],
+         !skips_reduces[worker.index],
+         worker.heartbeat.scratch_free_bytes() + worker.heartbeat.scratch_used_bytes()});
   }
   return capacities;
 }
@@ -27,7 +29,9 @@ bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan) {
   return worker.hello.arena_bytes() >= plan.slot_bytes() + plan.output_buffer_bytes();
 }
 
-uint64_t sum_scratch_bytes(const WorkerTable& workers, const proto::Plan& plan) {
+uint64_t sum_scratch_bytes(const Context& context, const WorkerTable& workers,
+                           const proto::JobRecord& job) {
+  const proto::Plan& plan = job.plan();
   uint64_t sum = 0;
   std::map<std::string_view, uint64_t> free_bytes_by_scratch;
   for (const Worker& worker : workers.get_workers()) {
@@ -38,6 +42,9 @@ uint64_t sum_scratch_bytes(const WorkerTable& workers, const proto::Plan& plan) 
     free_bytes = std::max(free_bytes, worker.heartbeat.scratch_free_bytes());
   }
   for (const auto& [scratch_id, free_bytes] : free_bytes_by_scratch) sum += free_bytes;
+  for (const proto::JobRecord& other : context.get_state().jobs()) {
+    if (&other != &job && !other.released()) sum -= std::min(sum, other.shuffle_bytes());
+  }
   return sum;
 }
 
@@ -46,6 +53,7 @@ bool PlanStage::is_awaiting_workers() {
   const FailurePolicy& policy = job_.context.get_policy();
   const Instant now = job_.context.get_now();
   if (workers.get_connected_count() == 0) return true;
+  if (job_.job.has_plan()) return workers.is_awaiting_workers();
   if (!first_worker_time_) first_worker_time_ = now;
   if (const size_t expected_count = job_.job.request().expected_worker_count()) {
     return workers.get_connected_count() < expected_count &&
@@ -56,32 +64,69 @@ bool PlanStage::is_awaiting_workers() {
           now - *first_worker_time_ < policy.max_planning_delay);
 }
 
+void PlanStage::report_impossible_plan(const Status& cause) {
+  proto::JobError error = proto::convert_to_job_error(proto::ErrorCode::kPlanImpossible, cause);
+  error.set_path(job_.job.request().output_url());
+  job_.report_shortage(std::move(error));
+}
+
 void PlanStage::advance() {
   const proto::JobRecord& job = job_.job;
   const uint64_t capacity_version = job_.cluster.capacity_version;
-  if (job.input_bytes() > 0 && is_awaiting_workers()) return;
+  const bool needs_workers =
+      job.input_bytes() > 0 || job.is_size_estimated() || !job.splits().empty();
+  if (needs_workers && is_awaiting_workers()) return;
   if (std::exchange(planned_capacity_version_, capacity_version) == capacity_version) return;
   const std::vector<partition::WorkerCapacity> capacities = get_worker_capacities(job_.cluster);
-  if (job.input_bytes() > 0 && capacities.empty()) return;
+  if (needs_workers && capacities.empty()) return;
 
-  Result<proto::Plan> plan = partition::create_plan(job, job_.layout, capacities,
-                                                    job_.context.get_options().force_map_merge);
-  if (!plan.ok()) {
-    proto::JobError error =
-        proto::convert_to_job_error(proto::ErrorCode::kPlanImpossible, plan.status());
-    if (error.path().empty()) error.set_path(job.request().output_url());
-    return job_.report_shortage(std::move(error));
-  }
+  Result<proto::PlanChange> change =
+      partition::plan_job(job, job_.layout, capacities, job_.context.get_options().force_map_merge);
+  if (!change.ok()) return report_impossible_plan(change.status());
+  planned_capacity_version_.reset();
   job_.shortage.clear();
-  proto::JobRecord update;
-  update.mutable_maps()->set_total(plan->split_ends_size());
-  update.mutable_reduces()->set_total(plan->range_count());
-  *update.mutable_plan() = *std::move(plan);
-  job_.context.update_job(job, std::move(update));
+  proto::LogRecord record;
+  *record.mutable_plan_change() = *std::move(change);
+  job_.context.update_job(job, std::move(record));
   job_.context.record_event(
       job, "planned",
       fmt::format("workers={} maps={} ranges={} merge_fan_in={}", capacities.size(),
                   job.maps().total(), job.reduces().total(), job.plan().merge_fan_in()));
+}
+
+std::optional<proto::Plan> PlanStage::try_complete_plan(const partition::RankedRuns& runs) {
+  const std::vector<partition::WorkerCapacity> capacities = get_worker_capacities(job_.cluster);
+  if (runs.record_count > 0 && capacities.empty()) return std::nullopt;
+  Result<proto::Plan> plan = partition::complete_plan(job_.job, job_.layout, capacities,
+                                                      runs.record_count, runs.names.size());
+  if (plan.ok()) return *std::move(plan);
+  report_impossible_plan(plan.status());
+  return std::nullopt;
+}
+
+void PlanStage::check_worker_memory() {
+  const proto::JobRecord& job = job_.job;
+  const FailurePolicy& policy = job_.context.get_policy();
+  // A new plan has other ranges, so a job that has written some waits longer.
+  const Duration timeout =
+      job.accepted_files().empty() ? policy.shortage_timeout : policy.storage_outage_timeout;
+  if (job.phase() == proto::COMMIT || job_.get_membership_age() < timeout) return;
+  bool has_small_worker = false;
+  for (const Worker& worker : job_.cluster.workers.get_workers()) {
+    if (!worker.is_connected() || worker.draining) continue;
+    if (has_memory_for_plan(worker, job.plan())) return;
+    has_small_worker = true;
+  }
+  if (!has_small_worker) return;
+  job_.context.record_event(
+      job, "plan_discarded",
+      fmt::format("no worker has memory={} bytes", job.plan().min_worker_memory_bytes()));
+  proto::LogRecord record;
+  *record.mutable_request_change()->mutable_request() = job.request();
+  record.mutable_request_change()->set_deadline_unix_ms(job.deadline_unix_ms());
+  record.mutable_request_change()->set_discards_plan(true);
+  job_.context.update_job(job, std::move(record));
+  job_.needs_restart = true;
 }
 
 }  // namespace rangesort::scheduler

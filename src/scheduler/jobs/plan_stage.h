@@ -3,6 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "partition/mapped_input.h"
+#include "partition/planner.h"
 #include "scheduler/jobs/job_context.h"
 
 namespace rangesort::scheduler {
@@ -12,19 +14,25 @@ std::vector<partition::WorkerCapacity> get_worker_capacities(const Cluster& clus
 
 bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan);
 
-// Returns the scratch space of the workers that have the memory for `plan`. Runs of earlier jobs
-// count as free: a job is planned before the workers have deleted those of its predecessor.
-uint64_t sum_scratch_bytes(const WorkerTable& workers, const proto::Plan& plan);
+// Returns the scratch space that `job` can use on the workers that have the memory for its plan.
+// Runs of released jobs count as free: a job is planned before the workers have deleted them.
+uint64_t sum_scratch_bytes(const Context& context, const WorkerTable& workers,
+                           const proto::JobRecord& job);
 
-// Waits briefly for the workers of a starting cluster, and logs the plan.
+// Waits briefly for the workers of a starting cluster, and logs the plan and the missing splits.
 class PlanStage {
  public:
   explicit PlanStage(JobContext& job) : job_(job) {}
 
   void advance();
+  // Returns the plan for the seal, or nothing while the workers cannot merge `runs`.
+  std::optional<proto::Plan> try_complete_plan(const partition::RankedRuns& runs);
+  // Discards a plan for which only too small workers have been left for some time.
+  void check_worker_memory();
 
  private:
   bool is_awaiting_workers();
+  void report_impossible_plan(const Status& cause);
 
   JobContext& job_;
   std::optional<Instant> first_worker_time_;

@@ -21,13 +21,12 @@ constexpr uint64_t kMaxQueryBytesInFlight = 64 * kMiB;
 constexpr double kHalfProgressRoundCount = 3;
 
 // With the hints, this is all that rebalancing takes from the job.
-partition::Rebalancer::Parameters create_parameters(const JobContext& job) {
-  const proto::Plan& plan = job.job.plan();
-  const uint32_t run_count = plan.split_ends_size();
+partition::Rebalancer::Parameters create_parameters(const JobContext& job, const proto::Plan& plan,
+                                                    uint64_t record_count, uint32_t run_count) {
   const uint64_t holder_count =
       std::min<uint64_t>(job.cluster.workers.get_connected_count(), run_count);
   const uint64_t sample_bytes = std::min(holder_count * kSampleBytesPerHolder, kMaxSampleBytes);
-  return {.record_count = job.input.get_record_count(),
+  return {.record_count = record_count,
           .range_count = plan.range_count(),
           .window_capacity = plan.window_capacity(),
           .run_count = run_count,
@@ -38,10 +37,11 @@ partition::Rebalancer::Parameters create_parameters(const JobContext& job) {
 
 }  // namespace
 
-RebalanceStage::RebalanceStage(JobContext& job, MapStage& maps)
+RebalanceStage::RebalanceStage(JobContext& job, MapStage& maps, const proto::Plan& plan,
+                               uint64_t record_count, uint32_t run_count)
     : job_(job),
       maps_(maps),
-      parameters_(create_parameters(job)),
+      parameters_(create_parameters(job, plan, record_count, run_count)),
       rebalancer_(parameters_, sort::read_cut_messages(job.job.partitioning().cuts())) {
   if (!rebalancer_.is_finished()) start_round();
 }
@@ -56,7 +56,7 @@ void RebalanceStage::start_round() {
   for (uint32_t run_id = 0; run_id < parameters_.run_count; ++run_id) {
     ungrouped_run_ids_.insert(ungrouped_run_ids_.end(), run_id);
   }
-  const auto find_holder = [this](uint32_t index) { return groups_.at(index).holder; };
+  const auto get_group_holder = [this](uint32_t index) { return groups_.at(index).holder; };
   tasks_.emplace(
       job_.context, job_.cluster, parameters_.run_count,
       TaskSet::Policy{.job_id = job_.job.job_id(),
@@ -72,26 +72,41 @@ void RebalanceStage::start_round() {
                             query.set_seed(uint64_t{finished_round_count_} << 32 | index);
                           },
                       .rate_worker =
-                          [find_holder](const Worker& worker, uint32_t index) {
-                            return worker.index == find_holder(index) ? Rating::kPreferred
-                                                                      : Rating::kUnable;
+                          [get_group_holder](const Worker& worker, uint32_t index) {
+                            return worker.index == get_group_holder(index) ? Rating::kPreferred
+                                                                           : Rating::kUnable;
                           },
-                      .find_required_worker = find_holder});
+                      .find_required_worker = get_group_holder});
 }
 
-void RebalanceStage::advance() {
+std::optional<WorkerIndex> RebalanceStage::find_holder(uint32_t run_id) const {
+  return maps_.get_runs().find_best_holder(maps_.get_runs().get_name(run_id));
+}
+
+bool RebalanceStage::try_finish(google::protobuf::RepeatedPtrField<proto::Range>& ranges) {
   if (answered_run_count_ == parameters_.run_count) {
     tasks_.reset();
-    if (!rebalancer_.try_finish_round()) return;
+    if (!rebalancer_.try_finish_round()) return false;
     ++finished_round_count_;
     answered_run_count_ = 0;
     if (!rebalancer_.is_finished()) start_round();
   }
-  if (!tasks_) return log_ranges();
+  if (!tasks_) {
+    size_t window_count = 0;
+    for (proto::Range& range : rebalancer_.take_ranges()) {
+      window_count += range.windows_size();
+      *ranges.Add() = std::move(range);
+    }
+    job_.context.record_event(
+        job_.job, "rebalanced",
+        fmt::format("query_rounds={} record_stride={} ranges={} windows={}", finished_round_count_,
+                    rebalancer_.get_record_stride(), parameters_.range_count, window_count));
+    return true;
+  }
   std::vector<uint32_t> outdated_indexes;
   for (const auto& [index, group] : groups_) {
     const auto has_moved = [&, holder = group.holder](uint32_t run_id) {
-      return maps_.get_runs().find_best_holder(run_id) != holder;
+      return find_holder(run_id) != holder;
     };
     if (!tasks_->is_running(index) && std::ranges::any_of(group.run_ids, has_moved)) {
       outdated_indexes.push_back(index);
@@ -100,20 +115,7 @@ void RebalanceStage::advance() {
   for (const uint32_t index : outdated_indexes) dissolve_group(index);
   create_groups();
   tasks_->assign_tasks();
-}
-
-void RebalanceStage::log_ranges() {
-  proto::JobRecord update;
-  size_t window_count = 0;
-  for (proto::Range& range : rebalancer_.take_ranges()) {
-    window_count += range.windows_size();
-    *update.add_ranges() = std::move(range);
-  }
-  job_.context.update_job(job_.job, std::move(update));
-  job_.context.record_event(
-      job_.job, "rebalanced",
-      fmt::format("query_rounds={} record_stride={} ranges={} windows={}", finished_round_count_,
-                  rebalancer_.get_record_stride(), parameters_.range_count, window_count));
+  return false;
 }
 
 void RebalanceStage::create_groups() {
@@ -124,7 +126,7 @@ void RebalanceStage::create_groups() {
   if (2 * groups_.size() > max_group_count) return;
   std::map<WorkerIndex, std::vector<uint32_t>> runs_by_holder;
   std::erase_if(ungrouped_run_ids_, [&](uint32_t run_id) {
-    const std::optional<WorkerIndex> holder = maps_.get_runs().find_best_holder(run_id);
+    const std::optional<WorkerIndex> holder = find_holder(run_id);
     const bool has_capacity = groups_.size() + runs_by_holder.size() < max_group_count;
     if (!holder || !(has_capacity || runs_by_holder.contains(*holder))) return false;
     runs_by_holder[*holder].push_back(run_id);
@@ -170,7 +172,8 @@ void RebalanceStage::handle_tick() {
     }
     const Availability availability = job_.cluster.health.get_health(group.holder).runs;
     if (std::ranges::all_of(group.run_ids, [&](uint32_t run_id) {
-          return maps_.get_runs().get_availability(run_id) < availability;
+          return maps_.get_runs().get_availability(maps_.get_runs().get_name(run_id)) <
+                 availability;
         })) {
       replaceable_indexes.push_back(index);
     }
@@ -178,24 +181,30 @@ void RebalanceStage::handle_tick() {
   for (const uint32_t index : replaceable_indexes) dissolve_group(index);
 }
 
-void RebalanceStage::handle_result(const proto::TaskResult& result) {
-  const uint32_t index = result.attempt().index();
+void RebalanceStage::handle_success(const Attempt& attempt, const proto::TaskResult& result) {
+  const uint32_t index = attempt.identity.index();
   if (!rebalancer_.add_answer(result)) {
-    proto::TaskFailure failure;
-    failure.set_message("the answer does not fit the query");
-    return handle_final_failure(index, failure);
+    return report_lost_runs(index, "the answer does not fit the query");
   }
   job_.cluster.health.get_serving().record_delivery();
   tasks_->set_need(index, Need::kNone);
   answered_run_count_ += groups_.extract(index).mapped().run_ids.size();
 }
 
-void RebalanceStage::handle_final_failure(uint32_t task_index, const proto::TaskFailure& failure) {
-  // The holder has named the missing run, and the others are intact.
-  if (failure.cause() == proto::TaskFailure::RUN_MISSING) return;
+bool RebalanceStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
+                                    bool is_final) {
+  // After RUN_MISSING the holder has named the missing run, and the others are intact.
+  if (is_final && failure.cause() != proto::TaskFailure::RUN_MISSING) {
+    report_lost_runs(attempt.identity.index(), failure.message());
+  }
+  return false;
+}
+
+void RebalanceStage::report_lost_runs(uint32_t task_index, const std::string& reason) {
   const RunGroup& group = groups_.at(task_index);
   for (const uint32_t run_id : group.run_ids) {
-    maps_.handle_run_lost(job_.cluster.workers.get_worker(group.holder), run_id, failure.message());
+    maps_.handle_run_lost(job_.cluster.workers.get_worker(group.holder),
+                          maps_.get_runs().get_name(run_id), reason);
   }
 }
 

@@ -11,22 +11,24 @@
 
 namespace rangesort::scheduler {
 
-// Runs a Rebalancer's rounds on the holders, and logs the ranges. In each round, a task queries the
-// runs of one holder, and every run is answered exactly once. Requires: every run is recorded.
-class RebalanceStage {
+// Runs a Rebalancer's rounds on the holders. In each round, a task queries the
+// runs of one holder, and every run is answered exactly once. Requires: the runs have their ranks.
+class RebalanceStage final : public Stage {
  public:
-  RebalanceStage(JobContext& job, MapStage& maps);
+  RebalanceStage(JobContext& job, MapStage& maps, const proto::Plan& plan, uint64_t record_count,
+                 uint32_t run_count);
 
-  // Returns null between rounds.
-  TaskSet* find_tasks() { return tasks_ ? &*tasks_ : nullptr; }
+  TaskSet* find_tasks() override { return tasks_ ? &*tasks_ : nullptr; }
   // Returns a fraction that never decreases. The number of rounds is not known in advance.
   double get_progress() const;
 
-  void advance();
-  void handle_tick();
-  void handle_result(const proto::TaskResult& result);
-  // Call if a query cannot succeed on its holder, whose runs are then recomputed.
-  void handle_final_failure(uint32_t task_index, const proto::TaskFailure& failure);
+  // Sends queries. Returns true, and sets `ranges`, once they are known.
+  bool try_finish(google::protobuf::RepeatedPtrField<proto::Range>& ranges);
+  void handle_tick() override;
+  void handle_success(const Attempt& attempt, const proto::TaskResult& result) override;
+  // If a query cannot succeed on its holder, the runs are recomputed.
+  bool handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
+                      bool is_final) override;
 
  private:
   struct RunGroup {
@@ -38,7 +40,8 @@ class RebalanceStage {
   void create_groups();
   void dissolve_group(uint32_t task_index);
   void report_late_holder(const Attempt& attempt);
-  void log_ranges();
+  void report_lost_runs(uint32_t task_index, const std::string& reason);
+  std::optional<WorkerIndex> find_holder(uint32_t run_id) const;
 
   JobContext& job_;
   MapStage& maps_;

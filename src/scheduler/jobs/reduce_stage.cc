@@ -1,6 +1,6 @@
 #include "scheduler/jobs/reduce_stage.h"
 
-#include "partition/key_sample.h"
+#include "partition/mapped_input.h"
 #include "proto/output_file.h"
 #include "scheduler/jobs/plan_stage.h"
 
@@ -10,15 +10,27 @@ ReduceStage::ReduceStage(JobContext& job)
     : job_(job), tasks_(job.context, job.cluster, job.job.ranges_size(), create_policy()) {
   job.details.clear_range_size_bytes();
   for (int index = 0; index < job.job.ranges_size(); ++index) {
-    if (!job.job.accepted_files().contains(index)) tasks_.set_need(index, Need::kRequired);
     uint64_t record_count = 0;
     for (const proto::Window& window : job.job.ranges(index).windows()) {
       record_count += window.record_count();
     }
     job.details.add_range_size_bytes(record_count * job.layout.get_record_size());
     job.budget.add_task(get_range_bytes(index));
+    if (job.job.accepted_files().contains(index)) {
+      handle_range_accepted(index);
+    } else {
+      tasks_.set_need(index, Need::kRequired);
+    }
   }
   update_placement();
+}
+
+// The windows' counts are estimates.
+void ReduceStage::handle_range_accepted(uint32_t range_index) {
+  tasks_.set_need(range_index, Need::kNone);
+  job_.details.set_range_size_bytes(
+      static_cast<int>(range_index),
+      job_.job.accepted_files().at(range_index).record_count() * job_.layout.get_record_size());
 }
 
 void ReduceStage::update_placement() {
@@ -30,6 +42,13 @@ void ReduceStage::update_placement() {
 void ReduceStage::handle_tick() {
   if (tasks_.has_queued_tasks()) update_placement();
   tasks_.handle_tick();
+}
+
+std::optional<uint32_t> ReduceStage::find_task(const proto::Attempt& identity) const {
+  const bool is_current =
+      std::cmp_less(identity.index(), job_.job.ranges_size()) &&
+      identity.task_hash() == partition::compute_range_hash(job_.job, identity.index());
+  return is_current ? std::optional(identity.index()) : std::nullopt;
 }
 
 uint64_t ReduceStage::get_range_bytes(uint32_t range_index) const {

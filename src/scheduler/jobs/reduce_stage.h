@@ -4,17 +4,20 @@
 #include <set>
 
 #include "scheduler/jobs/job_context.h"
-#include "scheduler/tasks/task_set.h"
+#include "scheduler/jobs/stage.h"
 
 namespace rangesort::scheduler {
 
 // Runs a reduce for each range without an accepted file. Requires: the job's ranges are durable.
-class ReduceStage {
+class ReduceStage final : public Stage {
  public:
   explicit ReduceStage(JobContext& job);
 
   TaskSet& get_tasks() { return tasks_; }
-  void handle_tick();
+  TaskSet* find_tasks() override { return &tasks_; }
+  std::optional<uint32_t> find_task(const proto::Attempt& identity) const override;
+  void handle_tick() override;
+  void handle_range_accepted(uint32_t range_index);
   // Call when the range's accepted file has been revoked.
   void rerun_range(uint32_t range_index);
   // Takes its ranges from a worker that has become isolated.

@@ -6,51 +6,65 @@
 #include <set>
 #include <vector>
 
+#include "partition/mapped_input.h"
 #include "scheduler/cluster/cluster.h"
 
 namespace rangesort::scheduler {
 
+using RunName = uint64_t;
+
 // Which connected workers hold a copy of each run, and the distribution of that to reducers.
 class RunTable {
  public:
-  RunTable(Context& context, const Cluster& cluster, uint32_t run_count, uint64_t plan_hash);
+  RunTable(Context& context, const Cluster& cluster) : context_(context), cluster_(cluster) {}
 
-  void add_copy(uint32_t run_id, WorkerIndex holder);
+  void add_copy(RunName name, WorkerIndex holder);
   // Returns false if there was no such copy.
-  bool remove_copy(uint32_t run_id, WorkerIndex holder);
+  bool remove_copy(RunName name, WorkerIndex holder);
   // Drops the worker's copies, and its subscription.
   void remove_worker(WorkerIndex holder);
   // Call when a holder's health changes or it starts draining.
   void handle_holder_changed(WorkerIndex holder);
 
   // Returns the holders of a run, newest copy first.
-  const std::vector<WorkerIndex>& get_holders(uint32_t run_id) const { return holders_[run_id]; }
-  const std::set<uint32_t>& get_runs_on(WorkerIndex holder) const;
+  const std::vector<WorkerIndex>& get_holders(RunName name) const;
+  const std::set<RunName>& get_runs_on(WorkerIndex holder) const;
   // Returns the holder that reducers try first, if there is any.
-  std::optional<WorkerIndex> find_best_holder(uint32_t run_id) const;
+  std::optional<WorkerIndex> find_best_holder(RunName name) const;
   // Returns that of the run's best copy, or kLost if it has none.
-  Availability get_availability(uint32_t run_id) const;
+  Availability get_availability(RunName name) const;
 
   // Returns the runs whose copies or holders changed since the last call.
-  std::set<uint32_t> take_changed_runs() { return std::exchange(changed_runs_, {}); }
+  std::set<RunName> take_changed_runs() { return std::exchange(changed_runs_, {}); }
 
-  // A subscriber gets all locations from the next send_locations, and changes from later calls.
-  void subscribe_worker(WorkerIndex index) { new_subscribers_.insert(index); }
+  // Gives each run its id, and tells all workers. Call it once.
+  void set_ranks(const partition::RankedRuns& runs);
+  bool has_ranks() const { return ranks_message_ != nullptr; }
+  RunName get_name(uint32_t run_id) const {
+    return ranks_message_->run_ranks().run_names(static_cast<int>(run_id));
+  }
+
+  // A subscriber gets the ranks as soon as there are any, all locations from the next
+  // send_locations, and changes from later calls.
+  void subscribe_worker(WorkerIndex index);
+  // Requires: has_ranks().
   void send_locations();
 
  private:
   // Lower is better.
   std::pair<Availability, bool> rank_holder(WorkerIndex holder) const;
-  void mark_changed(uint32_t run_id);
+  void mark_changed(RunName name);
+  void send_ranks(WorkerIndex index);
   void send_update(const std::set<uint32_t>& run_ids, const std::set<WorkerIndex>& recipients);
 
   Context& context_;
   const Cluster& cluster_;
-  uint64_t plan_hash_;
-  std::vector<std::vector<WorkerIndex>> holders_;  // By run.
-  std::map<WorkerIndex, std::set<uint32_t>> runs_by_holder_;
-  std::set<uint32_t> changed_runs_;
-  std::set<uint32_t> unsent_runs_;
+  std::map<RunName, std::vector<WorkerIndex>> holders_;
+  std::map<WorkerIndex, std::set<RunName>> runs_by_holder_;
+  std::set<RunName> changed_runs_;
+  std::shared_ptr<const proto::CoordinatorMessage> ranks_message_;
+  std::map<RunName, uint32_t> run_ids_;
+  std::set<uint32_t> unsent_run_ids_;
   std::set<WorkerIndex> subscribers_;
   std::set<WorkerIndex> new_subscribers_;
   Instant next_update_time_;

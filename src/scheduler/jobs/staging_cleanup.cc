@@ -27,9 +27,9 @@ void StagingCleanup::repeat_cleanup(const std::string& job_id) {
   const auto [entry, is_new] = cleanups_.try_emplace(job_id);
   if (entry->second.state == State::kDeleting) entry->second.state = State::kOutdated;
   if (!is_new) return;
-  proto::JobRecord update;
-  update.set_cleaned_up(false);
-  entry->second.barrier_sequence = context_.update_job(*job, std::move(update));
+  proto::LogRecord record;
+  record.set_cleaned_up(false);
+  entry->second.barrier_sequence = context_.update_job(*job, std::move(record));
 }
 
 bool StagingCleanup::continue_cleanup(const proto::JobRecord& job, Cleanup& cleanup) {
@@ -56,9 +56,9 @@ bool StagingCleanup::continue_cleanup(const proto::JobRecord& job, Cleanup& clea
   if (result->manifest == OutputResult::Manifest::kPublished && job.state() != proto::SUCCEEDED) {
     handle_published_(job);
   }
-  proto::JobRecord update;
-  update.set_cleaned_up(true);
-  context_.update_job(job, std::move(update));
+  proto::LogRecord record;
+  record.set_cleaned_up(true);
+  context_.update_job(job, std::move(record));
   schedule_delayed_cleanup(job);
   return true;
 }

@@ -47,7 +47,7 @@ std::string format_input_warning(const proto::JobRecord& job) {
 
 }  // namespace
 
-double compute_job_progress(const proto::JobRecord& job, double running_map_count,
+double compute_job_progress(const proto::JobRecord& job, std::optional<double> mapped_fraction,
                             double rebalanced_fraction, double running_reduce_count) {
   // The shares of a job's time, as measured on one machine and on clusters.
   constexpr double kMapShare = 0.42;
@@ -56,11 +56,11 @@ double compute_job_progress(const proto::JobRecord& job, double running_map_coun
   const auto get_fraction = [](double task_count, uint64_t total) {
     return total == 0 ? 0 : std::min(1.0, task_count / total);
   };
-  const double map_count = job.maps().completed() + job.runs_size() + running_map_count;
+  const double map_count = job.maps().completed() + job.mapped_splits_size();
   const double reduce_count =
       job.reduces().completed() + job.accepted_files_size() + running_reduce_count;
   const bool is_rebalanced = job.ranges_size() > 0 || job.reduces().completed() > 0;
-  return kMapShare * get_fraction(map_count, job.maps().total()) +
+  return kMapShare * mapped_fraction.value_or(get_fraction(map_count, job.maps().total())) +
          kRebalanceShare * (is_rebalanced ? 1 : rebalanced_fraction) +
          kReduceShare * get_fraction(reduce_count, job.reduces().total());
 }
@@ -74,7 +74,7 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   const proto::JobState state = proto::is_unfinished(job.state()) ? job.state() : durable_state;
   status.set_state(state);
   if (state == proto::FAILED && job.has_error()) *status.mutable_error() = job.error();
-  const proto::Phase phase = proto::get_phase(job);
+  const proto::Phase phase = job.phase();
   status.set_phase(phase == proto::DONE && proto::is_unfinished(state) ? proto::COMMIT : phase);
   const int64_t end_ms = proto::is_unfinished(job.state()) ? now_ms : job.end_unix_ms();
   status.set_elapsed_seconds(
@@ -82,13 +82,13 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   status.set_stopped_seconds(job.stopped_ms() / 1000.0);
   status.set_submit_unix_ms(job.submit_unix_ms());
   status.set_input_bytes(job.input_bytes());
-  status.set_is_size_estimated(job.size_state() != proto::SIZE_EXACT && state != proto::SUCCEEDED);
+  status.set_is_size_estimated(job.is_size_estimated());
   if (job.has_stored_input_bytes()) {
     status.set_stored_input_bytes(job.stored_input_bytes());
-    status.set_stored_output_bytes(job.released() ? job.stored_output_bytes()
-                                                  : sum_stored_output_bytes(job));
+    status.set_stored_output_bytes(proto::sum_stored_output_bytes(job));
   }
-  status.set_progress(job.state() == proto::SUCCEEDED ? 1 : compute_job_progress(job, 0, 0, 0));
+  status.set_progress(
+      job.state() == proto::SUCCEEDED ? 1 : compute_job_progress(job, std::nullopt, 0, 0));
   if (job.state() == proto::SUCCEEDED) status.set_estimated_finish_unix_ms(end_ms);
   if (job.deadline_unix_ms() != 0) {
     status.set_deadline_unix_ms(job.deadline_unix_ms());
@@ -100,7 +100,7 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   *status.mutable_maps() = job.maps();
   *status.mutable_reduces() = job.reduces();
   if (!job.released()) {
-    status.mutable_maps()->set_completed(job.runs_size());
+    status.mutable_maps()->set_completed(job.mapped_splits_size());
     status.mutable_reduces()->set_completed(job.accepted_files_size());
   }
   status.mutable_workers()->set_lost(job.lost_worker_count());
@@ -110,15 +110,19 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   *status.mutable_late_files() = job.late_files();
   *status.mutable_changed_files() = job.changed_files();
   const proto::Provenance& provenance = job.provenance();
-  *status.mutable_bad_files() = provenance.bad_files();
-  if (job.state() == proto::SUCCEEDED ||
-      std::cmp_less_equal(provenance.bad_files_size(),
-                          job.request().input_options().max_bad_file_count())) {
+  const bool has_failed_on_files = state == proto::FAILED && job.error().bad_files_size() > 0;
+  *status.mutable_bad_files() =
+      has_failed_on_files ? job.error().bad_files() : provenance.bad_files();
+  // Until the seal, a bad file may yet be repaired, and a removed one appear under another name.
+  const bool is_input_final = proto::is_sealed(job) || job.state() == proto::SUCCEEDED;
+  status.set_input_warning(format_input_warning(job));
+  if (is_input_final) {
     *status.mutable_omitted_files() = provenance.bad_files();
+    for (const proto::SourceFile& file : provenance.removed_sources()) {
+      status.add_removed_sources(file.url());
+    }
+    status.set_input_warning(proto::add_removal_warning(status.input_warning(), provenance));
   }
-  for (const proto::SourceFile& file : provenance.removed_sources())
-    status.add_removed_sources(file.url());
-  status.set_input_warning(proto::add_removal_warning(format_input_warning(job), provenance));
   status.set_reexecuted_bytes(job.reexecuted_bytes());
   status.set_shuffle_bytes(job.shuffle_bytes());
   status.set_min_worker_memory_bytes(job.plan().min_worker_memory_bytes());
@@ -147,7 +151,7 @@ std::string describe_blocked_job(const JobContext& job, const std::vector<TaskSe
     return fmt::format("{}storage is unavailable: {}", job.context.is_log_blocked() ? "state " : "",
                        get_message(error));
   }
-  if (proto::get_phase(job.job) == proto::COMMIT &&
+  if (job.job.phase() == proto::COMMIT &&
       std::ranges::none_of(task_sets, &TaskSet::get_required_count)) {
     return {};
   }

@@ -9,8 +9,9 @@
 
 namespace rangesort::scheduler {
 
-// Returns a fraction from 0 to 1. The counts are the summed fractions of the running tasks.
-double compute_job_progress(const proto::JobRecord& job, double running_map_count,
+// Returns a fraction from 0 to 1. Without `mapped_fraction`, the finished maps count.
+// `running_reduce_count` is the sum of their fractions.
+double compute_job_progress(const proto::JobRecord& job, std::optional<double> mapped_fraction,
                             double rebalanced_fraction, double running_reduce_count);
 
 // Fills what the record holds. `durable_state` is the state that clients may be told.

@@ -4,27 +4,28 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <stdexcept>
 #include <string>
 #include <vector>
 
 #include "base/memory_layout.h"
-#include "partition/planner.h"
+#include "partition/mapped_input.h"
+#include "partition/splits.h"
 #include "proto/persistent_state.h"
 #include "scheduler/scheduler.h"
-#include "sort/extent_digester.h"
 
 namespace rangesort::scheduler {
 
-// The job reads file 0 in runs 0 and 1, and file 1 in run 2. Both of its ranges are accepted. A
+// The job reads file 0 in splits 0 and 1, and file 1 in split 2. Both of its ranges are accepted. A
 // test may change get_job() before it calls start_epoch.
 class CommitFixture : public testing::Test {
  protected:
   using Kind = OutputOperation::Kind;
   using Manifest = OutputResult::Manifest;
 
-  static constexpr uint64_t kPlanHash = 1;
+  static constexpr uint64_t kRunSetId = 1;
   static constexpr uint64_t kRecordsPerRun = 10;
   static constexpr uint32_t kRecordSize = 100;
   static constexpr uint64_t kRecordedDigest = 7;
@@ -37,16 +38,29 @@ class CommitFixture : public testing::Test {
     job.mutable_request()->set_record_size(kRecordSize);
     job.mutable_request()->set_output_url("s3://bucket/output");
     job.set_staging_url("s3://bucket/output/_data/job");
+    job.mutable_request()->add_input_urls("s3://bucket/input");
+    job.set_phase(proto::COMMIT);
+    job.set_run_set_id(kRunSetId);
     proto::set_pinned_inputs(job, {create_file(0, "listed"), create_file(1, "listed")});
-    job.set_input_bytes(3 * kRecordsPerRun * kRecordSize);
-    job.mutable_plan()->set_format_version(partition::kPlanFormatVersion);
-    job.mutable_plan()->set_slot_bytes(kMiB);
+    job.mutable_plan()->set_slot_bytes(4 * kMiB);
+    job.mutable_plan()->set_output_buffer_bytes(kMiB);
     job.mutable_plan()->set_range_count(2);
-    job.mutable_partitioning()->set_plan_hash(kPlanHash);
-    for (const uint32_t run_id : {0, 1, 2}) {
-      job.mutable_plan()->add_split_ends((run_id + 1) * kRecordsPerRun);
-      (*job.mutable_runs())[run_id] = create_run(run_id, kRecordedDigest);
+    job.mutable_plan()->set_input_bytes(job.input_bytes());
+    job.mutable_partitioning()->add_cuts()->set_key("k");
+    for (const uint32_t index : {0, 1, 2}) {
+      proto::Split& split = *job.add_splits();
+      split.set_id(index);
+      split.set_first_file_index(index / 2);
+      split.set_file_count(1);
+      split.set_offset_bytes(index == 1 ? kRecordsPerRun * kRecordSize : 0);
+      split.set_size_bytes(index == 0 ? kRecordsPerRun * kRecordSize : 0);
+      split.set_run_record_count(kRecordsPerRun);
+      proto::MappedSplit& result = (*job.mutable_mapped_splits())[index];
+      result = create_result(index, kRecordedDigest);
+      result.set_version_hash(partition::compute_version_hash(
+          split, partition::get_split_extents(proto::PinnedInputs(job), split)));
     }
+    job.set_seal_hash(partition::rank_runs(job).seal_hash);
     for (const uint32_t index : {0, 1}) {
       job.add_ranges()->add_windows()->set_record_count(3 * kRecordsPerRun / 2);
       (*job.mutable_accepted_files())[index] =
@@ -62,12 +76,26 @@ class CommitFixture : public testing::Test {
     return file;
   }
 
-  static proto::RunSummary create_run(uint32_t run_id, uint64_t digest) {
-    proto::RunSummary run;
-    run.set_run_id(run_id);
-    run.set_record_count(kRecordsPerRun);
-    run.add_extent_digests()->set_ordered_checksum(digest);
-    run.mutable_extent_digests(0)->set_first_record_checksum(run_id);
+  static uint64_t get_run_name(uint64_t split_id, uint64_t digest) {
+    return split_id * 100 + digest;
+  }
+
+  static proto::MappedSplit create_result(uint64_t split_id, uint64_t digest) {
+    proto::MappedSplit result;
+    result.set_split_id(split_id);
+    proto::MappedSplit::Content& content = *result.add_contents();
+    content.set_size_bytes(kRecordsPerRun * kRecordSize);
+    content.mutable_digest()->set_ordered_checksum(digest);
+    content.mutable_digest()->set_first_record_checksum(split_id);
+    result.add_runs()->set_name(get_run_name(split_id, digest));
+    result.mutable_runs(0)->set_record_count(kRecordsPerRun);
+    return result;
+  }
+
+  static proto::StoredRun create_stored_run(const proto::MappedSplit& result) {
+    proto::StoredRun run;
+    run.set_name(result.runs(0).name());
+    run.set_split_id(result.split_id());
     return run;
   }
 
@@ -81,8 +109,13 @@ class CommitFixture : public testing::Test {
   // A replay of all records appended so far.
   proto::JobRecord& get_job() { return *state_.mutable_jobs(0); }
 
+  void erase_accepted_file(uint32_t range_index) {
+    get_job().mutable_accepted_files()->erase(range_index);
+    get_job().set_phase(proto::REDUCE);
+  }
+
   // Starts a scheduler, as after a takeover, with one worker that holds every recorded run.
-  void start_epoch() {
+  void start_epoch(const std::vector<proto::Task>& running_tasks = {}) {
     scheduler_.emplace(SchedulerOptions{.epoch_id = std::to_string(now_ms_)}, state_, now_ms_);
     operation.reset();
     tasks.clear();
@@ -93,15 +126,16 @@ class CommitFixture : public testing::Test {
     hello.set_memory_bytes(kMinWorkerMemoryBytes);
     hello.set_thread_count(1);
     hello.set_arena_bytes(kMinWorkerMemoryBytes);
-    hello.set_max_task_count(4);
+    hello.set_max_task_count(max_task_count);
+    for (const proto::Task& task : running_tasks) *hello.add_running_attempts() = task.attempt();
     hello.set_scratch_free_bytes(kGiB);
-    hello.add_stored_plan_hashes(kPlanHash);
+    hello.add_stored_run_set_ids(kRunSetId);
+    stored_runs.clear();
+    for (const auto& [split_id, result] : get_job().mapped_splits()) {
+      stored_runs[result.runs(0).name()] = create_stored_run(result);
+    }
     scheduler_->handle_worker_message(kSessionId, message);
     run_for(std::chrono::seconds(2));
-    message.mutable_inventory()->set_plan_hash(kPlanHash);
-    for (const auto& [run_id, run] : get_job().runs())
-      *message.mutable_inventory()->add_runs() = run;
-    send_message(message);
   }
 
   void run_for(Duration duration) {
@@ -144,6 +178,20 @@ class CommitFixture : public testing::Test {
     send_message(message);
   }
 
+  // Fails the only task until that is final.
+  void fail_attempts(proto::TaskKind kind, proto::TaskFailure::Cause cause) {
+    proto::TaskResult result;
+    result.mutable_failure()->set_cause(cause);
+    for (uint32_t count = 0; count < FailurePolicy().max_task_failures; ++count) {
+      finish_task(take_task(kind), result);
+      run_for(FailurePolicy().max_retry_delay);
+    }
+  }
+
+  std::string get_pinned_version(uint32_t file_index) {
+    return proto::PinnedInputs(get_job()).get_file(file_index).version();
+  }
+
   void finish_reduce() {
     const proto::Task task = take_task(proto::REDUCE_TASK);
     proto::TaskResult result;
@@ -151,9 +199,16 @@ class CommitFixture : public testing::Test {
     finish_task(task, result);
   }
 
+  // Returns the state of the job afterwards.
+  proto::JobState submit_job(std::vector<proto::InputFile> files) {
+    scheduler_->handle_submission(2, {.request = get_job().request(), .inputs = std::move(files)});
+    apply_effects();
+    return get_job().state();
+  }
+
   void set_log_blocked(bool is_blocked) {
     is_log_blocked_ = is_blocked;
-    apply_effects();
+    if (scheduler_) apply_effects();
   }
 
   // Returns whether the job is cancelled then.
@@ -165,12 +220,23 @@ class CommitFixture : public testing::Test {
     return get_job().state() == proto::CANCELLED;
   }
 
-  std::optional<OutputOperation> operation;  // In flight.
-  std::deque<proto::Task> tasks;             // Assigned, and not yet taken.
-  std::vector<uint64_t> released_plan_hashes;
+  uint32_t max_task_count = 4;
+  std::optional<OutputOperation> operation;          // In flight.
+  std::deque<proto::Task> tasks;                     // Assigned, and not yet taken.
+  std::map<uint64_t, proto::StoredRun> stored_runs;  // The worker's, by name.
 
  private:
   static constexpr SessionId kSessionId = 1;
+
+  void deliver_message(const proto::CoordinatorMessage& message) {
+    if (message.has_task()) tasks.push_back(message.task());
+    for (const uint64_t name : message.run_deletion().run_names()) stored_runs.erase(name);
+    if (!message.job_context().requests_inventory()) return;
+    proto::WorkerMessage reply;
+    reply.mutable_inventory()->set_run_set_id(kRunSetId);
+    for (const auto& [name, run] : stored_runs) *reply.mutable_inventory()->add_runs() = run;
+    scheduler_->handle_worker_message(kSessionId, reply);
+  }
 
   void apply_effects() {
     for (bool has_effects = true; has_effects;) {
@@ -185,10 +251,7 @@ class CommitFixture : public testing::Test {
           EXPECT_FALSE(operation.has_value());
           operation = std::move(*next_operation);
         } else if (const auto* send = std::get_if<SendMessage>(&effect)) {
-          if (send->message->has_task()) tasks.push_back(send->message->task());
-          if (send->message->has_released_plan_hash()) {
-            released_plan_hashes.push_back(send->message->released_plan_hash());
-          }
+          deliver_message(*send->message);
         }
       }
     }

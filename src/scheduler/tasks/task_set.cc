@@ -48,12 +48,12 @@ void TaskSet::set_need(uint32_t task_index, Need need) {
   update_queues(task_index);
 }
 
-double TaskSet::sum_progress() const {
+double TaskSet::sum_progress(const std::function<double(uint32_t)>& get_weight) const {
   double sum = 0;
   for (const auto& [task_index, attempts] : attempts_) {
     double best = 0;
     for (const Attempt* attempt : attempts) best = std::max(best, attempt->progress.fraction);
-    sum += best;
+    sum += best * get_weight(task_index);
   }
   return sum;
 }
@@ -295,7 +295,7 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
       cluster_.health.get_history(attempt.worker_index, policy_.kind).has_succeeded;
   const bool is_input_at_fault = failure.cause() == Failure::INPUT_CHANGED ||
                                  failure.cause() == Failure::INPUT_MALFORMED ||
-                                 failure.cause() == Failure::INPUT_MISSTATED;
+                                 failure.cause() == Failure::ARENA_TOO_SMALL;
   if (!is_input_at_fault) {
     cluster_.health.record_failure(attempt.worker_index, policy_.kind, failure);
   }

@@ -64,11 +64,13 @@ class TaskSet {
   }
   size_t get_required_count() const { return required_count_; }
   proto::TaskKind get_kind() const { return policy_.kind; }
+  // Returns the sum of the progress fractions of the running tasks, each times its weight.
+  double sum_progress(const std::function<double(uint32_t task_index)>& get_weight = [](uint32_t) {
+    return 1;
+  }) const;
   bool has_queued_tasks() const {
     return !required_queue_.empty() || !optional_queue_.empty() || !relocation_queue_.empty();
   }
-  // Returns the sum of the progress fractions of the running tasks.
-  double sum_progress() const;
   StragglerDetector& get_stragglers() { return stragglers_; }
 
   void assign_tasks();

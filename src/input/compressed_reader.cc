@@ -1,0 +1,193 @@
+#include "input/compressed_reader.h"
+
+#include <algorithm>
+
+#include "base/parallel.h"
+#include "input/frame_index.h"
+#include "input/record_framing.h"
+#include "proto/input_file.h"
+
+namespace rangesort::input {
+namespace {
+
+// Bounds the time between progress reports, and stays in the L2 cache.
+constexpr uint64_t kSkipBufferBytes = 128 * kKiB;
+// Milliseconds of decompression, and as much resident memory in a window on the heap.
+constexpr uint64_t kMaxSampleSkipBytes = 2 * kMiB;
+// Two requests of 1 MiB, for commands that run up to 64 readers.
+constexpr uint64_t kHeapBufferBytes = 2 * kMiB;
+// Added to an estimate of the compressed size: a decoder reads whole blocks, and ratios vary.
+constexpr uint64_t kEstimateMarginBytes = 132 * kKiB;
+constexpr double kEstimateFactor = 1.25;
+
+// Returns the offset up to which `extent` is likely to be read, without a seek table.
+uint64_t estimate_end_offset(const proto::Extent& extent) {
+  const proto::InputFile& file = extent.file();
+  if (extent.size_bytes() == 0) return file.compressed_bytes();
+  const double stored_bytes = static_cast<double>(file.compressed_bytes());
+  const double fraction = static_cast<double>(extent.offset_bytes() + extent.size_bytes()) /
+                          std::max({static_cast<double>(file.size_bytes()), stored_bytes, 1.0});
+  return static_cast<uint64_t>(
+      std::min(stored_bytes, kEstimateFactor * fraction * stored_bytes + kEstimateMarginBytes));
+}
+
+}  // namespace
+
+Status CompressedReader::locate_extents() {
+  std::vector<std::pair<int, int>> groups;  // Adjacent extents of one file.
+  for (int index = 0; index < extents_.size(); ++index) {
+    const proto::Extent& extent = extents_[index];
+    locations_[index].expected_end_offset = estimate_end_offset(extent);
+    const bool needs_table =
+        extent.file().compression() == proto::COMPRESSION_ZSTD &&
+        (extent.offset_bytes() > 0 || (extent.size_bytes() > 0 && !options_.is_sample));
+    if (!needs_table) continue;
+    if (groups.empty() || groups.back().second != index ||
+        extents_[index - 1].file().url() != extent.file().url()) {
+      groups.emplace_back(index, index);
+    }
+    ++groups.back().second;
+  }
+  RS_RETURN_IF_ERROR(run_in_parallel(groups.size(), kStorageConcurrency, [&](size_t group, size_t) {
+    const auto [begin_index, end_index] = groups[group];
+    const Status status = locate_frames(begin_index, end_index);
+    for (int index = begin_index; index < end_index; ++index) locations_[index].status = status;
+    return absl::IsUnavailable(status) ? status : Status();
+  }));
+
+  std::vector<Prefetcher::Request> requests;
+  requests.reserve(locations_.size());
+  for (int index = 0; index < extents_.size(); ++index) {
+    requests.push_back({&extents_[index].file(), locations_[index].start.compressed_offset,
+                        locations_[index].expected_end_offset});
+  }
+  std::span<std::byte> buffer = options_.memory.buffer;
+  if (buffer.empty() && storage::has_compressed_file(extents_)) {
+    heap_buffer_.resize(kHeapBufferBytes);
+    buffer = heap_buffer_;
+  }
+  prefetcher_.emplace(std::move(requests), buffer);
+  return {};
+}
+
+Status CompressedReader::locate_frames(int begin_index, int end_index) {
+  const proto::InputFile& file = extents_[begin_index].file();
+  const uint64_t header_bytes = file.header_bytes();
+  std::vector<uint64_t> offsets;  // The bounds of the extents, in the content.
+  for (int index = begin_index; index < end_index; ++index) {
+    offsets.push_back(header_bytes + extents_[index].offset_bytes());
+    offsets.push_back(offsets.back() + extents_[index].size_bytes());
+  }
+  std::ranges::sort(offsets);
+  std::vector<std::pair<StreamPosition, uint64_t>> frames;  // For each offset: start, stored end.
+  StreamPosition start;
+  RS_ASSIGN_OR_RETURN(
+      const bool has_table, visit_frame_ends(file, [&](StreamPosition end) {
+        while (frames.size() < offsets.size() && offsets[frames.size()] < end.content_offset) {
+          frames.emplace_back(start, end.compressed_offset);
+        }
+        start = end;
+      }));
+  if (!has_table) return {};
+  frames.resize(offsets.size(), {start, file.compressed_bytes()});
+
+  const auto find_frame = [&](uint64_t offset) {
+    return frames[std::ranges::lower_bound(offsets, header_bytes + offset) - offsets.begin()];
+  };
+  for (int index = begin_index; index < end_index; ++index) {
+    const proto::Extent& extent = extents_[index];
+    Location& location = locations_[index];
+    location.start = find_frame(extent.offset_bytes()).first;
+    if (extent.size_bytes() == 0) continue;
+    std::tie(location.last_frame_start, location.expected_end_offset) =
+        find_frame(extent.offset_bytes() + extent.size_bytes());
+    if (!options_.is_sample) continue;
+    location.expected_end_offset =
+        std::min(location.expected_end_offset,
+                 location.start.compressed_offset + kMaxSampleSkipBytes + extent.size_bytes());
+  }
+  return {};
+}
+
+uint64_t CompressedReader::get_expected_bytes(int extent_index) const {
+  const Location& location = locations_[extent_index];
+  return location.expected_end_offset - location.start.compressed_offset;
+}
+
+uint64_t CompressedReader::get_consumed_bytes() const {
+  return stream_->get_decoded_position().compressed_offset - location_->start.compressed_offset;
+}
+
+Status CompressedReader::open_extent(int extent_index, const std::function<Status()>& on_skipped) {
+  const proto::Extent& extent = extents_[extent_index];
+  location_ = &locations_[extent_index];
+  file_ = extent.file();
+  file_.set_size_bytes(UINT64_MAX);
+  stream_.emplace(extent.file(), location_->start, *prefetcher_, extent_index,
+                  options_.memory.decoder_workspace);
+  remaining_bytes_ = extent.size_bytes() == 0 ? UINT64_MAX : extent.size_bytes();
+  RS_RETURN_IF_ERROR(location_->status);
+  is_last_frame_confirmed_ = extent.size_bytes() == 0 || options_.is_sample ||
+                             location_->last_frame_start == location_->start;
+  stream_->set_frame_callback([this](StreamPosition end) {
+    is_last_frame_confirmed_ = is_last_frame_confirmed_ || end == location_->last_frame_start;
+  });
+
+  const uint64_t start_offset = location_->start.content_offset;
+  const uint64_t header_end = std::max(file_.header_bytes(), start_offset);
+  uint64_t distance_bytes = file_.header_bytes() + extent.offset_bytes() - header_end;
+  if (options_.is_sample) {
+    distance_bytes %=
+        kMaxSampleSkipBytes / options_.format.record_size * options_.format.record_size;
+  }
+  RS_RETURN_IF_ERROR(skip_bytes(header_end - start_offset + distance_bytes, on_skipped));
+  return check_end();
+}
+
+Status CompressedReader::skip_bytes(uint64_t size_bytes,
+                                    const std::function<Status()>& on_skipped) {
+  for (std::vector<std::byte> buffer; size_bytes > 0; size_bytes -= buffer.size()) {
+    buffer.resize(std::min(size_bytes, kSkipBufferBytes));
+    RS_ASSIGN_OR_RETURN(const size_t read_bytes, stream_->read_content(buffer));
+    if (read_bytes < buffer.size()) break;
+    RS_RETURN_IF_ERROR(on_skipped());
+  }
+  return {};
+}
+
+Result<size_t> CompressedReader::read_records(std::span<std::byte> buffer) {
+  RS_ASSIGN_OR_RETURN(
+      const size_t size_bytes,
+      stream_->read_content(buffer.first(std::min(buffer.size(), remaining_bytes_))));
+  remaining_bytes_ -= size_bytes;
+  RS_RETURN_IF_ERROR(check_end());
+  return size_bytes;
+}
+
+// Looking ahead also passes the end of every frame before the next byte.
+Status CompressedReader::check_end() {
+  RS_ASSIGN_OR_RETURN(const std::string_view next_bytes, stream_->peek_content(1));
+  if (next_bytes.empty()) remaining_bytes_ = 0;
+  if (has_ended() && !is_last_frame_confirmed_) {
+    return make_malformed_error(
+        file_,
+        fmt::format("the zstd seek table is corrupt: it lists a frame at "
+                    "compressed_offset_bytes={} and decompressed offset_bytes={}, where none "
+                    "starts; decompress and compress the file again",
+                    location_->last_frame_start.compressed_offset,
+                    location_->last_frame_start.content_offset));
+  }
+  if (!next_bytes.empty()) return {};
+  const uint64_t content_bytes = stream_->get_decoded_position().content_offset;
+  if (content_bytes > 0 && content_bytes < file_.header_bytes()) {
+    return make_malformed_error(
+        file_, fmt::format("decompressed size_bytes={} is less than --header-bytes={}",
+                           content_bytes, file_.header_bytes()));
+  }
+  file_.set_header_bytes(std::min(content_bytes, file_.header_bytes()));
+  file_.set_size_bytes(content_bytes - file_.header_bytes());
+  file_.set_is_size_estimated(false);
+  return check_whole_records(file_, options_.format);
+}
+
+}  // namespace rangesort::input

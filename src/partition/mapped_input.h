@@ -1,0 +1,27 @@
+// What the results of a job's maps say about its whole input.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "proto/state.pb.h"
+
+namespace rangesort::partition {
+
+// Returns the job's files. Those whose splits all have a result get their size and digest.
+std::vector<proto::InputFile> list_mapped_files(const proto::JobRecord& job);
+
+// The runs in input order, which breaks ties between equal keys.
+struct RankedRuns {
+  std::vector<uint64_t> names;  // By run id.
+  uint64_t record_count = 0;
+  uint64_t seal_hash = 0;  // Equal hashes give equal range files for equal ranges.
+};
+
+// Requires: every split has a result.
+RankedRuns rank_runs(const proto::JobRecord& job);
+
+// Returns a hash of all that determines the content of one range file.
+uint64_t compute_range_hash(const proto::JobRecord& job, uint32_t range_index);
+
+}  // namespace rangesort::partition

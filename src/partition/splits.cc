@@ -1,0 +1,195 @@
+#include "partition/splits.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "base/sizes.h"
+#include "partition/identity_hash.h"
+#include "proto/input_file.h"
+
+namespace rangesort::partition {
+namespace {
+
+// A map's message lists its files, and stays below about 1 MiB with this many.
+constexpr uint32_t kMaxFilesPerSplit = 4096;
+
+// Calls `visit` with the index of each file that is in no split.
+void visit_unplanned_files(const proto::JobRecord& job,
+                           const std::function<void(uint32_t)>& visit) {
+  uint32_t index = 0;
+  for (const proto::Split& split : job.splits()) {
+    for (; index < split.first_file_index(); ++index) visit(index);
+    index = split.first_file_index() + split.file_count();
+  }
+  for (; index < job.packed_inputs().file_count(); ++index) visit(index);
+}
+
+class SplitPlanner {
+ public:
+  SplitPlanner(const proto::JobRecord& job, const SplitSizes& sizes)
+      : job_(job), inputs_(job), sizes_(sizes), record_size_(job.request().record_size()) {}
+
+  void add_file(uint32_t index) {
+    const proto::InputFile& file = inputs_.get_file(index);
+    const uint64_t size_bytes = estimate_file_bytes(file);
+    if (size_bytes == 0) return;
+    const bool is_compressed = proto::is_compressed(file);
+    const uint64_t run_record_count =
+        is_compressed ? sizes_.compressed_run_record_count : sizes_.raw_run_record_count;
+    const uint64_t record_count = divide_rounding_up(size_bytes, record_size_);
+    const uint64_t part_count =
+        std::min({std::max(divide_rounding_up(record_count, run_record_count),
+                           (size_bytes + sizes_.target_bytes / 2) / sizes_.target_bytes),
+                  record_count, is_compressed ? uint64_t{file.frame_count()} : UINT64_MAX});
+    if (part_count > 1) return add_parts(index, is_compressed, record_count, part_count);
+    if (!can_extend_group(index, size_bytes, run_record_count)) {
+      proto::Split& split = splits_.emplace_back();
+      split.set_first_file_index(index);
+      split.set_run_record_count(run_record_count);
+      group_bytes_ = 0;
+    }
+    proto::Split& group = splits_.back();
+    group.set_file_count(index + 1 - group.first_file_index());
+    group.set_run_record_count(std::min(group.run_record_count(), run_record_count));
+    group_bytes_ += size_bytes;
+  }
+
+  // Call at a file that has a split already.
+  void end_group() { group_bytes_ = 0; }
+
+  std::vector<proto::Split> take_splits() {
+    for (proto::Split& split : splits_) {
+      IdentityHash hash(job_.run_set_id());
+      for (uint32_t index = 0; index < split.file_count(); ++index) {
+        hash.add_bytes(inputs_.get_file(split.first_file_index() + index).url());
+      }
+      split.set_id(
+          hash.add_values({split.offset_bytes(), split.size_bytes(), split.run_record_count()})
+              .get_hash());
+    }
+    return std::move(splits_);
+  }
+
+ private:
+  bool can_extend_group(uint32_t index, uint64_t size_bytes, uint64_t run_record_count) const {
+    if (group_bytes_ == 0) return false;
+    const proto::Split& group = splits_.back();
+    return index - group.first_file_index() < kMaxFilesPerSplit &&
+           group_bytes_ + size_bytes / 2 <= sizes_.target_bytes &&
+           group_bytes_ + size_bytes <=
+               std::min(group.run_record_count(), run_record_count) * record_size_;
+  }
+
+  void add_parts(uint32_t index, bool is_compressed, uint64_t record_count, uint64_t part_count) {
+    end_group();
+    uint64_t offset_bytes = 0;
+    for (uint64_t part = 0; part < part_count; ++part) {
+      proto::Split& split = splits_.emplace_back();
+      split.set_first_file_index(index);
+      split.set_file_count(1);
+      split.set_offset_bytes(offset_bytes);
+      split.set_run_record_count(is_compressed ? sizes_.compressed_run_record_count
+                                               : sizes_.raw_run_record_count);
+      // The last part reads to the end of the file, whatever was estimated.
+      if (part + 1 < part_count) {
+        split.set_size_bytes((record_count + part) / part_count * record_size_);
+      }
+      offset_bytes += split.size_bytes();
+    }
+  }
+
+  const proto::JobRecord& job_;
+  const proto::PinnedInputs inputs_;
+  const SplitSizes sizes_;
+  const uint32_t record_size_;
+  std::vector<proto::Split> splits_;
+  uint64_t group_bytes_ = 0;  // Of the last split, if more files may join it.
+};
+
+}  // namespace
+
+uint64_t estimate_file_bytes(const proto::InputFile& file) {
+  return proto::is_compressed(file) ? std::max<uint64_t>(file.size_bytes(), 1) : file.size_bytes();
+}
+
+Extents get_split_extents(const proto::PinnedInputs& inputs, const proto::Split& split,
+                          std::vector<uint32_t>* file_indexes) {
+  Extents extents;
+  for (uint32_t index = split.first_file_index();
+       index < split.first_file_index() + split.file_count(); ++index) {
+    const proto::InputFile& file = inputs.get_file(index);
+    if (estimate_file_bytes(file) == 0) continue;
+    proto::Extent& extent = *extents.Add();
+    *extent.mutable_file() = file;
+    extent.mutable_file()->clear_digest();
+    extent.set_offset_bytes(split.offset_bytes());
+    extent.set_size_bytes(split.size_bytes() > 0 || proto::is_compressed(file)
+                              ? split.size_bytes()
+                              : file.size_bytes() - split.offset_bytes());
+    if (file_indexes != nullptr) file_indexes->push_back(index);
+  }
+  return extents;
+}
+
+uint64_t estimate_extent_bytes(const proto::Extent& extent) {
+  if (extent.size_bytes() > 0) return extent.size_bytes();
+  return std::max(extent.file().size_bytes(), extent.offset_bytes() + 1) - extent.offset_bytes();
+}
+
+uint64_t compute_version_hash(const proto::Split& split, const Extents& extents) {
+  IdentityHash hash(split.id());
+  for (const proto::Extent& extent : extents) {
+    hash.add_bytes(extent.file().version()).add_values({proto::get_stored_bytes(extent.file())});
+  }
+  return hash.add_values({split.reread_count()}).get_hash();
+}
+
+uint64_t sum_unplanned_bytes(const proto::JobRecord& job) {
+  const proto::PinnedInputs inputs(job);
+  uint64_t sum = 0;
+  visit_unplanned_files(
+      job, [&](uint32_t index) { sum += estimate_file_bytes(inputs.get_file(index)); });
+  return sum;
+}
+
+std::vector<proto::Split> plan_splits(const proto::JobRecord& job, const SplitSizes& sizes) {
+  SplitPlanner planner(job, sizes);
+  uint32_t next_index = 0;
+  visit_unplanned_files(job, [&](uint32_t index) {
+    if (std::exchange(next_index, index + 1) != index) planner.end_group();
+    planner.add_file(index);
+  });
+  return planner.take_splits();
+}
+
+std::vector<proto::Split> find_retained_splits(const proto::JobRecord& job,
+                                               std::span<const proto::InputFile> files) {
+  absl::flat_hash_map<std::string_view, uint32_t> indexes(files.size());
+  for (uint32_t index = 0; index < files.size(); ++index) indexes[files[index].url()] = index;
+  const proto::PinnedInputs inputs(job);
+  const auto is_at = [&](uint32_t pinned_index, uint32_t index) {
+    const proto::InputFile& pinned = inputs.get_file(pinned_index);
+    return index < files.size() && files[index].url() == pinned.url() &&
+           proto::get_stored_bytes(files[index]) == proto::get_stored_bytes(pinned) &&
+           (proto::is_compressed(pinned) || files[index].size_bytes() == pinned.size_bytes());
+  };
+  std::vector<proto::Split> retained;
+  for (const proto::Split& split : job.splits()) {
+    const auto first = indexes.find(inputs.get_file(split.first_file_index()).url());
+    if (first == indexes.end()) continue;
+    uint32_t count = 0;
+    while (count < split.file_count() &&
+           is_at(split.first_file_index() + count, first->second + count)) {
+      ++count;
+    }
+    if (count == split.file_count())
+      retained.emplace_back(split).set_first_file_index(first->second);
+  }
+  // The order of --input may have changed.
+  std::ranges::stable_sort(retained, {}, &proto::Split::first_file_index);
+  return retained;
+}
+
+}  // namespace rangesort::partition

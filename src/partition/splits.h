@@ -1,0 +1,46 @@
+// Divides a job's files into splits, and keeps the splits whose files a new listing still has.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "proto/pinned_inputs.h"
+#include "proto/state.pb.h"
+
+namespace rangesort::partition {
+
+using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
+
+// Returns the size of a file's records, or an estimate that is positive.
+uint64_t estimate_file_bytes(const proto::InputFile& file);
+
+// Has one extent for each file of `split` but the empty raw ones. If `file_indexes` is not null, it
+// gets the index of each extent's file.
+Extents get_split_extents(const proto::PinnedInputs& inputs, const proto::Split& split,
+                          std::vector<uint32_t>* file_indexes = nullptr);
+uint64_t estimate_extent_bytes(const proto::Extent& extent);
+
+// Returns MapTask.version_hash.
+uint64_t compute_version_hash(const proto::Split& split, const Extents& extents);
+
+struct SplitSizes {
+  uint64_t target_bytes;
+  // The largest runs. Decompression leaves less memory for those of compressed files.
+  uint64_t raw_run_record_count;
+  uint64_t compressed_run_record_count;
+};
+
+// Returns the estimated size of the files of `job` that have no split.
+uint64_t sum_unplanned_bytes(const proto::JobRecord& job);
+
+// Returns splits for those files. Raw and seekable files are divided into parts of about
+// `target_bytes`, and adjacent small files share a split. Other files have one each.
+std::vector<proto::Split> plan_splits(const proto::JobRecord& job, const SplitSizes& sizes);
+
+// Returns the splits of `job` whose files are in `files` too, with the same sizes, and still
+// adjacent. Their file indexes are those of `files`.
+std::vector<proto::Split> find_retained_splits(const proto::JobRecord& job,
+                                               std::span<const proto::InputFile> files);
+
+}  // namespace rangesort::partition

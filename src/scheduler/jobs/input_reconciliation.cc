@@ -1,0 +1,174 @@
+#include "scheduler/jobs/input_reconciliation.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/file_version.h"
+#include "partition/mapped_input.h"
+#include "partition/splits.h"
+#include "proto/input_file.h"
+#include "proto/pinned_inputs.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+// The names that a listing has seen and left out, which may be directories.
+class OmittedNames {
+ public:
+  explicit OmittedNames(const proto::Provenance& provenance) {
+    for (const proto::SkippedFile& file : provenance.skipped_files()) urls_.insert(file.url());
+    for (const proto::BadFile& file : provenance.bad_files()) urls_.insert(file.url());
+  }
+
+  bool contains_file(std::string_view url) const {
+    for (size_t size = url.size(); size > 0 && size != std::string_view::npos;
+         size = url.rfind('/', size - 1)) {
+      if (urls_.contains(url.substr(0, size))) return true;
+    }
+    return false;
+  }
+
+ private:
+  absl::flat_hash_set<std::string_view> urls_;
+};
+
+void append_input_change(Context& context, const proto::JobRecord& job,
+                         std::vector<proto::InputFile> files, proto::Provenance provenance,
+                         const std::vector<proto::Split>& splits, uint32_t change_count) {
+  const std::string message =
+      fmt::format("input_files={} retained_maps={} dropped_maps={}", files.size(), splits.size(),
+                  job.splits_size() - splits.size());
+  proto::LogRecord record;
+  proto::InputChange& change = *record.mutable_input_change();
+  change.mutable_splits()->Add(splits.begin(), splits.end());
+  *change.mutable_input() = proto::pack_input_set(std::move(files));
+  *change.mutable_input()->mutable_provenance() = std::move(provenance);
+  change.set_input_change_count(change_count);
+  context.update_job(job, std::move(record));
+  context.record_event(job, "input_reconciled", message);
+}
+
+void reconcile_input(Context& context, const proto::JobRecord& job,
+                     std::vector<proto::InputFile> files, proto::Provenance provenance,
+                     uint32_t change_count) {
+  const std::vector<proto::Split> splits = partition::find_retained_splits(job, files);
+  append_input_change(context, job, std::move(files), std::move(provenance), splits, change_count);
+}
+
+// The seal drops those whose content turns out to be in another file.
+void add_removed_sources(const proto::JobRecord& job, std::span<const proto::InputFile> files,
+                         proto::Provenance& provenance) {
+  const OmittedNames omitted_names(provenance);
+  absl::flat_hash_set<std::string> known_urls;
+  for (const proto::InputFile& file : files) known_urls.insert(file.url());
+  for (const proto::SourceFile& source : provenance.removed_sources()) {
+    known_urls.insert(source.url());
+  }
+  const auto is_removed = [&](const std::string& url) {
+    return !omitted_names.contains_file(url) && known_urls.insert(url).second;
+  };
+  for (const proto::SourceFile& source : job.provenance().removed_sources()) {
+    if (is_removed(source.url())) *provenance.add_removed_sources() = source;
+  }
+  for (const proto::InputFile& file : partition::list_mapped_files(job)) {
+    if (file.has_digest() && file.size_bytes() > 0 && is_removed(file.url())) {
+      *provenance.add_removed_sources() = proto::make_source_file(file, file.digest());
+    }
+  }
+}
+
+}  // namespace
+
+InputDifference::InputDifference(const proto::JobRecord& job,
+                                 std::span<const proto::InputFile> listed_files, Inodes inodes) {
+  absl::flat_hash_map<std::string_view, const proto::InputFile*> files_by_url(listed_files.size());
+  for (const proto::InputFile& file : listed_files) files_by_url[file.url()] = &file;
+  const auto is_pinned_version =
+      inodes == Inodes::kIgnored ? is_same_version_ignoring_inode : is_same_version;
+  const proto::PinnedInputs inputs(job);
+  for (uint32_t index = 0; index < inputs.get_count(); ++index) {
+    const proto::InputFile& pinned = inputs.get_file(index);
+    const auto listed = files_by_url.find(pinned.url());
+    if (listed == files_by_url.end()) {
+      missing_indexes.push_back(index);
+    } else if (proto::get_stored_bytes(*listed->second) != proto::get_stored_bytes(pinned) ||
+               (!proto::is_compressed(pinned) &&
+                listed->second->header_bytes() != pinned.header_bytes())) {
+      resized_indexes.push_back(index);
+    } else if (!is_pinned_version(pinned.version(), listed->second->version())) {
+      other_versions.emplace_back(index, listed->second->version());
+    }
+  }
+}
+
+Status InputDifference::describe_first(const proto::JobRecord& job) const {
+  const auto describe_file = [&](uint32_t index, std::string_view change) {
+    const std::string url = proto::PinnedInputs(job).get_file(index).url();
+    return attach_path(make_error(StatusCode::kAborted, "path={} {}", url, change), url);
+  };
+  if (!missing_indexes.empty()) return describe_file(missing_indexes[0], "no longer exists");
+  if (!resized_indexes.empty()) return describe_file(resized_indexes[0], "has a different size");
+  return describe_file(other_versions[0].first, "has a different version");
+}
+
+void replace_input(Context& context, const proto::JobRecord& job,
+                   std::vector<proto::InputFile> files, proto::Provenance provenance,
+                   bool reports_removals, uint32_t change_count) {
+  if (reports_removals) add_removed_sources(job, files, provenance);
+  reconcile_input(context, job, std::move(files), std::move(provenance), change_count);
+}
+
+void update_versions(Context& context, const proto::JobRecord& job,
+                     const InputDifference& difference, uint32_t change_count) {
+  std::vector<proto::InputFile> files = proto::PinnedInputs(job).copy_files();
+  for (const auto& [index, version] : difference.other_versions) files[index].set_version(version);
+  reconcile_input(context, job, std::move(files), job.provenance(), change_count);
+}
+
+void omit_files(Context& context, const proto::JobRecord& job,
+                const std::function<bool(const proto::InputFile&, proto::Provenance&)>& omit_file) {
+  std::vector<proto::InputFile> files = proto::PinnedInputs(job).copy_files();
+  proto::Provenance provenance = job.provenance();
+  std::erase_if(files, [&](const proto::InputFile& file) { return omit_file(file, provenance); });
+  reconcile_input(context, job, std::move(files), std::move(provenance), job.input_change_count());
+}
+
+void reread_files(Context& context, const proto::JobRecord& job, uint32_t first_file_index,
+                  uint32_t file_count) {
+  std::vector<proto::Split> splits(job.splits().begin(), job.splits().end());
+  for (proto::Split& split : splits) {
+    if (split.first_file_index() < first_file_index + file_count &&
+        first_file_index < split.first_file_index() + split.file_count()) {
+      split.set_reread_count(split.reread_count() + 1);
+    }
+  }
+  append_input_change(context, job, proto::PinnedInputs(job).copy_files(), job.provenance(), splits,
+                      job.input_change_count() + 1);
+}
+
+std::optional<std::string> find_lost_file(const proto::JobRecord& job,
+                                          const InputDifference& difference,
+                                          std::span<const proto::InputFile> listed_files,
+                                          const proto::Provenance& listed_provenance) {
+  if (difference.missing_indexes.empty()) return std::nullopt;
+  // A rename keeps the size, the modification time and the inode, or the ETag.
+  const auto get_identity = [](const proto::InputFile& file) {
+    return std::pair(proto::get_stored_bytes(file), remove_change_time(file.version()));
+  };
+  absl::flat_hash_set<std::pair<uint64_t, std::string>> identities;
+  for (const proto::InputFile& file : listed_files) identities.insert(get_identity(file));
+  const OmittedNames omitted_names(listed_provenance);
+  const std::vector<proto::InputFile> files = partition::list_mapped_files(job);
+  for (const uint32_t index : difference.missing_indexes) {
+    const proto::InputFile& file = files[index];
+    if (!file.has_digest() && !omitted_names.contains_file(file.url()) &&
+        !identities.contains(get_identity(file))) {
+      return file.url();
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace rangesort::scheduler

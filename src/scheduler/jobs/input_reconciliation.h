@@ -1,0 +1,61 @@
+// The one way in which the input of a job changes. See journal/runs-belong-to-files.md.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "scheduler/context.h"
+
+namespace rangesort::scheduler {
+
+// How a listing differs from the pinned files of a job. Each list holds increasing file indexes.
+struct InputDifference {
+  enum class Inodes { kCompared, kIgnored };
+
+  InputDifference(const proto::JobRecord& job, std::span<const proto::InputFile> listed_files,
+                  Inodes inodes = Inodes::kCompared);
+
+  bool is_empty() const { return has_same_files() && other_versions.empty(); }
+  // Whether the listing has every pinned file at its size, so possibly with its content.
+  bool has_same_files() const { return missing_indexes.empty() && resized_indexes.empty(); }
+  // Describes the first difference, and attaches its path. Requires: !is_empty().
+  Status describe_first(const proto::JobRecord& job) const;
+
+  std::vector<uint32_t> missing_indexes;
+  std::vector<uint32_t> resized_indexes;
+  std::vector<std::pair<uint32_t, std::string>> other_versions;  // The sizes are equal.
+};
+
+// Each of these logs one InputChange, which unseals the job, so its execution must start again. The
+// job keeps the splits whose files remain at their sizes. Maps then read the splits with another
+// version, and store only the runs that differ. `change_count` becomes job.input_change_count.
+
+// Replaces the input by a listing. A mapped file that `provenance` does not explain the absence of
+// becomes a removed source, if `reports_removals`.
+void replace_input(Context& context, const proto::JobRecord& job,
+                   std::vector<proto::InputFile> files, proto::Provenance provenance,
+                   bool reports_removals, uint32_t change_count);
+
+// Pins the other versions of `difference`.
+void update_versions(Context& context, const proto::JobRecord& job,
+                     const InputDifference& difference, uint32_t change_count);
+
+// Removes the files for which `omit_file` returns true, after it has recorded the reason.
+void omit_files(Context& context, const proto::JobRecord& job,
+                const std::function<bool(const proto::InputFile&, proto::Provenance&)>& omit_file);
+
+// Has maps read these files again, although their versions are the same.
+void reread_files(Context& context, const proto::JobRecord& job, uint32_t first_file_index,
+                  uint32_t file_count);
+
+// Returns a missing file that has vanished before the job read all of it, and that `listed_files`
+// does not have under another name.
+std::optional<std::string> find_lost_file(const proto::JobRecord& job,
+                                          const InputDifference& difference,
+                                          std::span<const proto::InputFile> listed_files,
+                                          const proto::Provenance& listed_provenance);
+
+}  // namespace rangesort::scheduler

@@ -1,0 +1,241 @@
+#include "scheduler/jobs/input_seal.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/refusal_list.h"
+#include "partition/mapped_input.h"
+#include "proto/input_file.h"
+#include "proto/job_error.h"
+#include "sort/duplicate_files.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+using proto::ErrorCode;
+
+bool is_range_file(const proto::InputFile& file) {
+  return !file.sorted_output_url().empty() || file.checksum() != 0;
+}
+
+proto::JobError create_change_error(const Status& change, std::string_view remark = {}) {
+  return proto::create_job_error(ErrorCode::kInputChanged,
+                                 fmt::format("input changed: {}{}", get_message(change), remark),
+                                 get_attached_path(change));
+}
+
+proto::JobError create_bad_file_error(const std::vector<proto::BadFile>& bad_files) {
+  proto::JobError error = proto::create_job_error(ErrorCode::kInputMalformed,
+                                                  bad_files[0].message(), bad_files[0].url());
+  error.set_code(bad_files[0].code());
+  error.mutable_bad_files()->Add(bad_files.begin(), bad_files.end());
+  const size_t shown_count = std::min(bad_files.size(), RefusalList::kMaxShownCount);
+  for (size_t index = 1; index < shown_count; ++index) {
+    *error.mutable_message() += "\n" + bad_files[index].message();
+  }
+  if (bad_files.size() > 1) {
+    *error.mutable_message() += fmt::format("\nbad_file_count={} in all", bad_files.size());
+  }
+  return error;
+}
+
+// Drops the removed sources that were only renamed, or renamed and appended to.
+void drop_renamed_sources(const std::vector<proto::InputFile>& files, uint32_t record_size,
+                          proto::Provenance& provenance) {
+  if (provenance.removed_sources().empty()) return;
+  std::vector<proto::SourceFile> candidates;
+  candidates.reserve(files.size() + provenance.removed_sources_size());
+  for (const proto::InputFile& file : files) {
+    if (file.size_bytes() > 0) candidates.push_back(proto::make_source_file(file, file.digest()));
+  }
+  const size_t present_count = candidates.size();
+  std::ranges::move(*provenance.mutable_removed_sources(), std::back_inserter(candidates));
+  provenance.clear_removed_sources();
+  std::vector<sort::Source> sources;
+  sources.reserve(candidates.size());
+  for (const proto::SourceFile& file : candidates) {
+    sources.push_back({.file = &file, .group_index = sources.size() < present_count ? 0U : 1U});
+  }
+  const std::vector<sort::SourceMatch> matches = sort::match_sources(sources, record_size);
+  for (size_t index = present_count; index < candidates.size(); ++index) {
+    const proto::SourceFile& removed = candidates[index];
+    const proto::SourceFile& match = candidates[matches[index].earlier_index];
+    const bool has_grown =
+        matches[index].relation == sort::Relation::kOverlapping &&
+        match.size_bytes() > removed.size_bytes() &&
+        match.digest().first_record_checksum() == removed.digest().first_record_checksum();
+    if (matches[index].relation != sort::Relation::kEqual && !has_grown) {
+      *provenance.add_removed_sources() = removed;
+    }
+  }
+}
+
+}  // namespace
+
+void InputSeal::advance() {
+  if (!maps_.has_read_all_splits() || is_confirmed()) return;
+  if (job_.job.request().prepare()) {
+    // A file that has changed is left to the next submission.
+    if (maps_.is_awaiting_runs() || maps_.get_tasks().get_required_count() > 0) return;
+    std::vector<proto::BadFile> bad_files = list_bad_files();
+    is_prepared_ = bad_files.empty();
+    if (!is_prepared_) handle_bad_files(std::move(bad_files));
+    return;
+  }
+  input_.reset();
+  const size_t failure_count = maps_.get_input_failures().size();
+  if (!listed_failure_count_) listed_failure_count_ = failure_count;
+  std::optional<OutputResult> result =
+      job_.context.poll_output_operation(job_.job, OutputOperation::Kind::kListInput);
+  if (!result) return;
+  // Only a later listing can explain a later failure.
+  if (std::exchange(listed_failure_count_, std::nullopt) != failure_count) return advance();
+  if (result->status.ok()) return handle_listing(std::move(result->listing));
+  job_.error = proto::convert_to_job_error(ErrorCode::kInputUnreadable, result->status);
+  *job_.error->mutable_message() =
+      "the input cannot be listed to confirm what was read: " + job_.error->message();
+}
+
+std::vector<proto::BadFile> InputSeal::list_bad_files() const {
+  std::map<std::string_view, const proto::BadFile*> files_by_url;
+  for (const auto& [index, failure] : maps_.get_input_failures()) {
+    for (const proto::BadFile& file : failure.bad_files()) files_by_url.emplace(file.url(), &file);
+  }
+  std::vector<proto::BadFile> files;
+  files.reserve(files_by_url.size());
+  for (const auto& [url, file] : files_by_url) files.push_back(*file);
+  return files;
+}
+
+void InputSeal::handle_listing(input::InputListing listing) {
+  const proto::JobRecord& job = job_.job;
+  // Some file systems give other inode numbers in each listing, so those cost one comparison.
+  const InputDifference difference(job, listing.files,
+                                   job.input_change_count() > 0
+                                       ? InputDifference::Inodes::kIgnored
+                                       : InputDifference::Inodes::kCompared);
+  if (!difference.is_empty()) return follow_listing(std::move(listing), difference);
+  if (maps_.get_input_failures().empty()) return confirm_input();
+  if (std::vector<proto::BadFile> bad_files = list_bad_files(); !bad_files.empty()) {
+    return handle_bad_files(std::move(bad_files));
+  }
+  // A worker has seen another version than the listing, as through a stale cache.
+  if (job_.try_change_input(
+          proto::convert_to_job_error(maps_.get_input_failures().begin()->second, ""))) {
+    update_versions(job_.context, job, difference, job.input_change_count() + 1);
+  }
+}
+
+void InputSeal::follow_listing(input::InputListing listing, const InputDifference& difference) {
+  const proto::JobRecord& job = job_.job;
+  const Status change = difference.describe_first(job);
+  if (!difference.has_same_files() && !listing.refusal.ok()) {
+    job_.error = create_change_error(change, ", and now: " + get_message(listing.refusal));
+  } else if (const auto url = find_lost_file(job, difference, listing.files, listing.provenance)) {
+    job_.error = create_change_error(attach_path(
+        make_error(StatusCode::kNotFound, "path={} was removed before it was read", *url), *url));
+  } else if (!job_.try_change_input(create_change_error(change, ", and it keeps changing"))) {
+    return;
+  } else if (difference.has_same_files()) {
+    update_versions(job_.context, job, difference, job.input_change_count() + 1);
+  } else {
+    replace_input(job_.context, job, std::move(listing.files), std::move(listing.provenance),
+                  /*reports_removals=*/true, job.input_change_count() + 1);
+  }
+}
+
+void InputSeal::handle_bad_files(std::vector<proto::BadFile> bad_files) {
+  const proto::JobRecord& job = job_.job;
+  std::map<std::string_view, const proto::BadFile*> files_by_url;
+  for (const proto::BadFile& file : bad_files) files_by_url[file.url()] = &file;
+  const proto::PinnedInputs inputs(job);
+  // An output claims all sources of an earlier output, so it cannot lack one of its ranges.
+  const bool has_bad_range = std::ranges::any_of(inputs.get_files(), [&](const auto& file) {
+    return is_range_file(file) && files_by_url.contains(file.url());
+  });
+  const bool is_allowed =
+      job.request().prepare() || bad_files.size() + job.provenance().bad_files_size() <=
+                                     job.request().input_options().max_bad_file_count();
+  if (has_bad_range || !is_allowed) {
+    const auto& omitted_files = job.provenance().bad_files();
+    bad_files.insert(bad_files.end(), omitted_files.begin(), omitted_files.end());
+    job_.error = create_bad_file_error(bad_files);
+    return;
+  }
+  omit_files(job_.context, job, [&](const proto::InputFile& file, proto::Provenance& provenance) {
+    const auto bad_file = files_by_url.find(file.url());
+    if (bad_file != files_by_url.end()) *provenance.add_bad_files() = *bad_file->second;
+    return bad_file != files_by_url.end();
+  });
+  job_.needs_restart = true;
+}
+
+void InputSeal::confirm_input() {
+  const proto::JobRecord& job = job_.job;
+  std::vector<proto::InputFile> files = partition::list_mapped_files(job);
+  if (!check_range_files(files) || !check_duplicates(files)) return;
+  proto::Provenance provenance = job.provenance();
+  drop_renamed_sources(files, job.request().record_size(), provenance);
+  proto::InputSet input = proto::pack_input_set(std::move(files));
+  *input.mutable_provenance() = std::move(provenance);
+  if (const auto message = proto::check_measured_count(
+          job.request(), input.size().input_bytes() / job.request().record_size())) {
+    job_.error = proto::create_job_error(ErrorCode::kRecordCountMismatch, *message,
+                                         job.request().input_urls(0));
+    return;
+  }
+  input_ = std::move(input);
+}
+
+bool InputSeal::check_range_files(const std::vector<proto::InputFile>& files) {
+  const auto file = std::ranges::find_if(files, [](const proto::InputFile& file) {
+    return is_range_file(file) && file.digest().checksum() != file.checksum();
+  });
+  if (file == files.end()) return true;
+  job_.error = proto::create_job_error(
+      ErrorCode::kInputCorrupt,
+      fmt::format("input={}: checksum={:016x} differs from the manifest's checksum={:016x}",
+                  file->url(), file->digest().checksum(), file->checksum()),
+      file->sorted_output_url().empty() ? file->url() : file->sorted_output_url());
+  // The damage may have occurred in transit.
+  reread_files(job_.context, job_.job, file - files.begin(), 1);
+  return false;
+}
+
+bool InputSeal::check_duplicates(const std::vector<proto::InputFile>& files) {
+  const proto::JobRecord& job = job_.job;
+  std::vector<proto::SourceFile> sources;
+  for (const proto::InputFile& file : files) {
+    if (file.sorted_output_url().empty()) {
+      sources.push_back(proto::make_source_file(file, file.digest()));
+    }
+  }
+  const Result<std::vector<uint32_t>> skipped_indexes =
+      sort::find_duplicate_files(sources, job.provenance(), job.request());
+  if (!skipped_indexes.ok()) {
+    job_.error = proto::convert_to_job_error(ErrorCode::kInputDuplicate, skipped_indexes.status());
+    return false;
+  }
+  if (skipped_indexes->empty()) return true;
+  std::set<std::string_view> urls;
+  for (const uint32_t index : *skipped_indexes) urls.insert(sources[index].url());
+  omit_files(job_.context, job, [&](const proto::InputFile& file, proto::Provenance& provenance) {
+    if (!urls.contains(file.url())) return false;
+    proto::SkippedFile& skipped = *provenance.add_skipped_files();
+    skipped.set_url(file.url());
+    skipped.set_reason(proto::SkippedFile::DUPLICATE);
+    return true;
+  });
+  job_.needs_restart = true;
+  return false;
+}
+
+void InputSeal::append_seal(proto::Seal seal) {
+  *seal.mutable_input() = std::exchange(input_, std::nullopt).value();
+  proto::LogRecord record;
+  *record.mutable_seal() = std::move(seal);
+  job_.context.update_job(job_.job, std::move(record));
+}
+
+}  // namespace rangesort::scheduler

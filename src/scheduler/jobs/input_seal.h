@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "scheduler/jobs/input_reconciliation.h"
+#include "scheduler/jobs/map_stage.h"
+
+namespace rangesort::scheduler {
+
+// Decides what follows once the maps have read every split: a change of the input, a failure, or
+// the seal. The seal needs a listing, started after the last map, that shows every pinned version.
+// So the sealed files existed together, with the content that the runs hold.
+class InputSeal {
+ public:
+  InputSeal(JobContext& job, MapStage& maps) : job_(job), maps_(maps) {}
+
+  // Requires: the job is not sealed, and no other output operation is needed.
+  void advance();
+  // Whether a job with --prepare has done all that it can.
+  bool is_prepared() const { return is_prepared_; }
+  // Whether the input may be sealed.
+  bool is_confirmed() const { return input_.has_value() && maps_.get_input_failures().empty(); }
+  // Logs `seal` with the confirmed input. Requires: is_confirmed().
+  void append_seal(proto::Seal seal);
+
+ private:
+  std::vector<proto::BadFile> list_bad_files() const;
+  void handle_listing(input::InputListing listing);
+  void follow_listing(input::InputListing listing, const InputDifference& difference);
+  void handle_bad_files(std::vector<proto::BadFile> bad_files);
+  void confirm_input();
+  bool check_range_files(const std::vector<proto::InputFile>& files);
+  bool check_duplicates(const std::vector<proto::InputFile>& files);
+
+  JobContext& job_;
+  MapStage& maps_;
+  // The number of input failures when the listing in flight was requested.
+  std::optional<size_t> listed_failure_count_;
+  std::optional<proto::InputSet> input_;
+  bool is_prepared_ = false;
+};
+
+}  // namespace rangesort::scheduler

@@ -1,0 +1,273 @@
+#include <gmock/gmock.h>
+
+#include "scheduler/jobs/test_commit_fixture.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr uint64_t kOtherDigest = 8;
+
+class InputSealTest : public CommitFixture {
+ protected:
+  // Leaves the first `mapped_count` results, and the ranges of a seal with all three.
+  void start_maps(uint32_t mapped_count) {
+    get_job().set_phase(proto::MAP);
+    for (uint32_t index = mapped_count; index < 3; ++index) {
+      get_job().mutable_mapped_splits()->erase(index);
+    }
+    start_epoch();
+    answer_operation(Kind::kPrepare);
+  }
+
+  // The job is sealed, lacks one range, and has lost the run of file 1.
+  void start_rerun() {
+    erase_accepted_file(1);
+    start_epoch();
+    answer_operation(Kind::kPrepare);
+    tasks.clear();
+    proto::WorkerMessage message;
+    message.mutable_runs_lost()->set_run_set_id(kRunSetId);
+    message.mutable_runs_lost()->add_run_names(get_run_name(2, kRecordedDigest));
+    stored_runs.erase(get_run_name(2, kRecordedDigest));
+    send_message(message);
+  }
+
+  void finish_map(const proto::Task& task, uint64_t digest) {
+    const proto::MapTask& map = task.map();
+    proto::TaskResult result;
+    *result.mutable_split() = create_result(map.split_id(), digest);
+    result.mutable_split()->set_version_hash(map.ignores_versions() ? 0 : map.version_hash());
+    const proto::StoredRun run = create_stored_run(result.split());
+    if (std::ranges::count(map.skipped_run_names(), run.name()) == 0) {
+      *result.add_stored_runs() = stored_runs[run.name()] = run;
+    }
+    finish_task(task, result);
+  }
+
+  void fail_map(proto::TaskFailure::Cause cause) {
+    const proto::Task task = take_task(proto::MAP_TASK);
+    proto::TaskResult result;
+    result.mutable_failure()->set_cause(cause);
+    if (cause == proto::TaskFailure::INPUT_MALFORMED) {
+      proto::BadFile& file = *result.mutable_failure()->add_bad_files();
+      file.set_url(task.map().extents(0).file().url());
+      file.set_code("input_malformed");
+    }
+    finish_task(task, result);
+  }
+
+  void answer_listing(std::vector<proto::InputFile> files, const Status& refusal = {}) {
+    answer_operation(Kind::kListInput,
+                     {.listing = {.files = std::move(files), .refusal = refusal}});
+  }
+
+  const proto::InputFile file_0 = create_file(0, "listed");
+  const proto::InputFile file_1 = create_file(1, "listed");
+};
+
+TEST_F(InputSealTest, MapsWaitUntilTheirSplitsAreDurable) {
+  get_job().set_phase(proto::PLAN);
+  get_job().clear_splits();
+  get_job().clear_mapped_splits();
+  set_log_blocked(true);
+  start_epoch();
+  answer_operation(Kind::kPrepare);
+  ASSERT_EQ(get_job().phase(), proto::MAP);
+  EXPECT_THAT(tasks, IsEmpty());
+  set_log_blocked(false);
+  take_task(proto::MAP_TASK);
+}
+
+TEST_F(InputSealTest, AdoptedMapsInAllSlotsDoNotBlockTheSample) {
+  max_task_count = 3;
+  start_maps(0);
+  const std::vector<proto::Task> running_tasks(tasks.begin(), tasks.end());
+  ASSERT_EQ(running_tasks.size(), max_task_count);
+  get_job().clear_partitioning();
+  get_job().mutable_plan()->set_partitions_per_range(1);
+  get_job().set_phase(proto::SAMPLE);
+  start_epoch(running_tasks);
+  EXPECT_THAT(tasks, IsEmpty());
+  EXPECT_TRUE(get_job().has_partitioning());
+}
+
+TEST_F(InputSealTest, OneChangedPartStopsTheOtherMapsOfItsFile) {
+  max_task_count = 1;
+  start_maps(0);
+  const proto::Task task = take_task(proto::MAP_TASK);
+  proto::TaskResult result;
+  result.mutable_failure()->set_cause(proto::TaskFailure::INPUT_CHANGED);
+  result.mutable_failure()->set_path(file_0.url());
+  finish_task(task, result);
+  EXPECT_EQ(take_task(proto::MAP_TASK).map().extents(0).file().url(), file_1.url());
+}
+
+TEST_F(InputSealTest, ListingStartsAfterTheLastMapAndSealsTheJob) {
+  start_maps(2);
+  EXPECT_FALSE(operation.has_value());
+  finish_map(take_task(proto::MAP_TASK), kRecordedDigest);
+  EXPECT_EQ(get_job().phase(), proto::MAP);
+  answer_listing({file_0, file_1});
+  EXPECT_EQ(get_job().phase(), proto::COMMIT);
+  EXPECT_EQ(proto::PinnedInputs(get_job()).get_file(0).digest().ordered_checksum(),
+            2 * kRecordedDigest);
+}
+
+TEST_F(InputSealTest, NewAndRefusedNamesDoNotDelayTheSeal) {
+  start_maps(3);
+  answer_listing({file_0, file_1, create_file(2, "late")},
+                 absl::InvalidArgumentError("upload.tmp"));
+  EXPECT_EQ(get_job().phase(), proto::COMMIT);
+  EXPECT_EQ(proto::PinnedInputs(get_job()).get_count(), 2);
+}
+
+TEST_F(InputSealTest, ListingThatFailsNeverSeals) {
+  start_maps(3);
+  answer_operation(Kind::kListInput, {.status = absl::UnavailableError("timeout")});
+  run_for(FailurePolicy().output_retry_delay);
+  EXPECT_EQ(get_job().phase(), proto::MAP);
+  answer_operation(Kind::kListInput, {.status = absl::InvalidArgumentError("denied")});
+  EXPECT_EQ(get_job().error().code(), "input_unreadable");
+  EXPECT_EQ(get_job().mapped_splits_size(), 3);
+}
+
+TEST_F(InputSealTest, RefusedListingRemovesNothing) {
+  start_maps(3);
+  answer_listing({file_0}, absl::InvalidArgumentError("broken link"));
+  EXPECT_THAT(get_job().error().message(), HasSubstr("broken link"));
+  EXPECT_TRUE(get_job().error().retryable());
+  EXPECT_EQ(stored_runs.size(), 3);
+}
+
+TEST_F(InputSealTest, ResentFileIsComparedAndKeepsItsRunAndTheRanges) {
+  start_maps(3);
+  answer_listing({file_0, create_file(1, "resent")});
+  answer_operation(Kind::kPrepare);
+  const proto::Task task = take_task(proto::MAP_TASK);
+  EXPECT_THAT(tasks, IsEmpty());
+  EXPECT_THAT(task.map().skipped_run_names(), ElementsAre(get_run_name(2, kRecordedDigest)));
+  finish_map(task, kRecordedDigest);
+  answer_listing({file_0, create_file(1, "resent")});
+  EXPECT_EQ(get_job().accepted_files_size(), 2);
+  EXPECT_EQ(get_job().phase(), proto::COMMIT);
+}
+
+TEST_F(InputSealTest, CorrectedFileReplacesItsRunOnceThatIsDurable) {
+  start_maps(3);
+  answer_listing({file_0, create_file(1, "corrected")});
+  answer_operation(Kind::kPrepare);
+  set_log_blocked(true);
+  finish_map(take_task(proto::MAP_TASK), kOtherDigest);
+  EXPECT_EQ(stored_runs.size(), 4);
+  set_log_blocked(false);
+  EXPECT_FALSE(stored_runs.contains(get_run_name(2, kRecordedDigest)));
+  EXPECT_EQ(stored_runs.size(), 3);
+  EXPECT_EQ(get_job().phase(), proto::REBALANCE);
+}
+
+TEST_F(InputSealTest, ResultForAVersionThatIsNoLongerPinnedIsIgnored) {
+  start_maps(2);
+  const proto::Task earlier_task = tasks.front();
+  fail_map(proto::TaskFailure::INPUT_CHANGED);
+  answer_listing({file_0, create_file(1, "corrected")});
+  answer_operation(Kind::kPrepare);
+  finish_map(earlier_task, kRecordedDigest);
+  EXPECT_FALSE(get_job().mapped_splits().contains(2));
+  finish_map(take_task(proto::MAP_TASK), kOtherDigest);
+  EXPECT_EQ(get_job().mapped_splits().at(2).runs(0).name(), get_run_name(2, kOtherDigest));
+}
+
+TEST_F(InputSealTest, FileThatKeepsChangingFailsTheJobResumably) {
+  start_maps(2);
+  for (uint32_t count = 0; count <= FailurePolicy().max_input_changes; ++count) {
+    if (count > 0) answer_operation(Kind::kPrepare);
+    fail_map(proto::TaskFailure::INPUT_CHANGED);
+    answer_listing({file_0, create_file(1, std::to_string(count))});
+  }
+  EXPECT_EQ(get_job().error().code(), "input_changed");
+  EXPECT_EQ(get_job().error().path(), file_1.url());
+  EXPECT_EQ(submit_job({file_0, create_file(1, "last")}), proto::RUNNING);
+  EXPECT_EQ(get_job().mapped_splits_size(), 2);
+}
+
+TEST_F(InputSealTest, OtherRecordsUnderOneVersionRereadTheWholeFile) {
+  start_maps(1);
+  const proto::Task task = take_task(proto::MAP_TASK);
+  finish_map(task, kRecordedDigest);
+  finish_map(task, kOtherDigest);
+  tasks.clear();
+  answer_operation(Kind::kPrepare);
+  EXPECT_EQ(tasks.size(), 3);
+}
+
+TEST_F(InputSealTest, FileThatVanishesBeforeItsMapFailsTheJob) {
+  start_maps(2);
+  fail_attempts(proto::MAP_TASK, proto::TaskFailure::INPUT_UNREADABLE);
+  answer_listing({file_0});
+  EXPECT_EQ(get_job().error().code(), "input_changed");
+  EXPECT_EQ(get_job().error().path(), file_1.url());
+}
+
+TEST_F(InputSealTest, FileThatVanishesAfterItsMapIsARemovedSource) {
+  start_maps(3);
+  answer_listing({file_0});
+  ASSERT_EQ(get_job().provenance().removed_sources_size(), 1);
+  EXPECT_EQ(get_job().provenance().removed_sources(0).url(), file_1.url());
+  EXPECT_EQ(stored_runs.size(), 2);
+}
+
+TEST_F(InputSealTest, BadFileFailsTheJobAfterTheOtherMapsAndDropsNothing) {
+  start_maps(1);
+  fail_map(proto::TaskFailure::INPUT_MALFORMED);
+  EXPECT_FALSE(operation.has_value());
+  finish_map(take_task(proto::MAP_TASK), kRecordedDigest);
+  answer_listing({file_0, file_1});
+  EXPECT_EQ(get_job().error().code(), "input_malformed");
+  EXPECT_EQ(get_job().error().bad_files_size(), 1);
+  EXPECT_EQ(stored_runs.size(), 2);
+}
+
+TEST_F(InputSealTest, AllowedBadFileLosesAllItsRuns) {
+  get_job().mutable_request()->mutable_input_options()->set_max_bad_file_count(1);
+  start_maps(1);
+  fail_map(proto::TaskFailure::INPUT_MALFORMED);
+  finish_map(take_task(proto::MAP_TASK), kRecordedDigest);
+  answer_listing({file_0, file_1});
+  EXPECT_EQ(get_job().provenance().bad_files(0).url(), file_0.url());
+  EXPECT_THAT(stored_runs, ElementsAre(testing::Key(get_run_name(2, kRecordedDigest))));
+}
+
+TEST_F(InputSealTest, RerunWithTheSealedRecordsNeedsNoVersion) {
+  start_rerun();
+  const proto::Task task = take_task(proto::MAP_TASK);
+  EXPECT_TRUE(task.map().ignores_versions());
+  finish_map(task, kRecordedDigest);
+  EXPECT_EQ(get_job().phase(), proto::REDUCE);
+  EXPECT_THAT(tasks, IsEmpty());
+}
+
+TEST_F(InputSealTest, RunThatCannotBeReproducedUnsealsTheJobAndKeepsTheOthers) {
+  start_rerun();
+  finish_map(take_task(proto::MAP_TASK), kOtherDigest);
+  EXPECT_EQ(get_job().phase(), proto::MAP);
+  EXPECT_EQ(stored_runs.size(), 2);
+  answer_operation(Kind::kPrepare);
+  EXPECT_FALSE(take_task(proto::MAP_TASK).map().ignores_versions());
+  EXPECT_THAT(tasks, IsEmpty());
+}
+
+TEST_F(InputSealTest, PreparationStopsAfterTheMapsWithoutAListing) {
+  get_job().mutable_request()->set_prepare(true);
+  start_maps(2);
+  finish_map(take_task(proto::MAP_TASK), kRecordedDigest);
+  EXPECT_EQ(get_job().state(), proto::PREPARED);
+  EXPECT_FALSE(operation.has_value());
+  EXPECT_EQ(stored_runs.size(), 3);
+}
+
+}  // namespace
+}  // namespace rangesort::scheduler

@@ -1,0 +1,151 @@
+#include "scheduler/jobs/run_catalog.h"
+
+#include <algorithm>
+
+#include "proto/input_file.h"
+#include "proto/persistent_state.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+std::optional<uint32_t> find_index(const std::map<uint64_t, uint32_t>& indexes, uint64_t key) {
+  const auto match = indexes.find(key);
+  return match == indexes.end() ? std::nullopt : std::optional(match->second);
+}
+
+}  // namespace
+
+RunCatalog::RunCatalog(JobContext& job, RunTable& runs) : job_(job), runs_(runs), inputs_(job.job) {
+  for (const proto::Split& split : job.job.splits()) {
+    const partition::Extents extents = partition::get_split_extents(inputs_, split);
+    Entry& entry =
+        entries_.emplace_back(Entry{split, partition::compute_version_hash(split, extents)});
+    for (const proto::Extent& extent : extents) {
+      entry.size_bytes += partition::estimate_extent_bytes(extent);
+      entry.is_size_estimated |= proto::is_compressed(extent.file());
+    }
+    input_bytes_ += entry.size_bytes;
+    estimated_count_ += entry.is_size_estimated ? 1 : 0;
+  }
+  std::ranges::stable_sort(entries_, std::greater(), &Entry::size_bytes);
+  unmapped_count_ = entries_.size();
+  for (uint32_t index = 0; index < entries_.size(); ++index) {
+    Entry& entry = entries_[index];
+    indexes_by_split_id_[entry.split.id()] = index;
+    const auto result = job.job.mapped_splits().find(entry.split.id());
+    if (result == job.job.mapped_splits().end()) continue;
+    // A commit pins the versions in which it has found the sealed content.
+    if (result->second.version_hash() == entry.version_hash || proto::is_sealed(job.job)) {
+      set_result(index, result->second);
+    }
+  }
+  log_input_size();
+}
+
+partition::Extents RunCatalog::get_extents(uint32_t index) const {
+  return partition::get_split_extents(inputs_, entries_[index].split);
+}
+
+std::optional<uint32_t> RunCatalog::find_split(uint64_t split_id) const {
+  return find_index(indexes_by_split_id_, split_id);
+}
+
+std::optional<uint32_t> RunCatalog::find_split_of_run(RunName name) const {
+  return find_index(indexes_by_run_, name);
+}
+
+size_t RunCatalog::add_stored_runs(
+    const Worker& holder, const google::protobuf::RepeatedPtrField<proto::StoredRun>& runs) {
+  std::vector<RunName> unused_names;
+  for (const proto::StoredRun& run : runs) {
+    const std::optional<uint32_t> index = find_split(run.split_id());
+    if (!index || (entries_[*index].is_mapped &&
+                   !entries_[*index].stored_bytes_by_run.contains(run.name()))) {
+      unused_names.push_back(run.name());
+      continue;
+    }
+    entries_[*index].stored_bytes_by_run[run.name()] = run.stored_bytes();
+    indexes_by_run_[run.name()] = *index;
+    runs_.add_copy(run.name(), holder.index);
+  }
+  delete_runs(holder.index, unused_names);
+  for (const proto::StoredRun& run : runs) {
+    if (run.has_split()) try_add_result(run.split());
+  }
+  return runs.size() - unused_names.size();
+}
+
+bool RunCatalog::try_add_result(const proto::MappedSplit& result) {
+  const std::optional<uint32_t> index = find_split(result.split_id());
+  if (!index) return true;
+  const Entry& entry = entries_[*index];
+  const bool is_of_pinned_versions = result.version_hash() == entry.version_hash;
+  if (entry.is_mapped) {
+    return (!is_of_pinned_versions && result.version_hash() != 0) ||
+           std::ranges::equal(result.runs(), job_.job.mapped_splits().at(result.split_id()).runs(),
+                              {}, &proto::RunSummary::name, &proto::RunSummary::name);
+  }
+  if (!is_of_pinned_versions) return true;
+  proto::LogRecord record;
+  *record.mutable_mapped_split() = result;
+  for (proto::RunSummary& run : *record.mutable_mapped_split()->mutable_runs()) {
+    const auto stored = entry.stored_bytes_by_run.find(run.name());
+    if (stored != entry.stored_bytes_by_run.end()) run.set_stored_bytes(stored->second);
+  }
+  job_.context.update_job(job_.job, std::move(record));
+  set_result(*index, job_.job.mapped_splits().at(result.split_id()));
+  log_input_size();
+  return true;
+}
+
+void RunCatalog::set_result(uint32_t index, const proto::MappedSplit& result) {
+  Entry& entry = entries_[index];
+  std::map<RunName, uint64_t> provisional_runs = std::exchange(entry.stored_bytes_by_run, {});
+  input_bytes_ -= std::exchange(entry.size_bytes, 0);
+  for (const proto::RunSummary& run : result.runs()) {
+    provisional_runs.erase(run.name());
+    entry.stored_bytes_by_run[run.name()] = run.stored_bytes();
+    entry.size_bytes += run.record_count() * job_.layout.get_record_size();
+    indexes_by_run_[run.name()] = index;
+  }
+  input_bytes_ += entry.size_bytes;
+  mapped_bytes_ += entry.size_bytes;
+  estimated_count_ -= std::exchange(entry.is_size_estimated, false) ? 1 : 0;
+  entry.is_mapped = true;
+  --unmapped_count_;
+  changed_indexes_.insert(index);
+  for (const auto& [name, stored_bytes] : provisional_runs) {
+    indexes_by_run_.erase(name);
+    for (const WorkerIndex holder : std::vector(runs_.get_holders(name))) {
+      runs_.remove_copy(name, holder);
+      delete_runs(holder, {name});
+    }
+  }
+}
+
+// The log must first hold the record that rules the runs out.
+void RunCatalog::delete_runs(WorkerIndex holder, const std::vector<RunName>& names) {
+  if (names.empty()) return;
+  proto::CoordinatorMessage message;
+  message.mutable_run_deletion()->set_run_set_id(job_.job.run_set_id());
+  message.mutable_run_deletion()->mutable_run_names()->Add(names.begin(), names.end());
+  job_.context.run_when_durable([&context = job_.context, &workers = job_.cluster.workers,
+                                 session_id = job_.cluster.workers.get_worker(holder).session_id,
+                                 message = std::move(message)] {
+    if (workers.find_by_session(session_id) != nullptr) context.send_message(session_id, message);
+  });
+}
+
+void RunCatalog::log_input_size() {
+  const bool is_estimated = estimated_count_ > 0;
+  if (entries_.empty() ||
+      (input_bytes_ == job_.job.input_bytes() && is_estimated == job_.job.is_size_estimated())) {
+    return;
+  }
+  proto::LogRecord record;
+  record.mutable_input_size()->set_input_bytes(input_bytes_);
+  record.mutable_input_size()->set_is_estimated(is_estimated);
+  job_.context.update_job(job_.job, std::move(record));
+}
+
+}  // namespace rangesort::scheduler

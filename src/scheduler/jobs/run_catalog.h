@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "partition/splits.h"
+#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/run_table.h"
+
+namespace rangesort::scheduler {
+
+// Decides which results of maps the job logs, and which stored runs belong to which split. A run is
+// *provisional* until a result for the pinned versions of its split names it; workers delete it if
+// that result does not. Splits have the indexes of their maps: the largest comes first.
+class RunCatalog {
+ public:
+  struct Entry {
+    proto::Split split;
+    uint64_t version_hash = 0;
+    uint64_t size_bytes = 0;  // Estimated until it has a result, if it has a compressed file.
+    bool is_size_estimated = false;
+    bool is_mapped = false;                           // It has a result for the pinned versions.
+    std::map<RunName, uint64_t> stored_bytes_by_run;  // Provisional ones, unless is_mapped.
+  };
+
+  // `runs` must outlive this object.
+  RunCatalog(JobContext& job, RunTable& runs);
+
+  uint32_t get_split_count() const { return entries_.size(); }
+  const Entry& get_entry(uint32_t index) const { return entries_[index]; }
+  uint32_t get_unmapped_count() const { return unmapped_count_; }
+  uint64_t get_mapped_bytes() const { return mapped_bytes_; }
+  size_t get_run_count() const { return indexes_by_run_.size(); }
+  partition::Extents get_extents(uint32_t index) const;
+  std::optional<uint32_t> find_split(uint64_t split_id) const;
+  std::optional<uint32_t> find_split_of_run(RunName name) const;
+
+  // Returns the number of `runs` that the job has a use for.
+  size_t add_stored_runs(const Worker& holder,
+                         const google::protobuf::RepeatedPtrField<proto::StoredRun>& runs);
+  // Logs the first result for the pinned versions. Returns false if the split has a result with
+  // other runs, and `result` is for the same versions or ignored them.
+  bool try_add_result(const proto::MappedSplit& result);
+  // Returns the splits that have got a result since the last call.
+  std::set<uint32_t> take_changed_splits() { return std::exchange(changed_indexes_, {}); }
+
+ private:
+  void set_result(uint32_t index, const proto::MappedSplit& result);
+  void delete_runs(WorkerIndex holder, const std::vector<RunName>& names);
+  void log_input_size();
+
+  JobContext& job_;
+  RunTable& runs_;
+  const proto::PinnedInputs inputs_;
+  std::vector<Entry> entries_;
+  std::map<uint64_t, uint32_t> indexes_by_split_id_;
+  std::map<RunName, uint32_t> indexes_by_run_;
+  std::set<uint32_t> changed_indexes_;
+  uint32_t unmapped_count_ = 0;
+  uint32_t estimated_count_ = 0;
+  uint64_t input_bytes_ = 0;
+  uint64_t mapped_bytes_ = 0;
+};
+
+}  // namespace rangesort::scheduler

@@ -1,0 +1,116 @@
+#include "scheduler/jobs/version_comparison.h"
+
+#include "proto/input_file.h"
+#include "sort/extent_digester.h"
+
+namespace rangesort::scheduler {
+
+VersionComparison::VersionComparison(JobContext& job,
+                                     const std::vector<proto::InputFile>& modified_files)
+    : job_(job),
+      comparisons_(plan_comparisons(modified_files)),
+      tasks_(job.context, job.cluster, comparisons_.size(), create_policy()) {
+  for (uint32_t index = 0; index < comparisons_.size(); ++index) {
+    tasks_.set_need(index, Need::kRequired);
+  }
+}
+
+std::vector<VersionComparison::Comparison> VersionComparison::plan_comparisons(
+    const std::vector<proto::InputFile>& modified_files) {
+  if (modified_files.empty()) return {};
+  std::map<std::string_view, const proto::InputFile*> files_by_url;
+  for (const proto::InputFile& file : modified_files) files_by_url[file.url()] = &file;
+  const proto::PinnedInputs inputs(job_.job);
+  for (uint32_t index = 0; index < inputs.get_count(); ++index) {
+    const proto::InputFile& pinned = inputs.get_file(index);
+    const auto modified = files_by_url.find(pinned.url());
+    if (modified == files_by_url.end()) continue;
+    // A job that was migrated in its commit has no splits.
+    if (proto::get_stored_bytes(*modified->second) == proto::get_stored_bytes(pinned) &&
+        !job_.job.splits().empty()) {
+      versions_[index] = modified->second->version();
+    } else {
+      changed_indexes_.insert(index);
+    }
+  }
+  std::vector<Comparison> comparisons;
+  for (const proto::Split& split : job_.job.splits()) {
+    std::vector<uint32_t> file_indexes;
+    partition::Extents extents = partition::get_split_extents(inputs, split, &file_indexes);
+    Comparison comparison{&split};
+    for (int index = 0; index < extents.size(); ++index) {
+      const auto version = versions_.find(file_indexes[index]);
+      if (version == versions_.end()) continue;
+      extents[index].mutable_file()->set_version(version->second);
+      *comparison.extents.Add() = std::move(extents[index]);
+      comparison.file_indexes.push_back(version->first);
+      comparison.extent_indexes.push_back(index);
+    }
+    if (!comparison.extents.empty()) comparisons.push_back(std::move(comparison));
+  }
+  return comparisons;
+}
+
+uint64_t VersionComparison::get_size_bytes(uint32_t index) const {
+  uint64_t sum = 0;
+  for (const proto::Extent& extent : comparisons_[index].extents) {
+    sum += partition::estimate_extent_bytes(extent);
+  }
+  return sum;
+}
+
+TaskSet::Policy VersionComparison::create_policy() {
+  return {.job_id = job_.job.job_id(),
+          .kind = proto::DIGEST_TASK,
+          .memory = {job_.job.plan().slot_bytes()},
+          .fill_task =
+              [this](proto::Task& task) {
+                const Comparison& comparison = comparisons_[task.attempt().index()];
+                *task.mutable_map() = job_.create_map_task(*comparison.split, comparison.extents);
+                task.mutable_map()->set_writes_no_runs(true);
+              },
+          .rate_worker = [](const Worker&, uint32_t) { return Rating::kPreferred; },
+          .handle_start =
+              [this](Attempt& attempt, bool is_backup) {
+                job_.statistics.record_start(attempt, /*is_rerun=*/true, is_backup);
+                attempt.repeated_bytes = get_size_bytes(attempt.identity.index());
+              },
+          .try_charge_budget =
+              [this](uint32_t index) { return job_.budget.try_charge(get_size_bytes(index)); }};
+}
+
+void VersionComparison::handle_success(const Attempt& attempt, const proto::TaskResult& result) {
+  const Comparison& comparison = comparisons_[attempt.identity.index()];
+  const proto::MappedSplit& sealed = job_.job.mapped_splits().at(comparison.split->id());
+  for (int index = 0; index < comparison.extents.size(); ++index) {
+    const proto::MappedSplit::Content& expected = sealed.contents(comparison.extent_indexes[index]);
+    const proto::MappedSplit::Content& found = result.split().contents(index);
+    if (found.size_bytes() != expected.size_bytes() ||
+        !sort::is_same_content(found.digest(), expected.digest())) {
+      changed_indexes_.insert(comparison.file_indexes[index]);
+    }
+  }
+  tasks_.set_need(attempt.identity.index(), Need::kNone);
+}
+
+bool VersionComparison::handle_failure(const Attempt& attempt,
+                                       const proto::TaskFailure& /*failure*/, bool is_final) {
+  if (!is_final) return false;
+  const Comparison& comparison = comparisons_[attempt.identity.index()];
+  changed_indexes_.insert(comparison.file_indexes.begin(), comparison.file_indexes.end());
+  tasks_.set_need(attempt.identity.index(), Need::kNone);
+  return false;
+}
+
+void VersionComparison::fill_results(proto::LateFiles& late_files,
+                                     proto::CommitDecision& decision) const {
+  const proto::PinnedInputs inputs(job_.job);
+  for (const uint32_t index : changed_indexes_) {
+    late_files.add_changed_files(inputs.get_file(index).url());
+  }
+  for (const auto& [index, version] : versions_) {
+    if (!changed_indexes_.contains(index)) (*decision.mutable_equal_versions())[index] = version;
+  }
+}
+
+}  // namespace rangesort::scheduler

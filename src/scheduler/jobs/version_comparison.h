@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/stage.h"
+
+namespace rangesort::scheduler {
+
+// Finds out which of the sealed files that have another version still hold the sealed records. The
+// output is right either way, so a file that cannot be read counts as changed.
+class VersionComparison final : public Stage {
+ public:
+  VersionComparison(JobContext& job, const std::vector<proto::InputFile>& modified_files);
+
+  TaskSet* find_tasks() override { return &tasks_; }
+  void handle_success(const Attempt& attempt, const proto::TaskResult& result) override;
+  bool handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
+                      bool is_final) override;
+
+  bool is_finished() const { return tasks_.get_required_count() == 0; }
+  // Requires: is_finished().
+  void fill_results(proto::LateFiles& late_files, proto::CommitDecision& decision) const;
+
+ private:
+  // The extents of one split that are in modified files.
+  struct Comparison {
+    const proto::Split* split;
+    partition::Extents extents;
+    std::vector<uint32_t> file_indexes;
+    std::vector<int> extent_indexes;  // In the split.
+  };
+
+  std::vector<Comparison> plan_comparisons(const std::vector<proto::InputFile>& modified_files);
+  TaskSet::Policy create_policy();
+  uint64_t get_size_bytes(uint32_t index) const;
+
+  JobContext& job_;
+  std::map<uint32_t, std::string> versions_;  // By file index.
+  std::set<uint32_t> changed_indexes_;
+  const std::vector<Comparison> comparisons_;
+  TaskSet tasks_;
+};
+
+}  // namespace rangesort::scheduler

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "run/run_plan.h"
+#include "sort/record_sorter.h"
+#include "worker/task_context.h"
+
+namespace rangesort::worker {
+
+struct SortedFile {
+  ScratchFile file;
+  run::RunSummary summary;
+};
+
+// Sorts one run, whose records arrive in loads of memory. If there are several loads, each is
+// spilled as a sorted chunk, and the chunks are merged. Errors have a failure cause. A `context`
+// argument gets only the activities.
+class RunSorter {
+ public:
+  struct Options {
+    const ActiveRunSet& run_set;
+    ScratchSpace& scratch;
+    bool needs_compression;  // As in MapTask.
+    // Gets the number of records after each part of each pass. Its error ends the pass.
+    std::function<Status(uint64_t record_count)> on_written;
+  };
+
+  // Returns how many times a sorter with `memory_bytes` writes each of `record_count` records.
+  static uint32_t count_passes(uint64_t memory_bytes, uint32_t record_size, uint64_t record_count);
+
+  // `options` and `memory` must outlive the sorter.
+  RunSorter(const Options& options, std::span<std::byte> memory);
+
+  // Spills any records, and returns room for 1 to `max_record_count` more.
+  Result<std::span<std::byte>> start_load(uint64_t max_record_count, TaskContext& context);
+
+  // Takes the next records of that room, which should still be in the processor's cache.
+  void add_records(uint64_t record_count);
+
+  // Drops all records so far.
+  void discard_records() {
+    load_record_count_ = 0;
+    chunks_.clear();
+  }
+
+  // Optional. Does a part of the work of write_run, for which no cuts are needed.
+  void start_sort() { sorter_->start_sort(load_record_count_); }
+
+  // Returns a file with the name and the annotation of `expected`, or an error if its records do
+  // not have that count and checksum. Requires: the last load has records.
+  Result<SortedFile> write_run(const run::RunPlan& plan, const run::RunSummary& expected,
+                               TaskContext& context);
+
+ private:
+  Status spill_load(TaskContext& context);
+  Result<SortedFile> merge_chunks(std::span<const SortedFile> chunks, const run::RunPlan& plan,
+                                  run::RunSummary summary, TaskContext& context);
+  Result<SortedFile> write_file(const run::RunPlan& plan, const run::RunSummary& summary,
+                                sort::RecordSource& source, TaskContext& context);
+
+  const Options& options_;
+  const uint32_t record_size_;
+  const std::span<std::byte> memory_;
+  const std::span<std::byte> staging_;  // Its start.
+  // Chunks are only scanned, so they need no cuts.
+  const std::shared_ptr<const run::RunPlan> chunk_plan_;
+  std::unique_ptr<sort::RecordSorter> sorter_;  // Of the current load.
+  uint64_t load_record_count_ = 0;
+  std::vector<SortedFile> chunks_;
+};
+
+}  // namespace rangesort::worker
