@@ -112,6 +112,26 @@ TEST_F(TaskTest, SampleToleratesShortBadAndChangedFilesAndAnyWindow) {
   EXPECT_EQ(result.sampled_keys(), records.substr(kRecordSize, 10));
 }
 
+TEST_F(TaskTest, ReducerAcceptsACountOnlyWithinTheStatedError) {
+  start_worker();
+  ASSERT_FALSE(run_task(make_map(write_input(100, Content::kRandom))).has_failure());
+  announce_run();
+  for (const uint64_t estimate : {90, 110, 111}) {
+    proto::Task reduce = make_reduce(estimate, generate_random_id());
+    reduce.mutable_reduce()->mutable_range()->set_max_count_error(10);
+    EXPECT_EQ(run_task(reduce).range_file().record_count(), estimate <= 110 ? 100U : 0U);
+  }
+}
+
+TEST_F(TaskTest, ReducerOfAJobWithManyRangesKeepsBlockChecksumsOutOfItsResult) {
+  start_worker();
+  ASSERT_FALSE(run_task(make_map(write_input(30'000, Content::kRandom))).has_failure());
+  announce_run();
+  proto::Task reduce = make_reduce(30'000, "range");
+  reduce.mutable_reduce()->set_range_count(1'000'000);
+  EXPECT_TRUE(run_task(reduce).range_file().has_block_checksums_url());
+}
+
 TEST_F(TaskTest, FailureCauseNamesWhatFailed) {
   start_worker();
   const proto::Extent extent = write_input(make_test_records(10));

@@ -63,6 +63,20 @@ def test_compressed_output_is_balanced(cluster, distribution):
     check_generated_distribution(cluster, distribution, *ZSTD_OPTIONS)
 
 
+@pytest.mark.all_storages
+@pytest.mark.parametrize("options", [(), ZSTD_OPTIONS], ids=["raw", "zstd"])
+def test_windows_of_a_large_range_are_chosen_from_key_indexes(cluster, coordinator, options):
+    cluster.start(3)
+    job = create_job(cluster.storage, make_hot_key_records(600_000, 0.3), "--ranges", 1, *options)
+    job_id = cluster.submit_job(job)
+    cluster.wait_for_job(job_id)
+    check_output(job)
+    [event] = cluster.list_events(job_id, "rebalanced")
+    figures = dict(field.split("=") for field in event["message"].split())
+    assert int(figures["record_stride"]) > 1
+    assert int(figures["windows"]) > 1
+
+
 def test_three_parcels_fill_64_ranges(cluster, coordinator):
     cluster.start(3)
     job = create_job(cluster.storage, make_records(640_000, 3, 2**40), "--ranges", 64)
