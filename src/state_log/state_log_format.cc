@@ -26,8 +26,10 @@ Header read_header(std::string_view content) {
   return header;
 }
 
-uint64_t compute_checksum(std::string_view content) {
-  return XXH3_64bits(content.data() + sizeof(Header), content.size() - sizeof(Header));
+// The seed protects the version in the header. Versions 1 and 2 had none.
+uint64_t compute_checksum(std::string_view content, uint32_t format_version) {
+  return XXH3_64bits_withSeed(content.data() + sizeof(Header), content.size() - sizeof(Header),
+                              format_version > 2 ? format_version : 0);
 }
 
 }  // namespace
@@ -35,7 +37,8 @@ uint64_t compute_checksum(std::string_view content) {
 std::string encode_log_segment(const proto::LogSegment& segment) {
   std::string content(sizeof(Header), '\0');
   RS_CHECK(segment.AppendToString(&content));
-  const Header header{kMagic, kStateLogFormatVersion, compute_checksum(content)};
+  const Header header{kMagic, kStateLogFormatVersion,
+                      compute_checksum(content, kStateLogFormatVersion)};
   std::memcpy(content.data(), &header, sizeof(header));
   return content;
 }
@@ -53,7 +56,7 @@ Result<proto::LogSegment> decode_log_segment(std::string_view content, std::stri
         StatusCode::kFailedPrecondition, url, "state log has format_version={}, expected {} to {}",
         header.format_version, kMinStateLogFormatVersion, kStateLogFormatVersion);
   }
-  const uint64_t checksum = compute_checksum(content);
+  const uint64_t checksum = compute_checksum(content, header.format_version);
   if (checksum != header.checksum) {
     return storage::make_storage_error(StatusCode::kDataLoss, url,
                                        "corrupt state log: checksum={:016x}, expected {:016x}",

@@ -1,5 +1,5 @@
-// A file of the state log: "RSLG", a 32-bit format version, the 64-bit XXH3 of the payload (both
-// little-endian), and the payload, a serialized proto::LogSegment.
+// A file of the state log: "RSLG", a 32-bit format version, the 64-bit XXH3 of the payload,
+// seeded with that version (both little-endian), and the payload, a serialized proto::LogSegment.
 #pragma once
 
 #include <cstdint>
