@@ -161,3 +161,14 @@ def test_nightly_service_sorts_the_previous_day(cluster, storage):
     job = create_job(storage, make_records(1000), directory=f"scans/{day}", output=f"sorted/{day}")
     run_service(cluster, "nightly")
     check_output(job)
+
+
+def test_prepare_service_prepares_the_current_day(cluster, storage):
+    cluster.start(1)
+    day = START_TIME.date()
+    run_service(cluster, "prepare")
+    job = create_job(storage, make_records(1000), directory=f"scans/{day}", output=f"sorted/{day}")
+    run_service(cluster, "prepare")
+    [status] = cluster.run_client("status")["jobs"]
+    assert status["state"] == "prepared" and status["output"] == storage.get_url(job.output)
+    check_no_output(job)

@@ -561,3 +561,16 @@ def test_older_job_is_dated_marked_and_linked(cluster, storage, page):
     assert f"Late files: job {current_job_id}" in page.get_text("#job-links")
     page.driver.find_element(By.LINK_TEXT, "Show the current job").click()
     page.wait_for_text("#job-id", current_job_id)
+
+
+def test_prepared_job_is_neither_a_success_nor_late(cluster, storage, page):
+    api = HttpApi(cluster)
+    cluster.start(1)
+    job = create_job(storage, make_records(1000), "--prepare", "--deadline", "1ms")
+    job_id = cluster.run_job(job)["job_id"]
+    assert cluster.wait_for_job(job_id, expected_status=1)["state"] == "prepared"
+    assert api.get_metrics()[f"rangesort_job_prepared {job_id}"] == 1
+    page.open(api)
+    page.wait_for_text("#job-state", "prepared")
+    assert page.get_text("#job-alerts") == (
+        "Next step: run the same command without --prepare to finish.")
