@@ -3,7 +3,6 @@
 
 // In drawing order, so that failures are never covered.
 const TASK_CATEGORIES = [
-  {label: 'measure', color: 'sample'},
   {label: 'sample', color: 'sample'},
   {label: 'map', color: 'map'},
   {label: 'reduce', color: 'reduce'},
