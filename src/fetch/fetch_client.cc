@@ -188,7 +188,7 @@ class BatchFetch {
     } else if (const std::optional<Outcome> outcome = transfer.get_outcome()) {
       finish_transfer(running, *outcome);
     } else if (schedule_.has_timed_out(running.holder_index)) {
-      log_failure(running, fmt::format("no sign of life for at least timeout_ms={}",
+      log_failure(running, fmt::format("no keepalive for at least timeout_ms={}",
                                        proto::kFetchTimeouts.connection_timeout.count()));
       finish_transfer(running, Outcome::kTimedOut);
     }

@@ -44,7 +44,7 @@ void FetchSchedule::advance_time(Time now) {
   const Duration elapsed = now - std::exchange(clock_time_, now);
   const Duration observed = std::min<Duration>(elapsed, timeouts_.max_observed_interval);
   now_ += observed;
-  if (elapsed >= timeouts_.stall_timeout) {
+  if (elapsed >= timeouts_.failover_timeout) {
     pause_time_ = now_;
     return;
   }
@@ -57,10 +57,10 @@ void FetchSchedule::advance_time(Time now) {
 
 void FetchSchedule::check_request(uint32_t holder_index) {
   Holder& holder = holders_[holder_index];
-  if (now_ - holder.signal_time < timeouts_.stall_timeout) {
+  if (now_ - holder.signal_time < timeouts_.failover_timeout) {
     // The wait doubles each time, so that a slow holder gets to finish if the others keep failing.
     if ((now_ - holder.data_time) / (int64_t{1} << holder.return_count) >=
-        timeouts_.stall_timeout) {
+        timeouts_.failover_timeout) {
       retry_preferred_holders(holder_index);
     }
   } else if (holder.failure_time == Time()) {
@@ -208,7 +208,7 @@ bool FetchSchedule::is_blocked() const {
   return has_unassigned_run_ || std::ranges::any_of(holders_, [&](const Holder& holder) {
            return !holder.run_ids.empty() &&
                   (holder.retry_delay > Duration::zero() ||
-                   (holder.has_request && now_ - holder.data_time >= timeouts_.stall_timeout));
+                   (holder.has_request && now_ - holder.data_time >= timeouts_.failover_timeout));
          });
 }
 

@@ -37,7 +37,7 @@ class FetchSchedule {
     // Requests that wait at their holder do not count towards max_request_count, up to this total.
     size_t max_waiting_count = SIZE_MAX;
     // Returns a limit on all requests. Asked before max_request_count is exceeded, which also
-    // happens while no holder gives a sign of life.
+    // happens while no holder gives a keepalive.
     std::function<size_t()> get_fan_out_count = [] { return SIZE_MAX; };
     proto::FetchTimeouts timeouts;
   };
@@ -93,7 +93,7 @@ class FetchSchedule {
     Time failure_time;              // Of the last failure or the first silence.
     Time retry_time;
     Duration retry_delay{};  // Zero unless a request has failed since the last delivery.
-    Duration silence{};      // Summed over the requests since the last sign of life.
+    Duration silence{};      // Summed over the requests since the last keepalive.
     int error_count = 0;     // Since the last complete response.
     int timeout_count = 0;
     int return_count = 0;  // How often its runs went back to holders that are listed before it.
@@ -123,7 +123,7 @@ class FetchSchedule {
   Time now_{Duration(1)};
   Time pause_time_;  // The end of the last such pause.
   Time next_report_time_;
-  Duration silence_{};  // The time with requests since the last sign of life from any holder.
+  Duration silence_{};  // The time with requests since the last keepalive from any holder.
   std::shared_ptr<const RunLocationSnapshot> locations_;
   std::vector<Holder> holders_;      // By holder index.
   std::deque<uint32_t> queue_;       // Holders with assigned runs and no request.

@@ -13,7 +13,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// Each tick confirms the requests that have had no sign of life since the previous one.
+// Each tick confirms the requests that have had no keepalive since the previous one.
 constexpr auto kTickInterval = proto::kFetchTimeouts.confirmation_interval / 2;
 
 // Authenticates connections and confirms requests on a thread that never waits for a disk.

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kMaintenanceInterval = 500ms;
 // Applies to transient connections, and only while another peer waits.
-constexpr auto kStallTimeout = 2s;
+constexpr auto kSendTimeout = 2s;
 // Bounds what one connection gets before the others are served.
 constexpr int kMaxChunksPerTurn = 4;
 // With shorter rounds, even 1,000 ready connections each get a turn in every confirmation interval.
@@ -171,7 +171,7 @@ void FetchServingThread::close_connection(uint64_t token) {
 }
 
 void FetchServingThread::close_stalled_connections() {
-  const Clock::time_point oldest_allowed_time = Clock::now() - kStallTimeout;
+  const Clock::time_point oldest_allowed_time = Clock::now() - kSendTimeout;
   const auto is_stalled = [&](uint64_t token) {
     const auto entry = connections_.find(token);
     return entry != connections_.end() && !entry->second.is_persistent &&

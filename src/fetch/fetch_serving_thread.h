@@ -46,7 +46,7 @@ class FetchServingThread {
   // Takes a stream that the quota counts as transient. Thread-safe.
   void add_stream(std::unique_ptr<net::Stream> stream);
 
-  // If the thread is behind or has queued a request in the sweep, gives a sign of life on each
+  // If the thread is behind or has queued a request in the sweep, gives a keepalive on each
   // connection that has a request and has had none since `oldest_time`. Called on another thread;
   // never waits for a disk.
   void confirm_requests(Clock::time_point oldest_time);

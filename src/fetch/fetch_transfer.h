@@ -45,7 +45,7 @@ class FetchTransfer {
   // Returns what to wait for before the next advance_transfer; a negative `fd` if not the socket.
   pollfd get_poll_entry() const;
 
-  // Returns the holder's sign of life since the last call, if any.
+  // Returns the holder's keepalive since the last call, if any.
   std::optional<FetchSchedule::Signal> take_signal();
 
   // Returns kDelivered or kRefused once the response has ended.

@@ -30,7 +30,7 @@ void OverloadResponder::add_stream(std::unique_ptr<net::Stream> stream) {
   const uint64_t token = next_token_++;
   poller_.modify_socket(stream->get_socket(), token, EPOLLIN);
   connections_[token] = {std::make_unique<ResponseChannel>(std::move(stream)),
-                         Clock::now() + proto::kFetchTimeouts.stall_timeout};
+                         Clock::now() + proto::kFetchTimeouts.failover_timeout};
   handle_event(token);  // The handshake may have buffered the request.
 }
 

@@ -51,7 +51,7 @@ class ResponseChannel {
   // Returns whether the last response is finished and no request has been read since.
   bool is_idle() const;
 
-  // Gives a sign of life, unless there has been one since `oldest_time` or a frame is open.
+  // Gives a keepalive, unless there has been one since `oldest_time` or a frame is open.
   void confirm_request(Clock::time_point oldest_time);
 
   // Ends the current request with kOverloadedFrame. Requires that nothing has been written.

@@ -6,28 +6,28 @@
 
 namespace rangesort::proto {
 
-// A *sign of life* is any part of a response, or a confirmation that the request still waits. A
+// A *keepalive* is any part of a response, or a confirmation that the request still waits. A
 // reducer measures every timeout in *observed time*, which omits its own pauses.
 struct FetchTimeouts {
   using Duration = std::chrono::milliseconds;
 
-  // The longest time between signs of life from a holder that runs, whatever its disks do.
+  // The longest time between keepalives from a holder that runs, whatever its disks do.
   Duration confirmation_interval{500};
   // A request without data for this long makes way for one to another holder.
   Duration activity_timeout{200};
-  // After this long without a sign of life from any holder, a reducer asks all holders at once,
+  // After this long without a keepalive from any holder, a reducer asks all holders at once,
   // so that its report shows that it is the one that is cut off.
   Duration fan_out_timeout{750};
-  // After this long without a sign of life, a reducer prefers another copy of a run. After this
+  // After this long without a keepalive, a reducer prefers another copy of a run. After this
   // long without data, it releases its memory to a waiting map.
-  Duration stall_timeout{1000};
-  // After this long without a sign of life, or this many consecutive connection errors, a reducer
+  Duration failover_timeout{1000};
+  // After this long without a keepalive, or this many consecutive connection errors, a reducer
   // reports the holder as unreachable. Six missed confirmations allow for TCP retransmissions.
   Duration unreachable_timeout{3000};
   int unreachable_error_count = 3;
   // Between the reports of one reducer, while it has any holder to report.
   Duration report_interval{1000};
-  // After this long without a sign of life, a connection is replaced. Each replacement adds this
+  // After this long without a keepalive, a connection is replaced. Each replacement adds this
   // much to the timeout of the next connection, so that a slow link finishes in the end.
   Duration connection_timeout{8000};
   // The delay before a failed request is repeated doubles from the first value to the second.
@@ -44,8 +44,8 @@ struct FetchTimeouts {
 
   constexpr bool is_consistent() const {
     return confirmation_interval + max_observed_interval <= fan_out_timeout &&
-           fan_out_timeout < report_interval && fan_out_timeout <= stall_timeout &&
-           stall_timeout < unreachable_timeout && unreachable_timeout < connection_timeout &&
+           fan_out_timeout < report_interval && fan_out_timeout <= failover_timeout &&
+           failover_timeout < unreachable_timeout && unreachable_timeout < connection_timeout &&
            max_retry_delay < report_interval;
   }
 };

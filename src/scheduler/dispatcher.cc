@@ -298,7 +298,8 @@ std::string Dispatcher::get_batch_id(RequestId request_id) const {
 
 void Dispatcher::start_batch(RequestId request_id, const proto::BatchRequest& request) {
   const std::string batch_id = get_batch_id(request_id);
-  batches_[batch_id] = {request_id, std::make_unique<Batch>(context_, cluster_, batch_id, request)};
+  batches_[batch_id] = {request_id,
+                        std::make_unique<ClientTaskGroup>(context_, cluster_, batch_id, request)};
 }
 
 double Dispatcher::compute_batch_progress(RequestId request_id) const {

@@ -7,7 +7,7 @@
 
 #include "scheduler/jobs/job_execution.h"
 #include "scheduler/jobs/job_registry.h"
-#include "scheduler/tasks/batch.h"
+#include "scheduler/tasks/client_task_group.h"
 
 namespace rangesort::scheduler {
 
@@ -43,7 +43,7 @@ class Dispatcher {
  private:
   struct PendingBatch {
     RequestId request_id;
-    std::unique_ptr<Batch> batch;
+    std::unique_ptr<ClientTaskGroup> batch;
   };
 
   std::string get_batch_id(RequestId request_id) const;

@@ -55,8 +55,8 @@ Status FailurePolicy::validate() const {
       {"2 * heartbeat_interval", 2 * heartbeat_interval, "progress_window", progress_window},
       // One window that ends a widespread stall must not confirm a slow holder.
       {"serving_window", serving_window, "slow_confirmation_time", slow_confirmation_time},
-      {"slow_confirmation_time", slow_confirmation_time, "stall_timeout", stall_timeout},
-      {"stall_timeout", stall_timeout, "widespread_fault_timeout", widespread_fault_timeout},
+      {"slow_confirmation_time", slow_confirmation_time, "progress_timeout", progress_timeout},
+      {"progress_timeout", progress_timeout, "widespread_fault_timeout", widespread_fault_timeout},
       {"min_retry_delay", min_retry_delay, "max_retry_delay", max_retry_delay},
       {"join_interval", join_interval, "max_planning_delay", max_planning_delay},
       {"max_planning_delay", max_planning_delay, "shortage_timeout", shortage_timeout},

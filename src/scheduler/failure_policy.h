@@ -94,7 +94,7 @@ struct FailurePolicy {
   // A holder or an attempt without any progress for this long has lost its work. It exceeds the 15
   // s after which a storage request is repeated. For an attempt it is at least
   // `stall_duration_factor` median durations, and doubles with each stall of its task.
-  Duration stall_timeout = Seconds(30);
+  Duration progress_timeout = Seconds(30);
   int stall_duration_factor = 4;
   // While most workers are stalled or unreachable alike, moving work would only add load, so
   // timeouts do not run. After this long they do, because a healthy minority may exist.

@@ -90,7 +90,7 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
 void ServingMonitor::report_delay(WorkerIndex index, Instant start_time, bool is_stall) {
   const FailurePolicy& policy = context_.get_policy();
   const Duration timeout =
-      is_stall ? policy.stall_timeout : policy.serving_window + policy.slow_confirmation_time;
+      is_stall ? policy.progress_timeout : policy.serving_window + policy.slow_confirmation_time;
   if (stall_timer_.get_elapsed_time(start_time) <= timeout || !try_attribute_stall(start_time))
     return;
   Holder& holder = holders_[index];

@@ -166,7 +166,7 @@ TEST(LinkTest, OnlyReducerThatIsCutOffLosesRangesBeyondTheBudget) {
   }
 }
 
-TEST(LinkTest, ReducerIsNotBlamedForSilentHolder) {
+TEST(LinkTest, ReportsAboutASilentHolderIsolateNoReducer) {
   Scenario scenario(20);
   scenario.workers[2].heartbeat_interval = 3s;  // Raises the suspicion timeout to 6 s.
   scenario.workers[2].reduce_duration = Scenario::kNever;

@@ -98,7 +98,7 @@ void ReduceStage::rerun_range(uint32_t range_index) {
   tasks_.set_need(range_index, Need::kRequired);
 }
 
-// Each verdict aborts once: a range that the worker gets afterwards has no better one.
+// The attempts are aborted once for each isolation: a later range has no better worker.
 void ReduceStage::handle_worker_changed(WorkerIndex index) {
   const Health& health = job_.cluster.health.get_health(index);
   if (!health.is_partitioned) partitioned_workers_.erase(index);

@@ -43,7 +43,7 @@ bool StragglerDetector::has_stalled(const Attempt& attempt) const {
   const auto stalls = stall_counts_.find(attempt.identity.index());
   const auto timeout =
       std::clamp(median_duration_.value_or(Duration()) * policy.stall_duration_factor,
-                 policy.stall_timeout, policy.widespread_fault_timeout) *
+                 policy.progress_timeout, policy.widespread_fault_timeout) *
       std::exp2(stalls == stall_counts_.end() ? 0 : stalls->second);
   return stall_timer_.get_elapsed_time(std::max(attempt.progress.time, clock_start_time_)) >
          timeout;
@@ -62,29 +62,29 @@ bool StragglerDetector::is_widespread(const std::set<WorkerIndex>& worker_indexe
                      count_comparable_workers(active_count, responsive_count));
 }
 
-StragglerDetector::Verdicts StragglerDetector::inspect_attempts(
+StragglerDetector::Stragglers StragglerDetector::inspect_attempts(
     const AttemptTable::Group& attempts) {
-  Verdicts verdicts;
+  Stragglers stragglers;
   std::set<WorkerIndex> late_workers;
   std::set<WorkerIndex> idle_workers;
   for (const auto& [task_index, task_attempts] : attempts) {
     for (Attempt* attempt : task_attempts) {
       if (attempt->is_stalled || !cluster_.is_responsive(attempt->worker_index)) continue;
-      if (2 * get_time_since(attempt->progress.time) > context_.get_policy().stall_timeout) {
+      if (2 * get_time_since(attempt->progress.time) > context_.get_policy().progress_timeout) {
         idle_workers.insert(attempt->worker_index);
-        if (has_stalled(*attempt)) verdicts.stalled.push_back(attempt);
+        if (has_stalled(*attempt)) stragglers.stalled.push_back(attempt);
       }
       if (!is_late(*attempt)) continue;
       late_workers.insert(attempt->worker_index);
-      if (is_backup_faster(*attempt)) verdicts.overdue.push_back(attempt);
+      if (is_backup_faster(*attempt)) stragglers.overdue.push_back(attempt);
     }
   }
   // The median then predates a general slowdown, which a backup would share.
-  if (is_widespread(late_workers)) verdicts.overdue.clear();
+  if (is_widespread(late_workers)) stragglers.overdue.clear();
   stall_timer_.set_widespread(is_widespread(idle_workers));
-  std::erase_if(verdicts.stalled, [&](const Attempt* attempt) { return !has_stalled(*attempt); });
-  for (const Attempt* attempt : verdicts.stalled) ++stall_counts_[attempt->identity.index()];
-  return verdicts;
+  std::erase_if(stragglers.stalled, [&](const Attempt* attempt) { return !has_stalled(*attempt); });
+  for (const Attempt* attempt : stragglers.stalled) ++stall_counts_[attempt->identity.index()];
+  return stragglers;
 }
 
 }  // namespace rangesort::scheduler

@@ -13,7 +13,7 @@ namespace rangesort::scheduler {
 // Compares the running attempts of one task set with those that have finished, and with each other.
 class StragglerDetector {
  public:
-  struct Verdicts {
+  struct Stragglers {
     // Attempts that a backup started now should outrun.
     std::vector<Attempt*> overdue;
     // Attempts that have newly reached their stall timeout.
@@ -31,7 +31,7 @@ class StragglerDetector {
   // Returns nothing until an attempt has succeeded.
   std::optional<Duration> get_median_duration() const { return median_duration_; }
   bool is_late(const Attempt& attempt) const;
-  Verdicts inspect_attempts(const AttemptTable::Group& attempts);
+  Stragglers inspect_attempts(const AttemptTable::Group& attempts);
 
  private:
   Duration get_time_since(Instant time) const;

@@ -223,8 +223,8 @@ void TaskSet::abort_isolated_attempts() {
 
 void TaskSet::handle_tick() {
   abort_isolated_attempts();
-  const StragglerDetector::Verdicts verdicts = stragglers_.inspect_attempts(attempts_);
-  for (Attempt* attempt : verdicts.stalled) {
+  const StragglerDetector::Stragglers stragglers = stragglers_.inspect_attempts(attempts_);
+  for (Attempt* attempt : stragglers.stalled) {
     attempt->is_stalled = true;
     cluster_.health.mark_slow(attempt->worker_index, context_.get_policy().exclusion_duration);
     update_queues(attempt->identity.index());
@@ -239,7 +239,7 @@ void TaskSet::handle_tick() {
       optional_queue_.insert(index);
     }
   };
-  for (const Attempt* attempt : verdicts.overdue) queue_backup(*attempt);
+  for (const Attempt* attempt : stragglers.overdue) queue_backup(*attempt);
   for (const auto& [task_index, attempts] : attempts_) {
     if (cluster_.health.get_health(attempts[0]->worker_index).attempts == Availability::kAtRisk) {
       queue_backup(*attempts[0]);

@@ -9,9 +9,10 @@
 namespace rangesort::scheduler {
 
 // Runs the tasks of one BatchRequest. Destroying it aborts them.
-class Batch {
+class ClientTaskGroup {
  public:
-  Batch(Context& context, Cluster& cluster, std::string batch_id, proto::BatchRequest request);
+  ClientTaskGroup(Context& context, Cluster& cluster, std::string batch_id,
+                  proto::BatchRequest request);
 
   TaskSet& get_tasks() { return tasks_; }
   // `result` is null if the session ended.

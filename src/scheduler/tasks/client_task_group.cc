@@ -1,4 +1,4 @@
-#include "scheduler/tasks/batch.h"
+#include "scheduler/tasks/client_task_group.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -21,7 +21,8 @@ uint32_t count_tasks(const proto::BatchRequest& request, const std::vector<Worke
 
 }  // namespace
 
-Batch::Batch(Context& context, Cluster& cluster, std::string batch_id, proto::BatchRequest request)
+ClientTaskGroup::ClientTaskGroup(Context& context, Cluster& cluster, std::string batch_id,
+                                 proto::BatchRequest request)
     : cluster_(cluster),
       batch_id_(std::move(batch_id)),
       request_(std::move(request)),
@@ -37,7 +38,7 @@ Batch::Batch(Context& context, Cluster& cluster, std::string batch_id, proto::Ba
   }
 }
 
-TaskSet::Policy Batch::create_policy() {
+TaskSet::Policy ClientTaskGroup::create_policy() {
   return {.job_id = batch_id_,
           .kind = proto::BATCH_TASK,
           .fill_task =
@@ -57,13 +58,14 @@ TaskSet::Policy Batch::create_policy() {
           .try_charge_budget = [this](uint32_t) { return !request_.tasks(0).has_generate(); }};
 }
 
-void Batch::store_result(uint32_t index, const Worker& worker, const proto::TaskResult& result) {
+void ClientTaskGroup::store_result(uint32_t index, const Worker& worker,
+                                   const proto::TaskResult& result) {
   *reply_.mutable_results(static_cast<int>(index)) = result;
   reply_.set_worker_ids(static_cast<int>(index), worker.get_id());
   tasks_.set_need(index, Need::kNone);
 }
 
-void Batch::handle_attempt_end(const Attempt& attempt, const proto::TaskResult* result) {
+void ClientTaskGroup::handle_attempt_end(const Attempt& attempt, const proto::TaskResult* result) {
   if (!tasks_.owns_attempt(attempt)) return;
   const Worker& worker = cluster_.workers.get_worker(attempt.worker_index);
   const uint32_t index = attempt.identity.index();
@@ -83,12 +85,12 @@ void Batch::handle_attempt_end(const Attempt& attempt, const proto::TaskResult* 
   }
 }
 
-double Batch::compute_progress() const {
+double ClientTaskGroup::compute_progress() const {
   const double remaining_count = tasks_.get_required_count() - tasks_.sum_progress();
   return reply_.results().empty() ? 1 : 1 - remaining_count / reply_.results_size();
 }
 
-std::optional<proto::BatchReply> Batch::take_reply() {
+std::optional<proto::BatchReply> ClientTaskGroup::take_reply() {
   if (!has_failed_ && tasks_.get_required_count() > 0) return std::nullopt;
   return std::move(reply_);
 }
