@@ -86,6 +86,32 @@ TEST(LogDriverTest, ReportsOutageAndThenWritesRecordOnce) {
   EXPECT_EQ(state.worker_ids(0), "worker");
 }
 
+TEST(LogDriverTest, RecordsQueuedBeforeFencingAreNotWrittenInALaterEpoch) {
+  storage::MemoryStorage storage;
+  std::atomic<bool> is_failing = false;
+  const std::thread::id test_thread_id = std::this_thread::get_id();
+  storage.before_operation = [&](Operation, const std::string&) {
+    const bool fails = is_failing && std::this_thread::get_id() != test_thread_id;
+    return fails ? absl::UnavailableError("no route") : Status();
+  };
+  StateLog successor(&storage, "s3://bucket/state");
+  {
+    RunningDriver leader(storage, /*standby=*/false);
+    leader.wait_for_election();
+    is_failing = true;
+    ASSERT_TRUE(wait_until([&] { return !leader.take_progress().append_error.ok(); }));
+    leader.append_worker_id(1, "queued behind the failing write");
+    ASSERT_EQ(successor.take_over("successor"), Status());
+    is_failing = false;
+    leader.wait_for_election();
+    leader.append_worker_id(3, "current");
+    ASSERT_TRUE(wait_until([&] { return leader.take_progress().durable_sequence > 0; }));
+  }
+  ASSERT_TRUE(successor.read_new_segments().ok());
+  ASSERT_EQ(successor.get_state().worker_ids_size(), 1);
+  EXPECT_EQ(successor.get_state().worker_ids(0), "current");
+}
+
 TEST(LogDriverTest, SlowListingsShortenTheCountOfPollsBeforeATakeover) {
   storage::MemoryStorage storage;
   std::atomic<int> listing_count = 0;

@@ -38,6 +38,20 @@ def test_stall_on_every_worker_reruns_no_map(cluster, point, worker_count, stall
     check_overload_waste(gated.run_to_success())
 
 
+def test_stall_of_all_disks_reruns_no_map_although_most_are_idle(cluster):
+    gated = GatedJob(cluster)
+    disk_gate = cluster.create_gate()
+    [busy_holder] = gated.add_workers(1, faults=disk_gate.make_rule("fetch.serve"))
+    idle_holders = gated.add_workers(3, faults=disk_gate.make_rule("scratch.probe", 4))
+    gated.gate.open()
+    gated.submit()
+    wait_until(lambda: busy_holder.count_faults("fetch.serve", "block"), "a read stalls")
+    time.sleep(STALL_SECONDS)
+    assert all(holder.count_faults("scratch.probe", "block") for holder in idle_holders)
+    disk_gate.open()
+    assert gated.run_to_success()["maps"]["reruns"] == 0
+
+
 @pytest.mark.parametrize("delays_ms", [
     {"fetch.serve": 150, "scratch.write": 150}, {"input.read": 100, "output.write": 1500}],
     ids=["scratch", "store"])

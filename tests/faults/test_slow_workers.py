@@ -8,6 +8,7 @@ import pytest
 from support.checker import check_output, get_output_versions, list_leftovers
 from support.gated_job import GatedJob
 from support.process import Process, wait_until
+from support.records import create_job, make_records
 from support.storage import parametrize_points
 
 HEARTBEAT_TIMEOUT_SECONDS = 20
@@ -61,6 +62,34 @@ def test_stuck_task_gets_a_backup_attempt(cluster, point):
     status = gated.run_to_success()
     assert straggler.count_faults(point) > 0
     assert status["workers"] == {"alive": 3, "lost": 0}
+
+
+def create_job_of_many_runs(cluster):
+    """Each of four workers then holds more runs than the budget for optional work covers."""
+    return GatedJob(cluster, job=create_job(cluster.storage, make_records(960_000), "--ranges", 96))
+
+
+def test_runs_of_a_slow_holder_move_once_each(cluster):
+    gated = create_job_of_many_runs(cluster)
+    [slow_holder] = gated.add_workers(1, faults="fetch.serve=sleep:1000")
+    gated.add_workers(3)
+    status = gated.run_to_success()
+    assert slow_holder.count_faults("fetch.serve", "sleep")
+    assert 2 < status["maps"]["reruns"] <= slow_holder.count_faults("map.start", "sleep:0")
+
+
+def test_worker_that_runs_only_briefly_loses_its_work(cluster):
+    gated = create_job_of_many_runs(cluster)
+    starved_worker, *_ = gated.add_workers(4)
+    gated.run_to_gate()
+    run_count = gated.count_runs([starved_worker])
+    for _ in range(2):
+        starved_worker.resume()
+        time.sleep(0.05)
+        starved_worker.pause()
+        time.sleep(4.5)
+    assert cluster.get_status(gated.job_id)["maps"]["reruns"] == run_count > 2
+    gated.run_to_success()
 
 
 def test_failed_query_is_repeated_without_recomputing_runs(cluster):

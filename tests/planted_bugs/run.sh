@@ -19,14 +19,18 @@ exit_with_error() {
 }
 
 build_programs() {
-  cmake --build build --target rangesort simulator >output.log 2>&1 || exit_with_error "build"
+  cmake --build build --target rangesort simulator scheduler_test state_log_test \
+    >output.log 2>&1 || exit_with_error "build"
 }
 
 # Usage: check_planted_bug PATCH_NAME EXPECTED_PATTERN COMMAND...
 check_planted_bug() {
   local name=$1 expected_pattern=$2 command=("${@:3}")
-  build_programs
-  "${command[@]}" >output.log 2>&1 || exit_with_error "the check of $name fails without the patch"
+  if [[ ${command[*]} != "${passed_command-}" ]]; then
+    build_programs
+    "${command[@]}" >output.log 2>&1 || exit_with_error "the check of $name fails without the patch"
+    passed_command=${command[*]}
+  fi
   git apply "tests/planted_bugs/$name.patch"
   build_programs
   if "${command[@]}" >output.log 2>&1 || ! grep -qE "$expected_pattern" output.log; then
@@ -36,21 +40,22 @@ check_planted_bug() {
   git apply --reverse "tests/planted_bugs/$name.patch"
 }
 
-simulator=(tests/simulation/run_seeds.sh 2000)
+# Every check is one of the default tests.
+seeds=(ctest --test-dir build -j "${CTEST_PARALLEL_LEVEL:-$(nproc)}" --output-on-failure
+  --stop-on-failure --no-tests=error -R simulation/seed)
 pytest=(/usr/bin/python3 -m pytest -c tests/pytest.ini)
 git init --quiet
 cmake -B build -G Ninja -DRANGESORT_BUILD_TESTS=ON >output.log 2>&1 || exit_with_error "configure"
 
-check_planted_bug accept_stale_attempt 'FAILED seed=[0-9]+: I3' "${simulator[@]}"
-check_planted_bug skip_fencing 'FAILED seed=[0-9]+: I[1-4]' "${simulator[@]}"
-# Coordinators that keep replacing each other make a seed take minutes, so this check has fewer.
-check_planted_bug ignore_lease 'FAILED seed=[0-9]+: a standby replaced' \
-  tests/simulation/run_seeds.sh 200
-check_planted_bug keep_fenced_records 'FAILED seed=[0-9]+: (I[1-4]|.* durable)' "${simulator[@]}"
-check_planted_bug never_spend_budget 'FAILED seed=[0-9]+: I6: re-executed' "${simulator[@]}"
-# Only about one seed in 1,500 shows this bug.
-check_planted_bug fail_job_on_optional_work 'FAILED seed=[0-9]+: I8: optional' \
-  tests/simulation/run_seeds.sh 10000
+check_planted_bug accept_stale_attempt 'FAILED seed=[0-9]+: I3' "${seeds[@]}"
+check_planted_bug skip_fencing 'FAILED seed=[0-9]+: I[1-4]' "${seeds[@]}"
+check_planted_bug never_spend_budget 'FAILED seed=[0-9]+: I6: re-executed' "${seeds[@]}"
+check_planted_bug ignore_lease 'FAILED seed=1: a standby replaced' \
+  build/tests/simulation/simulator --scenario idle-standby
+check_planted_bug keep_fenced_records 'FAILED.*RecordsQueuedBeforeFencing' \
+  build/src/state_log/state_log_test
+check_planted_bug fail_job_on_optional_work 'FAILED.*FailedBackupFailsNoJob' \
+  build/src/scheduler/scheduler_test
 # The reducer rejects the incomplete window, so the bug shows as a repeated reduce.
 check_planted_bug treat_missing_run_as_empty '^> .*count_starts..reduce' "${pytest[@]}" \
   'tests/faults/test_shuffle_data.py::test_only_the_damaged_run_is_regenerated[posix-unlink]'

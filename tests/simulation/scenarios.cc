@@ -175,6 +175,12 @@ void replace_leader_unnoticed(World& world) {
   wait_for_event(world, "worker_lost");
 }
 
+void check_single_leader(World& world) {
+  world.loop.sleep_for(5000);
+  world.checker.check_condition(world.event_counts["became leader"] == 1,
+                                "a standby replaced a leader that kept renewing its lease");
+}
+
 void pause_holder_at_takeover(World& world) {
   wait_for_event(world, "REDUCE_TASK");
   ModelCoordinator& coordinator = *world.coordinators[0];
@@ -353,6 +359,11 @@ std::span<const Scenario> get_scenarios() {
        .inject_faults = slow_most_disks_in_reduce,
        .max_seconds = 35,
        .max_map_rerun_count = 8},
+      {.name = "idle-standby",
+       .description = "A standby watches a healthy leader for longer than the takeover timeout",
+       .shape = make_two_coordinator_shape(),
+       .inject_faults = check_single_leader,
+       .max_seconds = 13},
       {.name = "replaced-leader",
        .description = "A leader that cannot learn of its successor has one of 4 workers",
        .shape = make_two_coordinator_shape(),

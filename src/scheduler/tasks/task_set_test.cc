@@ -141,6 +141,22 @@ TEST(FailureTest, FailedOptionalRerunIsNotRepeatedAndFailsNoJob) {
   EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
 }
 
+TEST(FailureTest, FailedBackupFailsNoJobEvenWithAFinalCause) {
+  Scenario scenario = create_short_job(20);
+  scenario.workers[0].reduce_duration = 20s;
+  // Once every range has started, an idle worker can only get a backup.
+  while (scenario.get_status().reduces().attempts() < 160) scenario.run_for(50ms);
+  for (int count = 0; count < 200; ++count) {
+    for (ScenarioWorker& worker : scenario.workers) {
+      if (worker.tasks.empty()) worker.reduce_failure = Failure::INPUT_MALFORMED;
+    }
+    scenario.run_for(50ms);
+  }
+  EXPECT_EQ(scenario.count_backups(), 2);
+  EXPECT_EQ(scenario.count_events("task_failed"), 2);
+  EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
+}
+
 TEST(FailureTest, JobWaitsForAPausedHolderWhoseRunsFitNowhereElse) {
   Scenario scenario(4);
   set_all_workers(scenario, &ScenarioWorker::map_failure, Failure::SCRATCH_FULL);
