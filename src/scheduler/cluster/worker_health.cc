@@ -20,6 +20,12 @@ bool WorkerHealth::is_late(Duration gap) const {
   return gap > policy.heartbeat_interval * policy.late_heartbeat_factor;
 }
 
+// Reruns of lost runs continue until the worker has recovered.
+void WorkerHealth::Record::clear_risk() {
+  if (!silence_start_time || availability_by_silence == Availability::kAtRisk)
+    availability_by_silence = Availability::kAvailable;
+}
+
 void WorkerHealth::handle_connected(const Worker& worker) {
   const Instant now = context_.get_now();
   records_.resize(workers_.get_workers().size());
@@ -28,10 +34,11 @@ void WorkerHealth::handle_connected(const Worker& worker) {
     const Duration uptime = now - std::exchange(record.incarnation_start_time, now);
     record.restart_count =
         uptime < context_.get_policy().restart_window ? record.restart_count + 1 : 0;
+    record.silence_start_time.reset();
   }
+  // A worker that runs only briefly also reconnects each time, so a suspect one stays so.
   record.last_message_time = record.responsive_since = now;
-  record.silence_start_time.reset();
-  record.availability_by_silence = Availability::kAvailable;
+  record.clear_risk();
   record.health = compute_health(worker.index);
 }
 
@@ -57,9 +64,7 @@ std::optional<WorkerHealth::Change> WorkerHealth::handle_message(
   if (message.has_heartbeat()) serving_.add_heartbeat(worker.index, message.heartbeat());
   if (record.silence_start_time) {
     if (now - record.responsive_since >= policy.recovery_period) record.silence_start_time.reset();
-    // Reruns of lost runs continue until the worker has recovered.
-    if (!record.silence_start_time || record.availability_by_silence == Availability::kAtRisk)
-      record.availability_by_silence = Availability::kAvailable;
+    record.clear_risk();
     return update_state(worker.index);
   }
   for (const std::string& worker_id : message.fetch_problem().unreachable_worker_ids()) {
@@ -103,6 +108,7 @@ void WorkerHealth::update_silence() {
   const Duration loss_timeout =
       policy.work_loss_timeout * suspicion_timeout.count() / policy.min_suspicion_timeout.count();
   for (Record& record : records_) {
+    if (record.health.state == HealthState::kDisconnected) continue;
     const Duration silence = now - record.last_message_time;
     if (silence > suspicion_timeout && !record.silence_start_time)
       record.silence_start_time = record.last_message_time;

@@ -92,6 +92,9 @@ class WorkerHealth {
 
  private:
   struct Record {
+    // Call when a message has arrived.
+    void clear_risk();
+
     Health health;
     Instant last_message_time;
     Instant last_late_time;    // The end of its last gap above late_heartbeat_factor intervals.

@@ -150,7 +150,7 @@ void MapStage::update_placement() {
 }
 
 void MapStage::handle_tick() {
-  // A slow holder may have become slower since its verdict.
+  // A slow holder may have become slower since it was first found slow.
   std::set<uint32_t> indexes;
   for (const Worker& worker : job_.cluster.workers.get_workers()) {
     if (job_.cluster.health.get_health(worker.index).state != HealthState::kSlow) continue;
