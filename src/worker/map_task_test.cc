@@ -6,7 +6,7 @@
 #include "compression/test_streams.h"
 #include "sort/checksum.h"
 #include "sort/test_records.h"
-#include "worker/task_fixture.h"
+#include "worker/test_task_fixture.h"
 
 namespace rangesort::worker {
 namespace {

@@ -1,7 +1,7 @@
 // Tasks on real files, without a coordinator.
 #include "compression/test_streams.h"
 #include "sort/cut_message.h"
-#include "worker/task_fixture.h"
+#include "worker/test_task_fixture.h"
 
 namespace rangesort::worker {
 namespace {
