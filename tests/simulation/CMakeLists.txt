@@ -1,8 +1,8 @@
 add_executable(simulator
-  event_loop.cc fault_injector.cc faults.cc fiber.cc invariant_checker.cc loss_monitor.cc
-  model_client.cc model_coordinator.cc model_fetch.cc model_input.cc model_network.cc
-  model_split_reader.cc model_storage.cc model_task.cc model_worker.cc scenarios.cc seeded_run.cc
-  simulated_runtime.cc simulator.cc waste_checker.cc world.cc)
+  event_loop.cc fault_injector.cc faults.cc fiber.cc input_checker.cc input_injector.cc
+  invariant_checker.cc loss_monitor.cc model_client.cc model_coordinator.cc model_fetch.cc
+  model_input.cc model_network.cc model_split_reader.cc model_storage.cc model_task.cc
+  model_worker.cc scenarios.cc seeded_run.cc simulated_runtime.cc simulator.cc waste_checker.cc world.cc)
 target_link_libraries(simulator PRIVATE rangesort_coordinator rangesort_worker rangesort_test_doubles)
 # Each exceeded the budget: a broken link among three workers, the end of a partition, a range
 # revoked during a drain, and a reducer's old reports about a healthy holder.

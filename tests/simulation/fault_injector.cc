@@ -319,7 +319,6 @@ void FaultInjector::correct_input() { replace_input(/*keeps_content=*/false); }
 void FaultInjector::replace_input(bool keeps_content) {
   if (++replacement_count_ > kMaxReplacementCount) return;
   world_.record_event(keeps_content ? "input_resent" : "input_changed");
-  world_.has_replaced_input = true;
   world_.input.replace_file(keeps_content);
 }
 

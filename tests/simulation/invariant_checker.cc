@@ -18,8 +18,12 @@ uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count) {
 
 }  // namespace
 
-InvariantChecker::InvariantChecker(storage::MemoryStorage& storage, const ModelInput& input)
-    : storage_(storage), input_(input), observer_(&storage, kStateUrl) {
+InvariantChecker::InvariantChecker(storage::MemoryStorage& storage, const ModelInput& input,
+                                   InputChecker& input_checker)
+    : storage_(storage),
+      input_(input),
+      input_checker_(input_checker),
+      observer_(&storage, kStateUrl) {
   storage.after_operation = [this](storage::MemoryStorage::Operation operation,
                                    const std::string& url) {
     if (operation >= storage::MemoryStorage::Operation::kWrite) handle_write(url);
@@ -71,7 +75,7 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
       output::parse_input_list(read_listed_file(manifest.input_list_path))
           .value_or(output::InputList());
   for (const output::ChecksumFile& file : manifest.checksum_files) read_listed_file(file.path);
-  check_recorded_input(manifest, inputs);
+  input_checker_.check_manifest(manifest, inputs);
   std::vector<Record> expected_output;
   for (size_t index = 0; index < inputs.files.size(); ++index) {
     const proto::InputFile& file = inputs.files[index];
@@ -106,52 +110,6 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
       "I4: published without a commit record, or after cancellation:", manifest.job_id);
 }
 
-void InvariantChecker::check_recorded_input(const output::Manifest& manifest,
-                                            const output::InputList& inputs) {
-  check_condition(std::ranges::adjacent_find(inputs.files, std::greater_equal(),
-                                             &proto::InputFile::url) == inputs.files.end(),
-                  "I1: the recorded files are not in input order:", manifest.job_id);
-  ModelInput::Versions recorded_versions;
-  for (const proto::InputFile& file : inputs.files) recorded_versions[file.url()] = file.version();
-  std::set<std::string> omitted_urls(manifest.late_files.begin(), manifest.late_files.end());
-  for (const output::OmittedFile& file : manifest.omitted_files) omitted_urls.insert(file.url);
-  const proto::Provenance provenance = inputs.provenance.value_or(proto::Provenance());
-  for (const proto::SkippedFile& file : provenance.skipped_files()) omitted_urls.insert(file.url());
-
-  const auto is_recorded = [&](const ModelInput::Versions::value_type& file) {
-    const auto recorded = recorded_versions.find(file.first);
-    if (recorded == recorded_versions.end()) return false;
-    const FileContent& content = input_.get_content(file.second);
-    return !content.is_truncated && content.records == input_.get_content(recorded->second).records;
-  };
-  const std::span history = input_.get_history();
-  check_condition(std::ranges::any_of(history,
-                                      [&](const ModelInput::Versions& files) {
-                                        return std::ranges::count_if(files, is_recorded) ==
-                                               std::ssize(recorded_versions);
-                                      }),
-                  "I1: the recorded files never existed together:", manifest.job_id);
-
-  // Without a listing at the commit, only the submission's files are known.
-  const bool knows_late_files = manifest.input_warning.find("unknown") == std::string::npos;
-  const auto is_reported = [&](const ModelInput::Versions::value_type& file) {
-    if (!recorded_versions.contains(file.first)) return omitted_urls.contains(file.first);
-    return !knows_late_files || is_recorded(file) ||
-           std::ranges::count(manifest.changed_files, file.first) > 0;
-  };
-  check_condition(
-      std::ranges::any_of(
-          history.subspan(knows_late_files ? commit_history_indexes_[manifest.job_id] : 0),
-          [&](const ModelInput::Versions& files) {
-            return std::ranges::all_of(files, is_reported);
-          }),
-      "I1: a file is neither in the output nor reported:", manifest.job_id);
-}
-
-void InvariantChecker::handle_commit_started(const std::string& job_id) {
-  commit_history_indexes_.emplace(job_id, input_.get_history().size() - 1);
-}
-
 void InvariantChecker::check_record(const proto::LogRecord& record,
                                     const proto::PersistentState& state) {
   const proto::JobRecord* job = proto::find_job(state, record.job_id());
@@ -171,9 +129,14 @@ void InvariantChecker::check_assignment(const proto::Task& task,
                                         const proto::PersistentState& state) {
   check_condition(!task.has_map() || logged_split_ids_.contains(task.map().split_id()),
                   "a map was assigned before its split was durable:", task.attempt().attempt_id());
-  if (!task.has_reduce()) return;
   const proto::Attempt& attempt = task.attempt();
   const proto::JobRecord& job = *proto::find_job(state, attempt.job_id());
+  const auto outranks_job = [&](const proto::JobRecord& other) {
+    return other.state() == proto::QUEUED && other.request().priority() > job.request().priority();
+  };
+  check_condition(job.phase() == proto::COMMIT || std::ranges::none_of(state.jobs(), outranks_job),
+                  "a job with a higher priority waited for task", attempt.attempt_id());
+  if (!task.has_reduce()) return;
   check_condition(!job.accepted_files().contains(attempt.index()),
                   "I6: an accepted range was assigned again:", attempt.attempt_id());
   check_condition(proto::is_sealed(job) && logged_seals_.contains({job.job_id(), job.seal_hash()}),

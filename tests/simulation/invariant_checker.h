@@ -5,8 +5,7 @@
 #include <set>
 #include <string>
 
-#include "model_input.h"
-#include "output/input_list.h"
+#include "input_checker.h"
 #include "proto/client.pb.h"
 #include "state_log/state_log.h"
 #include "storage/memory_storage.h"
@@ -18,7 +17,8 @@ inline constexpr const char* kStateUrl = "/state";
 class InvariantChecker {
  public:
   // Observes every write to `storage`.
-  InvariantChecker(storage::MemoryStorage& storage, const ModelInput& input);
+  InvariantChecker(storage::MemoryStorage& storage, const ModelInput& input,
+                   InputChecker& input_checker);
 
   bool has_violation() const { return !violation_.empty(); }
   // Returns the first violation, or an empty string.
@@ -29,8 +29,6 @@ class InvariantChecker {
   void check_record(const proto::LogRecord& record, const proto::PersistentState& state);
   void check_assignment(const proto::Task& task, const proto::PersistentState& state);
   void check_deletion(const proto::RunDeletion& deletion);
-  // The manifest must report all input that has arrived by now.
-  void handle_commit_started(const std::string& job_id);
   // Checks that the log holds `sequence` records of the epoch, in segments that it wrote first.
   void check_durable_sequence(const std::string& epoch_id, uint64_t sequence);
   void check_reported_status(const proto::JobStatus& status);
@@ -47,11 +45,11 @@ class InvariantChecker {
 
  private:
   void check_manifest(const std::string& output_url, const std::string& content);
-  void check_recorded_input(const output::Manifest& manifest, const output::InputList& inputs);
   void handle_write(const std::string& url);
 
   storage::MemoryStorage& storage_;
   const ModelInput& input_;
+  InputChecker& input_checker_;
   state_log::StateLog observer_;
   std::string violation_;
   std::map<std::string, std::string> published_versions_;  // By URL.
@@ -62,7 +60,6 @@ class InvariantChecker {
   std::map<std::string, uint64_t> record_counts_;  // By epoch id.
   std::set<uint64_t> logged_split_ids_;
   std::set<std::pair<std::string, uint64_t>> logged_seals_;  // Job ids and seal hashes.
-  std::map<std::string, size_t> commit_history_indexes_;  // By job id; see ModelInput::get_history.
   bool has_state_rollback_ = false;
 };
 

@@ -1,6 +1,9 @@
 #include "model_client.h"
 
+#include <absl/strings/match.h>
+
 #include "proto/job_error.h"
+#include "storage/url.h"
 
 namespace rangesort::simulation {
 namespace {
@@ -10,18 +13,20 @@ constexpr int64_t kMaxRequestTimeoutMs = 60'000;
 
 }  // namespace
 
-ModelClient::ModelClient(World& world, const std::string& output_url, uint32_t range_count,
-                         proto::Compression compression)
-    : world_(world) {
+ModelClient::ModelClient(World& world, Options options)
+    : world_(world), options_(std::move(options)) {
   request_.add_input_urls(kInputUrl);
-  request_.set_output_url(output_url);
+  request_.set_output_url(options_.output_url);
   request_.set_key(kKeySpecification);
   request_.set_record_size(kRecordSize);
   request_.set_stable(true);
   request_.set_allow_empty(true);
-  request_.set_range_count(range_count);
-  request_.set_compression(compression);
-  world.loop.schedule_action(world.loop.draw_integer(100, 1000), [this] { handle_timer(); });
+  request_.set_range_count(options_.range_count);
+  request_.set_compression(options_.compression);
+  request_.set_priority(options_.priority);
+  request_.mutable_input_options()->set_max_bad_file_count(options_.max_bad_file_count);
+  world.loop.schedule_action(options_.delay_ms + world.loop.draw_integer(100, 1000),
+                             [this] { handle_timer(); });
 }
 
 void ModelClient::handle_timer() {
@@ -37,7 +42,10 @@ void ModelClient::handle_timer() {
   loop.schedule_action(loop.draw_integer(100, 1500), [this] { handle_timer(); });
   proto::ClientRequest request;
   if (job_id_.empty() || loop.draw_percent(15)) {
+    if (options_.excludes_files && loop.draw_percent(5))
+      exclude_named_files(world_.input.draw_url());
     *request.mutable_submit() = request_;
+    request.mutable_submit()->set_prepare(options_.preparation_count-- > 0);
   } else {
     request.mutable_wait()->set_job_id(job_id_);
     request.mutable_wait()->set_timeout_ms(loop.draw_integer(0, 1500));
@@ -70,14 +78,10 @@ void ModelClient::send_request(proto::ClientRequest request) {
 
 void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
   const auto code = static_cast<StatusCode>(reply.error_code());
-  // The output is published and checked. The coordinator cannot compare modelled content.
-  if (reply.error_message().find("whose input changed") != std::string::npos &&
-      world_.has_replaced_input) {
-    return status_.set_state(proto::SUCCEEDED);
+  if (code != StatusCode::kOk && code != StatusCode::kUnavailable &&
+      code != StatusCode::kNotFound) {
+    return handle_refusal(reply.error_message());
   }
-  world_.checker.check_condition(
-      code == StatusCode::kOk || code == StatusCode::kUnavailable || code == StatusCode::kNotFound,
-      "a repeated submission was refused:", reply.error_message());
   job_id_.clear();
   if (reply.jobs().empty()) return;
   const proto::JobStatus& status = reply.jobs(0);
@@ -85,15 +89,39 @@ void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
   if (status.state() == proto::QUEUED || status.state() == proto::RUNNING) {
     job_id_ = status.job_id();
   }
+  if (status.state() != proto::FAILED) return;
   const proto::JobError& error = status.error();
+  world_.checker.check_condition(absl::StrContains(error.message(), kInjectedFailure) ||
+                                     world_.input_checker.explains_error(error) ||
+                                     (proto::has_code(error, proto::ErrorCode::kScratchExhausted) &&
+                                      world_.event_counts.contains("fill_scratch")),
+                                 "I8: a recoverable fault failed a job:", error.message());
+  if (!error.bad_files().empty()) exclude_named_files(error.message());
+}
+
+void ModelClient::handle_refusal(const std::string& message) {
+  const bool has_exclusions = !request_.input_options().exclude_patterns().empty();
+  // The output is published and checked. The coordinator cannot compare modelled content.
+  if ((absl::StrContains(message, "whose input changed") &&
+       world_.input.get_history().size() > 1) ||
+      (absl::StrContains(message, "holds the result of") && has_exclusions)) {
+    return status_.set_state(proto::SUCCEEDED);
+  }
   world_.checker.check_condition(
-      status.state() != proto::FAILED ||
-          error.message().find("injected task failure") != std::string::npos ||
-          (proto::has_code(error, proto::ErrorCode::kInputChanged) &&
-           world_.event_counts.contains("input_modified_in_place")) ||
-          (proto::has_code(error, proto::ErrorCode::kScratchExhausted) &&
-           world_.event_counts.contains("fill_scratch")),
-      "I8: a recoverable fault failed a job:", error.message());
+      world_.input_checker.explains_refusal(message) ||
+          (absl::StrContains(message, "other exclusions") && has_exclusions),
+      "a repeated submission was refused:", message);
+  exclude_named_files(message);
+}
+
+void ModelClient::exclude_named_files(const std::string& message) {
+  if (!options_.excludes_files) return;
+  for (const auto& [url, version] : world_.input.get_versions()) {
+    if (!absl::StrContains(message, url)) continue;
+    world_.record_event("file_excluded", url);
+    request_.mutable_input_options()->add_exclude_patterns(
+        std::string(storage::get_base_name(url)));
+  }
 }
 
 }  // namespace rangesort::simulation

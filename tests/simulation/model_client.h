@@ -8,12 +8,23 @@
 
 namespace rangesort::simulation {
 
-// Submits one job, and again after each failure or cancellation, until it is told of success.
+// Submits one job, and again after each preparation, failure or cancellation, until it is told of
+// success.
 class ModelClient {
  public:
-  // A `range_count` of 0 leaves the choice to the planner.
-  ModelClient(World& world, const std::string& output_url, uint32_t range_count,
-              proto::Compression compression = proto::COMPRESSION_NONE);
+  struct Options {
+    std::string output_url;
+    uint32_t range_count = 0;  // 0: the planner chooses.
+    proto::Compression compression = proto::COMPRESSION_NONE;
+    int64_t delay_ms = 0;  // Before the first command.
+    int64_t preparation_count = 0;
+    int32_t priority = 0;
+    uint32_t max_bad_file_count = 0;
+    // Whether it excludes the files that an error names, and now and then any other.
+    bool excludes_files = false;
+  };
+
+  ModelClient(World& world, Options options);
 
   bool has_succeeded() const { return status_.state() == proto::SUCCEEDED; }
   // The last status that a coordinator reported.
@@ -33,8 +44,11 @@ class ModelClient {
 
   void handle_timer();
   void handle_job_reply(const proto::ClientReply& reply);
+  void handle_refusal(const std::string& message);
+  void exclude_named_files(const std::string& message);
 
   World& world_;
+  Options options_;
   ProcessPointer process_ = std::make_shared<Process>(Process{.node = kClientNode});
   proto::JobRequest request_;
   std::list<PendingRequest> pending_requests_;

@@ -136,9 +136,11 @@ void ModelCoordinator::observe_effects(const scheduler::Scheduler& scheduler,
     if (const auto* append = std::get_if<scheduler::AppendRecord>(&effect)) {
       observe_record(append->record);
     } else if (const auto* operation = std::get_if<scheduler::OutputOperation>(&effect)) {
+      if (operation->kind == scheduler::OutputOperation::Kind::kListInput)
+        world_.record_event("listing_started");
       if (operation->kind != scheduler::OutputOperation::Kind::kCheck) continue;
       world_.record_event("commit_started");
-      world_.checker.handle_commit_started(operation->job.job_id());
+      world_.input_checker.handle_commit_started(operation->job.job_id());
       world_.has_commit_started = true;
     } else if (const auto* send = std::get_if<scheduler::SendMessage>(&effect)) {
       if (send->message->has_run_deletion())
@@ -158,6 +160,8 @@ void ModelCoordinator::observe_effects(const scheduler::Scheduler& scheduler,
 
 void ModelCoordinator::observe_record(const proto::LogRecord& record) {
   world_.checker.check_record(record, state_);
+  world_.input_checker.check_record(record, state_);
+  if (record.has_seal()) world_.record_event("input_sealed");
   world_.waste.handle_record(record, state_);
   world_.losses.handle_record(record);
   if (record.state_change().state() == proto::FAILED) world_.has_job_failed = true;

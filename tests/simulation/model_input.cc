@@ -143,7 +143,7 @@ FileContent ModelInput::draw_encoding(std::vector<Record> records) const {
 
 void ModelInput::store_file(const std::string& url, FileContent content) {
   std::string bytes = encode_records(content.records) + (content.is_truncated ? "x" : "");
-  if (url.ends_with(".zst")) {
+  if (is_compressed_url(url)) {
     bytes = bytes.empty() ? std::string(kEmptyZstdFrame)
                           : std::string(kZstdHead) + bytes + std::string(content.padding_bytes, 0);
   }
@@ -156,6 +156,20 @@ void ModelInput::store_file(const std::string& url, FileContent content) {
 void ModelInput::write_file(const std::string& url, FileContent content) {
   history_.push_back(history_.back());
   store_file(url, std::move(content));
+}
+
+void ModelInput::remove_file(const std::string& url) {
+  history_.push_back(history_.back());
+  history_.back().erase(url);
+  RS_CHECK(storage_.delete_file(url).ok());
+}
+
+void ModelInput::rename_file(const std::string& url, const std::string& new_url) {
+  storage::MemoryStorage::Files files = storage_.get_files();
+  files[new_url] = files.extract(url).mapped();
+  storage_.set_files(std::move(files));
+  history_.push_back(history_.back());
+  history_.back()[new_url] = history_.back().extract(url).mapped();
 }
 
 void ModelInput::replace_file(bool keeps_content) {

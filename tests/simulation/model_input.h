@@ -24,6 +24,8 @@ inline constexpr const char* kInputUrl = "s3://bucket/input";
 using Record = uint64_t;
 inline constexpr int kKeyShift = 32;
 
+inline bool is_compressed_url(const std::string& url) { return url.ends_with(".zst"); }
+
 std::string get_key(Record record);
 void sort_stably(std::vector<Record>& records);
 uint64_t compute_checksum(std::span<const Record> records);
@@ -50,6 +52,7 @@ struct ModelInterval {
 struct StoredRun {
   proto::StoredRun description;
   std::vector<Record> records;  // Sorted.
+  int64_t time_ms;              // Of its write.
 };
 using RunPointer = std::shared_ptr<const StoredRun>;
 
@@ -63,7 +66,7 @@ struct ModelRun {
   std::span<const Record> records;
 };
 
-// One version of a file. It is compressed if its name ends with .zst.
+// One version of a file.
 struct FileContent {
   std::vector<Record> records;
   // It ends within a further record, or within its stream, whose trailer is then missing.
@@ -104,6 +107,9 @@ class ModelInput {
   // Draws how a compressed file stores `records`.
   FileContent draw_encoding(std::vector<Record> records) const;
   void write_file(const std::string& url, FileContent content);
+  void remove_file(const std::string& url);
+  // The file keeps its version, and replaces any at `new_url`.
+  void rename_file(const std::string& url, const std::string& new_url);
   // Gives a random file a new version, with its records in reverse order unless `keeps_content`.
   void replace_file(bool keeps_content);
 

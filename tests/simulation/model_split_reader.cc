@@ -53,6 +53,15 @@ int ModelSplitReader::count_next_extents() const {
   return index - extent_index_;
 }
 
+bool ModelSplitReader::has_other_content() const {
+  return task_.ignores_versions() &&
+         !std::ranges::equal(
+             sources_, task_.extents(), [&](const Source& source, const proto::Extent& extent) {
+               return std::ranges::equal(source.records,
+                                         input_.get_records(extent, extent.file().version()));
+             });
+}
+
 std::vector<Record> ModelSplitReader::read_run() {
   std::vector<Record> run;
   while (!has_ended()) {

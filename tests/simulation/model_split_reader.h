@@ -24,6 +24,8 @@ class ModelSplitReader {
   // Returns the next run in input order. Sets the failure if a file is bad or has changed by now.
   std::vector<Record> read_run();
   const std::optional<proto::TaskFailure>& get_failure() const { return failure_; }
+  // Whether it reads other records than the pinned versions have.
+  bool has_other_content() const;
   // Has an entry for each run so far.
   proto::MappedSplit& get_split() { return scanner_.get_split(); }
   // Makes the last record of the split one that the input never had.

@@ -29,6 +29,22 @@ void ModelStorage::fill_state_volume(int64_t duration_ms) {
   state_volume_full_until_ms_ = world_.loop.get_time() + duration_ms;
 }
 
+void ModelStorage::impair_listings(ListingFault fault, int64_t duration_ms) {
+  listing_fault_ = fault;
+  listing_fault_end_ms_ = world_.loop.get_time() + duration_ms;
+}
+
+Status ModelStorage::apply_listing_fault() {
+  const int64_t remaining_ms = listing_fault_end_ms_ - world_.loop.get_time();
+  if (remaining_ms <= 0) return {};
+  if (listing_fault_ == ListingFault::kDenied) return absl::PermissionDeniedError(kInjectedDenial);
+  if (listing_fault_ == ListingFault::kUnavailable)
+    return absl::UnavailableError("injected storage error");
+  world_.record_event("slow_listing");
+  world_.loop.sleep_for(remaining_ms);
+  return {};
+}
+
 Status ModelStorage::transfer_message() {
   EventLoop& loop = world_.loop;
   const int64_t error_percent = world_.fault_rates.storage_error_percent;
@@ -52,6 +68,10 @@ auto ModelStorage::call_storage(const Operation& operation) -> decltype(operatio
 Result<std::vector<storage::FileInfo>> ModelStorage::list_files(const std::string& directory_url) {
   RS_ASSIGN_OR_RETURN(std::vector<storage::FileInfo> files,
                       call_storage([&] { return world_.storage.list_files(directory_url); }));
+  if (directory_url.starts_with(kInputUrl)) {
+    world_.record_event("input_listed");
+    RS_RETURN_IF_ERROR(apply_listing_fault());
+  }
   std::ranges::for_each(files, set_nominal_size);
   return files;
 }

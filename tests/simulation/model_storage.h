@@ -6,14 +6,20 @@ namespace rangesort::simulation {
 
 struct World;
 
+inline constexpr const char* kInjectedDenial = "injected denial of a listing";
+
 // The coordinators' view of the world's storage. Calls take simulated time, so they need a fiber.
 // A failed call may have been applied, and a failed create may still be applied later.
 class ModelStorage final : public storage::ObjectStorage {
  public:
+  enum class ListingFault { kSlow, kUnavailable, kDenied };
+
   explicit ModelStorage(World& world) : world_(world) {}
 
   // Makes writes to the state directory fail with kResourceExhausted.
   void fill_state_volume(int64_t duration_ms);
+  // Affects only listings of the input.
+  void impair_listings(ListingFault fault, int64_t duration_ms);
 
   Result<std::vector<storage::FileInfo>> list_files(const std::string& directory_url) override;
   Status list_keys(const storage::KeyQuery& query,
@@ -31,6 +37,7 @@ class ModelStorage final : public storage::ObjectStorage {
 
  private:
   Status delete_staged_files(const std::vector<std::string>& urls) override;
+  Status apply_listing_fault();
   // Models the transfer of a request or of its response.
   Status transfer_message();
   template <typename Operation>
@@ -38,6 +45,8 @@ class ModelStorage final : public storage::ObjectStorage {
 
   World& world_;
   int64_t state_volume_full_until_ms_ = 0;
+  ListingFault listing_fault_ = ListingFault::kSlow;
+  int64_t listing_fault_end_ms_ = 0;
 };
 
 }  // namespace rangesort::simulation

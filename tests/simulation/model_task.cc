@@ -126,6 +126,7 @@ Status ModelTask::run_map() {
     *result_.mutable_failure() = *reader.get_failure();
     return absl::UnknownError("");
   }
+  if (reader.has_other_content()) world_.waste.record_loss(task_.attempt());
   *result_.mutable_split() = reader.get_split();
   return {};
 }
@@ -169,7 +170,8 @@ Status ModelTask::write_run(std::vector<Record> records, ModelSplitReader& reade
   description.set_name(summary.name());
   description.set_split_id(task_.map().split_id());
   description.set_stored_bytes(size_bytes);
-  const auto run = std::make_shared<StoredRun>(StoredRun{description, std::move(records)});
+  const auto run = std::make_shared<StoredRun>(
+      StoredRun{description, std::move(records), world_.loop.get_time()});
   sort_stably(run->records);
   if (reader.has_ended()) *run->description.mutable_split() = reader.get_split();
   world_.waste.handle_stored_run(description);
@@ -407,7 +409,8 @@ Status ModelTask::draw_failure() {
   if (!world_.loop.draw_percent(world_.fault_rates.task_failure_percent)) return {};
   const auto cause = static_cast<proto::TaskFailure::Cause>(
       world_.loop.draw_integer(0, proto::TaskFailure::SCRATCH_FAILED));
-  Status status = fail_task(cause, "injected task failure");
+  Status status = fail_task(cause, kInjectedFailure);
+  if (cause == proto::TaskFailure::INPUT_CHANGED) world_.record_event("change_claimed");
   if (task_.has_map() && cause == proto::TaskFailure::INPUT_UNREADABLE) {
     proto::BadFile& file = *result_.mutable_failure()->add_bad_files();
     file.set_url(task_.map().extents(0).file().url());

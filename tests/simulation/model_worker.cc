@@ -311,7 +311,9 @@ void ModelWorker::delete_runs(const proto::RunDeletion& deletion) {
     disk_.runs.erase(deletion.run_set_id());
     if (deletion.run_set_id() == get_run_set_id()) end_job();
   } else if (const auto runs = disk_.runs.find(deletion.run_set_id()); runs != disk_.runs.end()) {
-    for (const uint64_t name : deletion.run_names()) runs->second.erase(name);
+    for (const uint64_t name : deletion.run_names()) {
+      runs->second.erase(name);
+    }
   }
 }
 
@@ -384,7 +386,11 @@ void ModelWorker::check_map_is_needed(const proto::MapTask& map) const {
   for (const auto& worker : world_.workers) {
     const auto reports = worker->memory_.run_report_times_ms.find(map.split_id());
     if (reports == worker->memory_.run_report_times_ms.end()) continue;
+    const auto runs = worker->disk_.runs.find(get_run_set_id());
     for (const auto& [name, time_ms] : reports->second) {
+      if (runs == worker->disk_.runs.end() || !runs->second.contains(name) ||
+          runs->second.at(name)->time_ms > time_ms)
+        continue;
       world_.checker.check_condition(std::ranges::count(map.skipped_run_names(), name) > 0 ||
                                          world_.loop.get_time() - time_ms < kMaxRoundTripMs,
                                      "I6: a map reran although its run is on healthy worker",

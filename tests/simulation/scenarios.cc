@@ -210,7 +210,6 @@ void pause_workers_across_takeover(World& world) {
 // The reports of the second version arrive one by one after the third is pinned.
 void resend_input_twice(World& world) {
   wait_for_event(world, "MAP_TASK");
-  world.has_replaced_input = true;
   world.input.replace_file(/*keeps_content=*/true);
   for (Node node = 1; node < world.workers.size(); ++node) {
     cut_link(world, node, world.coordinators[0]->get_node(),
@@ -395,8 +394,8 @@ std::span<const Scenario> get_scenarios() {
 void run_scenario(World& world, const Scenario& scenario) {
   EventLoop& loop = world.loop;
   InvariantChecker& checker = world.checker;
-  const ModelClient& client = *world.clients.emplace_back(
-      std::make_unique<ModelClient>(world, "/simulated/output", scenario.range_count));
+  const ModelClient& client = *world.clients.emplace_back(std::make_unique<ModelClient>(
+      world, ModelClient::Options{"/simulated/output", scenario.range_count}));
   bool has_injected_faults = false;
   loop.start_fiber(std::make_shared<Process>(), [&] {
     scenario.inject_faults(world);

@@ -1,6 +1,7 @@
 #include "seeded_run.h"
 
 #include "fault_injector.h"
+#include "input_injector.h"
 #include "model_client.h"
 #include "partition/rebalancer.h"
 
@@ -12,8 +13,10 @@ constexpr uint64_t kLargeSeedPeriod = 19;
 constexpr uint64_t kMediumSeedPeriod = 7;
 constexpr uint64_t kLargeInputSeedPeriod = 199;
 constexpr uint64_t kCompressedSeedPeriod = 11;
+constexpr uint64_t kChangingInputSeedPeriod = 3;
 constexpr int64_t kCompressedOutputPeriod = 4;  // Of record counts.
 constexpr int64_t kMinLargeWorkerCount = 64;
+constexpr uint32_t kUnlimitedBadFileCount = 1000;
 
 constexpr int64_t kCompletionTimeoutMs = 900'000;
 constexpr int64_t kCleanupTimeoutMs = 120'000;
@@ -30,13 +33,15 @@ std::string find_leaked_data(World& world) {
   return world.checker.find_unlisted_file();
 }
 
-void start_clients(World& world) {
+// Returns whether all clients succeed however many files stay bad.
+bool start_clients(World& world) {
   EventLoop& loop = world.loop;
   const std::string root = loop.draw_percent(40) ? "s3://bucket" : "/simulated";
   const auto record_count = static_cast<int64_t>(world.input.get_record_count());
   const proto::Compression compression = record_count % kCompressedOutputPeriod == 1
                                              ? proto::COMPRESSION_ZSTD
                                              : proto::COMPRESSION_NONE;
+  bool accepts_bad_files = true;
   const auto add_client = [&](const char* name) {
     // A small worker uploads objects of limited size, so the planner must choose the count for S3.
     int64_t range_count = 0;
@@ -48,12 +53,22 @@ void start_clients(World& world) {
         range_count = record_count / static_cast<int64_t>(partition::kMinBalancedRecordCount);
       }
     }
-    world.clients.push_back(
-        std::make_unique<ModelClient>(world, root + name, range_count, compression));
+    ModelClient::Options options = {root + name, static_cast<uint32_t>(range_count), compression};
+    if (world.shape.has_changing_input) {
+      options.delay_ms = world.clients.empty() ? 0 : loop.draw_integer(0, 6000);
+      options.preparation_count = loop.draw_choice({0, 0, 1, 2, 6});
+      options.priority = loop.draw_choice({-1, 0, 1});
+      options.max_bad_file_count = loop.draw_choice({0U, 0U, 1U, kUnlimitedBadFileCount});
+      options.excludes_files = loop.draw_percent(30);
+    }
+    accepts_bad_files &= options.max_bad_file_count == kUnlimitedBadFileCount;
+    world.clients.push_back(std::make_unique<ModelClient>(world, std::move(options)));
   };
   add_client("/output");
-  if (loop.draw_percent(25)) add_client("/output");
+  // Two clients of one output must have the same options.
+  if (loop.draw_percent(25) && !world.shape.has_changing_input) add_client("/output");
   if (loop.draw_percent(25) && record_count <= 2000) add_client("/second_output");
+  return accepts_bad_files;
 }
 
 }  // namespace
@@ -65,6 +80,7 @@ WorldShape draw_shape(uint64_t seed, EventLoop& loop) {
                    .coordinator_count = loop.draw_integer(1, 3),
                    .is_skewed = true,
                    .has_compressed_input = seed % kCompressedSeedPeriod == 0,
+                   .has_changing_input = seed % kChangingInputSeedPeriod == 0,
                    .has_write_cache = loop.draw_percent(50)};
   int64_t record_count = loop.draw_integer(0, loop.draw_percent(10) ? 20 : 2000);
   if (seed % kLargeSeedPeriod == 0) {
@@ -81,10 +97,13 @@ WorldShape draw_shape(uint64_t seed, EventLoop& loop) {
     record_count =
         loop.draw_integer(2, 4) * static_cast<int64_t>(partition::kMinBalancedRecordCount);
   }
+  if (shape.has_changing_input && loop.draw_percent(70)) shape.has_compressed_input = true;
+  // Small files share a split.
+  const int64_t small_file_percent = shape.has_changing_input ? loop.draw_choice({0, 60, 90}) : 0;
   for (int64_t remaining_count = record_count;
        shape.file_record_counts.empty() || remaining_count > 0;) {
-    shape.file_record_counts.push_back(
-        std::min(loop.draw_integer(0, record_count), remaining_count));
+    const int64_t max_count = loop.draw_percent(small_file_percent) ? 20 : record_count;
+    shape.file_record_counts.push_back(std::min(loop.draw_integer(0, max_count), remaining_count));
     remaining_count -= shape.file_record_counts.back();
   }
   return shape;
@@ -94,13 +113,19 @@ void run_with_random_faults(World& world) {
   EventLoop& loop = world.loop;
   InvariantChecker& checker = world.checker;
   if (world.shape.worker_count >= kMinLargeWorkerCount) world.record_event("large_cluster");
-  start_clients(world);
+  const bool accepts_bad_files = start_clients(world);
   const auto is_finished = [&] {
     return checker.has_violation() ||
            std::ranges::all_of(world.clients, &ModelClient::has_succeeded);
   };
 
   FaultInjector injector(world);
+  std::optional<InputInjector> input_injector;
+  if (world.shape.has_changing_input) {
+    input_injector.emplace(world);
+    world.has_only_input_changes = loop.draw_percent(25);
+    if (world.has_only_input_changes) injector.stop_faults();
+  }
   const int64_t fault_end_ms = loop.get_time() + loop.draw_integer(2000, 60'000);
   // The commit is brief, so it gets faults of its own.
   if (loop.run_until(fault_end_ms, [&] { return world.has_commit_started || is_finished(); })) {
@@ -111,9 +136,10 @@ void run_with_random_faults(World& world) {
   }
   world.record_event("faults_stopped");
   injector.stop_faults();
+  if (input_injector) input_injector->stop_changes(/*repairs_files=*/!accepts_bad_files);
   checker.check_condition(loop.run_until(loop.get_time() + kCompletionTimeoutMs, is_finished),
                           "I8: a job did not finish after the faults stopped");
-  if (injector.has_only_overloads()) {
+  if (injector.has_only_overloads() && !input_injector) {
     const WasteChecker::Totals totals = world.waste.compute_totals();
     world.event_counts["overloaded_maps"] = totals.map_count;
     world.event_counts["overloaded_map_reruns"] = totals.map_rerun_count;

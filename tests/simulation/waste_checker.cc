@@ -27,6 +27,10 @@ uint64_t WasteChecker::TaskHistory::get_optional_bytes() const {
       attempt_bytes.end());
 }
 
+void WasteChecker::TaskHistory::record_outdated_result() {
+  if (attempt_count > 0 && !std::exchange(is_last_attempt_lost, true)) ++loss_count;
+}
+
 WasteChecker::Totals WasteChecker::compute_totals() const {
   Totals totals;
   for (const auto& [job_id, job] : jobs_) {
@@ -58,6 +62,8 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
   if (task.has_reduce()) history.attempt_bytes.push_back(get_range_bytes(task.reduce().range()));
   job.input_bytes = std::max(job.input_bytes, record.input_bytes());
   ++history.attempt_count;
+  history.last_attempt_id = attempt.attempt_id();
+  history.is_last_attempt_lost = false;
   if (history.get_optional_bytes() > 0) {
     world_.record_event("repeated_without_loss",
                         fmt::format("kind={} index={} node={} logged_optional_bytes={}",
@@ -94,10 +100,8 @@ void WasteChecker::handle_map(const proto::MapTask& map, const proto::JobRecord&
   // The earlier attempts are lost if they read other versions, or other content under them.
   const auto split = std::ranges::find(record.splits(), map.split_id(), &proto::Split::id);
   versions.push_back(std::to_string(std::min(split->reread_count(), modification_count)));
-  if (history.attempted_versions.insert(std::move(versions)).second &&
-      history.attempt_count > history.loss_count) {
-    ++history.loss_count;
-  }
+  if (history.attempted_versions.insert(std::move(versions)).second)
+    history.record_outdated_result();
 }
 
 void WasteChecker::check_budget(const JobHistory& job, const proto::Attempt& attempt) {
@@ -142,16 +146,8 @@ void WasteChecker::handle_record(const proto::LogRecord& record,
   const proto::JobRecord* before = proto::find_job(state, record.job_id());
   if (before == nullptr) return;
   JobHistory& job = jobs_[record.job_id()];
-  // Another seal has other ranges. The maps of unchanged files are not lost with it.
-  if (record.has_seal() && record.seal().seal_hash() != before->seal_hash()) {
-    for (auto& [key, task] : job.tasks) {
-      if (key.first == proto::REDUCE_TASK && task.attempt_count > task.loss_count)
-        ++task.loss_count;
-    }
-  }
-  for (const proto::Range& range : record.seal().ranges()) {
-    job.largest_task_bytes = std::max(job.largest_task_bytes, get_range_bytes(range));
-  }
+  if (record.has_seal()) handle_seal(record.seal(), *before, job);
+  if (record.request_change().discards_plan()) job.sealed_content.clear();
   const proto::PinnedInputs inputs(*before);
   for (const proto::Split& split : record.plan_change().added_splits()) {
     job.largest_task_bytes =
@@ -161,6 +157,29 @@ void WasteChecker::handle_record(const proto::LogRecord& record,
     ++job.tasks[{proto::REDUCE_TASK, index}].loss_count;
   }
   if (record.state_change().state() == proto::FAILED) check_failure(record.state_change().error());
+}
+
+// Other runs or another plan give other ranges. The maps of unchanged files are not lost with them.
+void WasteChecker::handle_seal(const proto::Seal& seal, const proto::JobRecord& record,
+                               JobHistory& job) {
+  for (const proto::Range& range : seal.ranges()) {
+    job.largest_task_bytes = std::max(job.largest_task_bytes, get_range_bytes(range));
+  }
+  std::vector<uint64_t> content;
+  for (const proto::Split& split : record.splits()) {
+    content.push_back(split.id());
+    for (const auto& extent : record.mapped_splits().at(split.id()).contents()) {
+      content.push_back(extent.digest().ordered_checksum());
+    }
+  }
+  if (std::exchange(job.sealed_content, content) == content) return;
+  for (auto& [key, task] : job.tasks) {
+    if (key.first == proto::REDUCE_TASK) task.record_outdated_result();
+  }
+}
+
+void WasteChecker::record_dropped_split(const std::string& job_id, uint64_t split_id) {
+  jobs_[job_id].tasks[{proto::MAP_TASK, split_id}].record_outdated_result();
 }
 
 void WasteChecker::handle_state_rollback() {
@@ -199,7 +218,10 @@ void WasteChecker::record_modification(const proto::Task& task) {
 
 void WasteChecker::record_loss(const proto::Attempt& attempt) {
   const auto history = attempts_.find(attempt.attempt_id());
-  if (history != attempts_.end()) ++jobs_[attempt.job_id()].tasks[history->second.key].loss_count;
+  if (history == attempts_.end()) return;
+  TaskHistory& task = jobs_[attempt.job_id()].tasks[history->second.key];
+  ++task.loss_count;
+  if (attempt.attempt_id() == task.last_attempt_id) task.is_last_attempt_lost = true;
 }
 
 }  // namespace rangesort::simulation

@@ -44,6 +44,8 @@ class WasteChecker {
   // Each loss justifies one more attempt of its task.
   void record_loss(const proto::Attempt& attempt);
   void record_run_loss(uint64_t run_set_id, uint64_t name);
+  // The job may plan it again, if its files come back.
+  void record_dropped_split(const std::string& job_id, uint64_t split_id);
   // The files of `task` have changed under their versions, so all their splits may be read again.
   void record_modification(const proto::Task& task);
 
@@ -57,12 +59,17 @@ class WasteChecker {
     std::set<std::vector<std::string>> attempted_versions;  // Of a map's files.
     // Of a result that no stored run holds, because the map skipped its last run.
     std::optional<uint64_t> unstored_version_hash;
+    std::string last_attempt_id;
+    bool is_last_attempt_lost = false;
 
     uint64_t get_optional_bytes() const;
+    // Counts as a loss, unless the last attempt is lost already.
+    void record_outdated_result();
   };
   struct JobHistory {
     uint64_t input_bytes = 0;
     uint64_t largest_task_bytes = 0;
+    std::vector<uint64_t> sealed_content;  // The ids of the splits and the checksums of the files.
     std::map<TaskKey, TaskHistory> tasks;
   };
   struct AttemptHistory {
@@ -71,6 +78,7 @@ class WasteChecker {
   };
 
   void handle_map(const proto::MapTask& map, const proto::JobRecord& record, JobHistory& job);
+  static void handle_seal(const proto::Seal& seal, const proto::JobRecord& record, JobHistory& job);
   void check_failure(const proto::JobError& error);
   void check_budget(const JobHistory& job, const proto::Attempt& attempt);
 

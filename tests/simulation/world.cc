@@ -38,6 +38,7 @@ void World::record_event(std::string_view name, std::string_view details) {
   auto entry = event_counts.find(name);
   if (entry == event_counts.end()) entry = event_counts.emplace(name, 0).first;
   ++entry->second;
+  if (handle_event) handle_event(name);
   if (is_traced) fmt::print("{:7} {} {}\n", loop.get_time() - start_ms, name, details);
 }
 

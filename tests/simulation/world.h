@@ -6,6 +6,7 @@
 #include <string>
 
 #include "event_loop.h"
+#include "input_checker.h"
 #include "invariant_checker.h"
 #include "loss_monitor.h"
 #include "model_input.h"
@@ -27,6 +28,8 @@ inline constexpr double kProcessorBytesPerMs = 25'000;
 inline constexpr double kDiskBytesPerMs = 30'000;
 inline constexpr double kDiskSeekMs = 0.2;
 
+inline constexpr const char* kInjectedFailure = "injected task failure";
+
 struct WorldShape {
   int64_t worker_count = 1;
   int64_t workers_per_host = 2;
@@ -35,6 +38,7 @@ struct WorldShape {
   std::vector<int64_t> file_record_counts;
   bool is_skewed = false;
   bool has_compressed_input = false;
+  bool has_changing_input = false;
   bool has_write_cache = true;  // A write to scratch loads the disk, but does not wait for it.
 };
 
@@ -67,7 +71,8 @@ struct World {
   int64_t store_latency_ms = 10;  // Of a worker's request, before the store's slowdown.
   ModelInput input{loop, storage, shape.file_record_counts, shape.is_skewed,
                    shape.has_compressed_input};
-  InvariantChecker checker{storage, input};
+  InputChecker input_checker{*this};
+  InvariantChecker checker{storage, input, input_checker};
   WasteChecker waste{*this};
   LossMonitor losses{*this};
   std::deque<Host> hosts;
@@ -75,6 +80,7 @@ struct World {
   std::vector<std::unique_ptr<ModelWorker>> workers;  // A worker's node is its index.
   std::vector<std::unique_ptr<ModelClient>> clients;
   std::map<std::string, uint64_t, std::less<>> event_counts;
+  std::function<void(std::string_view)> handle_event;  // Gets each event's name, unless it is null.
 
   // Rates of the faults that models draw themselves.
   struct FaultRates {
@@ -87,8 +93,8 @@ struct World {
   } fault_rates;
   // Whether the only faults are crashes, which never justify a second copy of a run.
   bool has_only_crashes = false;
+  bool has_only_input_changes = false;
   bool discards_sample = false;
-  bool has_replaced_input = false;
   bool has_commit_started = false;
   bool has_job_failed = false;
   uint64_t state_restore_count = 0;  // A restore takes longer than any request in transit.
