@@ -163,9 +163,10 @@ struct FailurePolicy {
   // How long cleanup waits for aborted reduces, which may still create a file.
   Duration abort_timeout{500};
   // S3 may complete a PUT after its sender has died, so cleanup is repeated after this delay, and
-  // by a new epoch for jobs that ended within `delayed_cleanup_window`.
+  // by a new epoch for jobs that ended within `delayed_cleanup_window`, which must outlast a
+  // time without a leader.
   Duration delayed_cleanup_delay = Seconds(5);
-  Duration delayed_cleanup_window = Seconds(60);
+  Duration delayed_cleanup_window = std::chrono::hours(1);
   Duration cleanup_retry_delay = Seconds(30);
   // Expiry scans all jobs, so it does not run at every tick.
   Duration expiry_check_interval{500};
