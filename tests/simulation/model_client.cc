@@ -101,7 +101,7 @@ void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
 
 void ModelClient::handle_refusal(const std::string& message) {
   const bool has_exclusions = !request_.input_options().exclude_patterns().empty();
-  // The output is published and checked. The coordinator cannot compare modelled content.
+  // The output is published and checked.
   if ((absl::StrContains(message, "whose input changed") &&
        world_.input.get_history().size() > 1) ||
       (absl::StrContains(message, "holds the result of") && has_exclusions)) {

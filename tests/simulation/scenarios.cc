@@ -32,6 +32,12 @@ WorldShape make_two_coordinator_shape() {
   return shape;
 }
 
+WorldShape make_file_shape(int64_t worker_count, int64_t file_count, int64_t maps_per_file) {
+  WorldShape shape = make_shape(worker_count, 0);
+  shape.file_record_counts.assign(file_count, maps_per_file * kRecordsPerMap);
+  return shape;
+}
+
 // Waits until the event has occurred `count` more times.
 void wait_for_event(World& world, const std::string& name, uint64_t count = 1) {
   const uint64_t expected_count = world.event_counts[name] + count;
@@ -219,6 +225,28 @@ void resend_input_twice(World& world) {
   world.input.replace_file(/*keeps_content=*/true);
 }
 
+void rename_files(World& world, size_t file_count) {
+  const ModelInput::Versions files = world.input.get_versions();
+  for (const auto& [url, version] :
+       std::vector(files.begin(), std::next(files.begin(), file_count))) {
+    world.input.rename_file(url, url.substr(0, url.rfind('/')) + "/renamed" + version + ".dat");
+  }
+}
+
+void rename_all_files_in_map(World& world) {
+  wait_for_event(world, "MAP_TASK", 10);
+  rename_files(world, world.input.get_versions().size());
+}
+
+// The maps that would move the runs fail, and have lower indexes than those that have not run.
+void drain_holder_of_renamed_file(World& world) {
+  wait_for_event(world, "MAP_TASK", 16);
+  rename_files(world, 1);
+  proto::ClientRequest request;
+  request.set_drain_worker_id(world.workers[1]->get_disk().worker_id);
+  world.clients.front()->send_request(request);
+}
+
 }  // namespace
 
 std::span<const Scenario> get_scenarios() {
@@ -387,6 +415,17 @@ std::span<const Scenario> get_scenarios() {
        .shape = make_shape(12, 240),
        .inject_faults = resend_input_twice,
        .max_seconds = 30},
+      {.name = "renamed-input",
+       .description = "All 60 files are renamed in the map phase",
+       .shape = make_file_shape(4, 60, 1),
+       .inject_faults = rename_all_files_in_map,
+       .max_seconds = 23},
+      {.name = "drain-with-renamed-file",
+       .description = "One of 2 workers drains after a file whose runs it holds was renamed",
+       .shape = make_file_shape(2, 4, 8),
+       .inject_faults = drain_holder_of_renamed_file,
+       .max_seconds = 33,
+       .max_map_rerun_count = 8},
   };
   return scenarios;
 }

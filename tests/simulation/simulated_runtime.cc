@@ -6,7 +6,10 @@
 #include "base/parallel.h"
 #include "base/random_id.h"
 #include "base/runtime.h"
+#include "input/file_digest.h"
 #include "input/size_estimate.h"
+#include "proto/input_file.h"
+#include "sort/extent_digester.h"
 #include "world.h"
 
 namespace rangesort {
@@ -77,6 +80,23 @@ Status inject_fault(std::string_view point, std::string_view /*path*/) {
     world.loop.sleep_for(world.loop.draw_integer(0, 3000));
   }
   return {};
+}
+
+// Gives the digest that a modelled map would.
+Result<proto::SourceFile> input::digest_file(const proto::InputFile& file, uint32_t record_size,
+                                             uint64_t max_bytes,
+                                             const std::stop_token& /*stop_token*/) {
+  World& world = *World::current;
+  RS_ASSIGN_OR_RETURN(const storage::FileInfo current,
+                      world.coordinator_storage.get_file_info(file.url()));
+  if (current.version != file.version()) return absl::AbortedError("the file has another version");
+  std::span records = world.input.get_content(file.version()).records;
+  records = records.first(std::min<uint64_t>(records.size(), max_bytes / record_size));
+  proto::SourceFile source = proto::make_source_file(file, proto::ContentDigest());
+  sort::add_to_digest(*source.mutable_digest(), std::as_bytes(records), sizeof(simulation::Record),
+                      0);
+  source.set_size_bytes(records.size() * record_size);
+  return source;
 }
 
 // The content of a compressed file is not modelled.
