@@ -5,6 +5,7 @@ after the other ended.
 """
 
 import collections
+import os
 import sys
 
 from chaos.history import read_history
@@ -15,7 +16,7 @@ MEMORY_OVERHEAD_BYTES = 32 << 20
 RETAINED_JOB_COUNT = 1000
 UNFINISHED_STATES = ("queued", "running")
 # The scenarios in which a submission may meet another job's output, or a changed input.
-REFUSABLE_SCENARIOS = ("submit_conflicting_jobs", "cancel_job", "delete_input")
+REFUSABLE_SCENARIOS = ("submit_conflicting_jobs", "cancel_job", "delete_input", "change_files")
 
 
 def get_output(status):
@@ -46,11 +47,16 @@ class IndexedHistory:
                 self.reports.append((command, status))
                 self.reports_by_job[status["job_id"]].append((command, status))
         self.job_commands = [command for command in self.events["command"] if "output" in command]
+        self.changing_outputs = self.find_outputs("change_files")
         self.listings = [event for event in self.events["command"] if "jobs" in event["reply"]]
         self.published_reads = [read for read in self.events["read"] if read["manifest"]]
         self.digests = {event["name"]: event["digests"] for event in self.events["dataset"]}
         self.rollbacks = [fault for fault in self.events["fault"]
                           if fault["kind"] == "state_rollback"]
+
+    def find_outputs(self, *scenarios):
+        return {command["output"] for command in self.job_commands
+                if command["scenario"] in scenarios}
 
     def must_remember(self, earlier, later):
         """Returns whether the state that answered `later` includes what `earlier` was told."""
@@ -84,8 +90,25 @@ def check_output_is_sorted_input(history):
             confirmed_digests[command["output"]].add(digest)
     for read in history.published_reads:
         output, digest = read["output"], read["digest"]
-        if digest not in requested_digests[output] or confirmed_digests[output] - {digest}:
+        if output not in history.changing_outputs and (
+                digest not in requested_digests[output] or confirmed_digests[output] - {digest}):
             yield f"output={output} has the wrong digest={digest}"
+
+
+def check_changing_input_is_sorted_or_reported(history):
+    """The recorded files existed together, and the manifest names the others."""
+    for event in history.events["input_states"]:
+        output = event["output"]
+        read = history.reads_by_output[output][-1]
+        if not (manifest := read["manifest"]):
+            yield f"output={output} is absent although its input was repaired"
+            continue
+        if read["digest"] not in [state["digest"] for state in event["states"]]:
+            yield f"output={output} has digest={read['digest']}, which no state of its input gives"
+        urls = manifest["late_files"] + [file["url"] for file in manifest["omitted_files"]]
+        known_names = {*event["recorded_names"], *map(os.path.basename, urls)}
+        if not any(known_names.issuperset(state["names"]) for state in event["states"]):
+            yield f"output={output} reports only names={sorted(known_names)}"
 
 
 def check_read_command_returns_the_records(history):
@@ -102,10 +125,11 @@ def check_read_command_returns_the_records(history):
 
 
 def check_complete_output_reports_no_omission(history):
-    """No scenario adds a file or gives one other content."""
-    for report in [*(read["manifest"] for read in history.published_reads),
-                   *(status for _, status in history.reports)]:
-        if urls := report.get("late_files") or report.get("changed_files"):
+    """Only one scenario adds files or gives them other content."""
+    for output, report in [*((read["output"], read["manifest"]) for read in history.published_reads),
+                           *((get_output(status), status) for _, status in history.reports)]:
+        urls = report.get("late_files") or report.get("changed_files")
+        if urls and output not in history.changing_outputs:
             yield f"job_id={report['job_id']} reports urls={urls} as late or changed"
 
 
@@ -177,10 +201,21 @@ def check_unsuccessful_job_publishes_nothing(history):
 
 
 def check_job_never_restarts(history):
-    """A phase's tasks start only after the previous phase is logged."""
+    """Only changed input returns a job to an earlier phase, and it keeps its other maps."""
+    replanned_outputs = history.find_outputs("delete_input", "send_input_again", "change_files")
     for tasks, earlier_phases in (("maps", ("plan", "sample")), ("reduces", ("map", "rebalance"))):
-        yield from history.find_regressions(lambda job: job[tasks]["completed"] > 0,
-                                            lambda job: job["phase"] in earlier_phases)
+        yield from history.find_regressions(
+            lambda job: job[tasks]["completed"] > 0 and get_output(job) not in replanned_outputs,
+            lambda job: job["phase"] in earlier_phases)
+    # The job's own file is in one map.
+    yield from history.find_regressions(
+        lambda job: job["phase"] == "reduce" and get_output(job) not in history.changing_outputs,
+        lambda job: job["maps"]["total"] > 0 and job["maps"]["completed"] == 0)
+    for output in replanned_outputs if not history.rollbacks else []:
+        job_ids = {status["job_id"] for _, status in history.reports
+                   if get_output(status) == output}
+        if len(job_ids) > 1:
+            yield f"output={output} was started again, with job_ids={sorted(job_ids)}"
 
 
 def check_accepted_range_is_kept(history):
@@ -193,10 +228,11 @@ def check_accepted_range_is_kept(history):
 
 
 def check_faults_only_delay(history):
-    damaged_outputs = {command["output"] for command in history.job_commands
-                       if command["scenario"] == "delete_input"}
+    damaged_outputs = history.find_outputs("delete_input")
     for _, status in history.find_first_reports(lambda job: job["state"] == "failed"):
-        if get_output(status) not in damaged_outputs:
+        is_due_to_change = (get_output(status) in history.changing_outputs
+                            and status["error"]["code"] in ("input_changed", "input_malformed"))
+        if get_output(status) not in damaged_outputs and not is_due_to_change:
             yield f"job_id={status['job_id']} failed with error={status['error']}"
     for command in history.job_commands:
         if command["command"] == "submit" and "job_id" not in command["reply"] and not (
@@ -216,9 +252,10 @@ def check_exit_status(history):
     for command in history.events["command"]:
         state = command["reply"].get("state")
         expected_statuses = (0, 1, 2, 3)
+        is_preparation = "--prepare" in command["arguments"]
         if command["command"] in ("submit", "wait") and "--detach" not in command["arguments"]:
-            expected_statuses = {"succeeded": (0,), "failed": (1,), "cancelled": (1,),
-                                 None: (1, 2, 3)}.get(state, (3,))
+            expected_statuses = {"succeeded": (0,), "prepared": (0,) if is_preparation else (1,),
+                                 "failed": (1,), "cancelled": (1,), None: (1, 2, 3)}.get(state, (3,))
         elif command["command"] == "cancel":
             expected_statuses = (0,) if state == "cancelled" else (1, 2, 3)
         if command["exit_status"] not in expected_statuses:
@@ -251,8 +288,8 @@ def check_no_hang(history):
     return (event["message"] for event in history.events["hang"])
 
 
-CHECKS = (check_output_is_sorted_input, check_read_command_returns_the_records,
-          check_complete_output_reports_no_omission,
+CHECKS = (check_output_is_sorted_input, check_changing_input_is_sorted_or_reported,
+          check_read_command_returns_the_records, check_complete_output_reports_no_omission,
           check_no_partial_output, check_success_is_published,
           check_output_is_immutable, check_one_job_per_output, check_accepted_job_is_known,
           check_outcome_is_final, check_unsuccessful_job_publishes_nothing,

@@ -52,18 +52,23 @@ def compute_digests(records):
             .hexdigest() for key, key_slice in KEYS.items()}
 
 
+def generate_records(distribution, record_count, generator):
+    random_size_bytes = generator.choice((8, 72))  # Compressible or not.
+    records = []
+    for index in range(record_count):
+        parcel_number, scan_time = DISTRIBUTIONS[distribution](generator, index)
+        records.append(b"1Z999AA10123%08d%b%-72b" % (
+            parcel_number % 10**8, scan_time.to_bytes(8, "big"),
+            generator.randbytes(random_size_bytes)))
+    return records
+
+
 class Dataset:
     """`files` are shared by all jobs. Each job has its own copy of `last_file`, to delete."""
 
     def __init__(self, distribution, record_count, generator):
         self.name = distribution
-        random_size_bytes = generator.choice((8, 72))  # Compressible or not.
-        records = []
-        for index in range(record_count):
-            parcel_number, scan_time = DISTRIBUTIONS[distribution](generator, index)
-            records.append(b"1Z999AA10123%08d%b%-72b" % (
-                parcel_number % 10**8, scan_time.to_bytes(8, "big"),
-                generator.randbytes(random_size_bytes)))
+        records = generate_records(distribution, record_count, generator)
         shared_count = record_count - LAST_FILE_RECORD_COUNT
         ends = [*sorted(generator.choices(range(shared_count), k=FILE_COUNT - 1)), shared_count]
         self.files = [b"".join(records[start:end]) for start, end in zip([0, *ends], ends)]

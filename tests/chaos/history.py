@@ -4,6 +4,8 @@ dataset   `name`, and `digests`: the SHA-256 of its stable sort by each key
 command   a client's `command`, `arguments`, `exit_status` and `reply`; for a job, also its
           `output`, `dataset`, `key` and `scenario`
 read      what a reader saw in `output`: `manifest`, `digest` of the ranges, and `problems`
+input_states  for an `output` whose input changed: its `recorded_names`, and the input's `states`,
+          each with its `names` and the `digest` of the stable sort of the recorded files, if any
 fault     `kind` and `target`; a `state_rollback` lasts from the backup to its restoration
 memory    a worker's `peak_bytes` and `budget_bytes`
 leftover  `paths` that cleanup should have deleted

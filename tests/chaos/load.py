@@ -88,11 +88,21 @@ class Load:
 
     def submit_job(self, job, *options):
         url = self.storage.url
+        input_options = [word for path in job.input_paths for word in ("--input", f"{url}/{path}")]
         return self.run_job_command(
-            job, "submit", "--input", f"{url}/inputs/{job.dataset.name}",
-            "--input", f"{url}/{job.last_file_path}", "--output", f"{url}/{job.output}",
+            job, "submit", *input_options, "--output", f"{url}/{job.output}",
             "--key", job.key, "--stable", "--ranges", str(job.range_count),
             "--compression", job.compression, *options)
+
+    def record_input_states(self, job, changing_input):
+        recorded_names = []
+        if manifest := self._observations[job.output].get("manifest"):
+            input_list = self.retry_storage(self.storage.read_file,
+                                            f"{job.output}/{manifest['input_list']}")
+            recorded_names = [os.path.basename(file["url"])
+                              for file in json.loads(input_list)["files"]]
+        self._history.record_event("input_states", output=job.output, recorded_names=recorded_names,
+                                   states=changing_input.describe_states(recorded_names))
 
     def wait_for_job(self, job, status):
         if "job_id" in status:
@@ -147,11 +157,11 @@ class Load:
             time.sleep(interval_seconds)
 
     def _settle_jobs(self):
-        """Waits for the jobs that a restored state resumed, and releases the failed ones."""
+        """Waits for the jobs that a restored state resumed, and releases the stopped ones."""
         while jobs := [job for job in self._retry_command("status")["jobs"]
                        if not job["cleaned_up"]]:
             for job in jobs:
-                if job["state"] == "failed":
+                if job["state"] in ("failed", "prepared"):
                     self._retry_command("cancel", job["job_id"])
             time.sleep(0.1)
 

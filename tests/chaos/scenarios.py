@@ -1,9 +1,11 @@
 """What a client does with one output. Each scenario takes a Load, a Job and a random generator."""
 
 import dataclasses
+import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from chaos.changing_input import ChangingInput
 from chaos.datasets import KEYS, Dataset
 
 
@@ -28,6 +30,16 @@ class Job:
     @property
     def last_file_path(self):
         return f"last_files/{self.name}.dat"
+
+    @property
+    def changing_directory(self):
+        return f"changing_inputs/{self.name}"
+
+    @property
+    def input_paths(self):
+        if self.scenario == change_files.__name__:
+            return [self.changing_directory]
+        return [f"inputs/{self.dataset.name}", self.last_file_path]
 
 
 def submit_and_wait(load, job, generator):
@@ -91,5 +103,26 @@ def sort_late_file(load, job, generator):
                            dataset=job.dataset_name)
 
 
+def change_files(load, job, generator):
+    changing_input = ChangingInput(load, job, random.Random(generator.random()))
+    delays = [generator.uniform(0, 0.3) for _ in range(generator.randint(1, 10))]
+    options = generator.choice(((), ("--max-bad-files", "10")))
+
+    def apply_changes():
+        for delay in delays:
+            time.sleep(delay)
+            changing_input.change_file()
+
+    with ThreadPoolExecutor(1) as executor:
+        changes = executor.submit(apply_changes)
+        for _ in range(generator.randint(0, 2)):
+            load.submit_job(job, "--prepare", *options)
+        load.submit_job(job, "--priority", str(generator.randint(0, 1)), *options)
+        changes.result()
+    changing_input.repair_files()
+    load.submit_job(job, *options)
+    load.record_input_states(job, changing_input)
+
+
 SCENARIOS = (submit_and_wait, detach_and_wait, submit_duplicates, submit_conflicting_jobs,
-             cancel_job, delete_input, send_input_again, sort_late_file)
+             cancel_job, delete_input, send_input_again, sort_late_file, change_files, change_files)

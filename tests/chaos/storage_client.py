@@ -34,8 +34,9 @@ class PosixClient:
 
     def replace_file(self, path, content):
         """Gives `path` another version in one step."""
-        self.write_file(f"{path}.new", content)
-        (self._root / f"{path}.new").rename(self._root / path)
+        self.write_file(f"uploads/{path}", content)
+        (self._root / path).parent.mkdir(parents=True, exist_ok=True)
+        (self._root / "uploads" / path).rename(self._root / path)
 
     def read_file(self, path):
         """Returns None if `path` is absent."""

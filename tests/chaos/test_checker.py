@@ -12,9 +12,10 @@ OUTPUT = "outputs/0-0"
 ERROR = {"code": "input_changed", "message": "the file is gone", "path": "/input"}
 
 
-def make_status(state, job_id="a", phase="reduce", error=None, reduce_rerun_count=0):
+def make_status(state, job_id="a", phase="reduce", error=None, reduce_rerun_count=0,
+                map_count=1):
     return {"job_id": job_id, "output": f"/load/{OUTPUT}", "state": state, "phase": phase,
-            "error": error, "maps": {"completed": 1},
+            "error": error, "maps": {"completed": map_count, "total": 1},
             "reduces": {"completed": 1, "reruns": reduce_rerun_count}}
 
 
@@ -29,7 +30,8 @@ def make_listing(*statuses):
 
 
 def make_read(job_id="a", digest="first digest", record_counts=(10_000, 10_000), problems=()):
-    manifest = {"job_id": job_id, "ranges": [{"record_count": count} for count in record_counts]}
+    manifest = {"job_id": job_id, "ranges": [{"record_count": count} for count in record_counts],
+                "late_files": [], "omitted_files": []}
     return {"type": "read", "output": OUTPUT, "manifest": job_id and manifest, "digest": digest,
             "problems": problems}
 
@@ -50,7 +52,23 @@ INPUT_FAILURE = make_command(make_status("failed", error=ERROR), exit_status=1,
 READ_COMMAND = {"type": "read_command", "outputs": [OUTPUT], "exit_status": 0,
                 "digest": "first digest"}
 ROLLBACK = {"type": "fault", "kind": "state_rollback"}
+CHANGING_SUCCESS = make_command(make_status("succeeded"), scenario="change_files")
+
+
+def make_input_states(*names, digest="first digest"):
+    return {"type": "input_states", "output": OUTPUT, "recorded_names": ["a.dat"],
+            "states": [{"names": names, "digest": digest}]}
+
+
 VIOLATIONS = [
+    (checker.check_changing_input_is_sorted_or_reported,
+     [CHANGING_SUCCESS, make_read(), make_input_states("a.dat", digest=None)]),
+    (checker.check_changing_input_is_sorted_or_reported,
+     [CHANGING_SUCCESS, make_read(), make_input_states("a.dat", "b.dat")]),
+    (checker.check_changing_input_is_sorted_or_reported, [make_read(None), make_input_states()]),
+    (checker.check_job_never_restarts,
+     [RUNNING, INPUT_FAILURE, make_listing(make_status("running", phase="map", map_count=0))]),
+    (checker.check_job_never_restarts, [INPUT_FAILURE, make_command(make_status("succeeded", "b"))]),
     (checker.check_output_is_sorted_input, [SUCCESS, make_read(digest="other")]),
     (checker.check_output_is_sorted_input,
      [SUCCESS, make_command(make_status("succeeded"), key="second"), make_read()]),
@@ -112,7 +130,8 @@ def test_every_check_has_a_violation():
     [RUNNING, make_read(None), INPUT_FAILURE, RUNNING, make_read(), SUCCESS, make_read()],
     [SUCCESS, {**make_read(None), "start": 0}, {**RUNNING, "start": 0}],
     [RUNNING, {**ROLLBACK, "start": 0}, make_listing()],
-], ids=["resumed_job", "concurrent_requests", "job_accepted_after_the_backup"])
+    [CHANGING_SUCCESS, make_read(), make_input_states("a.dat")],
+], ids=["resumed_job", "concurrent_requests", "job_accepted_after_the_backup", "changing_input"])
 def test_valid_history_passes(events):
     assert find_failed_checks(*events) == set()
 

@@ -1,0 +1,109 @@
+"""A directory whose files change while a job reads it, with every state that it has had."""
+
+import dataclasses
+import gzip
+
+from chaos.datasets import compress_zstd, compute_digests, generate_records
+
+FILE_COUNT = 6
+MAX_FILE_RECORD_COUNT = 8000
+
+
+@dataclasses.dataclass(frozen=True)
+class File:
+    records: list
+    is_truncated: bool = False
+    gzip_level: int = 1
+
+    def encode_content(self, name):
+        content = b"".join(self.records)
+        if name.endswith(".gz"):
+            content = gzip.compress(content, self.gzip_level, mtime=0)
+        elif name.endswith(".zst"):
+            content = compress_zstd(content)
+        return content[:-3] if self.is_truncated else content
+
+
+class ChangingInput:
+    def __init__(self, load, job, generator):
+        self._load = load
+        self._job = job
+        self._generator = generator
+        self._name_count = 0
+        self._states = [{}]  # Each maps names to files.
+        for _ in range(FILE_COUNT):
+            self._add_file(None, None)
+        self._states = self._states[-1:]
+
+    def change_file(self):
+        name, file = self._generator.choice(sorted(self._states[-1].items()))
+        self._generator.choice((
+            self._append_records, self._correct_record, self._reverse_records, self._write_file,
+            self._recompress_file, self._rename_file, self._add_file, self._remove_file,
+            self._truncate_file))(name, file)
+
+    def repair_files(self):
+        for name, file in self._states[-1].items():
+            if file.is_truncated:
+                self._write_file(name, dataclasses.replace(file, is_truncated=False))
+
+    def describe_states(self, recorded_names):
+        """Returns each state's names, and the digest that its recorded files would give."""
+        descriptions = []
+        for files in self._states:
+            digest = None
+            if all(name in files and not files[name].is_truncated for name in recorded_names):
+                digest = compute_digests([record for name in sorted(recorded_names)
+                                          for record in files[name].records])[self._job.key]
+            descriptions.append({"names": sorted(files), "digest": digest})
+        return descriptions
+
+    def _generate_records(self, max_count):
+        return generate_records(self._job.dataset.name, self._generator.randint(1, max_count),
+                                self._generator)
+
+    def _draw_name(self, extension):
+        self._name_count += 1
+        return f"{self._generator.randrange(100):02}n{self._name_count}{extension}"
+
+    def _write_file(self, name, file):
+        self._load.retry_storage(self._load.storage.replace_file,
+                                 f"{self._job.changing_directory}/{name}",
+                                 file.encode_content(name))
+        self._states.append({**self._states[-1], name: file})
+
+    def _remove_file(self, name, file):
+        if len(self._states[-1]) > FILE_COUNT // 2:
+            self._load.retry_storage(self._load.storage.delete_file,
+                                     f"{self._job.changing_directory}/{name}")
+            self._states.append({other: file for other, file in self._states[-1].items()
+                                 if other != name})
+
+    def _add_file(self, name, file):
+        self._write_file(self._draw_name(self._generator.choice((".dat", ".dat.gz", ".dat.zst"))),
+                         File(self._generate_records(MAX_FILE_RECORD_COUNT)))
+
+    def _append_records(self, name, file):
+        self._write_file(name, File(file.records + self._generate_records(100)))
+
+    def _correct_record(self, name, file):
+        self._write_file(name, File(file.records[:-1] + self._generate_records(1)))
+
+    def _reverse_records(self, name, file):
+        self._write_file(name, File(file.records[::-1]))
+
+    def _recompress_file(self, name, file):
+        self._write_file(name, File(file.records, gzip_level=10 - file.gzip_level))
+
+    def _rename_file(self, name, file):
+        """The new name may be that of another file."""
+        extension = name[name.index("."):]
+        other_names = [other for other in self._states[-1]
+                       if other != name and other.endswith(extension)]
+        self._remove_file(name, file)
+        if name not in self._states[-1]:
+            self._write_file(
+                self._generator.choice([self._draw_name(extension), *other_names[:1]]), file)
+
+    def _truncate_file(self, name, file):
+        self._write_file(name, dataclasses.replace(file, is_truncated=True))
