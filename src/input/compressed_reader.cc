@@ -97,7 +97,8 @@ Status CompressedReader::locate_frames(int begin_index, int end_index) {
   for (int index = begin_index; index < end_index; ++index) {
     const proto::Extent& extent = extents_[index];
     Location& location = locations_[index];
-    location.start = find_frame(extent.offset_bytes()).first;
+    // The first extent reads the header too, and so confirms every frame before it.
+    if (extent.offset_bytes() > 0) location.start = find_frame(extent.offset_bytes()).first;
     if (extent.size_bytes() == 0) continue;
     std::tie(location.last_frame_start, location.expected_end_offset) =
         find_frame(extent.offset_bytes() + extent.size_bytes());
@@ -133,6 +134,10 @@ Status CompressedReader::open_extent(int extent_index, const std::function<Statu
     is_last_frame_confirmed_ = is_last_frame_confirmed_ || end == location_->last_frame_start;
   });
 
+  if (options_.checks_headers && file_.header_bytes() > 0 && extent.offset_bytes() == 0) {
+    RS_ASSIGN_OR_RETURN(const std::string_view head, stream_->peek_content(kSignatureBytes));
+    RS_RETURN_IF_ERROR(check_signature(file_, head));
+  }
   const uint64_t start_offset = location_->start.content_offset;
   const uint64_t header_end = std::max(file_.header_bytes(), start_offset);
   uint64_t distance_bytes = file_.header_bytes() + extent.offset_bytes() - header_end;

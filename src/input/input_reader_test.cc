@@ -182,6 +182,15 @@ TEST_F(InputReaderTest, FalseSeekTableGivesTheTrueContentOrAMalformedFile) {
   EXPECT_GT(refused_count, frame_count);
 }
 
+TEST_F(InputReaderTest, FalseSeekTableCannotMoveTheEndOfTheHeader) {
+  const std::string header(2 * kFrameBytes, 'h');
+  const std::string bytes = compress_seekable(header + records_, kFrameBytes, [](auto& sizes) {
+    sizes[0].content_bytes -= kTestRecordSize;
+  });
+  EXPECT_TRUE(is_malformed_input(
+      read_parts(files_.write_file("a.zst", bytes, header.size()), 3, 1000).status()));
+}
+
 TEST_F(InputReaderTest, SampleStaysNearTheStartOfALargeFrame) {
   const std::string records = make_test_records(100'000);
   std::string bytes = compress_zstd(records);

@@ -115,7 +115,7 @@ class SplitMapper {
                                                           task_.run_record_count())),
         sort_options_{state.run_set, state.resources.scratch, task_.needs_compression(),
                       std::bind_front(&MapProgress::add_written_records, &progress_)},
-        format_{record_size_, task_.framing().record_terminator()},
+        format_{record_size_, task_.record_terminator()},
         scanner_(task_.split_id(), state.extents.size(), format_),
         reader_(state.extents, {format_, memory.decompression, /*checks_headers=*/true},
                 {std::bind_front(&SplitMapper::add_records, this),

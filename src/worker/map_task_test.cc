@@ -184,6 +184,21 @@ TEST_F(MapTaskTest, ReportsEveryBadFileAndStoresNoLaterRun) {
                                    "misframed.zst input_malformed"));
 }
 
+TEST_F(MapTaskTest, HeaderDoesNotHideTheSignatureOfAnotherFormat) {
+  start_worker();
+  constexpr size_t kHeaderBytes = 200;
+  std::string content = compress_zstd(records_);
+  content.resize(100'000);
+  for (const auto& [name, bytes] :
+       {std::pair{"a.dat", content},
+        {"b.gz", compress_gzip(content)},
+        {"c.zst", compression::compress_seekable(content, kHeaderBytes / 2)}}) {
+    const proto::Extent extent =
+        storage::make_extent(files_.write_file(name, bytes, kHeaderBytes), 0, 1000);
+    EXPECT_THAT(run_task(make_map({extent})).failure().message(), HasSubstr("is zstd data"));
+  }
+}
+
 TEST_F(MapTaskTest, IgnoresVersionsOnlyOnRequest) {
   start_worker();
   proto::Task map =

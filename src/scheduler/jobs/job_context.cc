@@ -51,7 +51,7 @@ proto::MapTask JobContext::create_map_task(const proto::Split& split,
                                            partition::Extents extents) const {
   proto::MapTask task;
   *task.mutable_extents() = std::move(extents);
-  *task.mutable_framing() = proto::get_framing(job.request());
+  task.set_record_terminator(job.request().input_options().record_terminator());
   task.set_split_id(split.id());
   task.set_run_record_count(split.run_record_count());
   return task;

@@ -49,7 +49,6 @@ TaskSet::Policy SampleStage::create_policy() {
                 proto::SampleTask& body = *task.mutable_sample();
                 body.set_key(job_.job.request().key());
                 body.set_record_size(job_.job.request().record_size());
-                *body.mutable_framing() = proto::get_framing(job_.job.request());
                 *body.mutable_extents() = sample_.get_task_extents(task.attempt().index());
               },
           .rate_worker = [](const Worker&, uint32_t) { return Rating::kPreferred; },
