@@ -121,7 +121,7 @@ Result<size_t> InputReader::read_raw_extents(std::span<std::byte> buffer) {
   for (int index = extent_index_; index < extents_.size() && !buffer.empty(); ++index) {
     const proto::Extent& extent = extents_[index];
     if (proto::is_compressed(extent.file())) break;
-    Read& read = reads.emplace_back(&extent, index == extent_index_ ? added_bytes_ : 0);
+    Read& read = reads.emplace_back(Read{&extent, index == extent_index_ ? added_bytes_ : 0});
     if (extent.size_bytes() % options_.format.record_size != 0) {
       read.status = check_whole_records(extent.file(), options_.format);
       read.status.Update(absl::InternalError("an extent is not whole records"));

@@ -3,6 +3,8 @@
 // runs.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include <numeric>
+
 #include "fetch/fetch_decoder.h"
 #include "fetch/fetch_protocol.h"
 
