@@ -138,7 +138,8 @@ class SourceMatcher {
     const proto::ContentDigest& digest = get_digest(index);
     absl::InlinedVector<Postings, kHeadRecordCount> lists;
     for (const uint32_t hash : get_distinct_hashes(digest)) {
-      lists.emplace_back(std::ranges::equal_range(postings, hash, {}, &Posting::hash));
+      lists.emplace_back(std::ranges::lower_bound(postings, hash, {}, &Posting::hash),
+                         std::ranges::upper_bound(postings, hash, {}, &Posting::hash));
     }
     if (lists.size() < get_majority_count(digest)) return;
     // A source that shares a majority is in one of the lists that remain without the longest.
@@ -150,10 +151,11 @@ class SourceMatcher {
     const bool is_short = std::cmp_less(digest.head_hashes_size() + 1, kHeadRecordCount);
     size_t candidate_count = 0;
     for (const Postings list : lists) {
-      const auto group = std::ranges::equal_range(list, sources_[index].group_index, {}, get_group);
-      for (const Postings candidates :
-           {Postings(list.begin(), group.begin()),
-            is_short ? Postings(group.end(), list.end()) : Postings()}) {
+      const uint32_t group_index = sources_[index].group_index;
+      const auto group_begin = std::ranges::lower_bound(list, group_index, {}, get_group);
+      const auto group_end = std::ranges::upper_bound(list, group_index, {}, get_group);
+      for (const Postings candidates : {Postings(list.begin(), group_begin),
+                                        is_short ? Postings(group_end, list.end()) : Postings()}) {
         for (const auto& [hash, other_index] : candidates) {
           if (++candidate_count > kMaxCandidateCount) {
             return add_match(index, other_index, Relation::kUndecided);

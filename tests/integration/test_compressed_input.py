@@ -134,8 +134,8 @@ def test_a_file_is_read_once(cluster, minio_server, name):
     insert_s3_proxy(cluster, minio_server).add_rule(rf"^GET [^?\s]*/input/0000-{name}\s",
                                                     itertools.repeat(count_bytes))
     cluster.start(2)
-    job = create_compressed_job(cluster.storage, make_random_records(600_000), [name], "--ranges", 2)
-    run_sort(cluster, job)
+    records = make_random_records(600_000)
+    run_sort(cluster, create_compressed_job(cluster.storage, records, [name], "--ranges", 2))
     assert 1 <= sum(read_sizes) / len(cluster.storage.read_file(f"input/0000-{name}")) < 1.25
 
 

@@ -46,7 +46,8 @@ def compress_with_dictionary(content):
     with tempfile.TemporaryDirectory() as directory:
         samples, dictionary = Path(directory, "samples"), Path(directory, "dictionary")
         samples.write_bytes(content[:200_000])
-        run_compressor(b"", "zstd", "--train", "-B1000", "--maxdict=2000", samples, "-o", dictionary)
+        run_compressor(b"", "zstd", "--train", "-B1000", "--maxdict=2000", samples,
+                       "-o", dictionary)
         return run_compressor(content, "zstd", "-D", dictionary)
 
 
