@@ -114,8 +114,7 @@ TEST_F(TaskTest, SampleToleratesShortBadAndChangedFilesAndAnyWindow) {
 
 TEST_F(TaskTest, ReducerAcceptsACountOnlyWithinTheStatedError) {
   start_worker();
-  ASSERT_FALSE(run_task(make_map(write_input(100, Content::kRandom))).has_failure());
-  announce_run();
+  map_and_seal(make_map({write_input(make_test_records(100, kRecordSize))}));
   for (const uint64_t estimate : {90, 110, 111}) {
     proto::Task reduce = make_reduce(estimate, generate_random_id());
     reduce.mutable_reduce()->mutable_range()->set_max_count_error(10);
@@ -125,8 +124,7 @@ TEST_F(TaskTest, ReducerAcceptsACountOnlyWithinTheStatedError) {
 
 TEST_F(TaskTest, ReducerOfAJobWithManyRangesKeepsBlockChecksumsOutOfItsResult) {
   start_worker();
-  ASSERT_FALSE(run_task(make_map(write_input(30'000, Content::kRandom))).has_failure());
-  announce_run();
+  map_and_seal(make_map({write_input(make_test_records(30'000, kRecordSize))}));
   proto::Task reduce = make_reduce(30'000, "range");
   reduce.mutable_reduce()->set_range_count(1'000'000);
   EXPECT_TRUE(run_task(reduce).range_file().has_block_checksums_url());
