@@ -37,3 +37,19 @@ on a busy machine. No task ran twice in any of them.
 |---|---|---|---|---|
 | Map | 2.44 | 2.41 | 5.37 | |
 | Reduce | 2.66 | 2.76 | 5.73 | 5.90 |
+
+## A takeover among 1,000 workers
+
+On 128 VMs the standby started after 15 s, declared 270 live workers lost 2.5 s later, and reran 832
+maps. The logs were not kept, so the first cause is inferred from the code.
+
+- **Each poll is a listing**, and listings of that busy store were slow. Twelve polls of 1.2 s give
+  15 s; so does one listing that reaches the 15 s request timeout, which remains possible. A poll now
+  counts once for each 250 ms that it takes, up to three times, so four slow polls suffice. A pure
+  time limit was rejected untried: one stalled request would then end the observation.
+- **The leader gave up after 0.7 s without an arrival**, but a worker spends up to 1 s on the dead
+  address and 1 s on a busy successor. It now waits 6 s, and 2.5 s after each arrival.
+
+The cost: if workers died with the leader, their maps rerun 6 s after the takeover, not 2.5 s.
+Reducers' reports could end that wait, but the new leader does not know which runs an absent worker
+held, so it could not tell them from those of workers that are merely late.

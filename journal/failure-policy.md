@@ -57,3 +57,61 @@ About 60 thresholds in 30 files had four separate notions of a bad worker. Retun
   comparison is now with the time that the job has left, which gave no rerun.
 
 `simulator.md` has the figures of 1.0 and of this design under the same modelled load.
+
+## Slow holders, and fewer rules
+
+With one of four disks at 2 MiB/s, 1.1 took ten times as long as 1.0: the budget moved 3 of the
+holder's 16 runs. Simulated seconds, seed 1, before runs belonged to files:
+
+| Scenario | 1.1 | Now | The change that did it |
+|---|---|---|---|
+| `killed-worker` (reference) | 18.7 | 18.7 | |
+| `slow-disk` | 166.7 | 24.3 | A slow holder's runs move outside the budget |
+| `starved-worker` | 90.5 | 26.0 | One message does not end a silence, nor raise the timeout |
+| `long-job` (reference) | 82.4 | 82.4 | |
+| `combined-faults` | 226.0 | 122.0 | The first change |
+| | | 111.7 | A run moves again if its second copy is lost |
+| `leader-power-loss`, reruns | 15 | 0 | `coordinator-takeover.md` |
+
+On the final code, ten seeds each: a death takes 17.7 to 18.4 s, a slow disk 22.3 to 23.4 s, a
+starved worker 23.2 to 23.9 s, and the combined faults 111 to 114 s against 82 s. The aims were a
+death plus 5 s, and 1.25 times plus the pause; the last two are missed, at 5.4 s and 1.33. What
+remains is detection: 5 s for a slow disk, 6 s for a silence, and 6 to 9 s for a one-way cut.
+
+Unbudgeted moves need better evidence than budgeted ones. Three wrong guesses, each found by seeds:
+
+- A late query counted as slow. One late message then moved all runs of a healthy holder (seeds 744
+  and 1843). It now puts the runs at risk only, so a disk that is slow only for queries still takes
+  up to 30 s to replace.
+- The finding lasted 60 s, and moved the next job's runs from a disk that had recovered (3846). It
+  now lasts one window; the worker stays avoided for 60 s.
+- A new session ended a silence. A starved worker opens one at every turn, so it kept getting ranges:
+  44.8 s instead of 23.6 s.
+
+**The disk probe** is one direct read of 4 KiB a second. It can only show that a stall is general.
+Counting it as serving time would have been less code, but a probe behind heavy writeback would then
+move a healthy holder's runs.
+
+**Links.** The vertex cover, its reference worker and the cleared holders became one comparison: the
+end that is in more failed connections is at fault. Three exceptions stayed, each for a test: reports
+that isolated a reducer remain as evidence (`SecondReporterMovesTheFault...`), a tie in a partition
+keeps the lowest index (`EvenPartitionKeepsOneSide`), and a holder that delivers needs 8 s
+(`BriefFailuresToReach...`). Keeping every lasting report instead made a healthy holder unreachable in
+seed 2625.
+
+On 250 hosts, two healthy holders had been unreachable at the start of the reduce phase, and 162 maps
+reran. No log was kept. In the code, a connection gives no keepalive until its handshake is done, one
+thread per holder does all handshakes, and the exemption for busy holders needs a first delivery. The
+first report then put all runs at risk, for the 2.5 s that a report lives. A report now counts only
+after 3 s.
+
+**Size.** The aim was 750 lines fewer. The simpler rules paid only for the new ones: the scheduler's
+cluster and task code has about the same length as in 1.1. Removing the reducer's own ranking of
+holders would save about 15 lines, and would cancel a transfer from a second copy that is working, so
+it stayed.
+
+**Suspicion after 1.2 s instead of 2 s** was tried and left out. Losing one of 125 holders cost 2.0,
+1.1 and 1.4 s instead of 4.2, 1.9 and 2.1 s (three seeds), `saturated-cpus` did not change, and 2,000
+seeds passed. But each false suspicion spends budget, and the simulator cannot tell how often a real,
+busy host is 1.2 s late. To try it on a cluster, set `min_suspicion_timeout`, and compute the loss
+timeout as the larger of `work_loss_timeout` and three suspicion timeouts.

@@ -125,3 +125,34 @@ had 300 on f879784.
 
 At `-O1`, a seed of up to 7 workers takes about 30 ms, against 9 ms before, and one of 64 to 300 workers
 about 1 s. The default test run therefore has 150 seeds and the scenarios instead of 2,000 seeds.
+
+## Restoring the checks
+
+Release 1.1 had passed its last 100,000 seeds partly because checks had been loosened. Each was
+restored in its own commit, and seeds 1 to 14,000 then ran on the unchanged scheduler.
+
+| Restored | Seeds that failed | Cause | Fix |
+|---|---|---|---|
+| A leader may start right after a power loss | 25, such as 96 and 1404 | It waited 2.5 s for workers that notice after 4 s, or after 10 s if they await a Welcome. | It waits 6 s; the Welcome timeout is 4 s. The checker now counts absent workers as lost after 6 s, not 0.4 s. |
+| No exemption from the 1% limit | 5165, 7724, 13611 | All disks stalled while most were idle. | Workers probe their disks. |
+| 900 s to finish, 120 s to clean up | 13731 | A slow holder kept the runs that the budget did not cover. | They all move. No scaling by workload was needed. |
+| 5 s of isolation, 30 s of stall | 5053967 | A reducer lost its ranges after 2 s of reports. | 3 s |
+| Only other versions excuse a map | 13069, 25388; later 3606, 7001562, 7004826, 7007470 | A takeover lost the pin of a resent file, and its runs were not adopted. | `runs-belong-to-files.md` |
+| A failed digest task excuses nothing | None; 1644 after the timing had shifted | Files resent with equal bytes failed the job. | The same |
+| Counts span the plans of a job | 57 of the first 2,000, such as 66 and 88; 5014999 | A misstated size discarded the plan and every run. | The same |
+| The budget holds after a rollback; changed input allows only `input_changed` | None | | |
+
+Two failures were the test's own:
+
+- Seed 5050831: the monitor skipped its sample during a 61 ms pause of the leader, and so missed the
+  sixth second of a silence. It now skips only pauses that the leader notices.
+- `paused-inventory` with seed 19: the inventory arrived before the pause. The pause now starts when
+  the worker sends its Hello, and 300 seeds pass.
+
+The monitor follows two new rules of the product. A run counts as lost once if its disk has been
+slower than another worker's for 3 s. A silence continues an earlier one that ended less than 1.2 s
+before. The first version compared with the median disk, and failed seed 2089, where moving runs from
+four slow disks to the two fast ones was right.
+
+The default run has 2,000 seeds again. A planted bug that one seed in 1,500 shows would still escape
+whenever the timing shifts, so the two rare ones have unit tests, and the lease bug has a scenario.
