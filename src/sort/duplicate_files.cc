@@ -59,6 +59,7 @@ class SourceMatcher {
   struct Posting {
     uint32_t hash;
     uint32_t source_index;
+    // NOLINTNEXTLINE(modernize-use-nullptr): false positive on the defaulted operator.
     auto operator<=>(const Posting&) const = default;
   };
   using Postings = std::span<const Posting>;
