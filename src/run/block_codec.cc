@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "base/aligned_buffer.h"
 #include "base/memory_copy.h"
 #include "run/block_hash.h"
 #include "run/column_codec.h"
@@ -23,6 +24,21 @@ uint64_t compute_block_checksum(std::span<const std::byte> block, const BlockAdd
   return hash_with_context(block.subspan(sizeof(uint64_t)),
                            {address.run_name, address.first_ordinal});
 }
+
+// Completes the block whose payload is in `output`.
+BlockHeader write_header(size_t record_count, size_t payload_bytes, BlockCodec codec,
+                         const BlockAddress& address, std::span<std::byte> output) {
+  const std::span<std::byte> block = output.first(kBlockHeaderBytes + payload_bytes);
+  StoredHeader stored = {0, static_cast<uint32_t>(record_count),
+                         static_cast<uint32_t>(payload_bytes), static_cast<uint32_t>(codec)};
+  std::memcpy(block.data(), &stored, sizeof stored);
+  stored.checksum = compute_block_checksum(block, address);
+  std::memcpy(block.data(), &stored.checksum, sizeof stored.checksum);
+  return {stored.record_count, static_cast<uint32_t>(block.size()), codec};
+}
+
+// A smaller saving is not worth the time to decode.
+size_t get_max_payload_bytes(size_t record_bytes) { return record_bytes * 7 / 8; }
 
 // Returns the size of the payload, or 0 if it exceeds `output`.
 size_t compress_records(std::span<const std::byte> records, uint32_t record_size, BlockCodec codec,
@@ -84,20 +100,14 @@ BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_siz
   RS_CHECK(!records.empty() && records.size() <= kMaxBlockRecordBytes);
   RS_CHECK(output.size() >= kBlockHeaderBytes + records.size());
   const std::span<std::byte> payload = output.subspan(kBlockHeaderBytes);
-  size_t payload_bytes = compress_records(records, record_size, codec,
-                                          payload.first(records.size() * 7 / 8), workspace);
+  size_t payload_bytes = compress_records(
+      records, record_size, codec, payload.first(get_max_payload_bytes(records.size())), workspace);
   if (payload_bytes == 0) {
     codec = BlockCodec::kNone;
     payload_bytes = records.size();
     std::memcpy(payload.data(), records.data(), payload_bytes);
   }
-  const std::span<std::byte> block = output.first(kBlockHeaderBytes + payload_bytes);
-  StoredHeader stored = {0, static_cast<uint32_t>(records.size() / record_size),
-                         static_cast<uint32_t>(payload_bytes), static_cast<uint32_t>(codec)};
-  std::memcpy(block.data(), &stored, sizeof stored);
-  stored.checksum = compute_block_checksum(block, address);
-  std::memcpy(block.data(), &stored.checksum, sizeof stored.checksum);
-  return {stored.record_count, static_cast<uint32_t>(block.size()), codec};
+  return write_header(records.size() / record_size, payload_bytes, codec, address, output);
 }
 
 Result<BlockHeader> verify_block(std::span<const std::byte> bytes, uint32_t record_size,
@@ -140,6 +150,70 @@ Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t reco
   RS_RETURN_IF_ERROR(
       decode_verified_block(bytes, header, record_size, output, workspace, destination));
   return header;
+}
+
+Result<BlockReader> BlockReader::open(std::span<const std::byte> bytes, uint32_t record_size,
+                                      const BlockAddress& address, std::span<std::byte> workspace) {
+  BlockReader reader;
+  RS_ASSIGN_OR_RETURN(reader.header_, verify_block(bytes, record_size, address));
+  const auto [record_count, block_bytes, codec] = reader.header_;
+  reader.address_ = address;
+  reader.record_size_ = record_size;
+  reader.payload_ = bytes.first(block_bytes).subspan(kBlockHeaderBytes);
+  reader.record_buffer_ = take_prefix(workspace, kMaxBlockRecordBytes);
+  reader.workspace_ = workspace;
+  // One record shows that the columns are valid. If they are not, decoding returns the error.
+  if (codec == BlockCodec::kNone ||
+      (codec == BlockCodec::kFast && decompress_record(reader.payload_, record_count, 0,
+                                                       reader.record_buffer_.first(record_size)))) {
+    return reader;
+  }
+  RS_RETURN_IF_ERROR(
+      decode_verified_block(bytes, reader.header_, record_size, reader.record_buffer_, workspace));
+  reader.payload_ = reader.record_buffer_;
+  return reader;
+}
+
+const std::byte* BlockReader::read_record(uint64_t ordinal) {
+  const uint64_t row = ordinal - address_.first_ordinal;
+  RS_CHECK(row < header_.record_count);
+  if (header_.codec != BlockCodec::kFast) return &payload_[row * record_size_];
+  decompress_record(payload_, header_.record_count, row, record_buffer_.first(record_size_));
+  return record_buffer_.data();
+}
+
+std::span<const std::byte> BlockReader::read_records(std::span<std::byte> output) const {
+  output = output.first(size_t{header_.record_count} * record_size_);
+  if (header_.codec == BlockCodec::kFast) {
+    decompress_columns(payload_, record_size_, output, workspace_);
+  } else {
+    std::memcpy(output.data(), payload_.data(), output.size());
+  }
+  return output;
+}
+
+BlockHeader BlockReader::write_slice(uint64_t begin_ordinal, uint64_t end_ordinal,
+                                     std::span<std::byte> output) {
+  const uint64_t first_row = begin_ordinal - address_.first_ordinal;
+  const uint64_t row_count = end_ordinal - begin_ordinal;
+  RS_CHECK(first_row < header_.record_count && row_count <= header_.record_count - first_row);
+  const BlockAddress address = {address_.run_name, begin_ordinal};
+  const size_t record_bytes = row_count * record_size_;
+  if (header_.codec != BlockCodec::kFast) {
+    return encode_block(payload_.subspan(first_row * record_size_, record_bytes), record_size_,
+                        address, header_.codec, output, workspace_);
+  }
+  const std::span<std::byte> payload = output.subspan(kBlockHeaderBytes);
+  if (const size_t payload_bytes =
+          slice_columns(payload_, record_size_, header_.record_count, first_row, row_count,
+                        payload.first(get_max_payload_bytes(record_bytes)), workspace_)) {
+    return write_header(row_count, payload_bytes, BlockCodec::kFast, address, output);
+  }
+  for (uint64_t row = 0; row < row_count; ++row) {
+    decompress_record(payload_, header_.record_count, first_row + row,
+                      payload.subspan(row * record_size_, record_size_));
+  }
+  return write_header(row_count, record_bytes, BlockCodec::kNone, address, output);
 }
 
 }  // namespace rangesort::run

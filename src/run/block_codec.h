@@ -72,4 +72,33 @@ Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t reco
                                  std::span<std::byte> workspace,
                                  Destination destination = Destination::kCache);
 
+// Reads parts of a block. Only a block of BlockCodec::kStrong is decoded whole for that.
+class BlockReader {
+ public:
+  // Fails as decode_block does. `bytes` and `workspace`, which holds kCodecWorkspaceBytes +
+  // kMaxBlockRecordBytes, must stay unchanged while the reader is used.
+  static Result<BlockReader> open(std::span<const std::byte> bytes, uint32_t record_size,
+                                  const BlockAddress& address, std::span<std::byte> workspace);
+
+  const BlockHeader& get_header() const { return header_; }
+
+  // The record is valid until the next call of any method.
+  const std::byte* read_record(uint64_t ordinal);
+
+  // Decodes all records into `output`, which holds them, and returns them.
+  std::span<const std::byte> read_records(std::span<std::byte> output) const;
+
+  // Writes a block with the records [begin_ordinal, end_ordinal) to `output`, as encode_block does.
+  BlockHeader write_slice(uint64_t begin_ordinal, uint64_t end_ordinal,
+                          std::span<std::byte> output);
+
+ private:
+  BlockHeader header_;
+  BlockAddress address_;
+  uint32_t record_size_ = 0;
+  std::span<const std::byte> payload_;  // The records, unless the codec is BlockCodec::kFast.
+  std::span<std::byte> record_buffer_;
+  std::span<std::byte> workspace_;
+};
+
 }  // namespace rangesort::run

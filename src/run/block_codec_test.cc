@@ -72,6 +72,67 @@ TEST(BlockCodecTest, DecodesWhatEveryCodecEncodes) {
   EXPECT_GT(block_counts[run::BlockCodec::kStrong], 300);
 }
 
+TEST(BlockReaderTest, ReadsAndSlicesBlocksOfEveryCodec) {
+  std::map<std::pair<run::BlockCodec, run::BlockCodec>, int> slice_counts;
+  Bytes workspace(run::kCodecWorkspaceBytes + run::kMaxBlockRecordBytes);
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    const auto record_size = choose_value<size_t>(random, {1, 8, 9, 15, 16, 100, 4096});
+    const size_t count = 1 + random() % (run::kMaxBlockRecordBytes / record_size);
+    const Bytes records =
+        make_field_records(record_size, count, 50, 1 + (count >> random() % 14),
+                           choose_value<uint8_t>(random, {0xff, 0x7f, 0x0f, 0x81}), random);
+    const run::BlockAddress address = {random(), random() % 1000};
+    Bytes block(run::kMaxBlockBytes);
+    const run::BlockHeader header = run::encode_block(
+        records, record_size, address, static_cast<run::BlockCodec>(seed % 3), block, workspace);
+    block.resize(header.block_bytes);
+    run::BlockReader reader =
+        run::BlockReader::open(block, record_size, address, workspace).value();
+
+    const size_t first_row = random() % count;
+    const size_t row_count = 1 + ((random() % (count - first_row)) >> random() % 8);
+    const uint64_t ordinal = address.first_ordinal + first_row;
+    const auto expected =
+        std::span(records).subspan(first_row * record_size, row_count * record_size);
+    EXPECT_TRUE(std::ranges::equal(std::span(reader.read_record(ordinal), record_size),
+                                   expected.first(record_size)));
+    Bytes slice(run::kBlockHeaderBytes + expected.size());
+    slice.resize(reader.write_slice(ordinal, ordinal + row_count, slice).block_bytes);
+    Bytes decoded(expected.size());
+    const run::BlockHeader slice_header =
+        run::decode_block(slice, record_size, {address.run_name, ordinal}, decoded, workspace)
+            .value();
+    EXPECT_TRUE(std::ranges::equal(decoded, expected));
+    if (slice_header.codec == run::BlockCodec::kFast) {
+      EXPECT_LE(slice.size(), block.size());
+    }
+    ++slice_counts[{header.codec, slice_header.codec}];
+  }
+  for (const run::BlockCodec codec : {run::BlockCodec::kFast, run::BlockCodec::kStrong}) {
+    EXPECT_GT((slice_counts[{codec, codec}]), 100);
+    EXPECT_GT((slice_counts[{codec, run::BlockCodec::kNone}]), 100);
+  }
+}
+
+TEST(BlockReaderTest, DropsDictionariesThatExceedTheValuesOfSlice) {
+  Random random(1);
+  Bytes values = make_field_records(8, 8000, 1, 8000, 0x0f, random);
+  for (size_t offset = 200 * 8; offset < values.size(); ++offset) {
+    values[offset] = values[offset % (200 * 8)];
+  }
+  Bytes block(run::kMaxBlockBytes);
+  Bytes workspace(run::kCodecWorkspaceBytes + run::kMaxBlockRecordBytes);
+  // Indexes of 8 bits into 200 values of 32 bits.
+  EXPECT_LT(run::encode_block(values, 8, {}, run::BlockCodec::kFast, block, workspace).block_bytes,
+            10'000);
+  run::BlockReader reader = run::BlockReader::open(block, 8, {}, workspace).value();
+  Bytes slice(run::kMaxBlockBytes);
+  EXPECT_LT(reader.write_slice(5, 105, slice).block_bytes, 500);
+  EXPECT_LT(reader.write_slice(5, 4005, slice).block_bytes, 6000);
+}
+
 TEST(BlockCodecTest, RefusesOtherAddressAndSmallOutput) {
   Bytes records(1000);
   Bytes block(run::kMaxBlockBytes);

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "base/memory_copy.h"
 #include "sort/extract_bits.h"
@@ -61,6 +62,11 @@ uint64_t load_word(const void* bytes) {
 
 void store_word(std::byte* bytes, uint64_t word) { std::memcpy(bytes, &word, sizeof word); }
 
+// Returns field `index` of `width` bits, with arbitrary bits above it. May read a word after it.
+uint64_t load_field(const std::byte* input, size_t index, size_t width) {
+  return load_word(input + index * width / 8) >> index * width % 8;
+}
+
 size_t hash_value(uint64_t value) { return value * 0x9e3779b97f4a7c15 >> (64 - kHashBits); }
 
 // Concatenates the `mask` bits of `count` words. May modify a word after the result.
@@ -93,9 +99,7 @@ void unpack_fields(const std::byte* input, size_t count, size_t width, std::byte
                    size_t stride, Convert convert) {
 #pragma GCC unroll 4
   for (size_t index = 0; index < count; ++index) {
-    const size_t bit_offset = index * width;
-    store_word(output + index * stride,
-               convert(load_word(input + bit_offset / 8) >> bit_offset % 8));
+    store_word(output + index * stride, convert(load_field(input, index, width)));
   }
 }
 
@@ -104,8 +108,7 @@ void unpack_indexes(const std::byte* input, size_t count, size_t width, std::byt
                     size_t stride, const uint64_t* dictionary) {
   const uint64_t index_mask = (uint64_t{1} << width) - 1;
   const auto unpack_word = [&](size_t first_row, size_t index_count) {
-    const size_t bit_offset = first_row * width;
-    uint64_t indexes = load_word(input + bit_offset / 8) >> bit_offset % 8;
+    uint64_t indexes = load_field(input, first_row, width);
     for (size_t index = 0; index < index_count; ++index, indexes >>= width, output += stride) {
       store_word(output, dictionary[indexes & index_mask]);
     }
@@ -176,6 +179,48 @@ size_t get_word_offset(size_t column_index, size_t record_size) {
   return std::min(column_index * kWordBytes, record_size - kWordBytes);
 }
 
+// Copies `count` fields from `first_index`. May read and modify a word after them.
+void copy_fields(const std::byte* input, size_t first_index, size_t count, size_t width,
+                 std::byte* output) {
+  input += first_index * width / 8;
+  for (size_t offset = 0; offset * 8 < count * width; offset += kMaxPackedBits / 8) {
+    store_word(output + offset, load_word(input + offset) >> first_index * width % 8);
+  }
+}
+
+// Calls visit(header, values, word_offset) for each column. Returns whether `payload` is valid.
+template <typename Visit>
+bool visit_columns(std::span<const std::byte> payload, uint32_t record_size, size_t record_count,
+                   Visit visit) {
+  if (record_size < kWordBytes) return false;
+  for (size_t column = divide_rounding_up(record_size, kWordBytes); column-- > 0;) {
+    ColumnHeader header;
+    if (payload.size() < sizeof header) return false;
+    std::memcpy(&header, payload.data(), sizeof header);
+    const int value_bits = header.get_value_bits();
+    const size_t column_bytes = header.get_column_bytes(record_count);
+    if ((value_bits > kMaxPackedBits && value_bits < 64) ||
+        header.dictionary_size > kMaxRecordCount || column_bytes + kWordBytes > payload.size()) {
+      return false;
+    }
+    visit(header, &payload[sizeof header], get_word_offset(column, record_size));
+    payload = payload.subspan(column_bytes);
+  }
+  return payload.size() == kWordBytes;
+}
+
+// Returns the word of record `row`. An index beyond the dictionary selects its last entry.
+uint64_t load_value(const ColumnHeader& header, const std::byte* values, size_t row) {
+  if (header.dictionary_size > 0) {
+    const int index_bits = header.get_index_bits();
+    const uint64_t field = load_field(values + header.get_value_bytes(0), row, index_bits);
+    row = std::min<size_t>(field & ((1U << index_bits) - 1), header.dictionary_size - 1);
+  }
+  return sort::deposit_bits(load_field(values, row, header.get_value_bits()), header.varying_mask,
+                            sort::has_bmi2()) |
+         header.constant_bits;
+}
+
 }  // namespace
 
 size_t compress_columns(std::span<const std::byte> records, uint32_t record_size,
@@ -213,7 +258,6 @@ size_t compress_columns(std::span<const std::byte> records, uint32_t record_size
 bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size,
                         std::span<std::byte> records, std::span<std::byte> workspace,
                         Destination destination) {
-  if (record_size < kWordBytes) return false;
   Workspace& arrays = construct_workspace(workspace);
   uint64_t* const dictionary = arrays.dictionary.data();
   // Strided stores are slow if they miss the cache.
@@ -221,22 +265,13 @@ bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size
                                  ? records.data()
                                  : reinterpret_cast<std::byte*>(arrays.values.data());
   const size_t record_count = records.size() / record_size;
-  for (size_t column = divide_rounding_up(record_size, kWordBytes); column-- > 0;) {
-    ColumnHeader header;
-    if (payload.size() < sizeof header) return false;
-    std::memcpy(&header, payload.data(), sizeof header);
+  const auto decode_column = [&](ColumnHeader header, const std::byte* values, size_t word_offset) {
     const int value_bits = header.get_value_bits();
-    const size_t column_bytes = header.get_column_bytes(record_count);
-    if ((value_bits > kMaxPackedBits && value_bits < 64) || header.dictionary_size > record_count ||
-        column_bytes + kWordBytes > payload.size()) {
-      return false;
-    }
     const auto restore_value = [constant_bits = header.constant_bits, mask = header.varying_mask,
                                 use_bmi2 = sort::has_bmi2()](uint64_t field) {
       return sort::deposit_bits(field, mask, use_bmi2) | constant_bits;
     };
-    const std::byte* values = &payload[sizeof header];
-    std::byte* output = decoded + get_word_offset(column, record_size);
+    std::byte* output = decoded + word_offset;
     if (header.dictionary_size == 0) {
       unpack_fields(values, record_count, value_bits, output, record_size, restore_value);
     } else {
@@ -248,10 +283,52 @@ bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size
       unpack_indexes(values + header.get_value_bytes(record_count), record_count,
                      header.get_index_bits(), output, record_size, dictionary);
     }
-    payload = payload.subspan(column_bytes);
-  }
+  };
+  if (!visit_columns(payload, record_size, record_count, decode_column)) return false;
   if (decoded != records.data()) copy_bypassing_cache(records.data(), decoded, records.size());
-  return payload.size() == kWordBytes;
+  return true;
+}
+
+bool decompress_record(std::span<const std::byte> payload, size_t record_count, size_t row,
+                       std::span<std::byte> record) {
+  return visit_columns(payload, record.size(), record_count,
+                       [&](ColumnHeader header, const std::byte* values, size_t word_offset) {
+                         store_word(&record[word_offset], load_value(header, values, row));
+                       });
+}
+
+size_t slice_columns(std::span<const std::byte> payload, uint32_t record_size, size_t record_count,
+                     size_t first_row, size_t row_count, std::span<std::byte> output,
+                     std::span<std::byte> workspace) {
+  Workspace& arrays = construct_workspace(workspace);
+  size_t size_bytes = 0;
+  const auto slice_column = [&](ColumnHeader source, const std::byte* values, size_t) {
+    ColumnHeader header = {source.constant_bits, source.varying_mask, 0};
+    if (source.get_column_bytes(row_count) < header.get_column_bytes(row_count)) header = source;
+    const size_t start = std::exchange(size_bytes, size_bytes + header.get_column_bytes(row_count));
+    if (size_bytes + kWordBytes > output.size()) return;
+    std::memcpy(&output[start], &header, sizeof header);
+    std::byte* const new_values = &output[start + sizeof header];
+    if (source.dictionary_size == 0) {
+      copy_fields(values, first_row, row_count, header.get_value_bits(), new_values);
+    } else if (header.dictionary_size > 0) {
+      const size_t dictionary_bytes = header.get_value_bytes(row_count);
+      std::memcpy(new_values, values, dictionary_bytes);
+      copy_fields(values + dictionary_bytes, first_row, row_count, header.get_index_bits(),
+                  new_values + dictionary_bytes);
+    } else {
+      for (size_t row = 0; row < row_count; ++row) {
+        arrays.values[row] = load_value(source, values, first_row + row);
+      }
+      pack_words(arrays.values.data(), row_count, header.varying_mask, new_values);
+    }
+  };
+  if (!visit_columns(payload, record_size, record_count, slice_column) ||
+      size_bytes + kWordBytes > output.size()) {
+    return 0;
+  }
+  store_word(&output[size_bytes], 0);
+  return size_bytes + kWordBytes;
 }
 
 }  // namespace rangesort::run

@@ -21,4 +21,14 @@ bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size
                         std::span<std::byte> records, std::span<std::byte> workspace,
                         Destination destination = Destination::kCache);
 
+// Decodes only record `row` of the `record_count` in `payload`. Returns whether that is valid.
+bool decompress_record(std::span<const std::byte> payload, size_t record_count, size_t row,
+                       std::span<std::byte> record);
+
+// Writes a payload with `row_count` of the records from `first_row`, by copying their bits. Returns
+// its size, or 0 if it exceeds `output` or `payload` is invalid.
+size_t slice_columns(std::span<const std::byte> payload, uint32_t record_size, size_t record_count,
+                     size_t first_row, size_t row_count, std::span<std::byte> output,
+                     std::span<std::byte> workspace);
+
 }  // namespace rangesort::run

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <ranges>
 
 #include "base/aligned_buffer.h"
 
@@ -36,11 +37,10 @@ RunPosition make_position(const BlockBoundary& boundary) {
 
 }  // namespace
 
-struct RunReader::DecodedBlock {
+struct RunReader::OpenBlock {
   BlockBoundary begin;
   BlockBoundary end;
-  BlockCodec codec;
-  std::span<const std::byte> records;
+  BlockReader reader;
 };
 
 struct RunReader::CutSearch {
@@ -203,32 +203,28 @@ Result<RunPosition> RunReader::find_block(uint64_t ordinal) const {
   return position;
 }
 
-// Reads no byte after `end_offset`. Decodes into the start of `workspace` if `output` is empty.
-Result<RunReader::DecodedBlock> RunReader::read_block(const BlockBoundary& begin,
-                                                      uint64_t end_offset,
-                                                      std::span<std::byte> output,
-                                                      std::span<std::byte> workspace) const {
-  if (output.empty()) output = take_prefix(workspace, kMaxBlockRecordBytes);
-  const std::span<std::byte> codec_workspace = take_prefix(workspace, kCodecWorkspaceBytes);
+// Reads no byte after `end_offset`. The block uses `workspace` for as long as it is read.
+Result<RunReader::OpenBlock> RunReader::read_block(const BlockBoundary& begin, uint64_t end_offset,
+                                                   std::span<std::byte> workspace) const {
+  const std::span<std::byte> reader_workspace =
+      take_prefix(workspace, kCodecWorkspaceBytes + kMaxBlockRecordBytes);
   const std::span<std::byte> bytes =
-      take_prefix(workspace, std::min<uint64_t>(end_offset - begin.file_offset, kMaxBlockBytes));
+      workspace.first(std::min<uint64_t>(end_offset - begin.file_offset, kMaxBlockBytes));
   RS_RETURN_IF_ERROR(read_bytes(begin.file_offset, bytes));
-  const Result<BlockHeader> header = decode_block(
-      bytes, footer_.record_size, {footer_.name, begin.ordinal}, output, codec_workspace);
-  if (!header.ok()) return annotate_error(header.status());
-  return DecodedBlock{
-      begin,
-      {begin.ordinal + header->record_count, begin.file_offset + header->block_bytes},
-      header->codec,
-      output.first(size_t{header->record_count} * footer_.record_size)};
+  const Result<BlockReader> reader = BlockReader::open(
+      bytes, footer_.record_size, {footer_.name, begin.ordinal}, reader_workspace);
+  if (!reader.ok()) return annotate_error(reader.status());
+  const BlockHeader& header = reader->get_header();
+  return OpenBlock{begin,
+                   {begin.ordinal + header.record_count, begin.file_offset + header.block_bytes},
+                   *reader};
 }
 
-Result<RunReader::DecodedBlock> RunReader::read_block_with_record(
+Result<RunReader::OpenBlock> RunReader::read_block_with_record(
     uint64_t ordinal, std::span<std::byte> workspace) const {
   RS_ASSIGN_OR_RETURN(const RunPosition position, find_block(ordinal));
-  RS_ASSIGN_OR_RETURN(
-      const DecodedBlock block,
-      read_block(position.block_begin, position.block_end.file_offset, {}, workspace));
+  RS_ASSIGN_OR_RETURN(const OpenBlock block,
+                      read_block(position.block_begin, position.block_end.file_offset, workspace));
   if (block.end != position.block_end || ordinal >= block.end.ordinal) {
     return annotate_error(
         make_error(StatusCode::kDataLoss, "index does not match the block of ordinal={}", ordinal));
@@ -362,17 +358,20 @@ Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary&
           .estimate_ordinal(*searches[searches.size() / 2].cut, run_id_, begin.ordinal, end.ordinal,
                             cache_, 2 * cache_id_, workspace);
   if (!ordinal.ok()) return annotate_error(ordinal.status());
-  RS_ASSIGN_OR_RETURN(const DecodedBlock block, read_block_with_record(*ordinal, workspace));
-  const auto find_ordinal = [&](const CutSearch& search) {
-    return block.begin.ordinal + sort::count_records_left_of_cut(plan_->layout, block.records,
-                                                                 run_id_, block.begin.ordinal,
-                                                                 *search.cut);
+  RS_ASSIGN_OR_RETURN(OpenBlock block, read_block_with_record(*ordinal, workspace));
+  const auto is_left = [&](uint64_t ordinal, const CutSearch& search) {
+    return sort::is_left_of_cut(plan_->layout, block.reader.read_record(ordinal), run_id_, ordinal,
+                                *search.cut);
   };
-  const auto inner_begin =
-      std::ranges::upper_bound(searches, block.begin.ordinal, {}, find_ordinal);
-  const auto inner_end = std::ranges::lower_bound(searches, block.end.ordinal, {}, find_ordinal);
+  const auto inner_begin = std::ranges::partition_point(
+      searches, [&](const CutSearch& search) { return !is_left(block.begin.ordinal, search); });
+  const auto inner_end = std::ranges::partition_point(
+      searches, [&](const CutSearch& search) { return !is_left(block.end.ordinal - 1, search); });
   for (const CutSearch& search : std::span(inner_begin, inner_end)) {
-    *search.position = {find_ordinal(search), block.begin, block.end};
+    const auto ordinals = std::views::iota(block.begin.ordinal, block.end.ordinal);
+    *search.position = {*std::ranges::partition_point(
+                            ordinals, [&](uint64_t ordinal) { return is_left(ordinal, search); }),
+                        block.begin, block.end};
   }
   RS_RETURN_IF_ERROR(search_blocks(begin, block.begin, {searches.begin(), inner_begin}, workspace));
   return search_blocks(block.end, end, {inner_end, searches.end()}, workspace);
@@ -380,28 +379,22 @@ Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary&
 
 Result<size_t> RunReader::read_edge_block(const EdgeBlock& edge, std::span<std::byte> output,
                                           std::span<std::byte> workspace) const {
-  RS_ASSIGN_OR_RETURN(const DecodedBlock block,
-                      read_block(edge.block_begin, edge.block_end.file_offset, {}, workspace));
-  RS_CHECK(block.begin.ordinal <= edge.begin_ordinal && edge.end_ordinal <= block.end.ordinal);
-  const std::span<const std::byte> records =
-      block.records.subspan((edge.begin_ordinal - block.begin.ordinal) * footer_.record_size,
-                            (edge.end_ordinal - edge.begin_ordinal) * footer_.record_size);
-  return encode_block(records, footer_.record_size, {footer_.name, edge.begin_ordinal}, block.codec,
-                      output, workspace.subspan(kMaxBlockRecordBytes))
-      .block_bytes;
+  RS_ASSIGN_OR_RETURN(OpenBlock block,
+                      read_block(edge.block_begin, edge.block_end.file_offset, workspace));
+  return block.reader.write_slice(edge.begin_ordinal, edge.end_ordinal, output).block_bytes;
 }
 
 Result<uint64_t> RunReader::sample_records(uint64_t first_ordinal, uint64_t end_ordinal,
                                            uint64_t stride, std::vector<sort::Cut>& samples,
                                            std::span<std::byte> workspace) const {
   RS_CHECK(stride >= 1 && end_ordinal <= end_.ordinal);
-  DecodedBlock block{};
+  OpenBlock block{};
   for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
     if (ordinal >= block.end.ordinal) {
       RS_ASSIGN_OR_RETURN(block, read_block_with_record(ordinal, workspace));
     }
-    const std::byte* record = &block.records[(ordinal - block.begin.ordinal) * footer_.record_size];
-    samples.push_back({plan_->layout.get_normalized_key(record), run_id_, ordinal});
+    samples.push_back(
+        {plan_->layout.get_normalized_key(block.reader.read_record(ordinal)), run_id_, ordinal});
     if (stride >= end_ordinal - ordinal) return stride - (end_ordinal - ordinal);
   }
   return first_ordinal - end_ordinal;
@@ -411,8 +404,8 @@ Status RunReader::verify_blocks(const RunPosition& lower, const RunPosition& upp
                                 std::span<std::byte> workspace) const {
   if (upper.ordinal <= lower.ordinal) return absl::OkStatus();
   for (BlockBoundary cursor = lower.block_begin; cursor.ordinal < upper.ordinal;) {
-    RS_ASSIGN_OR_RETURN(const DecodedBlock block,
-                        read_block(cursor, upper.block_end.file_offset, {}, workspace));
+    RS_ASSIGN_OR_RETURN(const OpenBlock block,
+                        read_block(cursor, upper.block_end.file_offset, workspace));
     cursor = block.end;
   }
   return absl::OkStatus();
@@ -422,10 +415,9 @@ Result<std::span<const std::byte>> RunReader::read_next_block(
     BlockBoundary& cursor, std::span<std::byte> output, std::span<std::byte> workspace) const {
   RS_CHECK(output.size() >= kMaxBlockRecordBytes);
   if (cursor == end_) return std::span<const std::byte>();
-  RS_ASSIGN_OR_RETURN(const DecodedBlock block,
-                      read_block(cursor, end_.file_offset, output, workspace));
+  RS_ASSIGN_OR_RETURN(const OpenBlock block, read_block(cursor, end_.file_offset, workspace));
   cursor = block.end;
-  return block.records;
+  return block.reader.read_records(output);
 }
 
 }  // namespace rangesort::run

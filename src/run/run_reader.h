@@ -128,7 +128,7 @@ class RunReader {
                                                      std::span<std::byte> workspace) const;
 
  private:
-  struct DecodedBlock;
+  struct OpenBlock;
   struct CutSearch;
 
   RunReader(std::string path, FileDescriptor file, std::shared_ptr<const RunPlan> plan,
@@ -140,11 +140,9 @@ class RunReader {
   Result<BlockBoundary> read_index_entry(uint64_t entry_index) const;
   Result<RunPosition> locate_partition_cut(size_t cut_index) const;
   Result<RunPosition> find_block(uint64_t ordinal) const;
-  Result<DecodedBlock> read_block(const BlockBoundary& begin, uint64_t end_offset,
-                                  std::span<std::byte> output,
-                                  std::span<std::byte> workspace) const;
-  Result<DecodedBlock> read_block_with_record(uint64_t ordinal,
-                                              std::span<std::byte> workspace) const;
+  Result<OpenBlock> read_block(const BlockBoundary& begin, uint64_t end_offset,
+                               std::span<std::byte> workspace) const;
+  Result<OpenBlock> read_block_with_record(uint64_t ordinal, std::span<std::byte> workspace) const;
   size_t find_partition(const sort::Cut& cut) const;
   Result<std::optional<RunPosition>> find_known_position(const sort::Cut& cut) const;
   Result<std::pair<BlockBoundary, BlockBoundary>> read_partition_bounds(size_t index) const;

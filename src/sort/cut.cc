@@ -6,9 +6,8 @@ size_t count_records_left_of_cut(const RecordLayout& layout, std::span<const std
                                  uint32_t run_id, uint64_t first_ordinal, const Cut& cut) {
   const size_t record_size = layout.get_record_size();
   const auto is_left = [&](size_t index) {
-    const int order = layout.compare_key(&records[index * record_size], cut.key);
-    if (order != 0) return order < 0;
-    return run_id != cut.run_id ? run_id < cut.run_id : first_ordinal + index < cut.ordinal;
+    return is_left_of_cut(layout, &records[index * record_size], run_id, first_ordinal + index,
+                          cut);
   };
   size_t begin = 0;
   size_t end = records.size() / record_size;

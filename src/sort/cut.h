@@ -21,6 +21,14 @@ struct Cut {
   std::strong_ordering operator<=>(const Cut&) const = default;
 };
 
+// `record` has `ordinal` in sorted run `run_id`.
+inline bool is_left_of_cut(const RecordLayout& layout, const std::byte* record, uint32_t run_id,
+                           uint64_t ordinal, const Cut& cut) {
+  const int order = layout.compare_key(record, cut.key);
+  if (order != 0) return order < 0;
+  return run_id != cut.run_id ? run_id < cut.run_id : ordinal < cut.ordinal;
+}
+
 // Returns the number of `records` on the left of `cut`. `records` are consecutive records of
 // sorted run `run_id`, of which the first has `first_ordinal`.
 size_t count_records_left_of_cut(const RecordLayout& layout, std::span<const std::byte> records,
