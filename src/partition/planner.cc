@@ -29,16 +29,17 @@ constexpr uint64_t kMaxDefaultRangeCount = 2000;
 constexpr uint64_t kWaveCount = 4;
 constexpr uint64_t kMinEfficientTaskBytes = 128'000'000;
 
-// A *large job* exceeds kMaxDefaultRangeCount of the largest batches, and reads its runs from
-// disks. It reads them again for each further batch of a range, and for each rebalancing round that
-// needs new cuts. The following avoid both. Projections: journal/projection.md.
-constexpr uint64_t kMinLargeJobBytes = kMaxDefaultRangeCount * kMaxSegmentBytes;
-// Slots grow toward the largest batch, as long as this many remain to overlap I/O and computation,
-constexpr uint32_t kMinLargeJobSlotCount = 4;
+// Disks read the runs again for each further batch of a range. So a range is one batch even beyond
+// kMaxDefaultRangeCount, unless its file would be smaller than this.
+constexpr uint64_t kMinSingleBatchRangeBytes = 512 * kMiB;
+// The number of slices grows with the square of the number of slots that the input fills. Beyond
+// this many, a worker gets fewer and larger slots.
+constexpr uint64_t kPreferredChunkCount = 20'000;
+// This many slots remain to overlap I/O and computation,
+constexpr uint32_t kMinSlotCount = 4;
 // and one for every this many threads. Each sorts 0.5 GB/s, as much as several hard disks write.
+// Projections: journal/projection.md.
 constexpr uint32_t kMaxThreadsPerSlot = 4;
-// With slots of this size, a range is one batch. Smaller ones would give too many files.
-constexpr uint64_t kMinSingleBatchSlotBytes = kGiB;
 
 // Workers may join after the plan, so a job has this many maps and ranges whatever the cluster's
 // size, as long as each is large enough to amortize its requests.
@@ -78,7 +79,7 @@ struct ClusterCapacity {
 };
 
 ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
-                             proto::Compression output_compression, bool is_large_job) {
+                             proto::Compression output_compression, uint64_t input_bytes) {
   const uint64_t encoder_bytes =
       output_compression == proto::COMPRESSION_NONE ? 0 : kEncoderWorkspaceBytes;
   const auto compute_share = [&](uint64_t arena_bytes, uint32_t task_count) {
@@ -90,14 +91,14 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
   // needs only one slot for each thread. Fewer, larger tasks make fewer requests.
   const bool has_spare_workers =
       2 * std::ranges::count(workers, true, &WorkerCapacity::takes_maps) <= std::ssize(workers);
+  const uint64_t preferred_slot_bytes =
+      std::min(input_bytes / kPreferredChunkCount + 1, kMaxSegmentBytes);
   const auto count_slots = [&](const WorkerCapacity& worker) {
     const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
-    uint32_t count = layout.slot_count;
-    if (is_large_job) {
-      count = std::min(count,
-                       std::max({static_cast<uint32_t>(layout.arena_bytes / kMaxSegmentBytes),
-                                 worker.thread_count / kMaxThreadsPerSlot, kMinLargeJobSlotCount}));
-    }
+    const auto count = static_cast<uint32_t>(std::min<uint64_t>(
+        layout.slot_count,
+        std::max<uint64_t>({layout.arena_bytes / preferred_slot_bytes,
+                            worker.thread_count / kMaxThreadsPerSlot, kMinSlotCount})));
     return has_spare_workers ? std::min(count, worker.thread_count) : count;
   };
   const auto compute_slot = [&](const WorkerCapacity& worker) {
@@ -209,6 +210,13 @@ SplitSizes choose_split_sizes(const proto::JobRecord& job, const sort::RecordLay
           get_run_record_count(compressed_sort_bytes)};
 }
 
+// Returns the number of ranges at which the largest, of 1.1 times the mean, fits in one window.
+uint64_t count_single_batch_ranges(uint64_t record_count, uint64_t window_capacity) {
+  return record_count <= window_capacity
+             ? 1
+             : divide_rounding_up(record_count * 11 / 10, window_capacity);
+}
+
 // `preferred_count` is 0 if there is no preference.
 Result<uint64_t> choose_range_count(const proto::JobRequest& request, uint64_t record_count,
                                     uint64_t window_count, uint64_t window_capacity,
@@ -235,11 +243,9 @@ Result<uint64_t> choose_range_count(const proto::JobRequest& request, uint64_t r
     }
   }
   if (requested_count == 0 && preferred_count >= min_count) requested_count = preferred_count;
-  if (input_bytes > kMinLargeJobBytes && cluster.slot_bytes >= kMinSingleBatchSlotBytes) {
-    // The balance limit is 1.1 times the mean.
-    min_count = std::max(
-        min_count,
-        std::min(divide_rounding_up(record_count * 11 / 10, window_capacity), kMaxRangeCount / 2));
+  const uint64_t single_batch_count = count_single_batch_ranges(record_count, window_capacity);
+  if (input_bytes / single_batch_count >= kMinSingleBatchRangeBytes) {
+    min_count = std::max(min_count, std::min(single_batch_count, kMaxRangeCount / 2));
   }
   const uint64_t default_count =
       std::min({std::max(window_count, get_min_task_count(input_bytes, cluster.reduces)),
@@ -275,7 +281,9 @@ Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::Re
   RS_ASSIGN_OR_RETURN(const uint64_t range_count,
                       choose_range_count(request, record_count, window_count, window_capacity,
                                          cluster, preferred_range_count));
-  if (range_count < window_count) {
+  if (range_count >= count_single_batch_ranges(record_count, window_capacity)) {
+    window_count = range_count;
+  } else {
     // The other half of a reducer's memory holds further windows of the range, as stored.
     window_capacity = divide_rounding_up(window_capacity, 2);
     window_count = choose_window_count(record_count, window_capacity, layout);
@@ -316,8 +324,7 @@ bool keeps_plan(const proto::JobRecord& job) {
 
 ClusterCapacity get_capacity(const proto::JobRecord& job,
                              const std::vector<WorkerCapacity>& workers, bool is_planned) {
-  ClusterCapacity cluster =
-      sum_capacity(workers, job.request().compression(), job.input_bytes() > kMinLargeJobBytes);
+  ClusterCapacity cluster = sum_capacity(workers, job.request().compression(), job.input_bytes());
   if (is_planned) {
     cluster.slot_bytes = job.plan().slot_bytes();
     cluster.output_buffer_bytes = job.plan().output_buffer_bytes();

@@ -64,7 +64,7 @@ TEST(PlannerTest, EveryTaskFitsInASlot) {
     ASSERT_TRUE(status.ok()) << status;
     const proto::Plan* const plan = &job.plan();
     const MemoryLayout memory = compute_memory_layout(worker.memory_bytes, worker.thread_count);
-    const bool may_have_larger_slots = record_count * record_size > 8e12;
+    const bool may_have_larger_slots = record_count * record_size > 20'000 * memory.slot_bytes;
     ASSERT_LE(plan->slot_bytes(), may_have_larger_slots
                                       ? memory.arena_bytes - plan->output_buffer_bytes()
                                       : memory.slot_bytes);
@@ -126,15 +126,20 @@ TEST(PlannerTest, HostsWithSpareWorkersGetWholeArenasAndRangesOfSeveralWindows) 
   EXPECT_EQ(plan.merge_fan_in(), 1);
 }
 
-TEST(PlannerTest, LargeJobGetsRangesOfOneBatch) {
-  constexpr uint64_t kRecordCount = 400'000'000'000;
-  const proto::Plan plan =
-      create_plan(make_job({kRecordCount}), make_layout(), {250, {24 * kGiB, 16}});
-  EXPECT_EQ(plan.slot_bytes(), 4 * kGiB);
-  EXPECT_LE(
-      partition::get_balance_limit(kRecordCount, plan.range_count()),
-      get_window_capacity(plan.slot_bytes(), kRecordSize, make_layout().get_key_size(), 20'000));
-  EXPECT_LE(plan.range_count(), 12'500);
+TEST(PlannerTest, LargeSlotsGiveRangesOfOneBatchAndOneHintAtEveryInputSize) {
+  uint64_t previous_slot_bytes = 0;
+  for (uint64_t record_count = 6'250'000'000; record_count < 2'000'000'000'000; record_count *= 2) {
+    SCOPED_TRACE(fmt::format("record_count={}", record_count));
+    const proto::Plan plan =
+        create_plan(make_job({record_count}), make_layout(), {250, {24 * kGiB, 16}});
+    EXPECT_LE(partition::get_balance_limit(record_count, plan.range_count()),
+              plan.window_capacity());
+    EXPECT_EQ(plan.partitions_per_range(), 1);
+    EXPECT_GE(plan.slot_bytes(), previous_slot_bytes);
+    previous_slot_bytes = plan.slot_bytes();
+    EXPECT_TRUE(plan.range_count() < 25'000 || plan.slot_bytes() == 4 * kGiB);
+  }
+  EXPECT_EQ(previous_slot_bytes, 4 * kGiB);
 }
 
 TEST(PlannerTest, RefusesJobsBeyondALimit) {

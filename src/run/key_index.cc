@@ -15,6 +15,9 @@ namespace {
 
 // With a key for fewer bytes of records, an index would exceed its share and be encoded in vain.
 constexpr uint64_t kMinRecordBytesPerKey = 2 * kKiB;
+// A small run keeps this many keys, unless they exceed the share of its uncompressed records. With
+// fewer, rebalancing 250 runs into as many ranges would have to read their blocks.
+constexpr uint64_t kMinKeyCount = 1024;
 // Of decoded keys. A page decodes in about a microsecond, and its headers take 2%.
 constexpr size_t kPageBytes = 4 * kKiB;
 // With it set in the seed, the largest stride selects no record, so some stride always fits.
@@ -67,6 +70,7 @@ Result<std::span<const std::byte>> read_page(const KeyIndexReader& index, uint64
 KeyIndexWriter::KeyIndexWriter(const sort::RecordLayout& layout, uint64_t record_count,
                                uint64_t seed, std::span<std::byte> buffer)
     : layout_(layout),
+      record_bytes_(record_count * layout.get_record_size()),
       buffer_(buffer),
       shape_{.ordinals = {seed | kSeedMarkerBit,
                           std::bit_ceil(kMinRecordBytesPerKey / layout.get_record_size())}} {
@@ -89,7 +93,9 @@ std::string KeyIndexWriter::encode_index(uint64_t block_bytes, std::span<std::by
   for (;; double_stride()) {
     std::string bytes = encode_pages(workspace);
     shape_.size_bytes = bytes.size();
-    if (bytes.size() <= block_bytes / kKeyIndexSizeDivisor) return bytes;
+    const uint64_t base_bytes =
+        key_count_ < 2 * kMinKeyCount ? std::max(block_bytes, record_bytes_) : block_bytes;
+    if (bytes.size() <= base_bytes / kKeyIndexSizeDivisor) return bytes;
   }
 }
 

@@ -33,7 +33,8 @@ struct KeyIndexShape {
   uint64_t size_bytes = 0;
 };
 
-// The index takes at most this part of the run's blocks, so reading it costs 1% of a pass.
+// The index takes at most this part of a run's blocks, or of a small run's records, so reading it
+// costs about 1% of a pass.
 inline constexpr uint64_t kKeyIndexSizeDivisor = 100;
 // It is collected in this part of a map's staging memory: 75,000 keys of 28 bytes in a large slot,
 // which is enough for 400 TB.
@@ -60,6 +61,7 @@ class KeyIndexWriter {
   void double_stride();
 
   const sort::RecordLayout& layout_;
+  const uint64_t record_bytes_;
   const std::span<std::byte> buffer_;
   KeyIndexShape shape_;
   uint64_t key_count_ = 0;

@@ -385,9 +385,10 @@ void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult&
     }
   } else if (task.has_map()) {
     fill_map_result(task.map(), running.record_count, result);
-    // As KeyIndexWriter, for keys that do not compress.
+    // As KeyIndexWriter. Indexed keys keep a fifth more of their size than the records do.
+    const double key_fraction = std::min(1.0, 0.2 + costs_.stored_fraction);
     const double index_bytes = std::min<double>(
-        costs_.stored_fraction *
+        costs_.stored_fraction / key_fraction *
             static_cast<double>(running.record_count * CostModel::kRecordSize) /
             run::kKeyIndexSizeDivisor,
         static_cast<double>(get_staging_bytes(task.memory_bytes()) / run::kKeyIndexStagingDivisor));

@@ -1,5 +1,6 @@
 // Runs the real scheduler at full task counts against workers that are only a cost model, and
-// prints the projected wall time with the scheduler's real CPU time and memory. Keys are uniform.
+// prints the projected wall time with the scheduler's real CPU time and memory. Keys are
+// positions in [0, 1), so uneven ones differ only in what the sample sees.
 
 #include <sys/resource.h>
 

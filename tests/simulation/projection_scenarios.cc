@@ -56,7 +56,34 @@ std::map<std::string, Scenario> create_measured_scenarios() {
   capped_cache.costs.max_reads_per_second = 150;
   capped_cache.measured_seconds = 84.3;
 
-  return {{"small-workers", small_workers},
+  // Compressible records, with zstd at both ends, so that the store and the links are idle. The CPU
+  // costs are from the task times of rangesort 1.1, whose plan and rebalancing differed.
+  Scenario full_size = create_vm_scenario();
+  full_size.input_bytes = 40e12;
+  full_size.input_file_count = 16'000;
+  full_size.death_progress = {0.7};
+  full_size.costs = {.host_count = 250,
+                     .memory_bytes = 12 * kGiB,
+                     .thread_count = 4,
+                     .cpu_count = 4,
+                     .host_speed_ratio = 2,
+                     .page_cache_bytes = 4e9,
+                     .link_rate = 50 * kFloorExchangeRate,
+                     .stored_fraction = 0.023,
+                     .disk_count = 1,
+                     .disk_rate = 2e9,
+                     .seek_seconds = 0,
+                     .store_request_bytes = 0,
+                     .sort_cpu_cost = 3.1e-9,
+                     .merge_cpu_cost = 2.2e-9,
+                     .get_cpu_cost = 0,
+                     .put_cpu_cost = 0,
+                     .exchange_cpu_cost = full_size.costs.exchange_cpu_cost,
+                     .fetch_request_cpu_seconds = full_size.costs.fetch_request_cpu_seconds,
+                     .slice_cpu_seconds = 30e-6};
+
+  return {{"full-size", full_size},
+          {"small-workers", small_workers},
           {"large-workers", large_workers},
           {"capped-cache", capped_cache}};
 }
