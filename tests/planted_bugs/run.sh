@@ -50,6 +50,10 @@ cmake -B build -G Ninja -DRANGESORT_BUILD_TESTS=ON >output.log 2>&1 || exit_with
 check_planted_bug accept_stale_attempt 'FAILED seed=[0-9]+: I3' "${seeds[@]}"
 check_planted_bug skip_fencing 'FAILED seed=[0-9]+: I[1-4]' "${seeds[@]}"
 check_planted_bug never_spend_budget 'FAILED seed=[0-9]+: I6: re-executed' "${seeds[@]}"
+check_planted_bug accept_provisional_runs 'FAILED seed=[0-9]+: I1' "${seeds[@]}"
+check_planted_bug keep_provisional_runs 'FAILED seed=[0-9]+: a dropped run stayed' "${seeds[@]}"
+# Workers keep the ranks of the earlier seal, and so wait for runs that no longer exist.
+check_planted_bug hash_splits_into_seal 'FAILED seed=[0-9]+: I8: a job did not finish' "${seeds[@]}"
 check_planted_bug ignore_lease 'FAILED seed=1: a standby replaced' \
   build/tests/simulation/simulator --scenario idle-standby
 check_planted_bug keep_fenced_records 'FAILED.*RecordsQueuedBeforeFencing' \
