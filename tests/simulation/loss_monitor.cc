@@ -48,8 +48,13 @@ void LossMonitor::handle_assignment(Node node, const proto::Attempt& attempt,
 void LossMonitor::handle_record(const proto::LogRecord& record) {
   // An operator has asked for the worker's runs to be given up.
   for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
-    drained_incarnations_.insert(incarnation);
-    for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
+    // A successor that lacks the first request has aborted the maps that it caused.
+    const bool is_repeated = !drained_incarnations_.insert(incarnation).second;
+    for (Node node = 0; node < workers_.size(); ++node) {
+      if (is_repeated && world_.workers[node]->get_incarnation() == incarnation)
+        record_run_losses(node);
+      update_worker(node);
+    }
   }
   const bool ends_execution =
       record.has_input_change() || record.request_change().discards_plan() ||

@@ -26,7 +26,7 @@ constexpr int64_t kSettlingTimeMs = 6000;
 // Returns a file or a run that should have been deleted, or an empty string.
 std::string find_leaked_data(World& world) {
   for (const auto& worker : world.workers) {
-    if (worker->get_process()->is_alive && !worker->get_disk().runs.empty()) {
+    if (worker->get_process()->is_alive && worker->get_disk().get_used_bytes() > 0) {
       return "runs on worker " + worker->get_disk().worker_id;
     }
   }

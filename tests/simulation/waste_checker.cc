@@ -100,8 +100,11 @@ void WasteChecker::handle_map(const proto::MapTask& map, const proto::JobRecord&
   // The earlier attempts are lost if they read other versions, or other content under them.
   const auto split = std::ranges::find(record.splits(), map.split_id(), &proto::Split::id);
   versions.push_back(std::to_string(std::min(split->reread_count(), modification_count)));
-  if (history.attempted_versions.insert(std::move(versions)).second)
+  // A late submission may pin an earlier version again, whose first request then fails.
+  if (history.attempted_versions.insert(std::move(versions)).second ||
+      (!map.ignores_versions() && world_.input.has_other_version(map.extents()))) {
     history.record_outdated_result();
+  }
 }
 
 void WasteChecker::check_budget(const JobHistory& job, const proto::Attempt& attempt) {
