@@ -32,7 +32,8 @@ Codec make_column_codec(uint32_t record_size) {
             return run::compress_columns(input, record_size, output, *workspace);
           },
           [=](Input input, Output output) {
-            run::decompress_columns(input, record_size, output, *workspace);
+            run::decompress_columns(input, record_size, output.size() / record_size, 0, output,
+                                    *workspace);
           }};
 }
 

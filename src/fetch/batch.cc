@@ -169,7 +169,6 @@ class StoredBatch final : public Batch {
   Status decode_records(Slice& slice, uint64_t record_offset, std::span<std::byte> output,
                         std::span<std::byte> workspace) const {
     const size_t record_size = shape_.record_size;
-    const std::span<std::byte> divided_block = take_prefix(workspace, run::kMaxBlockRecordBytes);
     if (record_offset < slice.cursor_offset) {
       slice.cursor = slice.first;
       slice.cursor_offset = 0;
@@ -186,15 +185,9 @@ class StoredBatch final : public Batch {
       }
       const std::span<std::byte> part =
           take_prefix(output, std::min(output.size(), (end_offset - record_offset) * record_size));
-      const bool is_whole = part.size() == header.record_count * record_size;
-      RS_RETURN_IF_ERROR(run::decode_verified_block(
-          {bytes, header.block_bytes}, header, record_size, is_whole ? part : divided_block,
-          workspace, is_whole ? run::Destination::kMemory : run::Destination::kCache));
-      if (!is_whole) {
-        std::memcpy(part.data(),
-                    &divided_block[(record_offset - slice.cursor_offset) * record_size],
-                    part.size());
-      }
+      RS_RETURN_IF_ERROR(run::decode_verified_records(
+          {bytes, header.block_bytes}, header, record_size, record_offset - slice.cursor_offset,
+          part, workspace, run::Destination::kMemory));
       record_offset = end_offset;
     }
     return {};

@@ -64,7 +64,7 @@ class Batch {
 
   // Returns the slices of a window, which are valid until the next call. Windows are fastest to
   // read in order. Requires: check_record_counts has succeeded, and `workspace` holds
-  // kCodecWorkspaceBytes + kMaxBlockRecordBytes.
+  // kCodecWorkspaceBytes.
   virtual Result<SliceList> read_window(size_t window_index, std::span<std::byte> workspace) = 0;
 
   // Returns memory that the batch does not need. Requires: check_record_counts has succeeded.

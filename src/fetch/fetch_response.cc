@@ -152,10 +152,9 @@ Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, Open
     OpenSlice slice{reader, run::get_run_slice(lower, upper)};
     if (slice.extent.record_count == 0) return slice;
     slice.file_range = {lower.block_begin.file_offset, upper.block_end.file_offset};
-    for (size_t index = 0; index < inner_cuts_.size(); ++index) {
-      RS_ASSIGN_OR_RETURN(const run::RunPosition position,
-                          reader->locate_cut(inner_cuts_[index], workspace));
-      slice.window_ends[index] = position.ordinal - lower.ordinal;
+    RS_ASSIGN_OR_RETURN(const auto positions, reader->locate_slice_cuts(inner_cuts_, workspace));
+    for (size_t index = 0; index < positions.size(); ++index) {
+      slice.window_ends[index] = positions[index].ordinal - lower.ordinal;
     }
     return slice;
   };

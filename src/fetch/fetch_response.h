@@ -36,7 +36,7 @@ inline constexpr uint64_t kMaxFileRangeBytes = kMiB;
 // that a socket did not accept are produced again. Reports lost runs to the RunSource.
 class FetchResponse {
  public:
-  // Requires: `request` has fewer than kMaxWindowsPerRequest inner cuts.
+  // Requires: `request` has fewer than kMaxWindowsPerRequest inner cuts, which increase.
   FetchResponse(proto::FetchRequest request, DiskSweep& sweep);
 
   bool is_complete() const { return slices_.empty() && next_run_index_ == request_.run_ids_size(); }

@@ -50,24 +50,9 @@ size_t compress_records(std::span<const std::byte> records, uint32_t record_size
                               output.size());
 }
 
-// Returns whether `payload` is valid and fills `records` exactly.
-bool decompress_records(std::span<const std::byte> payload, uint32_t record_size, BlockCodec codec,
-                        std::span<std::byte> records, std::span<std::byte> workspace,
-                        Destination destination) {
-  if (codec == BlockCodec::kNone) {
-    if (destination == Destination::kMemory) {
-      copy_bypassing_cache(records.data(), payload.data(), records.size());
-    } else {
-      std::memcpy(records.data(), payload.data(), records.size());
-    }
-    return true;
-  }
-  if (codec == BlockCodec::kFast) {
-    return decompress_columns(payload, record_size, records, workspace, destination);
-  }
-  return LZ4_decompress_safe(reinterpret_cast<const char*>(payload.data()),
-                             reinterpret_cast<char*>(records.data()), payload.size(),
-                             records.size()) == static_cast<int>(records.size());
+Status make_decoding_error(std::string_view reason, const BlockHeader& header) {
+  return make_error(StatusCode::kDataLoss, "{}: record_count={} block_bytes={}", reason,
+                    header.record_count, header.block_bytes);
 }
 
 }  // namespace
@@ -127,18 +112,33 @@ Result<BlockHeader> verify_block(std::span<const std::byte> bytes, uint32_t reco
   return header;
 }
 
-Status decode_verified_block(std::span<const std::byte> bytes, const BlockHeader& header,
-                             uint32_t record_size, std::span<std::byte> output,
-                             std::span<std::byte> workspace, Destination destination) {
-  const auto make_block_error = [&](std::string_view reason) {
-    return make_error(StatusCode::kDataLoss, "{}: record_count={} block_bytes={}", reason,
-                      header.record_count, header.block_bytes);
-  };
+Status decode_verified_records(std::span<const std::byte> bytes, const BlockHeader& header,
+                               uint32_t record_size, size_t first_row, std::span<std::byte> output,
+                               std::span<std::byte> workspace, Destination destination) {
   const size_t record_bytes = size_t{header.record_count} * record_size;
-  if (record_bytes > output.size()) return make_block_error("block has more records than expected");
-  if (!decompress_records(bytes.first(header.block_bytes).subspan(kBlockHeaderBytes), record_size,
-                          header.codec, output.first(record_bytes), workspace, destination)) {
-    return make_block_error("invalid compressed block");
+  RS_CHECK(first_row * record_size + output.size() <= record_bytes);
+  std::span<const std::byte> payload = bytes.first(header.block_bytes).subspan(kBlockHeaderBytes);
+  if (header.codec == BlockCodec::kFast) {
+    return decompress_columns(payload, record_size, header.record_count, first_row, output,
+                              workspace, destination)
+               ? Status()
+               : make_decoding_error("invalid column block", header);
+  }
+  if (header.codec == BlockCodec::kStrong) {
+    const std::span<std::byte> records =
+        output.size() == record_bytes ? output : workspace.first(record_bytes);
+    if (LZ4_decompress_safe(reinterpret_cast<const char*>(payload.data()),
+                            reinterpret_cast<char*>(records.data()), payload.size(),
+                            record_bytes) != static_cast<int>(record_bytes)) {
+      return make_decoding_error("invalid LZ4 block", header);
+    }
+    if (records.data() == output.data()) return {};
+    payload = records;
+  }
+  if (destination == Destination::kMemory) {
+    copy_bypassing_cache(output.data(), &payload[first_row * record_size], output.size());
+  } else {
+    std::memcpy(output.data(), &payload[first_row * record_size], output.size());
   }
   return {};
 }
@@ -147,8 +147,11 @@ Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t reco
                                  const BlockAddress& address, std::span<std::byte> output,
                                  std::span<std::byte> workspace, Destination destination) {
   RS_ASSIGN_OR_RETURN(const BlockHeader header, verify_block(bytes, record_size, address));
-  RS_RETURN_IF_ERROR(
-      decode_verified_block(bytes, header, record_size, output, workspace, destination));
+  const size_t record_bytes = size_t{header.record_count} * record_size;
+  if (record_bytes > output.size())
+    return make_decoding_error("block has more records than expected", header);
+  RS_RETURN_IF_ERROR(decode_verified_records(bytes, header, record_size, 0,
+                                             output.first(record_bytes), workspace, destination));
   return header;
 }
 
@@ -168,8 +171,9 @@ Result<BlockReader> BlockReader::open(std::span<const std::byte> bytes, uint32_t
                                                        reader.record_buffer_.first(record_size)))) {
     return reader;
   }
-  RS_RETURN_IF_ERROR(
-      decode_verified_block(bytes, reader.header_, record_size, reader.record_buffer_, workspace));
+  RS_RETURN_IF_ERROR(decode_verified_records(
+      bytes, reader.header_, record_size, 0,
+      reader.record_buffer_.first(size_t{record_count} * record_size), workspace));
   reader.payload_ = reader.record_buffer_;
   return reader;
 }
@@ -185,7 +189,7 @@ const std::byte* BlockReader::read_record(uint64_t ordinal) {
 std::span<const std::byte> BlockReader::read_records(std::span<std::byte> output) const {
   output = output.first(size_t{header_.record_count} * record_size_);
   if (header_.codec == BlockCodec::kFast) {
-    decompress_columns(payload_, record_size_, output, workspace_);
+    decompress_columns(payload_, record_size_, header_.record_count, 0, output, workspace_);
   } else {
     std::memcpy(output.data(), payload_.data(), output.size());
   }
@@ -209,10 +213,8 @@ BlockHeader BlockReader::write_slice(uint64_t begin_ordinal, uint64_t end_ordina
                         payload.first(get_max_payload_bytes(record_bytes)), workspace_)) {
     return write_header(row_count, payload_bytes, BlockCodec::kFast, address, output);
   }
-  for (uint64_t row = 0; row < row_count; ++row) {
-    decompress_record(payload_, header_.record_count, first_row + row,
-                      payload.subspan(row * record_size_, record_size_));
-  }
+  decompress_columns(payload_, record_size_, header_.record_count, first_row,
+                     payload.first(record_bytes), workspace_);
   return write_header(row_count, record_bytes, BlockCodec::kNone, address, output);
 }
 

@@ -59,14 +59,15 @@ BlockHeader encode_block(std::span<const std::byte> records, uint32_t record_siz
 Result<BlockHeader> verify_block(std::span<const std::byte> bytes, uint32_t record_size,
                                  const BlockAddress& address);
 
-// Writes the records of a block for which verify_block returned `header` to the start of `output`,
-// modifying no byte after them. Returns kDataLoss if they exceed `output` or cannot be decoded.
-Status decode_verified_block(std::span<const std::byte> bytes, const BlockHeader& header,
-                             uint32_t record_size, std::span<std::byte> output,
-                             std::span<std::byte> workspace,
-                             Destination destination = Destination::kCache);
+// Fills `output` with the records from `first_row` of a block for which verify_block returned
+// `header`, and which has that many. Returns kDataLoss if they cannot be decoded.
+Status decode_verified_records(std::span<const std::byte> bytes, const BlockHeader& header,
+                               uint32_t record_size, size_t first_row, std::span<std::byte> output,
+                               std::span<std::byte> workspace,
+                               Destination destination = Destination::kCache);
 
-// Calls verify_block and decode_verified_block.
+// Verifies a block and writes its records to the start of `output`, modifying no byte after them.
+// Returns kDataLoss also if they exceed `output`.
 Result<BlockHeader> decode_block(std::span<const std::byte> bytes, uint32_t record_size,
                                  const BlockAddress& address, std::span<std::byte> output,
                                  std::span<std::byte> workspace,

@@ -108,6 +108,11 @@ TEST(BlockReaderTest, ReadsAndSlicesBlocksOfEveryCodec) {
     if (slice_header.codec == run::BlockCodec::kFast) {
       EXPECT_LE(slice.size(), block.size());
     }
+    std::ranges::fill(decoded, std::byte{0x33});
+    EXPECT_TRUE(run::decode_verified_records(block, header, record_size, first_row, decoded,
+                                             workspace, run::Destination::kMemory)
+                    .ok());
+    EXPECT_TRUE(std::ranges::equal(decoded, expected));
     ++slice_counts[{header.codec, slice_header.codec}];
   }
   for (const run::BlockCodec codec : {run::BlockCodec::kFast, run::BlockCodec::kStrong}) {
@@ -154,8 +159,9 @@ TEST(ColumnCodecTest, RefusesPayloadOfAnyOtherSize) {
   Bytes workspace(run::kCodecWorkspaceBytes);
   const size_t payload_bytes = run::compress_columns(records, 20, payload, workspace);
   for (size_t size = 0; size <= payload.size(); ++size) {
-    EXPECT_EQ(run::decompress_columns(std::span(payload).first(size), 20, records, workspace),
-              size == payload_bytes)
+    EXPECT_EQ(
+        run::decompress_columns(std::span(payload).first(size), 20, 100, 0, records, workspace),
+        size == payload_bytes)
         << "size=" << size;
   }
 }

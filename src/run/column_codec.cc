@@ -95,20 +95,20 @@ void pack_words(const void* words, size_t count, uint64_t mask, std::byte* outpu
 // Stores convert(field) every `stride` bytes for `count` fields of `width` bits. The argument of
 // `convert` has arbitrary bits above the field. May read a word after the fields.
 template <typename Convert>
-void unpack_fields(const std::byte* input, size_t count, size_t width, std::byte* output,
-                   size_t stride, Convert convert) {
+void unpack_fields(const std::byte* input, size_t first_index, size_t count, size_t width,
+                   std::byte* output, size_t stride, Convert convert) {
 #pragma GCC unroll 4
   for (size_t index = 0; index < count; ++index) {
-    store_word(output + index * stride, convert(load_field(input, index, width)));
+    store_word(output + index * stride, convert(load_field(input, first_index + index, width)));
   }
 }
 
 // As unpack_fields for indexes into `dictionary`, of which one load holds kIndexesPerWord.
-void unpack_indexes(const std::byte* input, size_t count, size_t width, std::byte* output,
-                    size_t stride, const uint64_t* dictionary) {
+void unpack_indexes(const std::byte* input, size_t first_index, size_t count, size_t width,
+                    std::byte* output, size_t stride, const uint64_t* dictionary) {
   const uint64_t index_mask = (uint64_t{1} << width) - 1;
   const auto unpack_word = [&](size_t first_row, size_t index_count) {
-    uint64_t indexes = load_field(input, first_row, width);
+    uint64_t indexes = load_field(input, first_index + first_row, width);
     for (size_t index = 0; index < index_count; ++index, indexes >>= width, output += stride) {
       store_word(output, dictionary[indexes & index_mask]);
     }
@@ -256,15 +256,15 @@ size_t compress_columns(std::span<const std::byte> records, uint32_t record_size
 }
 
 bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size,
-                        std::span<std::byte> records, std::span<std::byte> workspace,
-                        Destination destination) {
+                        size_t record_count, size_t first_row, std::span<std::byte> records,
+                        std::span<std::byte> workspace, Destination destination) {
   Workspace& arrays = construct_workspace(workspace);
   uint64_t* const dictionary = arrays.dictionary.data();
   // Strided stores are slow if they miss the cache.
   std::byte* const decoded = destination == Destination::kCache
                                  ? records.data()
                                  : reinterpret_cast<std::byte*>(arrays.values.data());
-  const size_t record_count = records.size() / record_size;
+  const size_t row_count = records.size() / record_size;
   const auto decode_column = [&](ColumnHeader header, const std::byte* values, size_t word_offset) {
     const int value_bits = header.get_value_bits();
     const auto restore_value = [constant_bits = header.constant_bits, mask = header.varying_mask,
@@ -273,14 +273,14 @@ bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size
     };
     std::byte* output = decoded + word_offset;
     if (header.dictionary_size == 0) {
-      unpack_fields(values, record_count, value_bits, output, record_size, restore_value);
+      unpack_fields(values, first_row, row_count, value_bits, output, record_size, restore_value);
     } else {
-      unpack_fields(values, header.dictionary_size, value_bits,
+      unpack_fields(values, 0, header.dictionary_size, value_bits,
                     reinterpret_cast<std::byte*>(dictionary), kWordBytes, restore_value);
       // Every index that fits its field has an entry, so none needs a bounds check.
       const size_t index_mask = (size_t{1} << header.get_index_bits()) - 1;
       std::fill(dictionary + header.dictionary_size, dictionary + index_mask + 1, 0);
-      unpack_indexes(values + header.get_value_bytes(record_count), record_count,
+      unpack_indexes(values + header.get_value_bytes(record_count), first_row, row_count,
                      header.get_index_bits(), output, record_size, dictionary);
     }
   };

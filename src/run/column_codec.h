@@ -16,12 +16,14 @@ namespace rangesort::run {
 size_t compress_columns(std::span<const std::byte> records, uint32_t record_size,
                         std::span<std::byte> output, std::span<std::byte> workspace);
 
-// Returns whether `payload` is valid and fills `records` exactly.
+// Fills `records` with those from `first_row` of the `record_count` in `payload`. Returns whether
+// that is valid.
 bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size,
-                        std::span<std::byte> records, std::span<std::byte> workspace,
+                        size_t record_count, size_t first_row, std::span<std::byte> records,
+                        std::span<std::byte> workspace,
                         Destination destination = Destination::kCache);
 
-// Decodes only record `row` of the `record_count` in `payload`. Returns whether that is valid.
+// As decompress_columns for one record, without the time to decode whole dictionaries.
 bool decompress_record(std::span<const std::byte> payload, size_t record_count, size_t row,
                        std::span<std::byte> record);
 

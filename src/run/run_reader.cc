@@ -276,14 +276,20 @@ Result<FileRange> RunReader::find_cut_blocks(const sort::Cut& cut,
 
 Result<RunPosition> RunReader::locate_cut(const sort::Cut& cut,
                                           std::span<std::byte> workspace) const {
-  RS_ASSIGN_OR_RETURN(const std::optional<RunPosition> position, find_known_position(cut));
-  if (position) return *position;
-  if (cached_file_->get_read_cache() != nullptr) {  // One search needs no large read.
+  RS_ASSIGN_OR_RETURN(const auto positions, locate_slice_cuts({&cut, 1}, workspace));
+  return positions.front();
+}
+
+Result<std::vector<RunPosition>> RunReader::locate_slice_cuts(
+    std::span<const sort::Cut> cuts, std::span<std::byte> workspace) const {
+  for (const sort::Cut& cut : cuts) {
+    if (cached_file_->get_read_cache() == nullptr) break;
+    RS_ASSIGN_OR_RETURN(const std::optional<RunPosition> position, find_known_position(cut));
+    if (position) continue;
     RS_ASSIGN_OR_RETURN(const FileRange blocks, find_cut_blocks(cut, workspace));
     cached_file_->load_range(blocks);
   }
-  RS_ASSIGN_OR_RETURN(const std::vector<RunPosition> positions, locate_cuts({&cut, 1}, workspace));
-  return positions.front();
+  return locate_cuts(cuts, workspace);
 }
 
 Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const sort::Cut> cuts,

@@ -99,6 +99,10 @@ class RunReader {
   Result<std::vector<RunPosition>> locate_cuts(std::span<const sort::Cut> cuts,
                                                std::span<std::byte> workspace) const;
 
+  // As locate_cuts for a few cuts, whose searches need no large disk read.
+  Result<std::vector<RunPosition>> locate_slice_cuts(std::span<const sort::Cut> cuts,
+                                                     std::span<std::byte> workspace) const;
+
   // Encodes the records of `edge` as one block in `output`, which holds kMaxBlockBytes, and returns
   // the size of that block.
   Result<size_t> read_edge_block(const EdgeBlock& edge, std::span<std::byte> output,
