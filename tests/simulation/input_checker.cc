@@ -105,6 +105,7 @@ void InputChecker::check_manifest(const output::Manifest& manifest,
   for (const std::string& url : manifest.removed_sources) {
     checker.check_condition(has_been_absent(url), "a removed source never was absent:", url);
   }
+  check_duplicates(inputs);
   // Without a listing at the commit, only the files of an earlier listing are known.
   const bool knows_late_files =
       !absl::StrContains(manifest.input_warning, "late files are unknown");
@@ -117,6 +118,28 @@ void InputChecker::check_manifest(const output::Manifest& manifest,
       has_had_state([&](const Versions& files) { return std::ranges::all_of(files, is_reported); },
                     knows_late_files ? commit_indexes_[manifest.job_id] : 0),
       "I1: a file is neither in the output nor reported:", manifest.job_id);
+}
+
+void InputChecker::check_duplicates(const output::InputList& inputs) {
+  const auto compute_file_checksum = [&](const std::string& version) {
+    return compute_checksum(world_.input.get_content(version).records);
+  };
+  std::set<uint64_t> checksums;
+  for (const proto::InputFile& file : inputs.files) {
+    world_.checker.check_condition(
+        file.size_bytes() == 0 || checksums.insert(compute_file_checksum(file.version())).second,
+        "I1: the output holds a file twice:", file.url());
+  }
+  const proto::Provenance provenance = inputs.provenance.value_or(proto::Provenance());
+  for (const proto::SkippedFile& file : provenance.skipped_files()) {
+    const auto is_held = [&](const Versions& files) {
+      return files.contains(file.url()) &&
+             checksums.contains(compute_file_checksum(files.at(file.url())));
+    };
+    world_.checker.check_condition(
+        file.reason() != proto::SkippedFile::DUPLICATE || has_had_state(is_held),
+        "I1: the output lacks the records of a skipped duplicate:", file.url());
+  }
 }
 
 void InputChecker::check_record(const proto::LogRecord& record,
@@ -191,6 +214,8 @@ bool InputChecker::explains_error(const proto::JobError& error) const {
     });
   }
   if (proto::has_code(error, proto::ErrorCode::kInputUnreadable)) return explains_refusal(message);
+  if (proto::has_code(error, proto::ErrorCode::kInputDuplicate))
+    return world_.event_counts.contains("copy_file");
   if (!proto::has_code(error, proto::ErrorCode::kInputChanged)) return false;
   if (absl::StrContains(message, "was removed before it was read"))
     return has_lost_content(error.path());

@@ -31,6 +31,7 @@ class InputChecker {
   bool has_been_absent(const std::string& url) const;
   bool has_been_bad(const std::string& url, const std::string& message) const;
   bool has_lost_content(const std::string& url) const;
+  void check_duplicates(const output::InputList& inputs);
   void check_input_change(const proto::InputChange& change, const proto::JobRecord& job);
   void check_dropped_runs(const proto::JobRecord& job);
 

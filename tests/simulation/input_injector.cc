@@ -32,6 +32,7 @@ InputInjector::InputInjector(World& world)
       {"rename_file", &InputInjector::rename_file},
       {"rename_over_file", &InputInjector::rename_over_file},
       {"add_file", &InputInjector::add_file},
+      {"copy_file", &InputInjector::copy_file},
       {"remove_file", &InputInjector::remove_file},
       {"truncate_file", &InputInjector::truncate_file},
       {"repair_files", &InputInjector::repair_files},
@@ -56,6 +57,20 @@ InputInjector::InputInjector(World& world)
 void InputInjector::stop_changes(bool repairs_files) {
   remaining_count_ = 0;
   if (repairs_files) this->repair_files("");
+  if (world_.event_counts.contains("copy_file")) remove_overlapping_files();
+}
+
+void InputInjector::remove_overlapping_files() {
+  std::map<Record, uint64_t> file_checksums;  // Of the first file with each record.
+  for (const auto& [url, version] : ModelInput::Versions(input_.get_versions())) {
+    const std::vector<Record>& records = input_.get_content(version).records;
+    const uint64_t checksum = compute_checksum(records);
+    if (!std::ranges::all_of(records, [&](Record record) {
+          return file_checksums.emplace(record, checksum).first->second == checksum;
+        })) {
+      input_.remove_file(url);
+    }
+  }
 }
 
 void InputInjector::schedule_next_change() {
@@ -163,6 +178,10 @@ void InputInjector::add_file(const std::string& /*url*/) {
   const std::string url = draw_new_url(loop_.draw_percent(50));
   input_.write_file(url, input_.draw_encoding(input_.draw_records(
                              loop_.draw_integer(0, loop_.draw_choice({10, 300})))));
+}
+
+void InputInjector::copy_file(const std::string& url) {
+  input_.write_file(draw_new_url(loop_.draw_percent(50)), get_content(url));
 }
 
 void InputInjector::remove_file(const std::string& url) {

@@ -13,7 +13,7 @@ class InputInjector {
   explicit InputInjector(World& world);
   ~InputInjector() { world_.handle_event = nullptr; }
 
-  // Changes nothing more, apart from repairing the bad files if `repairs_files`.
+  // Removes the files that no job accepts, and repairs the bad ones if `repairs_files`.
   void stop_changes(bool repairs_files);
 
  private:
@@ -25,6 +25,7 @@ class InputInjector {
   void schedule_next_change();
   void apply_change();
   void delete_runs(std::span<const Record> records);
+  void remove_overlapping_files();
   const FileContent& get_content(const std::string& url) const;
   std::string draw_new_url(bool is_compressed);
 
@@ -36,6 +37,7 @@ class InputInjector {
   void rename_file(const std::string& url);
   void rename_over_file(const std::string& url);
   void add_file(const std::string& url);
+  void copy_file(const std::string& url);
   void remove_file(const std::string& url);
   void truncate_file(const std::string& url);
   void repair_files(const std::string& url);

@@ -23,6 +23,7 @@ ModelClient::ModelClient(World& world, Options options)
   request_.set_allow_empty(true);
   request_.set_range_count(options_.range_count);
   request_.set_compression(options_.compression);
+  request_.mutable_input_options()->set_duplicate_files(options_.duplicate_files);
   request_.set_priority(options_.priority);
   request_.mutable_input_options()->set_max_bad_file_count(options_.max_bad_file_count);
   world.loop.schedule_action(options_.delay_ms + world.loop.draw_integer(100, 1000),

@@ -20,6 +20,7 @@ class ModelClient {
     int64_t preparation_count = 0;
     int32_t priority = 0;
     uint32_t max_bad_file_count = 0;
+    proto::DuplicatePolicy duplicate_files = proto::DUPLICATES_REFUSE;
     // Whether it excludes the files that an error names, and now and then any other.
     bool excludes_files = false;
   };

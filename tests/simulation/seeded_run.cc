@@ -59,6 +59,7 @@ bool start_clients(World& world) {
       options.preparation_count = loop.draw_choice({0, 0, 1, 2, 6});
       options.priority = loop.draw_choice({-1, 0, 1});
       options.max_bad_file_count = loop.draw_choice({0U, 0U, 1U, kUnlimitedBadFileCount});
+      options.duplicate_files = proto::DUPLICATES_SKIP;
       options.excludes_files = loop.draw_percent(30);
     }
     accepts_bad_files &= options.max_bad_file_count == kUnlimitedBadFileCount;
