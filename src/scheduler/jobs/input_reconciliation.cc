@@ -113,6 +113,13 @@ Status InputDifference::describe_first(const proto::JobRecord& job) const {
   return describe_file(other_versions[0].first, "has a different version");
 }
 
+bool can_keep_files(const proto::JobRecord& job, const InputDifference& difference) {
+  return difference.is_empty() ||
+         (difference.has_same_files() &&
+          std::ranges::count(job.provenance().skipped_files(), proto::SkippedFile::DUPLICATE,
+                             &proto::SkippedFile::reason) == 0);
+}
+
 void replace_input(Context& context, const proto::JobRecord& job,
                    std::vector<proto::InputFile> files, proto::Provenance provenance,
                    bool reports_removals, uint32_t change_count) {

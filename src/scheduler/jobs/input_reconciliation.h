@@ -29,6 +29,10 @@ struct InputDifference {
   std::vector<std::pair<uint32_t, std::string>> other_versions;  // The sizes are equal.
 };
 
+// Whether the job can keep its list of files. A skipped duplicate returns once any file has another
+// version, since that file may have held its records.
+bool can_keep_files(const proto::JobRecord& job, const InputDifference& difference);
+
 // Each of these logs one InputChange, which unseals the job, so its execution must start again. The
 // job keeps the splits whose files remain at their sizes. Maps then read the splits with another
 // version, and store only the runs that differ. `change_count` becomes job.input_change_count.

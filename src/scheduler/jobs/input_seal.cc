@@ -130,14 +130,15 @@ void InputSeal::handle_listing(input::InputListing listing) {
 void InputSeal::follow_listing(input::InputListing listing, const InputDifference& difference) {
   const proto::JobRecord& job = job_.job;
   const Status change = difference.describe_first(job);
-  if (!difference.has_same_files() && !listing.refusal.ok()) {
+  const bool keeps_files = can_keep_files(job, difference);
+  if (!keeps_files && !listing.refusal.ok()) {
     job_.error = create_change_error(change, ", and now: " + get_message(listing.refusal));
   } else if (const auto url = find_lost_file(job, difference, listing.files, listing.provenance)) {
     job_.error = create_change_error(attach_path(
         make_error(StatusCode::kNotFound, "path={} was removed before it was read", *url), *url));
   } else if (!job_.try_change_input(create_change_error(change, ", and it keeps changing"))) {
     return;
-  } else if (difference.has_same_files()) {
+  } else if (keeps_files) {
     update_versions(job_.context, job, difference, job.input_change_count() + 1);
   } else {
     replace_input(job_.context, job, std::move(listing.files), std::move(listing.provenance),

@@ -106,6 +106,17 @@ TEST_F(InputSealTest, OneChangedPartStopsTheOtherMapsOfItsFile) {
   EXPECT_EQ(take_task(proto::MAP_TASK).map().extents(0).file().url(), file_1.url());
 }
 
+TEST_F(InputSealTest, SkippedDuplicateReturnsWhenAFileHasAnotherVersion) {
+  const proto::InputFile duplicate = create_file(2, "listed");
+  proto::SkippedFile& skipped = *get_job().mutable_provenance()->add_skipped_files();
+  skipped.set_url(duplicate.url());
+  skipped.set_reason(proto::SkippedFile::DUPLICATE);
+  start_maps(3);
+  answer_listing({file_0, create_file(1, "corrected"), duplicate});
+  EXPECT_EQ(proto::PinnedInputs(get_job()).get_count(), 3);
+  EXPECT_THAT(get_job().provenance().skipped_files(), IsEmpty());
+}
+
 TEST_F(InputSealTest, ListingStartsAfterTheLastMapAndSealsTheJob) {
   start_maps(2);
   EXPECT_FALSE(operation.has_value());

@@ -193,7 +193,7 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   proto::JobRequest request = submission.request;
   const InputDifference difference(job, *files);
   // New files would cost a job its ranges, so they are late unless it loses those anyway.
-  const bool keeps_files = !job.ranges().empty() && difference.has_same_files() &&
+  const bool keeps_files = !job.ranges().empty() && can_keep_files(job, difference) &&
                            is_same_job(job, submission) &&
                            compare_record_count(job, request).empty() &&
                            job.provenance().bad_files().size() <=
