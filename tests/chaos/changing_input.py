@@ -48,14 +48,20 @@ class ChangingInput:
                 self._write_file(name, dataclasses.replace(file, is_truncated=False))
 
     def describe_states(self, recorded_names):
-        """Returns each state's names, and the digest that its recorded files would give."""
+        """Returns each state's names, and the digest that its recorded files would give.
+
+        The names leave out the recorded files that were renamed.
+        """
+        recorded_files = [files[name] for files in self._states for name in recorded_names
+                          if name in files]
         descriptions = []
         for files in self._states:
             digest = None
             if all(name in files and not files[name].is_truncated for name in recorded_names):
                 digest = compute_digests([record for name in sorted(recorded_names)
                                           for record in files[name].records])[self._job.key]
-            descriptions.append({"names": sorted(files), "digest": digest})
+            names = sorted(name for name, file in files.items() if file not in recorded_files)
+            descriptions.append({"names": names, "digest": digest})
         return descriptions
 
     def _generate_records(self, max_count):

@@ -110,7 +110,11 @@ void InputChecker::check_manifest(const output::Manifest& manifest,
   const bool knows_late_files =
       !absl::StrContains(manifest.input_warning, "late files are unknown");
   const auto is_reported = [&](const Versions::value_type& file) {
-    if (!recorded_versions.contains(file.first)) return omitted_urls.contains(file.first);
+    // The output holds a renamed file under its earlier name.
+    if (!recorded_versions.contains(file.first)) {
+      return omitted_urls.contains(file.first) ||
+             std::ranges::count(recorded_versions, file.second, &Versions::value_type::second) > 0;
+    }
     return !knows_late_files || is_recorded(file) ||
            std::ranges::count(manifest.changed_files, file.first) > 0;
   };
