@@ -34,7 +34,8 @@ constexpr std::chrono::milliseconds kInputListingTimeoutPerFile{1};
 Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
   RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
   RS_ASSIGN_OR_RETURN(input::InputChanges changes, input::find_input_changes(job));
-  return InputChanges{std::move(changes.late_urls), std::move(changes.modified_files)};
+  return InputChanges{std::move(changes.late_urls), std::move(changes.modified_files),
+                      std::move(changes.warning)};
 }
 
 scheduler::OutputResult list_input(const proto::JobRecord& job) {

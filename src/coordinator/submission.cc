@@ -88,7 +88,6 @@ Status repin_equal_files(const Digests& digests, scheduler::Submission& submissi
     uint32_t file_index;
     proto::InputFile current;
     proto::ContentDigest digest;
-    bool is_equal = false;
   };
   std::vector<Comparison> comparisons;
   uint64_t compared_bytes = 0;
@@ -112,19 +111,19 @@ Status repin_equal_files(const Digests& digests, scheduler::Submission& submissi
           versions.size(), pinned.url());
     }
   }
-  RS_RETURN_IF_ERROR(
-      run_in_parallel(comparisons.size(), kStorageConcurrency, [&](size_t index, size_t) {
-        Comparison& comparison = comparisons[index];
-        const uint32_t record_size = job.request().record_size();
-        const uint64_t size_bytes = comparison.current.size_bytes();
-        const Result<proto::SourceFile> content = input::digest_file(
-            comparison.current, record_size, size_bytes + record_size, stop_token);
-        comparison.is_equal = content.ok() && content->size_bytes() == size_bytes &&
-                              sort::is_same_content(content->digest(), comparison.digest);
-        return absl::IsUnavailable(content.status()) ? content.status() : Status();
-      }));
-  for (const Comparison& comparison : comparisons) {
-    if (comparison.is_equal) versions[comparison.file_index] = comparison.current.version();
+  std::vector<const proto::InputFile*> files;
+  files.reserve(comparisons.size());
+  for (const Comparison& comparison : comparisons) files.push_back(&comparison.current);
+  const uint32_t record_size = job.request().record_size();
+  RS_ASSIGN_OR_RETURN(
+      const auto contents,
+      input::digest_files(files, record_size, compared_bytes + record_size, stop_token));
+  for (size_t index = 0; index < comparisons.size(); ++index) {
+    const auto& [file_index, current, digest] = comparisons[index];
+    if (contents[index].ok() && contents[index]->size_bytes() == current.size_bytes() &&
+        sort::is_same_content(contents[index]->digest(), digest)) {
+      versions[file_index] = current.version();
+    }
   }
   if (!versions.empty()) proto::set_pinned_versions(job, versions);
   return {};

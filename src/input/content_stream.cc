@@ -137,29 +137,49 @@ Status ContentStream::report_truncation() const {
                          get_format_name(file_), file_.compressed_bytes()));
 }
 
-Result<std::string> read_content(const proto::InputFile& file, uint64_t offset_bytes,
-                                 uint64_t size_bytes) {
+Status visit_content(const proto::InputFile& file, uint64_t offset_bytes, uint64_t size_bytes,
+                     std::span<std::byte> buffer,
+                     absl::FunctionRef<Status(std::span<std::byte>)> visit) {
   if (!proto::is_compressed(file)) {
-    std::string bytes(std::min(size_bytes, file.size_bytes() - offset_bytes), '\0');
-    RS_RETURN_IF_ERROR(
-        storage::read_file_range(file, offset_bytes, std::as_writable_bytes(std::span(bytes))));
-    return bytes;
+    const uint64_t end_bytes = std::min(offset_bytes + size_bytes, file.size_bytes());
+    for (uint64_t offset = offset_bytes; offset < end_bytes; offset += buffer.size()) {
+      const auto bytes = buffer.first(std::min(buffer.size(), end_bytes - offset));
+      RS_RETURN_IF_ERROR(storage::read_file_range(file, offset, bytes));
+      RS_RETURN_IF_ERROR(visit(bytes));
+    }
+    return {};
   }
-  std::vector<std::byte> buffer(2 * kHeadBufferBytes);
-  Prefetcher prefetcher({{&file, 0, kHeadBufferBytes}}, buffer);
+  std::vector<std::byte> stored_buffer(2 * std::max(kHeadBufferBytes, buffer.size()));
+  Prefetcher prefetcher({{&file, 0, std::max(kHeadBufferBytes, size_bytes)}}, stored_buffer);
   ContentStream stream(file, {}, prefetcher, 0, {});
   std::vector<std::byte> discarded;
   for (uint64_t skip_bytes = file.header_bytes() + offset_bytes; skip_bytes > 0;) {
     discarded.resize(std::min(skip_bytes, kHeadBufferBytes));
     RS_ASSIGN_OR_RETURN(const size_t read_bytes, stream.read_content(discarded));
-    if (read_bytes < discarded.size()) return std::string();
+    if (read_bytes < discarded.size()) return {};
     skip_bytes -= read_bytes;
   }
-  std::string bytes(size_bytes, '\0');
-  RS_ASSIGN_OR_RETURN(const size_t read_bytes,
-                      stream.read_content(std::as_writable_bytes(std::span(bytes))));
-  bytes.resize(read_bytes);
-  return bytes;
+  for (size_t read_bytes = buffer.size(); size_bytes > 0 && read_bytes == buffer.size();
+       size_bytes -= read_bytes) {
+    RS_ASSIGN_OR_RETURN(read_bytes,
+                        stream.read_content(buffer.first(std::min(buffer.size(), size_bytes))));
+    RS_RETURN_IF_ERROR(visit(buffer.first(read_bytes)));
+  }
+  return {};
+}
+
+Result<std::string> read_content(const proto::InputFile& file, uint64_t offset_bytes,
+                                 uint64_t size_bytes) {
+  std::string content(size_bytes, '\0');
+  size_t read_bytes = 0;
+  RS_RETURN_IF_ERROR(visit_content(file, offset_bytes, size_bytes,
+                                   std::as_writable_bytes(std::span(content)),
+                                   [&](std::span<std::byte> bytes) {
+                                     read_bytes = bytes.size();
+                                     return Status();
+                                   }));
+  content.resize(read_bytes);
+  return content;
 }
 
 }  // namespace rangesort::input

@@ -1,6 +1,8 @@
 // The decompressed bytes of one input file, header included.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -67,5 +69,10 @@ class ContentStream {
 // small.
 Result<std::string> read_content(const proto::InputFile& file, uint64_t offset_bytes,
                                  uint64_t size_bytes);
+
+// As read_content, in pieces that fill `buffer`, except for the last.
+Status visit_content(const proto::InputFile& file, uint64_t offset_bytes, uint64_t size_bytes,
+                     std::span<std::byte> buffer,
+                     absl::FunctionRef<Status(std::span<std::byte>)> visit);
 
 }  // namespace rangesort::input

@@ -2,17 +2,20 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <stop_token>
+#include <vector>
 
 #include "base/status.h"
 #include "proto/job.pb.h"
 
 namespace rangesort::input {
 
-// Returns `file` with the size and the digest of its first `max_bytes`, or of all of it if it is
-// shorter. The size of a compressed file need not be known. Thread-safe.
+// Returns each of `files` with the size and the digest of its first `max_bytes`, or of all of it if
+// it is shorter. Fails as a whole only for an outage or a stop request.
 // Requires: `record_size` divides `max_bytes`.
-Result<proto::SourceFile> digest_file(const proto::InputFile& file, uint32_t record_size,
-                                      uint64_t max_bytes, const std::stop_token& stop_token);
+Result<std::vector<Result<proto::SourceFile>>> digest_files(
+    std::span<const proto::InputFile* const> files, uint32_t record_size, uint64_t max_bytes,
+    const std::stop_token& stop_token);
 
 }  // namespace rangesort::input

@@ -9,7 +9,6 @@
 #include <string_view>
 
 #include "base/file_version.h"
-#include "input/content_stream.h"
 #include "input/file_checks.h"
 #include "input/file_names.h"
 #include "input/inherited_input.h"
@@ -18,6 +17,7 @@
 #include "input/source_matching.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
+#include "proto/late_files.h"
 #include "proto/pinned_inputs.h"
 
 namespace rangesort::input {
@@ -254,29 +254,28 @@ Result<InputListing> list_inputs(const proto::JobRequest& request) {
 Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
   RS_ASSIGN_OR_RETURN(const InputSelection selection, select_inputs(job.request()));
   RS_RETURN_IF_ERROR(selection.omissions.get_status());
-  absl::flat_hash_map<std::string_view, const proto::InputFile*> unpinned_files(
+  std::vector<const proto::InputFile*> files;
+  files.reserve(selection.files.size());
+  absl::flat_hash_map<std::string_view, const proto::InputFile*> files_by_url(
       selection.files.size());
-  for (const ListedFile& listed : selection.files) unpinned_files[listed.file.url()] = &listed.file;
-  for (const proto::BadFile& file : job.provenance().bad_files()) unpinned_files.erase(file.url());
+  for (const ListedFile& listed : selection.files)
+    files_by_url[listed.file.url()] = files.emplace_back(&listed.file);
   InputChanges changes;
   const proto::PinnedInputs inputs(job);
   for (const proto::InputFile& pinned : inputs.get_files()) {
-    const auto current = unpinned_files.extract(pinned.url());
-    if (!current) {
-      changes.removed_urls.push_back(pinned.url());
-    } else if (proto::get_stored_bytes(*current.mapped()) != proto::get_stored_bytes(pinned) ||
-               !is_same_version(pinned.version(), current.mapped()->version())) {
-      changes.modified_files.push_back(*current.mapped());
+    const auto entry = files_by_url.find(pinned.url());
+    if (entry != files_by_url.end() &&
+        (proto::get_stored_bytes(*entry->second) != proto::get_stored_bytes(pinned) ||
+         !is_same_version(pinned.version(), entry->second->version()))) {
+      changes.modified_files.push_back(*entry->second);
     }
   }
-  for (const ListedFile& listed : selection.files) {
-    if (unpinned_files.erase(listed.file.url()) > 0) changes.late_urls.push_back(listed.file.url());
-  }
+  changes.late_urls = proto::find_late_urls(job, files);
   if (job.provenance().origins().empty()) return changes;
 
   std::vector<proto::InputFile> known_files;
-  std::ranges::copy(inputs.get_files(), std::back_inserter(known_files));
-  for (const std::string& url : changes.late_urls) known_files.emplace_back().set_url(url);
+  known_files.reserve(files.size());
+  for (const proto::InputFile* const file : files) known_files.emplace_back().set_url(file->url());
   RS_ASSIGN_OR_RETURN(
       InheritedLateFiles late,
       find_inherited_late_files(job.provenance(), known_files, job.request().record_size()));

@@ -37,7 +37,6 @@ Result<InputListing> list_inputs(const proto::JobRequest& request);
 struct InputChanges {
   std::vector<std::string> late_urls;            // Of files that are not pinned.
   std::vector<proto::InputFile> modified_files;  // With their other size or version.
-  std::vector<std::string> removed_urls;         // Of pinned files.
   std::string warning;  // Why late_urls may be incomplete. Empty if it is complete.
 };
 

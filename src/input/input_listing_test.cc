@@ -143,5 +143,24 @@ TEST_F(InputListingTest, FindsLateFiles) {
   EXPECT_THAT(find_input_changes(job)->late_urls, ElementsAre(get_url("in/a")));
 }
 
+TEST_F(InputListingTest, RenamedOrLeftOutFileIsNotLate) {
+  write_files({"in/a", "in/bad", "in/copy", "in/rewritten"});
+  proto::JobRecord job;
+  *job.mutable_request() = make_request({"in"});
+  const std::vector<proto::InputFile> files = list_inputs(job.request()).value().files;
+  proto::set_pinned_inputs(job, {files[0]});
+  job.mutable_provenance()->add_bad_files()->set_url(files[1].url());
+  for (const proto::InputFile& file : {files[2], files[3]}) {
+    proto::SkippedFile& skipped = *job.mutable_provenance()->add_skipped_files();
+    skipped.set_url(file.url());
+    skipped.set_reason(proto::SkippedFile::DUPLICATE);
+    skipped.set_version(file.version());
+  }
+  std::filesystem::rename(get_url("in/a"), get_url("in/renamed"));
+  write_files({"new"});
+  std::filesystem::rename(get_url("new"), get_url("in/rewritten"));
+  EXPECT_THAT(find_input_changes(job)->late_urls, ElementsAre(get_url("in/rewritten")));
+}
+
 }  // namespace
 }  // namespace rangesort::input

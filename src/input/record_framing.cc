@@ -8,7 +8,6 @@
 #include "input/text_lines.h"
 #include "output/input_list.h"
 #include "proto/input_file.h"
-#include "storage/extents.h"
 
 namespace rangesort::input {
 namespace {
@@ -64,8 +63,9 @@ Status FramingChecker::inspect_first_block(std::string_view records) {
     if (is_automatic_) format_.terminator = proto::TERMINATOR_NONE;
     return absl::OkStatus();
   }
-  const uint64_t head_bytes = std::min(file_.size_bytes(), get_block_bytes(format_.record_size));
-  const bool is_head = offset_bytes_ == 0 && records.size() >= head_bytes;
+  const uint64_t head_bytes = get_block_bytes(format_.record_size);
+  const bool is_head =
+      offset_bytes_ == 0 && records.size() >= std::min(file_.size_bytes(), head_bytes);
   std::string_view head = records;
   std::string read_head;
   // The head decides for the whole file. Other intervals read it only if they resemble lines.
@@ -82,6 +82,9 @@ Status FramingChecker::inspect_first_block(std::string_view records) {
   }
   if (offset_bytes_ == 0 && file_.header_bytes() == 0)
     RS_RETURN_IF_ERROR(check_signature(file_, head));
+  // InputReader reads the headers of raw files concurrently.
+  if (offset_bytes_ == 0 && proto::is_compressed(file_))
+    RS_RETURN_IF_ERROR(check_header_signature(file_));
   if (!is_automatic_) return absl::OkStatus();
   if (!has_head || !is_text_with_lines(head, format_.record_size))
     format_.terminator = proto::TERMINATOR_NONE;
@@ -140,8 +143,10 @@ Status FramingChecker::report_misframed_record(uint64_t offset_bytes,
 }
 
 Status check_header_signature(const proto::InputFile& file) {
-  if (file.header_bytes() == 0 || proto::is_compressed(file)) return absl::OkStatus();
-  const proto::InputFile whole_file = storage::make_input_file(storage::make_file_info(file));
+  if (file.header_bytes() == 0) return absl::OkStatus();
+  proto::InputFile whole_file = file;
+  whole_file.set_size_bytes(file.header_bytes() + file.size_bytes());
+  whole_file.clear_header_bytes();
   RS_ASSIGN_OR_RETURN(const std::string head, read_content(whole_file, 0, kSignatureBytes));
   return check_signature(file, head);
 }

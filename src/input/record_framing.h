@@ -45,7 +45,7 @@ class FramingChecker {
 // Refuses a file whose content, header included, starts with a `head` that identify_format knows.
 Status check_signature(const proto::InputFile& file, std::string_view head);
 
-// Reads the header of a raw `file`, if it has one: FramingChecker does not see a signature there.
+// Reads the header of `file`, if it has one, and checks its signature.
 Status check_header_signature(const proto::InputFile& file);
 
 // Reads the start of `file` and checks it as a map would. Its size may be any, or unknown.

@@ -10,7 +10,7 @@
 
 #include "base/compressed_name.h"
 #include "base/file_version.h"
-#include "base/parallel.h"
+#include "base/mutex.h"
 #include "base/s3_url.h"
 #include "input/file_digest.h"
 #include "proto/input_file.h"
@@ -24,6 +24,22 @@ using sort::Relation;
 
 size_t hash_head(const proto::ContentDigest& digest) {
   return absl::HashOf(digest.first_record_checksum(), absl::MakeSpan(digest.head_hashes()));
+}
+
+// As digest_files. A job lists its input three times, and long reads would make the listing of its
+// commit time out, so the last result is kept.
+Result<std::vector<Result<proto::SourceFile>>> digest_cached_files(
+    std::span<const proto::InputFile* const> files, uint32_t record_size, uint64_t max_bytes,
+    const std::stop_token& stop_token) {
+  static Mutex mutex;
+  static std::pair<std::string, std::vector<Result<proto::SourceFile>>> last_result;
+  std::string key = fmt::format("{} {} ", record_size, max_bytes);
+  for (const proto::InputFile* const file : files) file->AppendToString(&key);
+  if (const MutexLock lock(&mutex); last_result.first == key) return last_result.second;
+  RS_ASSIGN_OR_RETURN(auto sources, digest_files(files, record_size, max_bytes, stop_token));
+  const MutexLock lock(&mutex);
+  if (std::ranges::all_of(sources, &Result<proto::SourceFile>::ok)) last_result = {key, sources};
+  return sources;
 }
 
 class FileMatcher {
@@ -131,29 +147,29 @@ class FileMatcher {
   // Compares up to `max_bytes` of each of these files with the sources.
   Status match_contents(std::span<const size_t> indexes, uint64_t max_bytes) {
     if (indexes.empty()) return {};
-    std::vector<proto::SourceFile> contents(indexes.size());
-    RS_RETURN_IF_ERROR(
-        run_in_parallel(indexes.size(), kStorageConcurrency, [&](size_t index, size_t) {
-          Result<proto::SourceFile> content =
-              digest_file(*files_[indexes[index]], record_size_, max_bytes, stop_token_);
-          if (absl::IsUnavailable(content.status()) || stop_token_.stop_requested())
-            return content.status();
-          matches_[indexes[index]] = {.is_empty = content.ok() && content->size_bytes() == 0,
-                                      .error = content.status()};
-          if (content.ok()) contents[index] = *std::move(content);
-          return Status();
-        }));
+    std::vector<const proto::InputFile*> files;
+    files.reserve(indexes.size());
+    for (const size_t index : indexes) files.push_back(files_[index]);
+    RS_ASSIGN_OR_RETURN(
+        std::vector<Result<proto::SourceFile>> contents,
+        (max_bytes > sort::kHeadRecordCount * record_size_ ? digest_cached_files : digest_files)(
+            files, record_size_, max_bytes, stop_token_));
     std::vector<sort::Source> sources = sources_;
-    for (const proto::SourceFile& content : contents) {
-      sources.push_back(
-          {.file = &content, .group_index = 1, .is_head_only = content.size_bytes() == max_bytes});
+    for (size_t index = 0; index < indexes.size(); ++index) {
+      Result<proto::SourceFile>& content = contents[index];
+      matches_[indexes[index]] = {.is_empty = content.ok() && content->size_bytes() == 0,
+                                  .error = content.status()};
+      if (!content.ok()) content = proto::SourceFile();
+      sources.push_back({.file = &*content,
+                         .group_index = 1,
+                         .is_head_only = content->size_bytes() == max_bytes});
     }
     const std::vector<sort::SourceMatch> matches = sort::match_sources(sources, record_size_);
     for (size_t index = 0; index < indexes.size(); ++index) {
       const auto [relation, source_index] = matches[sources_.size() + index];
       matches_[indexes[index]].relation = relation;
-      has_known_head_[indexes[index]] = contents[index].size_bytes() > 0 &&
-                                        head_hashes_.contains(hash_head(contents[index].digest()));
+      has_known_head_[indexes[index]] = contents[index]->size_bytes() > 0 &&
+                                        head_hashes_.contains(hash_head(contents[index]->digest()));
       if (relation != Relation::kDifferent)
         matches_[indexes[index]].source = sources_[source_index];
     }

@@ -112,13 +112,17 @@ void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer)
   writer.add_array(
       "skipped_files", provenance.skipped_files_size(), [&](size_t index) -> OutputJson {
         const proto::SkippedFile& file = provenance.skipped_files(static_cast<int>(index));
-        return {{"url", encode_bytes(file.url())}, {"reason", kSkipReasonNames.at(file.reason())}};
+        OutputJson element = {{"url", encode_bytes(file.url())},
+                              {"reason", kSkipReasonNames.at(file.reason())}};
+        if (!file.version().empty()) element["version"] = encode_bytes(file.version());
+        return element;
       });
 }
 
 // A reason from a later release counts as an exclusion.
 void decode_skipped_file(const JsonField& element, proto::SkippedFile& file) {
   file.set_url(element["url"].get_bytes());
+  if (element.has_member("version")) file.set_version(element["version"].get_bytes());
   const auto name = std::ranges::find(kSkipReasonNames, element["reason"].get_string());
   file.set_reason(name == kSkipReasonNames.end()
                       ? proto::SkippedFile::EXCLUDED

@@ -114,6 +114,11 @@ Result<std::optional<PublishedJob>> read_published_job(storage::Storage& storage
     file.set_code(code);
     file.set_message(message);
   }
+  const proto::Provenance provenance = std::move(inputs.provenance).value_or(proto::Provenance());
+  for (const proto::SkippedFile& file : provenance.skipped_files()) {
+    if (file.reason() == proto::SkippedFile::DUPLICATE)
+      *job.mutable_provenance()->add_skipped_files() = file;
+  }
   for (const std::string& url : manifest->removed_sources) {
     job.mutable_provenance()->add_removed_sources()->set_url(url);
   }

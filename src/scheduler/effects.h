@@ -74,6 +74,7 @@ struct OutputResult {
   struct InputChanges {
     std::vector<std::string> late_urls;
     std::vector<proto::InputFile> modified_files;  // With their current size and version.
+    std::string warning;                           // Why late_urls may be incomplete.
   };
   Status status;  // kUnavailable: outcome unknown; the scheduler repeats the operation.
   Manifest manifest = Manifest::kAbsent;

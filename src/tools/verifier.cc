@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <utility>
 
@@ -206,11 +207,20 @@ Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options,
     for (const std::string& url : options.input_urls) request.add_input_urls(url);
     request.set_record_size(manifest.record_size);
     request.set_allow_empty(true);
+    std::set<std::string> omitted_urls;
+    for (const output::OmittedFile& file : manifest.omitted_files) omitted_urls.insert(file.url);
     if (Result<output::InputList> list = output::read_input_list(options.output_url, manifest);
         list.ok()) {
       *request.mutable_input_options() = std::move(list->options);
+      const proto::Provenance provenance =
+          std::move(list->provenance).value_or(proto::Provenance());
+      for (const proto::SkippedFile& file : provenance.skipped_files()) {
+        if (file.reason() == proto::SkippedFile::DUPLICATE) omitted_urls.insert(file.url());
+      }
     }
     RS_ASSIGN_OR_RETURN(input::InputListing listing, input::list_inputs(request));
+    std::erase_if(listing.files,
+                  [&](const auto& file) { return omitted_urls.contains(file.url()); });
     report.notices = std::move(listing.notices);
     return std::vector<OptionalFile>(listing.files.begin(), listing.files.end());
   }

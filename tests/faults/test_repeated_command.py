@@ -256,7 +256,8 @@ def test_skipped_duplicate_is_dropped_after_its_map(cluster):
         assert status["late_files"] == status["removed_sources"] == []
     manifest = check_output(job)
     input_list = json.loads(cluster.storage.read_file(f"output/{manifest['input_list']}"))
-    assert input_list["skipped_files"] == [{"url": files.get_url(9), "reason": "duplicate"}]
+    [skipped] = input_list["skipped_files"]
+    assert (skipped["url"], skipped["reason"]) == (files.get_url(9), "duplicate")
     assert files.count_maps() <= FILE_COUNT + 1
 
 

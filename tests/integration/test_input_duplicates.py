@@ -66,6 +66,18 @@ def test_copy_under_any_name_fails_the_job_unless_it_is_kept(tree, paths):
     tree.cluster.run_command("verify", tree.get_url("output"))
 
 
+def test_skipped_copy_is_late_only_after_it_is_rewritten(tree):
+    tree.write_files("in/a.dat", "in/c.dat")
+    tree.write_records("in/b.dat.gz", tree.records["in/a.dat"])
+    job = tree.sort(["in"], "output", ["in/a.dat", "in/c.dat"], ["--duplicate-files", "skip"])
+    assert read_manifest(job)["late_files"] == []
+    assert json.loads(tree.submit(job, expected_status=0).stdout)["late_files"] == []
+    tree.cluster.run_command("verify", tree.get_url("output"), "--input", tree.get_url("in"))
+    tree.write_files("in/b.dat.gz")
+    assert json.loads(tree.submit(job, expected_status=0).stdout)["late_files"] == [
+        tree.get_url("in/b.dat.gz")]
+
+
 def test_partial_overlap_fails_the_job_also_if_equal_files_are_skipped(tree):
     tree.write_files("in/a.dat")
     tree.write_records("in/b.dat", tree.records["in/a.dat"][2:30])

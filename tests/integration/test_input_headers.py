@@ -80,6 +80,11 @@ def test_short_and_compressed_files_are_refused(cluster, header):
     tree.storage.write_file("in/last.dat", content + bytes((len(header) - len(content)) % 100))
     result = tree.submit(tree.create_job(["in"], options=options), expected_status=1)
     assert "last.dat: offset_bytes=0: the file is gzip data" in result.stderr
+    content = tree.storage.read_file("in/last.dat")
+    tree.storage.delete_file("in/last.dat")
+    tree.storage.write_file("in/last.dat.gz", gzip.compress(content))
+    result = tree.submit(tree.create_job(["in"], options=options), expected_status=1)
+    assert "the decompressed content is gzip data" in result.stderr
 
 
 def test_file_with_a_header_may_be_sent_again_during_the_job(cluster, header):

@@ -95,6 +95,16 @@ def test_corrected_output_reports_late_files(tree):
     assert "other inputs" in tree.submit(third.replace(inputs=("in/[a-c].dat",)), 2).stderr
 
 
+def test_origin_that_cannot_be_listed_gives_a_warning(tree):
+    if tree.storage.name == "posix":
+        tree.create_link("in/depot", "absent")
+    else:
+        tree.write_files("in/depot/_data/0123456789abcdef/part-00000-1.dat")
+    job = tree.sort(["sorted/first"], "second", FIRST_PATHS)
+    for document in (read_manifest(job), json.loads(tree.submit(job, expected_status=0).stdout)):
+        assert tree.get_url("in/depot") in document["input_warning"]
+
+
 def test_only_late_files_are_sorted(tree):
     first = exclude_outputs(tree, "sorted/first")
     tree.check_refusal(["in"], "--allow-empty", options=first)

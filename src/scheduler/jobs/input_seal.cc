@@ -226,6 +226,7 @@ bool InputSeal::check_duplicates(const std::vector<proto::InputFile>& files) {
     proto::SkippedFile& skipped = *provenance.add_skipped_files();
     skipped.set_url(file.url());
     skipped.set_reason(proto::SkippedFile::DUPLICATE);
+    skipped.set_version(file.version());
     return true;
   });
   job_.needs_restart = true;

@@ -1,12 +1,11 @@
 #include "scheduler/jobs/job_admission.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <set>
 
 #include "partition/identity_hash.h"
 #include "proto/job_error.h"
+#include "proto/late_files.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
 #include "scheduler/jobs/input_reconciliation.h"
@@ -20,22 +19,12 @@ const std::vector<proto::InputFile>* get_listed_files(const Submission& submissi
   return submission.refused_inputs ? &*submission.refused_inputs : nullptr;
 }
 
-// Returns the URLs of those of `files` that `job` has neither pinned nor left out, in their order.
-std::vector<std::string_view> find_late_urls(const proto::JobRecord& job,
-                                             const std::vector<proto::InputFile>& files) {
-  absl::flat_hash_set<std::string_view> late_urls(files.size());
-  for (const proto::InputFile& file : files) late_urls.insert(file.url());
-  const proto::PinnedInputs inputs(job);
-  for (const proto::InputFile& file : inputs.get_files()) late_urls.erase(file.url());
-  for (const proto::BadFile& file : job.provenance().bad_files()) late_urls.erase(file.url());
-  for (const proto::SkippedFile& file : job.provenance().skipped_files()) {
-    if (file.reason() == proto::SkippedFile::DUPLICATE) late_urls.erase(file.url());
-  }
-  std::vector<std::string_view> urls;
-  for (const proto::InputFile& file : files) {
-    if (late_urls.contains(file.url())) urls.push_back(file.url());
-  }
-  return urls;
+std::vector<std::string> find_late_urls(const proto::JobRecord& job,
+                                        const std::vector<proto::InputFile>& files) {
+  std::vector<const proto::InputFile*> pointers;
+  pointers.reserve(files.size());
+  for (const proto::InputFile& file : files) pointers.push_back(&file);
+  return proto::find_late_urls(job, pointers);
 }
 
 bool includes_values(const auto& values, const auto& subset) {

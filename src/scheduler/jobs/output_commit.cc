@@ -125,6 +125,7 @@ void OutputCommit::handle_check(const OutputResult& check) {
   if (check.input_changes.ok()) {
     const std::vector<std::string>& urls = check.input_changes->late_urls;
     late_files_.mutable_late_files()->Add(urls.begin(), urls.end());
+    late_files_.set_input_warning(check.input_changes->warning);
   } else {
     *late_files_.mutable_late_files() = job_.job.late_files();
     late_files_.set_input_warning("late files are unknown until the job is submitted again: " +

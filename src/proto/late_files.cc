@@ -1,0 +1,44 @@
+#include "proto/late_files.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <string_view>
+
+#include "base/file_version.h"
+#include "proto/input_file.h"
+#include "proto/pinned_inputs.h"
+
+namespace rangesort::proto {
+
+std::vector<std::string> find_late_urls(const JobRecord& job,
+                                        std::span<const InputFile* const> files) {
+  absl::flat_hash_map<std::string_view, const InputFile*> unknown_files(files.size());
+  for (const InputFile* const file : files) unknown_files[file->url()] = file;
+  // A rename keeps the inode and the modification time, or the ETag.
+  const auto get_identity = [](const InputFile& file) {
+    return std::pair(get_stored_bytes(file), remove_change_time(file.version()));
+  };
+  absl::flat_hash_set<std::pair<uint64_t, std::string>> removed_files;
+  const PinnedInputs inputs(job);
+  for (const InputFile& file : inputs.get_files()) {
+    if (unknown_files.erase(file.url()) == 0) removed_files.insert(get_identity(file));
+  }
+  for (const BadFile& file : job.provenance().bad_files()) unknown_files.erase(file.url());
+  for (const SkippedFile& file : job.provenance().skipped_files()) {
+    const auto entry = unknown_files.find(file.url());
+    if (file.reason() == SkippedFile::DUPLICATE && entry != unknown_files.end() &&
+        entry->second->version() == file.version()) {
+      unknown_files.erase(entry);
+    }
+  }
+  std::vector<std::string> urls;
+  for (const InputFile* const file : files) {
+    if (unknown_files.erase(file->url()) > 0 && removed_files.erase(get_identity(*file)) == 0) {
+      urls.push_back(file->url());
+    }
+  }
+  return urls;
+}
+
+}  // namespace rangesort::proto

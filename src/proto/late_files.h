@@ -1,0 +1,17 @@
+// Decides which files of a listing arrived after a job fixed its input.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "proto/state.pb.h"
+
+namespace rangesort::proto {
+
+// Returns the URLs of those of `files`, in their order, that `job` has not pinned. A bad file, a
+// skipped duplicate that still has its version, and a pinned file under a new name are not late.
+std::vector<std::string> find_late_urls(const JobRecord& job,
+                                        std::span<const InputFile* const> files);
+
+}  // namespace rangesort::proto
