@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/parallel.h"
+#include "base/runtime.h"
 #include "input/content_stream.h"
 #include "input/file_names.h"
 #include "input/input_errors.h"
@@ -168,6 +169,9 @@ void append_elements(std::vector<Element> source, std::vector<Element>& target) 
 Result<InputSelection> select_files(const proto::JobRequest& request,
                                     const std::stop_token& stop_token) {
   InputSelection selection;
+  // The input lists come first, so that their text is freed before the listing takes memory.
+  RS_ASSIGN_OR_RETURN(const auto excluded_outputs, read_excluded_sources(request, selection));
+  if (!excluded_outputs.empty()) release_free_memory();
   RS_ASSIGN_OR_RETURN(std::vector<UrlExpansion> expansions,
                       expand_urls(request, selection, stop_token));
   absl::flat_hash_set<std::string> read_directory_urls;
@@ -183,7 +187,7 @@ Result<InputSelection> select_files(const proto::JobRequest& request,
   refuse_possible_prefixes(possible_prefixes, selection);
   RS_RETURN_IF_ERROR(identify_outputs(request.input_options(), read_directory_urls, selection));
   RS_RETURN_IF_ERROR(skip_headers(request.input_options(), selection, stop_token));
-  RS_RETURN_IF_ERROR(exclude_sorted_files(request, selection, stop_token));
+  RS_RETURN_IF_ERROR(exclude_sorted_files(request, excluded_outputs, selection, stop_token));
   return selection;
 }
 

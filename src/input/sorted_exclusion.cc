@@ -47,48 +47,6 @@ Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_ur
   return outputs;
 }
 
-// Without all of an output's sources, a file that it holds could be sorted again.
-Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::JobRequest& request,
-                                                                 InputSelection& selection) {
-  std::vector<ListedOutput> outputs;
-  RefusalList refusals;
-  // A shell pattern also matches the job's own output when the command is repeated.
-  absl::flat_hash_set<std::string> urls = {request.output_url()};
-  for (const std::string& url : request.input_options().excluded_output_urls()) {
-    if (!urls.insert(url).second) continue;
-    Result<output::Manifest> manifest = output::read_required_manifest(url);
-    if (absl::IsUnavailable(manifest.status())) return manifest.status();
-    if (manifest.ok()) {
-      outputs.push_back({url, *std::move(manifest)});
-    } else {
-      refusals.add_error(attach_path(
-          absl::InvalidArgumentError("--exclude-sorted: " + get_message(manifest.status())), url));
-    }
-  }
-  for (size_t index = 0, named_count = outputs.size(); index < named_count; ++index) {
-    RS_ASSIGN_OR_RETURN(std::vector<ListedOutput> late_outputs,
-                        find_late_outputs(outputs[index].url, selection));
-    for (ListedOutput& output : late_outputs) {
-      if (!urls.insert(output.url).second) continue;
-      selection.notices.push_back(
-          fmt::format("--exclude-sorted {} also covers its late files in output={}",
-                      outputs[index].url, output.url));
-      outputs.push_back(std::move(output));
-    }
-  }
-  RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
-                      read_all_sources(outputs, request.record_size(), refusals));
-  for (const output::OutputSources& sources : all_sources) {
-    if (sources.unknown_urls.empty()) continue;
-    refusals.add_refusal(sources.output_url,
-                         "--exclude-sorted needs its source files, but some are unknown: it holds "
-                         "records of {}, which was deleted, replaced or read only in part",
-                         sources.unknown_urls.front());
-  }
-  RS_RETURN_IF_ERROR(refusals.get_status());
-  return all_sources;
-}
-
 class SortedExclusion {
  public:
   SortedExclusion(const proto::JobRequest& request, Outputs excluded_outputs,
@@ -227,11 +185,51 @@ class SortedExclusion {
 
 }  // namespace
 
-Status exclude_sorted_files(const proto::JobRequest& request, InputSelection& selection,
-                            const std::stop_token& stop_token) {
+// Without all of an output's sources, a file that it holds could be sorted again.
+Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::JobRequest& request,
+                                                                 InputSelection& selection) {
+  std::vector<ListedOutput> outputs;
+  RefusalList refusals;
+  // A shell pattern also matches the job's own output when the command is repeated.
+  absl::flat_hash_set<std::string> urls = {request.output_url()};
+  for (const std::string& url : request.input_options().excluded_output_urls()) {
+    if (!urls.insert(url).second) continue;
+    Result<output::Manifest> manifest = output::read_required_manifest(url);
+    if (absl::IsUnavailable(manifest.status())) return manifest.status();
+    if (manifest.ok()) {
+      outputs.push_back({url, *std::move(manifest)});
+    } else {
+      refusals.add_error(attach_path(
+          absl::InvalidArgumentError("--exclude-sorted: " + get_message(manifest.status())), url));
+    }
+  }
+  for (size_t index = 0, named_count = outputs.size(); index < named_count; ++index) {
+    RS_ASSIGN_OR_RETURN(std::vector<ListedOutput> late_outputs,
+                        find_late_outputs(outputs[index].url, selection));
+    for (ListedOutput& output : late_outputs) {
+      if (!urls.insert(output.url).second) continue;
+      selection.notices.push_back(
+          fmt::format("--exclude-sorted {} also covers its late files in output={}",
+                      outputs[index].url, output.url));
+      outputs.push_back(std::move(output));
+    }
+  }
+  RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
+                      read_all_sources(outputs, request.record_size(), refusals));
+  for (const output::OutputSources& sources : all_sources) {
+    if (sources.unknown_urls.empty()) continue;
+    refusals.add_refusal(sources.output_url,
+                         "--exclude-sorted needs its source files, but some are unknown: it holds "
+                         "records of {}, which was deleted, replaced or read only in part",
+                         sources.unknown_urls.front());
+  }
+  RS_RETURN_IF_ERROR(refusals.get_status());
+  return all_sources;
+}
+
+Status exclude_sorted_files(const proto::JobRequest& request, Outputs excluded_outputs,
+                            InputSelection& selection, const std::stop_token& stop_token) {
   if (request.input_options().excluded_output_urls().empty()) return absl::OkStatus();
-  RS_ASSIGN_OR_RETURN(const std::vector<output::OutputSources> excluded_outputs,
-                      read_excluded_sources(request, selection));
   return SortedExclusion(request, excluded_outputs, selection).exclude_files(stop_token);
 }
 

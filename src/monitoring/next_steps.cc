@@ -33,8 +33,7 @@ std::vector<std::string> list_output_steps(const proto::JobStatus& job) {
     if (stem.ends_with("-late-")) first_output = stem.substr(0, stem.rfind("-late-"));
     steps.push_back(fmt::format(
         "run rangesort-nightly again, or repeat the command with --output {0}-late-N (an unused N) "
-        "and --exclude-sorted {0}; exclude every other output of this input too if its name "
-        "differs",
+        "and --exclude-sorted {0} (also for any output of this input with another name)",
         first_output));
   }
   if (!job.changed_files().empty()) {

@@ -31,9 +31,11 @@ class SourceReader {
     sources_.has_earlier_output |=
         generation > 0 || (list.provenance && !list.provenance->inherited_sources().empty());
     if (!list.provenance) return add_unmarked_files(list.files, manifest, generation);
+    sources_.files.reserve(list.files.size() + list.provenance->inherited_sources_size());
     for (size_t index = 0; index < list.files.size(); ++index) {
       if (!list.files[index].sorted_output_url().empty()) continue;
-      RS_RETURN_IF_ERROR(add_file(list.files[index], list.digests[index]));
+      RS_RETURN_IF_ERROR(
+          add_file(proto::InputFile(std::move(list.files[index])), std::move(list.digests[index])));
     }
     for (proto::SourceFile& source : *list.provenance->mutable_inherited_sources()) {
       RS_RETURN_IF_ERROR(add_source(std::move(source)));
@@ -116,8 +118,8 @@ class SourceReader {
     return current.ok() && is_same_version(remove_change_time(file.version()), current->version());
   }
 
-  Status add_file(const proto::InputFile& file, const std::optional<proto::ContentDigest>& digest) {
-    return add_source(proto::make_source_file(file, digest));
+  Status add_file(const proto::InputFile& file, std::optional<proto::ContentDigest> digest) {
+    return add_source(proto::make_source_file(file, std::move(digest)));
   }
 
   Status add_source(proto::SourceFile source) {

@@ -128,18 +128,21 @@ def run_round(depots, night, outputs, outcomes):
                           options=["--exclude-sorted", tree.get_url(night)] if outputs else [])
     kind, fault_path, named_path, is_refused = depots.add_fault()
     outcomes[kind] += 1
+    withdrawn_urls = []
     if is_refused:
         result = tree.submit(job, expected_status=None)
         assert result.returncode in (1, 2), f"{kind}: {fault_path}"
         assert tree.get_url(named_path) in json.loads(result.stdout)["error"]["message"]
         depots.repair_fault(fault_path)
+        if kind == "grown" and result.returncode == 1:
+            withdrawn_urls.append(tree.get_url(fault_path))  # The job has mapped its new records.
     status = json.loads(tree.submit(job, expected_status=0).stdout)
     if not is_refused:
         depots.repair_fault(fault_path)
     outputs.append(job.output)
 
-    withdrawn_urls = [tree.get_url(path) for content, path in depots.sorted_paths.items()
-                      if content not in depots.present.values()]
+    withdrawn_urls += [tree.get_url(path) for content, path in depots.sorted_paths.items()
+                       if content not in depots.present.values()]
     assert sorted(status["removed_sources"]) == sorted(withdrawn_urls)
     outcomes["withdrawn"] += len(withdrawn_urls)
     for path, content in depots.present.items():
