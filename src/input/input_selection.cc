@@ -141,17 +141,25 @@ void refuse_possible_prefixes(const std::vector<storage::FileInfo>& objects,
                               InputSelection& selection) {
   if (objects.empty()) return;
   absl::flat_hash_set<std::string_view> data_extensions;
+  absl::flat_hash_set<std::string> data_directory_urls;
   for (const auto& [file, identity] : selection.files) {
-    if (!proto::is_empty_file(file) && file.sorted_output_url().empty())
-      data_extensions.insert(get_extension(file.url()));
+    if (proto::is_empty_file(file) || !file.sorted_output_url().empty()) continue;
+    data_extensions.insert(get_extension(file.url()));
+    data_directory_urls.insert(storage::get_parent_url(file.url()));
   }
   data_extensions.erase("");
   for (const storage::FileInfo& object : objects) {
     const std::string_view extension = get_extension(object.url);
-    const bool is_empty_without_extension = object.size_bytes == 0 && extension.empty();
-    if (!is_empty_without_extension &&
-        (data_extensions.empty() || data_extensions.contains(extension)))
+    if (data_extensions.contains(extension)) continue;
+    if (data_extensions.empty() &&
+        (!extension.empty() || data_directory_urls.contains(storage::get_parent_url(object.url)))) {
+      if (object.size_bytes == 0 && selection.notices.size() < RefusalList::kMaxShownCount) {
+        selection.notices.push_back(fmt::format(
+            "input={} is empty; if it marks a prefix, MinIO does not list the objects below it",
+            object.url));
+      }
       continue;
+    }
     selection.omissions.add_refusal(object.url,
                                     "this {}object may mark a prefix, whose objects MinIO then "
                                     "does not list; delete it, or if nothing is below "

@@ -228,7 +228,7 @@ def test_lookup_opens_and_searches_the_outputs_concurrently(cluster, minio_serve
     barrier = threading.Barrier(len(urls), timeout=10)
     proxy = insert_s3_proxy(cluster, minio_server)
     rules = [proxy.add_rule(pattern, [wait_for_all_outputs] * len(urls)) for pattern in (
-        r"^GET \S*/_manifest.json", r"^GET \S*/_inputs.json", r"^HEAD \S*/part-")]
+        r"^GET \S*/_manifest.json", r"^GET \S*/_inputs\S*json", r"^HEAD \S*/part-")]
     parcel_id = parts[0][0, :20].tobytes()
     records = sort_records(np.concatenate(parts), KEY)
     assert cluster.run_command("read", *urls, "--key", f"0x{parcel_id.hex()}").stdout == b"".join(

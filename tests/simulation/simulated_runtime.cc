@@ -82,21 +82,30 @@ Status inject_fault(std::string_view point, std::string_view /*path*/) {
   return {};
 }
 
-// Gives the digest that a modelled map would.
-Result<proto::SourceFile> input::digest_file(const proto::InputFile& file, uint32_t record_size,
-                                             uint64_t max_bytes,
-                                             const std::stop_token& /*stop_token*/) {
+// Gives the digests that a modelled map would.
+Result<std::vector<Result<proto::SourceFile>>> input::digest_files(
+    std::span<const proto::InputFile* const> files, uint32_t record_size, uint64_t max_bytes,
+    const std::stop_token& /*stop_token*/) {
   World& world = *World::current;
-  RS_ASSIGN_OR_RETURN(const storage::FileInfo current,
-                      world.coordinator_storage.get_file_info(file.url()));
-  if (current.version != file.version()) return absl::AbortedError("the file has another version");
-  std::span records = world.input.get_content(file.version()).records;
-  records = records.first(std::min<uint64_t>(records.size(), max_bytes / record_size));
-  proto::SourceFile source = proto::make_source_file(file, proto::ContentDigest());
-  sort::add_to_digest(*source.mutable_digest(), std::as_bytes(records), sizeof(simulation::Record),
-                      0);
-  source.set_size_bytes(records.size() * record_size);
-  return source;
+  const auto digest_file = [&](const proto::InputFile& file) -> Result<proto::SourceFile> {
+    RS_ASSIGN_OR_RETURN(const storage::FileInfo current,
+                        world.coordinator_storage.get_file_info(file.url()));
+    if (current.version != file.version())
+      return absl::AbortedError("the file has another version");
+    std::span records = world.input.get_content(file.version()).records;
+    records = records.first(std::min<uint64_t>(records.size(), max_bytes / record_size));
+    proto::SourceFile source = proto::make_source_file(file, proto::ContentDigest());
+    sort::add_to_digest(*source.mutable_digest(), std::as_bytes(records),
+                        sizeof(simulation::Record), 0);
+    source.set_size_bytes(records.size() * record_size);
+    return source;
+  };
+  std::vector<Result<proto::SourceFile>> sources;
+  for (const proto::InputFile* const file : files) {
+    const Status& status = sources.emplace_back(digest_file(*file)).status();
+    if (absl::IsUnavailable(status)) return status;
+  }
+  return sources;
 }
 
 // The content of a compressed file is not modelled.
