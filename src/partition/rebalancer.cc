@@ -227,6 +227,7 @@ void Rebalancer::plan_next_round() {
   cuts.reserve(ranks_.size());
   for (const auto& entry : ranks_) cuts.push_back(&entry);
   std::vector<RankedCut> boundaries;
+  std::vector<uint64_t> divided_sizes;
   do {
     boundaries.clear();
     find_gaps(cuts, boundaries);
@@ -242,11 +243,12 @@ void Rebalancer::plan_next_round() {
         boundaries, [&](RankedCut previous, RankedCut edge, RankedCut next) {
           return are_sizes_valid(previous->second, edge->second, next->second, balance_limit_);
         });
-    if (best_boundaries_.empty() ||
-        list_divided_value_sizes(boundaries) > list_divided_value_sizes(best_boundaries_)) {
+    divided_sizes = list_divided_value_sizes(boundaries);
+    if (divided_sizes > best_divided_sizes_) {
       best_boundaries_ = boundaries;
+      best_divided_sizes_ = divided_sizes;
     }
-  } while (move_targets_out_of_values(boundaries));
+  } while (divided_sizes.front() <= balance_limit_ && move_targets_out_of_values(boundaries));
   confirm_divided_values();
 }
 
@@ -281,7 +283,6 @@ std::vector<ValueRanks> Rebalancer::list_counted_values() const {
 
 // Returns false, and keeps the targets, if no further placement can improve on `boundaries`.
 bool Rebalancer::move_targets_out_of_values(const std::vector<RankedCut>& boundaries) {
-  if (list_divided_value_sizes(boundaries).front() > balance_limit_) return false;
   const std::vector<ValueRanks> values = list_counted_values();
   if (std::exchange(placed_value_count_, values.size()) == values.size() ||
       ++placement_count_ > kMaxPlacementCount) {
@@ -533,7 +534,7 @@ void Rebalancer::build_ranges() {
 
 bool Rebalancer::is_inside_value(const sort::Cut& position) const {
   return position.key.size() == parameters_.key_size &&
-         position != get_value_start(position.key, parameters_.value_size);
+(position.run_id != 0 || position.ordinal != 0 || position.key.find_first_not_of('\0', parameters_.value_size) != std::string::npos);
 }
 
 sort::Cut Rebalancer::get_position_after_value(const sort::Cut& position) const {

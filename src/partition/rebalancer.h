@@ -131,6 +131,7 @@ class Rebalancer {
   absl::flat_hash_set<RankedCut> hints_;
   std::vector<Target> boundary_targets_;
   std::vector<RankedCut> best_boundaries_;
+  std::vector<uint64_t> best_divided_sizes_;
   int placement_count_ = 0;
   size_t placed_value_count_ = 0;  // The number of counted values at the last placement.
 

@@ -77,28 +77,26 @@ StateLog::PendingSegment::PendingSegment(proto::LogSegment next_segment)
     : segment(std::move(next_segment)), content(encode_log_segment(segment)) {}
 
 Status LogCompaction::compact_log() const {
-  // Returns the decoded file, and the checksum of its content.
-  const auto read_log_file =
-      [&](const std::string& url) -> Result<std::pair<proto::LogSegment, uint64_t>> {
-    RS_ASSIGN_OR_RETURN(const std::string content, storage->read_file(url, kMaxFileBytes));
-    RS_ASSIGN_OR_RETURN(proto::LogSegment segment, decode_log_segment(content, url));
-    return std::pair(std::move(segment), get_segment_checksum(content));
-  };
   const auto check_checksum = [&](const std::string& url, uint64_t checksum) {
     if (checksum == segment_checksum) return Status();
     return storage::make_storage_error(StatusCode::kAborted, url, "belongs to another state log");
   };
   const std::string segment_url = get_file_url(directory_url, segment_number, kSegmentSuffix);
-  const auto segment = read_log_file(segment_url);
+  const Result<std::string> segment = storage->read_file(segment_url, kMaxFileBytes);
   if (absl::IsNotFound(segment.status())) return {};  // A later compaction has deleted it.
   RS_RETURN_IF_ERROR(segment.status());
-  RS_RETURN_IF_ERROR(check_checksum(segment_url, segment->second));
+  RS_RETURN_IF_ERROR(decode_log_segment(*segment, segment_url).status());
+  RS_RETURN_IF_ERROR(check_checksum(segment_url, get_segment_checksum(*segment)));
 
   const std::string snapshot_url = get_file_url(directory_url, segment_number, kSnapshotSuffix);
   Status status = storage->create_if_absent(snapshot_url, snapshot);
   if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
-  RS_ASSIGN_OR_RETURN(const auto stored_snapshot, read_log_file(snapshot_url));
-  RS_RETURN_IF_ERROR(check_checksum(snapshot_url, stored_snapshot.first.previous_checksum()));
+  RS_ASSIGN_OR_RETURN(const std::string content, storage->read_file(snapshot_url, kMaxFileBytes));
+  // Decoding would take as much memory as the state, and longer than encoding it.
+  if (content != snapshot) {
+    RS_ASSIGN_OR_RETURN(const proto::LogSegment stored, decode_log_segment(content, snapshot_url));
+    RS_RETURN_IF_ERROR(check_checksum(snapshot_url, stored.previous_checksum()));
+  }
 
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
                       storage->list_files(directory_url));

@@ -391,7 +391,7 @@ void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult&
         costs_.stored_fraction / key_fraction *
             static_cast<double>(running.record_count * CostModel::kRecordSize) /
             run::kKeyIndexSizeDivisor,
-        static_cast<double>(get_staging_bytes(task.memory_bytes()) / run::kKeyIndexStagingDivisor));
+        static_cast<double>(get_staging_bytes(task.memory_bytes())) / run::kKeyIndexStagingDivisor);
     index_stride_ = std::max(
         index_stride_,
         std::bit_ceil(static_cast<uint64_t>(
