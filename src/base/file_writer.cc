@@ -19,8 +19,6 @@ namespace {
 constexpr size_t kMaxDirectChunkBytes = 2 * kMiB;
 // A buffered write is a copy, so the producer makes it while the chunk is in its processor's cache.
 constexpr size_t kMaxBufferedChunkBytes = 256 * kKiB;
-// A task with a smaller buffer has too little memory to spare for a batch of huge pages.
-constexpr size_t kMinBufferBytesForHugePages = 4 * kMiB;
 
 size_t align_up(size_t size_bytes) {
   return divide_rounding_up(size_bytes, kDirectIoAlignmentBytes) * kDirectIoAlignmentBytes;
@@ -36,13 +34,9 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& p
   writer->fault_point_ = options.fault_point;
   RS_ASSIGN_OR_RETURN(writer->file_, open_file(path, O_RDWR | O_CREAT | O_EXCL));
   const int descriptor = writer->file_.get();
-  const bool is_in_memory = is_on_tmpfs(descriptor);
-  if (is_in_memory && buffer.size() >= kMinBufferBytesForHugePages) {
-    writer->huge_pages_.emplace(descriptor, options.expected_size_bytes);
-  }
   // A file system without O_DIRECT refuses the flag. On tmpfs it would still be a copy.
-  writer->is_direct_ =
-      options.use_direct_io && !is_in_memory && ::fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
+  writer->is_direct_ = options.use_direct_io && !is_on_tmpfs(descriptor) &&
+                       ::fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
   if (const Status error = writer->preallocate_bytes(0, options.expected_size_bytes); !error.ok()) {
     ::unlink(path.c_str());
     return error;
@@ -73,7 +67,6 @@ Status FileWriter::preallocate_bytes(uint64_t offset, uint64_t size_bytes) {
 
 Status FileWriter::write_chunk(uint64_t offset, std::span<std::byte> chunk) {
   RS_RETURN_IF_ERROR(inject_fault(fault_point_, path_));
-  if (huge_pages_) huge_pages_->prepare_write(offset + chunk.size());
   const size_t padded_bytes = is_direct_ ? align_up(chunk.size()) : chunk.size();
   std::memset(chunk.data() + chunk.size(), 0, padded_bytes - chunk.size());
   const std::span<const std::byte> data(chunk.data(), padded_bytes);
@@ -87,9 +80,7 @@ Status FileWriter::write_chunk(uint64_t offset, std::span<std::byte> chunk) {
 
 Status FileWriter::close_file(bool make_durable) {
   RS_RETURN_IF_ERROR(stream_->flush_chunks());
-  const bool is_preallocated = is_direct_ || huge_pages_;
-  huge_pages_.reset();
-  if (is_preallocated && ::ftruncate(file_.get(), stream_->get_size_bytes()) != 0) {
+  if (is_direct_ && ::ftruncate(file_.get(), stream_->get_size_bytes()) != 0) {
     return make_errno_error(errno, "ftruncate", path_);
   }
   return close_written_file(std::move(file_), make_durable, path_);

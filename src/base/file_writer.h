@@ -2,14 +2,12 @@
 
 #include <cstddef>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 
 #include "base/background_writer.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
-#include "base/tmpfs.h"
 
 namespace rangesort {
 
@@ -18,8 +16,7 @@ struct FileWriterOptions {
   bool use_direct_io = true;
   // The least space that acquire_buffer returns. At most a quarter of the buffer.
   size_t min_span_bytes = size_t{64} * 1024;
-  // If known, a bound of the final size; preallocation lets direct writes run concurrently, and
-  // gives a file on tmpfs huge pages.
+  // If known, a bound of the final size; preallocation lets direct writes run concurrently.
   uint64_t expected_size_bytes = 0;
   // Passed to inject_fault before each write.
   std::string fault_point;
@@ -52,7 +49,6 @@ class FileWriter {
   std::string fault_point_;
   FileDescriptor file_;
   bool is_direct_ = false;
-  std::optional<HugePageAllocator> huge_pages_;
   std::unique_ptr<BackgroundWriter> stream_;
 };
 

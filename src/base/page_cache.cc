@@ -1,7 +1,9 @@
 #include "base/page_cache.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,7 +11,6 @@
 #include <cstring>
 
 #include "base/file_io.h"
-#include "base/tmpfs.h"
 
 namespace rangesort {
 namespace {
@@ -37,6 +38,11 @@ size_t read_directly(int descriptor, std::span<std::byte> buffer, uint64_t offse
 }  // namespace
 
 void disable_read_ahead(int descriptor) { ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM); }
+
+bool is_on_tmpfs(int descriptor) {
+  struct statfs file_system {};
+  return ::fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
 
 PageState get_page_state(int descriptor, uint64_t offset) {
   std::byte byte{};

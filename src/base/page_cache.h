@@ -9,7 +9,6 @@
 #include "base/file_io.h"
 #include "base/sizes.h"
 #include "base/status.h"
-#include "base/tmpfs.h"
 
 namespace rangesort {
 
@@ -18,6 +17,8 @@ inline constexpr size_t kDirectIoAlignmentBytes = 4096;
 
 // Makes reads of `descriptor` load only the pages that they ask for.
 void disable_read_ahead(int descriptor);
+
+bool is_on_tmpfs(int descriptor);
 
 // NFS, for one, cannot tell.
 enum class PageState { kCached, kUncached, kUnknown };

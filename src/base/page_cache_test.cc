@@ -54,5 +54,23 @@ TEST_F(ReadWithoutCachingTest, ReportsEndOfFile) {
   EXPECT_EQ(read_evicted_range(buffer, 100).code(), StatusCode::kDataLoss);
 }
 
+TEST(ReadWithoutCachingOnTmpfsTest, ReportsEachPartOnceItIsFilled) {
+  constexpr size_t kOffset = 7;
+  const FileDescriptor file = open_file("/dev/shm", O_RDWR | O_TMPFILE).value();
+  std::vector<std::byte> content(2 * kMiB + 100);
+  for (size_t index = 0; index < content.size(); ++index)
+    content[index] = std::byte(1 + index % 251);
+  ASSERT_TRUE(write_fully(file.get(), content, kOffset, "file").ok());
+  std::vector<std::byte> buffer(content.size());
+  size_t call_count = 0;
+  const auto check_part = [&](size_t filled_bytes) {
+    ++call_count;
+    EXPECT_EQ(std::ranges::mismatch(buffer, content).in1 - buffer.begin(), filled_bytes);
+  };
+  ASSERT_TRUE(read_without_caching(file.get(), buffer, kOffset, "file", check_part).ok());
+  EXPECT_GT(call_count, 1);
+  EXPECT_TRUE(buffer == content);
+}
+
 }  // namespace
 }  // namespace rangesort
