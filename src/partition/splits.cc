@@ -12,8 +12,8 @@
 namespace rangesort::partition {
 namespace {
 
-// A map's message lists its files, and stays below about 1 MiB with this many.
-constexpr uint32_t kMaxFilesPerSplit = 4096;
+// A running map keeps about 1.5 KiB for each of its files outside the arena.
+constexpr uint32_t kMaxFilesPerSplit = 512;
 
 // Calls `visit` with the index of each file that is in no split.
 void visit_unplanned_files(const proto::JobRecord& job,

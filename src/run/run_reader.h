@@ -73,6 +73,8 @@ class RunReader {
 
   const RunPlan& get_plan() const { return *plan_; }
   const RunSummary& get_summary() const { return summary_; }
+  // Frees the part of the summary that grows with the number of input files. Not thread-safe.
+  void discard_annotation() { std::string().swap(summary_.annotation); }
   const std::string& get_path() const { return path_; }
   int get_file_descriptor() const { return file_.get(); }
 

@@ -199,8 +199,9 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::open_run(const ActiveSet
   if (const MutexLock lock(&mutex_); open_readers_.size() < options_.max_open_run_count) {
     read_cache = &read_cache_;
   }
-  Result<std::shared_ptr<const run::RunReader>> reader =
-      run::RunReader::open(path, set.plan, identity, index_cache_, read_cache);
+  auto opened = run::RunReader::open(path, set.plan, identity, index_cache_, read_cache);
+  if (opened.ok()) (*opened)->discard_annotation();
+  Result<std::shared_ptr<const run::RunReader>> reader = std::move(opened);
   bool is_kept_open = false;
   if (reader.ok()) {
     disable_read_ahead((*reader)->get_file_descriptor());

@@ -1,5 +1,6 @@
 #include "worker/worker_service.h"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include <utility>
@@ -50,6 +51,8 @@ uint64_t hash_cuts(const proto::Partitioning& partitioning) {
 
 Result<std::unique_ptr<WorkerService>> WorkerService::create(const WorkerOptions& options) {
   RS_RETURN_IF_ERROR(check_options(options));
+  // Each malloc arena keeps what its threads have freed, and the default is eight for each CPU.
+  ::mallopt(M_ARENA_MAX, static_cast<int>(2 + options.memory_bytes / (512 * kMiB)));
   RS_ASSIGN_OR_RETURN(net::ClusterSecret secret, net::ClusterSecret::load(options.secret_file));
   std::unique_ptr<WorkerService> service(new WorkerService(options, std::move(secret)));
   RS_RETURN_IF_ERROR(service->parse_addresses());

@@ -3,6 +3,10 @@
 One-byte records give the most runs for the least data, since sort entries fill the memory.
 """
 
+import shutil
+import tempfile
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -56,6 +60,36 @@ def test_memory_bound_holds_with_100_times_the_runs(cluster):
                   for size_bytes in (SMALL_INPUT_BYTES, LARGE_INPUT_BYTES)]
     assert run_counts[1] >= 100 * run_counts[0]
     assert worker.get_peak_rss_bytes() <= RSS_LIMIT_BYTES
+
+
+def test_memory_bound_holds_for_consecutive_jobs_on_tmpfs(cluster):
+    job = create_job(cluster.storage, make_random_records(2_000_000), "--ranges", 4, key="0:10")
+    directory = Path(cluster.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+    if shutil.disk_usage(directory).free < 3 * job.records.size:
+        pytest.skip("/dev/shm is too small")
+    [worker] = cluster.start(1, memory="64MiB", scratch_directory=directory / "scratch")
+    for index in range(5):
+        options = job.get_options()
+        options[options.index("--output") + 1] = directory / f"output-{index}"
+        assert cluster.run_client("submit", *options)["state"] == "succeeded"
+        shutil.rmtree(directory / f"output-{index}")
+    # A large cluster with uncached runs takes 20 MiB more, for connections and the read cache.
+    assert worker.get_peak_rss_bytes() <= (64 + 32 - 20) * MIB
+
+
+def test_memory_bound_holds_with_many_files_and_threads(cluster):
+    records = make_random_records(40_000)
+    directory = cluster.storage.root / "input" / ("depot" * 50) / ("day" * 80) / ("hour" * 60)
+    directory.mkdir(parents=True)
+    for index, record in enumerate(records):
+        (directory / f"scans-{index:06}.dat").write_bytes(record.tobytes())
+    job = Job(cluster.storage, records, key="0:10")
+    [worker] = cluster.start(1, memory="64MiB", threads=8)
+    # Makes the whole arena resident.
+    cluster.run_job(create_job(cluster.storage, make_random_records(1_000_000, seed=2), key="0:10",
+                               directory="large-input", output="large-output"))
+    assert cluster.run_job(job)["input_bytes"] == records.size
+    assert worker.get_peak_rss_bytes() <= (64 + 32) * MIB
 
 
 def test_connection_count_scales_with_peers(cluster):

@@ -61,7 +61,7 @@ def test_runs_are_read_once_while_the_page_cache_keeps_nothing(cluster, range_co
 
 
 def test_runs_are_not_mapped(cluster):
-    """Linux before 6.2 would keep the page tables of a mapping until the end of the job."""
+    """Older kernels would keep the page tables of a mapping until the end of the job."""
     gated = GatedJob(cluster, point="reduce.done", first_occurrence=1)
     [worker] = gated.add_workers(1)
     gated.run_to_gate()
@@ -85,7 +85,8 @@ def test_worker_makes_only_the_system_calls_that_systemd_allows_a_service(cluste
     cluster.start_coordinator()
     workers = [cluster.start_worker(
         faults=gate.make_rule("reduce.start"),
-        prefix=("strace", "--daemonize", "--follow-forks", "--output-append-mode", "-o", trace_path))
+        prefix=("strace", "--daemonize", "--follow-forks", "--output-append-mode",
+                "-o", trace_path))
         for _ in range(2)]
     cluster.wait_for_workers()
     job_id = cluster.submit_job(job)
