@@ -25,6 +25,8 @@ of 2 million, and 1 million of incompressible records. These counts are calculat
 
 ## The sweep
 
+[read-cache.md](read-cache.md) has replaced the page cache and the tuner of this section.
+
 `bench/sweep.py` plays one holder of that shape: 500 reducer threads take ranges in key order, fetch
 over TLS, and sleep 6 to 10 s for the upload. "Limited" is half of a VM's limits: 64 MiB of page
 cache and 75 reads a second, by cgroup. A virtio disk with ext4, `read_ahead_kb` 8,192 and

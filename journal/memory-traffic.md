@@ -79,3 +79,28 @@ Measured on a loaded machine, in ns per record.
 Large jobs have blocks of 20 KB and thousands of slices, where none of these wins. For that shape, decoding four indexes for each load took 22 to 17 ns, and the cheaper prefixes took the batch merger from 56 to 52 ns (single runs). The encoder, at about 48 ns, is unchanged and is now the largest item.
 
 Not built: sharing one index array between the columns of a wide field (an estimated 13% of the encoder), and partitioning records while they are read, which would replace the random gather.
+
+## Huge pages were removed
+
+On a machine that returns free memory to its host, 10 GB took 1.6 s after another run with huge pages, but 3.5 s after a run of 1.0, which takes 2.3 s. Their mappings also put 20 to 26 MiB above `--memory`. `09256ce` is the last design with them.
+
+Wall seconds on an idle 32-core machine that keeps its memory, in three rounds. The host was busy during the third.
+
+| Workload in tmpfs, 32 workers | 1.0 | Huge pages | None |
+|---|---|---|---|
+| `sort` of 10 GB of scan events, after a run of 1.0 | 2.45, 2.41, 2.51 | 2.02, 1.80, 2.01 | 2.05, 2.00, 2.01 |
+| The same, after its own run | | 1.99, 1.97, 1.93 | 2.07, 1.94, 2.24 |
+| `all-cores`, the faster of two orders | 3.88, 3.99, 4.59 | 3.17, 3.07, 4.15 | 3.19, 3.11, 4.37 |
+| 10 GB of uniform records | 2.33, 2.56, 3.44 | 1.85, 2.01, 2.86 | 2.16, 2.48, 3.27 |
+
+The order makes no difference there. Scan events gain at most 2% in the quiet rounds. Uniform records gain 13 to 19%, which is given up: it needs scratch and output in memory, and a host that never takes pages back.
+
+The rest of the excess memory was heap. For 200,000 files on one worker of 64 MiB with 8 threads, in MiB above `--memory`:
+
+| Variant | Peak RSS |
+|---|---|
+| 1.1 | 33 |
+| With the hashes of each file's first records | 56 to 118 |
+| and only two malloc arenas | 40 |
+| Instead 512 files for each map, not 4,096, and no digests in open runs | 24 to 26 |
+| Both | 13 |
