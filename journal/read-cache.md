@@ -73,7 +73,7 @@ been used twice, and evicted those that waited for their reducer.
 - **Joined reads of at most 1.5 times the requested bytes** were tried in the page cache. Two batches
   a range did not finish in 150 s. Half of every large read belongs to the ranges' other batch, so
   the limit allows only one read for each slice. Joins therefore have no such limit, and that shape
-  reads each byte 2.5 times. Ranges of one batch would avoid it.
+  reads each byte 2.5 times. Ranges of one batch should avoid it; that is not measured.
 - **Reading only the absent pages** kept reads small once a few exact reads had left holes. A load now
   covers everything from its first to its last absent page.
 - **Full read-ahead at a new position** read 30 interleaved ranges 2.06 times. It now grows from

@@ -83,11 +83,9 @@ def test_worker_makes_only_the_system_calls_that_systemd_allows_a_service(cluste
     trace_path = cluster.directory / "logs/system_calls.txt"
     gate = cluster.create_gate()
     cluster.start_coordinator()
-    workers = [cluster.start_worker(
-        faults=gate.make_rule("reduce.start"),
-        prefix=("strace", "--daemonize", "--follow-forks", "--output-append-mode",
-                "-o", trace_path))
-        for _ in range(2)]
+    prefix = ("strace", "--daemonize", "--follow-forks", "--output-append-mode", "-o", trace_path)
+    workers = [cluster.start_worker(faults=gate.make_rule("reduce.start"), prefix=prefix)
+               for _ in range(2)]
     cluster.wait_for_workers()
     job_id = cluster.submit_job(job)
     for worker in workers:
