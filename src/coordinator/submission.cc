@@ -62,6 +62,7 @@ void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& subm
   submission.notices = std::move(listing->notices);
   inherit_columns(listing->columns, layout, submission);
   submission.provenance = std::move(listing->provenance);
+  submission.sorted_urls = std::move(listing->sorted_urls);
   submission.is_listing_complete = listing->is_complete;
   if (listing->refusal.ok()) {
     submission.inputs = std::move(listing->files);

@@ -136,10 +136,11 @@ void report_unused_patterns(const proto::InputOptions& options, const InputSelec
 }
 
 void record_skipped_files(InputSelection& selection, InputListing& listing) {
-  if (selection.sorted_file_count > 0) {
+  listing.sorted_urls = std::move(selection.sorted_urls);
+  if (!listing.sorted_urls.empty()) {
     listing.notices.push_back(
         fmt::format("skipped file_count={} that the outputs in --exclude-sorted already hold",
-                    selection.sorted_file_count));
+                    listing.sorted_urls.size()));
   }
   for (proto::SourceFile& source : selection.removed_sources) {
     source.clear_digest();
@@ -177,7 +178,7 @@ Status check_list_size(const InputListing& listing) {
 }
 
 void check_record_count(const proto::JobRequest& request, const InputListing& listing,
-                        uint64_t sorted_file_count, RefusalList& refusals) {
+                        RefusalList& refusals) {
   const std::string inputs =
       request.input_urls_size() == 1
           ? request.input_urls(0)
@@ -190,7 +191,7 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
   } else if (record_count == 0 && !request.allow_empty()) {
     std::string_view exception;
     if (!request.input_options().exclude_patterns().empty()) exception = " outside --exclude";
-    if (sorted_file_count > 0) exception = " that the outputs in --exclude-sorted lack";
+    if (!listing.sorted_urls.empty()) exception = " that the outputs in --exclude-sorted lack";
     if (!listing.provenance.bad_files().empty()) exception = " outside its bad files";
     refusals.add_refusal(inputs, "has no records{}; pass --allow-empty to accept an empty dataset",
                          exception);
@@ -239,7 +240,7 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
   // Any other refusal changes the count. The job counts the records of compressed files.
   if (!request.prepare() && refusals.get_count() == 0 &&
       std::ranges::none_of(listing.files, proto::is_compressed)) {
-    check_record_count(request, listing, selection.sorted_file_count, refusals);
+    check_record_count(request, listing, refusals);
   }
   listing.refusal = refusals.get_status();
   return listing;

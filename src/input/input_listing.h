@@ -19,7 +19,8 @@ struct InputListing {
   uint64_t total_bytes = 0;          // Of the raw files: the sizes of compressed ones are unknown.
   std::vector<std::string> notices;  // Such as skipped names, for standard error.
   proto::Provenance provenance;
-  std::set<std::string> columns;  // Those of the earlier outputs in the input that have any.
+  std::vector<std::string> sorted_urls;  // Of the files that --exclude-sorted removed.
+  std::set<std::string> columns;         // Those of the earlier outputs in the input that have any.
   // Why no new job may read `files`: kInvalidArgument, with each offending file and its cause.
   Status refusal;
   bool is_complete = true;  // False if a refused name, such as a broken link, may hide more files.

@@ -24,9 +24,9 @@ struct InputSelection {
   std::vector<proto::SourceFile> removed_sources;
   std::vector<std::string> notices;
   absl::flat_hash_map<std::string, Status> bad_files;  // By URL, the faults of some of `files`.
-  uint64_t sorted_file_count = 0;  // Of the files that --exclude-sorted removed.
-  RefusalList omissions;           // See UrlExpansion.
-  RefusalList refusals;            // The other reasons why a job may not start.
+  std::vector<std::string> sorted_urls;  // Of the files that --exclude-sorted removed.
+  RefusalList omissions;                 // See UrlExpansion.
+  RefusalList refusals;                  // The other reasons why a job may not start.
 };
 
 // Errors are kUnavailable for an outage, and otherwise kInvalidArgument.

@@ -71,7 +71,7 @@ class SortedExclusion {
     for (ListedFile& listed : selection_.files) {
       if (held_files.contains(&listed.file) ||
           held_output_urls_.contains(listed.file.sorted_output_url())) {
-        ++selection_.sorted_file_count;
+        selection_.sorted_urls.push_back(listed.file.url());
       } else {
         late_files.push_back(std::move(listed));
       }

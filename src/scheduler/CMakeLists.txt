@@ -1,1 +1,1 @@
-add_source_directory(scheduler partition)
+add_source_directory(scheduler input partition)

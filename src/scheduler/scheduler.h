@@ -26,6 +26,7 @@ struct Submission {
   std::optional<std::vector<proto::InputFile>> refused_inputs;
   bool is_listing_complete = true;  // See InputListing::is_complete.
   proto::Provenance provenance;
+  std::vector<std::string> sorted_urls;  // See InputListing::sorted_urls.
   std::vector<std::string> notices;
 
   // Set if OUTPUT holds a manifest: its job_id, request, inputs, input_bytes and timestamps.

@@ -282,3 +282,45 @@ def test_decided_commit_settles_after_its_files_and_its_input_are_lost(cluster, 
         cluster.start(1)
         cluster.wait_for_job(job_id)
         check_output(files.get_job())
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("has_failed", [False, True], ids=["running", "failed"])
+def test_skipped_duplicate_is_sorted_once_its_original_is_corrected(cluster, has_failed):
+    files = DepotFiles(cluster, "raw.dat", file_count=3)
+    files.write_file(9, files.records[2])
+    job = files.get_job("--duplicate-files", "skip")
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(
+        faults="" if has_failed else gate.make_rule("coordinator.seal_listing", 2))
+    [worker] = cluster.start(1, faults="output.create=enospc@3+" if has_failed else "")
+    if has_failed:
+        assert cluster.run_job(job, expected_status=1)["reduces"]["completed"] == 2
+        worker.restart()
+    else:
+        cluster.submit_job(job)
+        coordinator.wait_for_fault("coordinator.seal_listing")
+    files.write_file(2, make_records(len(files.records[2]), seed=99))
+    job = files.get_job("--duplicate-files", "skip")
+    job_id = cluster.submit_job(job)
+    gate.open()
+    cluster.wait_for_job(job_id)
+    check_output(job)
+
+
+@pytest.mark.parametrize("policies", [("skip", "keep"), ("keep", "skip"), ("keep", "refuse")],
+                         ids="_then_".join)
+def test_job_that_has_ranges_applies_the_new_duplicate_policy(cluster, policies):
+    files = DepotFiles(cluster, "raw.dat", file_count=3)
+    files.write_file(9, files.records[2])
+    [worker] = cluster.start(1, faults="output.create=enospc@3+")
+    failed = cluster.run_job(files.get_job("--duplicate-files", policies[0]), expected_status=1)
+    assert failed["reduces"]["completed"] == 2
+    worker.restart()
+    job = files.get_job("--duplicate-files", policies[1], without=[9] if policies[1] == "skip" else [])
+    if policies[1] == "refuse":
+        assert cluster.run_job(job, expected_status=1)["error"]["code"] == "input_duplicate"
+        check_no_output(job)
+    else:
+        cluster.run_job(job)
+        check_output(job)

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/file_version.h"
+#include "input/file_names.h"
 #include "partition/mapped_input.h"
 #include "partition/splits.h"
 #include "proto/input_file.h"
@@ -59,15 +60,16 @@ void reconcile_input(Context& context, const proto::JobRecord& job,
 
 // The seal drops those whose content turns out to be in another file.
 void add_removed_sources(const proto::JobRecord& job, std::span<const proto::InputFile> files,
-                         proto::Provenance& provenance) {
+                         std::span<const std::string> sorted_urls, proto::Provenance& provenance) {
   const OmittedNames omitted_names(provenance);
-  absl::flat_hash_set<std::string> known_urls;
+  absl::flat_hash_set<std::string> known_urls(sorted_urls.begin(), sorted_urls.end());
   for (const proto::InputFile& file : files) known_urls.insert(file.url());
   for (const proto::SourceFile& source : provenance.removed_sources()) {
     known_urls.insert(source.url());
   }
   const auto is_removed = [&](const std::string& url) {
-    return !omitted_names.contains_file(url) && known_urls.insert(url).second;
+    return known_urls.insert(url).second && !omitted_names.contains_file(url) &&
+           input::is_selected(job.request(), url);
   };
   for (const proto::SourceFile& source : job.provenance().removed_sources()) {
     if (is_removed(source.url())) *provenance.add_removed_sources() = source;
@@ -122,8 +124,8 @@ bool can_keep_files(const proto::JobRecord& job, const InputDifference& differen
 
 void replace_input(Context& context, const proto::JobRecord& job,
                    std::vector<proto::InputFile> files, proto::Provenance provenance,
-                   bool reports_removals, uint32_t change_count) {
-  if (reports_removals) add_removed_sources(job, files, provenance);
+                   std::span<const std::string> sorted_urls, uint32_t change_count) {
+  add_removed_sources(job, files, sorted_urls, provenance);
   reconcile_input(context, job, std::move(files), std::move(provenance), change_count);
 }
 

@@ -37,11 +37,11 @@ bool can_keep_files(const proto::JobRecord& job, const InputDifference& differen
 // job keeps the splits whose files remain at their sizes. Maps then read the splits with another
 // version, and store only the runs that differ. `change_count` becomes job.input_change_count.
 
-// Replaces the input by a listing. A mapped file that `provenance` does not explain the absence of
-// becomes a removed source, if `reports_removals`.
+// Replaces the input by a listing. A mapped file becomes a removed source if neither the request,
+// `provenance` nor `sorted_urls` explains its absence.
 void replace_input(Context& context, const proto::JobRecord& job,
                    std::vector<proto::InputFile> files, proto::Provenance provenance,
-                   bool reports_removals, uint32_t change_count);
+                   std::span<const std::string> sorted_urls, uint32_t change_count);
 
 // Pins the other versions of `difference`.
 void update_versions(Context& context, const proto::JobRecord& job,

@@ -142,7 +142,7 @@ void InputSeal::follow_listing(input::InputListing listing, const InputDifferenc
     update_versions(job_.context, job, difference, job.input_change_count() + 1);
   } else {
     replace_input(job_.context, job, std::move(listing.files), std::move(listing.provenance),
-                  /*reports_removals=*/true, job.input_change_count() + 1);
+                  listing.sorted_urls, job.input_change_count() + 1);
   }
 }
 

@@ -183,6 +183,8 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   const InputDifference difference(job, *files);
   // New files would cost a job its ranges, so they are late unless it loses those anyway.
   const bool keeps_files = !job.ranges().empty() && can_keep_files(job, difference) &&
+                           request.input_options().duplicate_files() ==
+                               job.request().input_options().duplicate_files() &&
                            is_same_job(job, submission) &&
                            compare_record_count(job, request).empty() &&
                            job.provenance().bad_files().size() <=
@@ -194,11 +196,6 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   } else {
     RS_RETURN_IF_ERROR(submission.inputs.status());
   }
-  // The absence of a file may be due to other --input or --exclude-sorted arguments.
-  const bool reports_removals =
-      includes_values(request.input_urls(), job.request().input_urls()) &&
-      includes_values(job.request().input_options().excluded_output_urls(),
-                      request.input_options().excluded_output_urls());
   const bool discards_plan =
       !has_same_ranges(request, job.request()) ||
       request.compression() != job.request().compression() ||
@@ -208,7 +205,7 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   update_request(job, std::move(request), deadline_unix_ms, discards_plan);
   if (!keeps_files) {
     replace_input(context_, job, *std::move(submission.inputs), std::move(submission.provenance),
-                  reports_removals, /*change_count=*/0);
+                  submission.sorted_urls, /*change_count=*/0);
     return &job;
   }
   if (!difference.is_empty() || !proto::is_sealed(job)) {
