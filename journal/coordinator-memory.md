@@ -28,3 +28,23 @@ All readers go through the list in order, or one split at a time, so one decoded
 The rest came with the same change, and was not measured alone. The input list's buffer is reserved instead of doubled. A finished job's list is packed before the input is listed. `malloc_trim` runs before background work, because glibc keeps what a listing thread freed in that thread's arena.
 
 What remains is the listing itself (290 MiB) and the input list as one string (145 MB). The digests are still messages, at 28 MB a copy.
+
+## Many ranges
+
+At 40 TB the coordinator grew to 6 GiB. Reducers derived the range count from a field that the
+scheduler had cleared, so each logged its block checksums: 1.2 GB in the job record and in every copy
+of it. The task now states the count, and a test bounds memory and log size for each range and run.
+With 5,000 ranges it measured 4.6 KB and 400 bytes.
+
+For 100 MB in 10,000 and 100,000 ranges, with the state on a tmpfs, 1.1 took 3.2 and 52 CPU seconds.
+
+| Cause | Change | Seen |
+|---|---|---|
+| A snapshot every 128 segments, whatever its size | At most one for each 16 KiB of it | With the next: 3.1 and 44 s |
+| The rebalancer planned all ranges again for every 700 sampled gaps | It samples until it has a cut for each range | 107 rounds became 45 |
+| Compaction decoded the stored snapshot | It compares the bytes | Peak RSS 550 to 495 MB; 2.7 and 49 s at a load average of 84 |
+
+The gain in CPU time is within this machine's noise, and the growth is still 14 to 18-fold. I had
+expected the snapshots to be most of it, but in 1.1 a slow snapshot also made the segments larger.
+What remains superlinear: ranges of 10 records are smaller than a parcel, which costs the
+rebalancer 12 placements (about 10 s), and each status adds up all accepted files (2 to 8%).

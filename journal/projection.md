@@ -95,3 +95,27 @@ Two limits make today's code miss by far; neither is fixed.
 Without the reads of rebalancing (`--free-queries`) it takes 2 h 14 min, and 34 minutes with
 `--max-waiting-requests 1024` as well. With 12,000 or 20,000 ranges, rebalancing needs far fewer new
 cuts (834 with 12,000), but ranges have several batches; those simulations were stopped unfinished.
+
+## One planner, and rebalancing from key indexes
+
+Rebalancing no longer reads blocks (rebalancing-at-scale.md), so the 16 cuts per range went. The model
+charges for index reads, and 25 us for each end of a slice that is no hint. `--biased-sample` stands
+for uneven keys: the sample sees half of the order, so most hints are useless. A hot key is not
+modelled. The separate plan above 8.6 TB was replaced by a rule for the slot size; 40 TB, biased:
+
+| Slots grow until | Maps, ranges | Rebalancing s | Reduce s | Minutes |
+|---|---|---|---|---|
+| 4 GiB, above 8.6 TB (before) | 13,334, 11,250 | 10 | 486 | 14.3 |
+| A slice has 16 KiB | 80,000, 40,000 | 19 | 688 | 17.4 |
+| A slice has 128 KiB | 40,000, 20,000 | 10 | 511 | 14.3 |
+| A slice has 512 KiB | 13,334, 11,250 | 10 | 487 | 14.3 |
+| The input fills 20,000 slots (chosen) | 40,000, 22,000 | 10 | 512 | 14.3 |
+
+A rule on slices would also apply to 10 GB on workers of 256 MiB and 8 threads, and leave them 6
+slots. The count of slots does not. It keeps 11 slots for 16 threads at 40 TB, where there were 5.
+
+400 TB on 1,000 workers, biased, takes 144 s to rebalance. The job takes 132 minutes while a reducer
+waits at 256 holders, and 39 minutes with `--max-waiting-requests 1024`.
+
+`--measured full-size` is the 40 TB job on VMs, with CPU costs from 1.1's task times. It gives 5.3
+minutes: 138 s of maps, 4 of rebalancing and 162 of reduces. No run of this design has checked it.

@@ -9,6 +9,8 @@ large even on random input.
 
 ## Design
 
+This is the search; rebalancing-at-scale.md makes its counts cheap.
+
 Maps partition at the sample's cuts. The coordinator then asks the holders of the sorted runs for
 the exact rank of each cut. Where a range or window is too large, it samples that interval of the
 runs, proposes cuts and counts them. A round is one query to every holder. Boundaries that are
