@@ -78,13 +78,16 @@ starved worker 23.2 to 23.9 s, and the combined faults 111 to 114 s against 82 s
 death plus 5 s, and 1.25 times plus the pause; the last two are missed, at 5.4 s and 1.33. What
 remains is detection: 5 s for a slow disk, 6 s for a silence, and 6 to 9 s for a one-way cut.
 
-Unbudgeted moves need better evidence than budgeted ones. Three wrong guesses, each found by seeds:
+Unbudgeted moves need better evidence than budgeted ones. Five wrong guesses, each found by seeds:
 
 - A late query counted as slow. One late message then moved all runs of a healthy holder (seeds 744
   and 1843). It now puts the runs at risk only, so a disk that is slow only for queries still takes
   up to 30 s to replace.
 - The finding lasted 60 s, and moved the next job's runs from a disk that had recovered (3846). It
   now lasts one window; the worker stays avoided for 60 s.
+- The rate counted only bytes. With input in key order, a busy holder serves mostly empty slices, and
+  seemed slow (104291, 7107683). Each slice now counts as 4 KiB more.
+- The only worker was slow when all disks stalled, and a restarted one then took its runs (7107973).
 - A new session ended a silence. A starved worker opens one at every turn, so it kept getting ranges:
   44.8 s instead of 23.6 s.
 

@@ -39,6 +39,7 @@ class FetchResponse {
   // Requires: `request` has fewer than kMaxWindowsPerRequest inner cuts, which increase.
   FetchResponse(proto::FetchRequest request, DiskSweep& sweep);
 
+  size_t get_slice_count() const { return request_.run_ids_size(); }
   bool is_complete() const { return slices_.empty() && next_run_index_ == request_.run_ids_size(); }
 
   // Returns the bytes after the consumed ones; at least as many as the last call left unconsumed,

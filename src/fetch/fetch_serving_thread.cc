@@ -241,6 +241,8 @@ Result<bool> FetchServingThread::write_chunk(uint64_t token, Connection& connect
     connection.response->consume_bytes(size_bytes);
     connection.progress_time = Clock::now();
     meter_.add_served_bytes(size_bytes);
+    if (connection.response->is_complete())
+      meter_.add_served_bytes(connection.response->get_slice_count() * kSliceOverheadBytes);
   };
   RS_ASSIGN_OR_RETURN(const ResponseChunk chunk,
                       connection.response->peek_chunk(buffer, workspace,

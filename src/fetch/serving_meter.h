@@ -8,6 +8,10 @@
 
 namespace rangesort::fetch {
 
+// Each slice counts as this many further bytes, the page that finding it reads. A holder whose
+// slices are small or empty would otherwise seem slow.
+inline constexpr uint64_t kSliceOverheadBytes = 4096;
+
 // Totals since a fetch server started.
 struct ServingTotals {
   uint64_t served_bytes = 0;

@@ -1,5 +1,6 @@
 #include "model_worker.h"
 
+#include "fetch/serving_meter.h"
 #include "model_task.h"
 
 namespace rangesort::simulation {
@@ -159,8 +160,8 @@ Reservation ModelWorker::serve_slices(size_t slice_count, uint64_t size_bytes) {
   update_serving_totals();
   const Reservation reads =
       hardware_.disk.reserve_work(size_bytes, kDiskSeekMs * static_cast<double>(slice_count));
-  memory_.served_requests.push_back(
-      {reads, size_bytes, world_.loop.get_time() + reads.get_remaining_ms()});
+  memory_.served_requests.push_back({reads, size_bytes + slice_count * fetch::kSliceOverheadBytes,
+                                     world_.loop.get_time() + reads.get_remaining_ms()});
   return reads;
 }
 

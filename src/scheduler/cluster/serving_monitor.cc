@@ -59,8 +59,8 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
   stall_timer_.set_widespread(is_majority(blocked_count, holder_indexes.size()) ||
                               is_majority(late_probe_count, worker_indexes.size()));
   // Then removing any one holder would not make reducers faster.
-  const bool is_load_widespread =
-      stall_timer_.is_widespread() || is_majority(saturated_count, holder_indexes.size());
+  const bool is_load_widespread = worker_indexes.size() < 2 || stall_timer_.is_widespread() ||
+                                  is_majority(saturated_count, holder_indexes.size());
 
   for (const WorkerIndex index : holder_indexes) {
     Holder& holder = holders_[index];

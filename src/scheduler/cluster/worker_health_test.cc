@@ -399,6 +399,13 @@ TEST(ServingTest, OneStalledHolderIsSlowAndThenLosesItsRunsAfterTheStallTimeout)
   EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("stalled"));
 }
 
+TEST(ServingTest, OnlyWorkerIsNotSlow) {
+  Scenario scenario(1, 10);
+  stall_disk(scenario.workers[0]);
+  scenario.run_for(20s);
+  EXPECT_EQ(scenario.get_worker_status(0).problem(), "");
+}
+
 TEST(ServingTest, LateProbesShowThatIdleDisksAreStalledToo) {
   Scenario scenario(20);
   for (ScenarioWorker& worker : scenario.workers) {
