@@ -1,6 +1,6 @@
 #!/bin/bash
 # Sorts one night's input on a cluster, then the late files of that night and of the preceding ones,
-# and verifies each output. Safe to repeat. docs/installation.md describes the exit statuses.
+# and verifies each output. Safe to repeat. docs/nightly.md describes the exit statuses.
 set -euo pipefail
 
 readonly EXIT_USAGE=2 EXIT_UNKNOWN=3 EXIT_INCOMPLETE=4

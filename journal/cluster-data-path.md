@@ -8,7 +8,7 @@ in the reduce phase shows MinIO 34%, the network tunnels 37%, rangesort 23% and 
 request to the store or to a holder therefore costs wall time.
 
 All figures below are single unverified runs on one cluster, unless stated; equal runs differ by
-about 3 s. `docs/performance.md` has the verified medians.
+about 3 s. `measurements-1.1.md` has the verified medians.
 
 ## The map phase: fewer, larger GETs
 

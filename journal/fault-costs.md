@@ -2,7 +2,7 @@
 
 The targets, for a job of a minute on 100 workers: 3% extra for a killed worker, 8% for a paused
 one, 10% for one at a twentieth of its speed, 25% for ten killed. All four are missed.
-Percentages are in `docs/performance.md`. No case has the three alternating runs that a median needs.
+Percentages are in `measurements-1.1.md`. No case has the three alternating runs that a median needs.
 
 ## Modelling 100 machines on one
 

@@ -42,7 +42,7 @@ take about a third of the time.
 A `bytes` field is `fixed_size_binary` in Arrow, not a string, because one schema must fit all
 records. A column of the same name makes a key field text.
 
-The figures on an idle machine are in `docs/performance.md`. Through a pipe to `cat`, `read` is
+The figures on an idle machine are in `measurements-1.1.md`. Through a pipe to `cat`, `read` is
 limited by the pipe: 1.8 GB/s of raw records, and 0.95 GB/s as CSV, even with a pipe of 1 MiB.
 `vmsplice` was not tried, because a buffer could then not be reused until the consumer has read it.
 

@@ -9,7 +9,7 @@
 
 namespace rangesort::proto {
 
-// JobError.code stores the name. docs/fault-tolerance.md describes each.
+// JobError.code stores the name. docs/runbook.md describes each.
 enum class ErrorCode {
   kCommitUnknown,
   kInputChanged,

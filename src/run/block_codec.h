@@ -1,5 +1,5 @@
 // A block is a header followed by the possibly compressed bytes of consecutive records of one run.
-// Run files store blocks, and holders send them unchanged. See docs/run-format.md.
+// Run files store blocks, and holders send them unchanged.
 #pragma once
 
 #include <cstddef>

@@ -1,5 +1,11 @@
 // Compresses fixed-width records as columns of 8 bytes. A column stores only the bits that vary in
-// it, either for each record or once for each distinct value. See docs/run-format.md.
+// it, either for each record or once for each distinct value.
+//
+// If the record size is not a multiple of 8, the last column ends with the record, and its bytes
+// that belong to the previous column are zero. A payload has the columns from last to first, then 8
+// zero bytes. A column has a header, the varying bits of each dictionary entry or record, and with
+// a dictionary an index for each record. Both arrays are packed from the least significant bit and
+// padded to a whole byte.
 //
 // `records` holds from one record to kMaxBlockRecordBytes. `workspace` is as in block_codec.h.
 #pragma once

@@ -1,5 +1,5 @@
 // The key index of a run: the normalized keys of every stride-th record. It estimates the position
-// of a cut without reading a block. See docs/run-format.md and journal/rebalancing-at-scale.md.
+// of a cut without reading a block. See journal/rebalancing-at-scale.md.
 #pragma once
 
 #include <cstddef>

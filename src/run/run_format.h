@@ -1,5 +1,13 @@
-// The stored layout of a run file: blocks, index pages, key index, annotation, footer. See
-// docs/run-format.md.
+// The stored layout of a run file: blocks, index pages, key index, annotation, footer.
+// Integers are little-endian. A file that fails a check or has another version counts as lost.
+//
+// Blocks (block_codec.h) never cross a partition cut. A reader uses the index entries of the cuts
+// only if `cuts_hash` is that of the job's current cuts. The annotation is a proto::StoredRun and
+// its checksum. In the last run of a split it holds the map's whole result, so that a coordinator
+// can adopt a split whose result it never received.
+//
+// Runs with equal names have equal records, but may have other blocks. The file does not hold the
+// run's id, which is its rank in the seal, so it stays valid when other input files change.
 #pragma once
 
 #include <array>

@@ -118,7 +118,7 @@ def test_documented_cron_entry_sorts_the_previous_day(cluster, storage, tmp_path
     job = create_job(storage, make_records(1000), directory="scans/2027-03-07",
                      output="sorted/2027-03-07")
     (tmp_path / "rangesort-nightly").symlink_to(SCRIPT)
-    crontab = re.search(r"```crontab\n(.*?)```", (REPOSITORY / "docs/installation.md").read_text(),
+    crontab = re.search(r"```crontab\n(.*?)```", (REPOSITORY / "docs/nightly.md").read_text(),
                         re.DOTALL)[1]
     for documented_text, test_text in {
             "/usr/local/bin": f"{tmp_path}:{BINARY.parent}:{SYSTEM_PATH}",
@@ -141,7 +141,7 @@ def run_service(cluster, name):
     """Runs a unit's command with the documented environment file, as systemd would."""
     (cluster.directory / "rangesort-nightly").unlink(missing_ok=True)
     (cluster.directory / "rangesort-nightly").symlink_to(SCRIPT)
-    page = (REPOSITORY / "docs/installation.md").read_text()
+    page = (REPOSITORY / "docs/nightly.md").read_text()
     config_path = cluster.directory / "nightly.toml"
     config_path.write_text(re.search(r"```toml\n(.*?)```", page, re.DOTALL)[1])
     page = page.replace("/etc/rangesort/nightly.toml", str(config_path)).replace(

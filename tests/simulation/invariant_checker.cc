@@ -10,7 +10,7 @@
 namespace rangesort::simulation {
 namespace {
 
-// Returns the largest record count of a range that docs/skew.md allows.
+// Returns the largest record count of a range that "Balance" in docs/formats.md allows.
 uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count) {
   if (record_count >= 10'000 * range_count) return record_count * 11 / (10 * range_count);
   return std::min(record_count / range_count + 1000, 2 * record_count / range_count);
