@@ -117,6 +117,21 @@ TEST_F(InputSealTest, SkippedDuplicateReturnsWhenAFileHasAnotherVersion) {
   EXPECT_THAT(get_job().provenance().skipped_files(), IsEmpty());
 }
 
+TEST_F(InputSealTest, RunWhoseDeletionAwaitsTheLogIsNotAdoptedAgain) {
+  start_maps(3);
+  answer_listing({file_0, create_file(1, "corrected")});
+  answer_operation(Kind::kPrepare);
+  const proto::Task task = take_task(proto::MAP_TASK);
+  set_log_blocked(true);
+  finish_map(task, kOtherDigest);
+  answer_listing({file_0, create_file(1, "restored")});
+  tasks.clear();
+  set_log_blocked(false);
+  answer_operation(Kind::kPrepare);
+  EXPECT_THAT(take_task(proto::MAP_TASK).map().skipped_run_names(),
+              ElementsAre(get_run_name(2, kOtherDigest)));
+}
+
 TEST_F(InputSealTest, ListingStartsAfterTheLastMapAndSealsTheJob) {
   start_maps(2);
   EXPECT_FALSE(operation.has_value());

@@ -35,11 +35,13 @@ void JobExecution::advance_mapping() {
   }
   if (job.phase() == proto::PLAN || !job.has_plan()) return;
   if (job.phase() == proto::SAMPLE && !sampling_) sampling_.emplace(job_);
-  if (!maps_) maps_.emplace(job_);
+  // A successor without the plan could not use the runs. The wait also lets the deletions of the
+  // previous execution precede the inventories.
+  if (!maps_ && job_.context.is_durable(plan_sequence_)) maps_.emplace(job_);
   if (sampling_) sampling_->advance();
   if (sampling_ && job.has_partitioning()) {
     sampling_.reset();
-    maps_->send_cuts();
+    if (maps_) maps_->send_cuts();
   }
   if (proto::is_sealed(job) && !reduces_ && job_.context.is_durable(seal_sequence_)) {
     reduces_.emplace(job_);
@@ -76,8 +78,7 @@ void JobExecution::advance_sealing() {
 }
 
 void JobExecution::assign_tasks() {
-  // A successor without the plan may choose other splits, and so could not use the runs.
-  if (maps_->is_awaiting_runs() || !job_.context.is_durable(plan_sequence_)) return;
+  if (maps_->is_awaiting_runs()) return;
   if (!sampling_ || sampling_->allows_maps()) maps_->get_tasks().assign_tasks();
   if (!reduces_) return;
   maps_->get_runs().send_locations();
