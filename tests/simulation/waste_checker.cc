@@ -97,6 +97,7 @@ void WasteChecker::handle_map(const proto::MapTask& map, const proto::JobRecord&
       !is_mapped) {
     ++history.loss_count;
   }
+  if (map.ignores_versions()) history.unstored_version_hash = map.version_hash();
   // The earlier attempts are lost if they read other versions, or other content under them.
   const auto split = std::ranges::find(record.splits(), map.split_id(), &proto::Split::id);
   versions.push_back(std::to_string(std::min(split->reread_count(), modification_count)));

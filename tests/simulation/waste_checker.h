@@ -57,7 +57,8 @@ class WasteChecker {
     uint64_t rerun_count = 0;
     uint64_t loss_count = 0;  // Of attempts, stored runs and accepted files.
     std::set<std::vector<std::string>> attempted_versions;  // Of a map's files.
-    // Of a result that no stored run holds, because the map skipped its last run.
+    // Of a result that no stored run holds, because the map skipped its last run or ignored
+    // versions.
     std::optional<uint64_t> unstored_version_hash;
     std::string last_attempt_id;
     bool is_last_attempt_lost = false;
