@@ -88,7 +88,7 @@ bool RebalanceStage::try_finish(google::protobuf::RepeatedPtrField<proto::Range>
     tasks_.reset();
     if (!rebalancer_.try_finish_round()) return false;
     ++finished_round_count_;
-    answered_run_count_ = 0;
+    answered_run_count_ = answer_count_ = 0;
     if (!rebalancer_.is_finished()) start_round();
   }
   if (!tasks_) {
@@ -146,13 +146,14 @@ void RebalanceStage::dissolve_group(uint32_t task_index) {
 }
 
 // A backup needs other copies of the runs, which the holder's health causes. They cost maps, so a
-// query is late only once it has taken as long as a map, and far longer than the others.
+// query is late only once it has taken as long as a map, and far longer than half of the others.
 void RebalanceStage::report_late_holder(const Attempt& attempt) {
   const auto get_median = [](TaskSet& tasks) {
     return tasks.get_stragglers().get_median_duration().value_or(Duration());
   };
   const Duration age = job_.context.get_now() - attempt.start_time;
-  const bool is_late = tasks_->is_awaiting_backup(attempt.identity.index()) &&
+  const bool is_late = answer_count_ >= groups_.size() &&
+                       tasks_->is_awaiting_backup(attempt.identity.index()) &&
                        age > get_median(maps_.get_tasks()) &&
                        age > job_.context.get_policy().slow_rate_factor * get_median(*tasks_);
   if (!attempt.is_stalled && !is_late) return;
@@ -188,6 +189,7 @@ void RebalanceStage::handle_success(const Attempt& attempt, const proto::TaskRes
   }
   job_.cluster.health.get_serving().record_delivery();
   tasks_->set_need(index, Need::kNone);
+  ++answer_count_;
   answered_run_count_ += groups_.extract(index).mapped().run_ids.size();
 }
 

@@ -54,6 +54,7 @@ class RebalanceStage final : public Stage {
   std::map<uint32_t, RunGroup> groups_;  // Unanswered. The task index is the first run id.
   std::set<uint32_t> ungrouped_run_ids_;
   uint32_t answered_run_count_ = 0;
+  uint32_t answer_count_ = 0;
 };
 
 }  // namespace rangesort::scheduler
