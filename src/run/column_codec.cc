@@ -221,6 +221,26 @@ uint64_t load_value(const ColumnHeader& header, const std::byte* values, size_t 
          header.constant_bits;
 }
 
+// Stores the words of `row_count` records from `first_row`, one every `stride` bytes.
+void decode_column(ColumnHeader header, const std::byte* values, size_t first_row, size_t row_count,
+                   std::byte* output, size_t stride, uint64_t* dictionary) {
+  const int value_bits = header.get_value_bits();
+  const auto restore_value = [constant_bits = header.constant_bits, mask = header.varying_mask,
+                              use_bmi2 = sort::has_bmi2()](uint64_t field) {
+    return sort::deposit_bits(field, mask, use_bmi2) | constant_bits;
+  };
+  if (header.dictionary_size == 0) {
+    return unpack_fields(values, first_row, row_count, value_bits, output, stride, restore_value);
+  }
+  unpack_fields(values, 0, header.dictionary_size, value_bits,
+                reinterpret_cast<std::byte*>(dictionary), kWordBytes, restore_value);
+  // Every index that fits its field has an entry, so none needs a bounds check.
+  const size_t index_mask = (size_t{1} << header.get_index_bits()) - 1;
+  std::fill(dictionary + header.dictionary_size, dictionary + index_mask + 1, 0);
+  unpack_indexes(values + header.get_value_bytes(row_count), first_row, row_count,
+                 header.get_index_bits(), output, stride, dictionary);
+}
+
 }  // namespace
 
 size_t compress_columns(std::span<const std::byte> records, uint32_t record_size,
@@ -259,32 +279,15 @@ bool decompress_columns(std::span<const std::byte> payload, uint32_t record_size
                         size_t record_count, size_t first_row, std::span<std::byte> records,
                         std::span<std::byte> workspace, Destination destination) {
   Workspace& arrays = construct_workspace(workspace);
-  uint64_t* const dictionary = arrays.dictionary.data();
   // Strided stores are slow if they miss the cache.
   std::byte* const decoded = destination == Destination::kCache
                                  ? records.data()
                                  : reinterpret_cast<std::byte*>(arrays.values.data());
-  const size_t row_count = records.size() / record_size;
-  const auto decode_column = [&](ColumnHeader header, const std::byte* values, size_t word_offset) {
-    const int value_bits = header.get_value_bits();
-    const auto restore_value = [constant_bits = header.constant_bits, mask = header.varying_mask,
-                                use_bmi2 = sort::has_bmi2()](uint64_t field) {
-      return sort::deposit_bits(field, mask, use_bmi2) | constant_bits;
-    };
-    std::byte* output = decoded + word_offset;
-    if (header.dictionary_size == 0) {
-      unpack_fields(values, first_row, row_count, value_bits, output, record_size, restore_value);
-    } else {
-      unpack_fields(values, 0, header.dictionary_size, value_bits,
-                    reinterpret_cast<std::byte*>(dictionary), kWordBytes, restore_value);
-      // Every index that fits its field has an entry, so none needs a bounds check.
-      const size_t index_mask = (size_t{1} << header.get_index_bits()) - 1;
-      std::fill(dictionary + header.dictionary_size, dictionary + index_mask + 1, 0);
-      unpack_indexes(values + header.get_value_bytes(record_count), first_row, row_count,
-                     header.get_index_bits(), output, record_size, dictionary);
-    }
+  const auto decode_words = [&](ColumnHeader header, const std::byte* values, size_t word_offset) {
+    decode_column(header, values, first_row, records.size() / record_size, decoded + word_offset,
+                  record_size, arrays.dictionary.data());
   };
-  if (!visit_columns(payload, record_size, record_count, decode_column)) return false;
+  if (!visit_columns(payload, record_size, record_count, decode_words)) return false;
   if (decoded != records.data()) copy_bypassing_cache(records.data(), decoded, records.size());
   return true;
 }
@@ -317,9 +320,9 @@ size_t slice_columns(std::span<const std::byte> payload, uint32_t record_size, s
       copy_fields(values + dictionary_bytes, first_row, row_count, header.get_index_bits(),
                   new_values + dictionary_bytes);
     } else {
-      for (size_t row = 0; row < row_count; ++row) {
-        arrays.values[row] = load_value(source, values, first_row + row);
-      }
+      decode_column(source, values, first_row, row_count,
+                    reinterpret_cast<std::byte*>(arrays.values.data()), kWordBytes,
+                    arrays.dictionary.data());
       pack_words(arrays.values.data(), row_count, header.varying_mask, new_values);
     }
   };
