@@ -372,7 +372,8 @@ Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary&
   const auto inner_begin = std::ranges::partition_point(
       searches, [&](const CutSearch& search) { return !is_left(block.begin.ordinal, search); });
   const auto inner_end = std::ranges::partition_point(
-      searches, [&](const CutSearch& search) { return !is_left(block.end.ordinal - 1, search); });
+      inner_begin, searches.end(),
+      [&](const CutSearch& search) { return !is_left(block.end.ordinal - 1, search); });
   for (const CutSearch& search : std::span(inner_begin, inner_end)) {
     const auto ordinals = std::views::iota(block.begin.ordinal, block.end.ordinal);
     *search.position = {*std::ranges::partition_point(
