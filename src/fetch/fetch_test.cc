@@ -251,6 +251,17 @@ TEST_F(FetchTest, RefusesRequestForAnotherWorker) {
   EXPECT_EQ(server.source->access_count, 0U);
 }
 
+TEST_F(FetchTest, RefusesDecreasingInnerCuts) {
+  create_runs(1, 100);
+  const Server& server = start_server("holder");
+  set_holders({server.holder});
+  should_yield_ = [&] { return !unreachable_ids_.empty(); };
+  std::vector<proto::Interval> windows = runs_->make_windows({0, 20, 50, 99});
+  std::swap(windows[1], windows[2]);
+  EXPECT_EQ(fetch_batch(windows), kYielded);
+  EXPECT_EQ(server.source->access_count, 0U);
+}
+
 TEST_F(FetchTest, RefusesRequestWithoutAuthentication) {
   create_runs(1, 100);
   const Server& server = start_server("holder");

@@ -10,7 +10,19 @@ namespace {
 
 using Bytes = std::vector<std::byte>;
 
-Bytes workspace(run::kCodecWorkspaceBytes);
+Bytes workspace(run::kCodecWorkspaceBytes + run::kMaxBlockRecordBytes);
+
+// Returns the records of the block's last half, which a holder slices and a reducer decodes.
+Bytes read_slice(std::span<const std::byte> block, uint32_t record_size) {
+  run::BlockReader reader = run::BlockReader::open(block, record_size, {}, workspace).value();
+  const uint64_t end_ordinal = reader.get_header().record_count;
+  const uint64_t begin_ordinal = end_ordinal / 2;
+  Bytes records((end_ordinal - begin_ordinal) * record_size);
+  Bytes slice(run::kBlockHeaderBytes + records.size());
+  reader.write_slice(begin_ordinal, end_ordinal, slice);
+  RS_CHECK(run::decode_block(slice, record_size, {0, begin_ordinal}, records, workspace).ok());
+  return records;
+}
 
 void check_round_trip(std::span<const std::byte> records, uint32_t record_size,
                       run::BlockCodec codec) {
@@ -20,6 +32,8 @@ void check_round_trip(std::span<const std::byte> records, uint32_t record_size,
   Bytes decoded(records.size());
   RS_CHECK(run::decode_block(block, record_size, {}, decoded, workspace).ok());
   RS_CHECK(std::ranges::equal(decoded, records));
+  const Bytes slice = read_slice(block, record_size);
+  RS_CHECK(std::ranges::equal(slice, records.last(slice.size())));
 }
 
 void decode_with_valid_checksum(std::span<const std::byte> bytes, uint32_t record_size) {
@@ -27,11 +41,13 @@ void decode_with_valid_checksum(std::span<const std::byte> bytes, uint32_t recor
   if (!header.ok()) return;
   Bytes block(bytes.data(), bytes.data() + std::min<size_t>(bytes.size(), header->block_bytes));
   const uint64_t checksum =
-      run::hash_with_context(std::span(block).subspan(sizeof(uint64_t)), {0, 0, 0});
+      run::hash_with_context(std::span(block).subspan(sizeof(uint64_t)), {0, 0});
   std::memcpy(block.data(), &checksum, sizeof checksum);
+  RS_CHECK(block.size() < header->block_bytes || run::verify_block(block, record_size, {}).ok());
   Bytes records(size_t{header->record_count} * record_size);
   const Status status = run::decode_block(block, record_size, {}, records, workspace).status();
   RS_CHECK(status.ok() || absl::IsDataLoss(status));
+  if (status.ok()) read_slice(block, record_size);
 }
 
 }  // namespace
