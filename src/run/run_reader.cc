@@ -6,8 +6,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/range/irange.hpp>
 #include <cerrno>
-#include <ranges>
 
 #include "base/aligned_buffer.h"
 
@@ -375,10 +375,11 @@ Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary&
       inner_begin, searches.end(),
       [&](const CutSearch& search) { return !is_left(block.end.ordinal - 1, search); });
   for (const CutSearch& search : std::span(inner_begin, inner_end)) {
-    const auto ordinals = std::views::iota(block.begin.ordinal, block.end.ordinal);
-    *search.position = {*std::ranges::partition_point(
-                            ordinals, [&](uint64_t ordinal) { return is_left(ordinal, search); }),
-                        block.begin, block.end};
+    const auto ordinals = boost::irange(block.begin.ordinal, block.end.ordinal);
+    *search.position = {
+        *std::partition_point(ordinals.begin(), ordinals.end(),
+                              [&](uint64_t ordinal) { return is_left(ordinal, search); }),
+        block.begin, block.end};
   }
   RS_RETURN_IF_ERROR(search_blocks(begin, block.begin, {searches.begin(), inner_begin}, workspace));
   return search_blocks(block.end, end, {inner_end, searches.end()}, workspace);
