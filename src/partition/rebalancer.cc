@@ -534,7 +534,8 @@ void Rebalancer::build_ranges() {
 
 bool Rebalancer::is_inside_value(const sort::Cut& position) const {
   return position.key.size() == parameters_.key_size &&
-(position.run_id != 0 || position.ordinal != 0 || position.key.find_first_not_of('\0', parameters_.value_size) != std::string::npos);
+         (position.run_id != 0 || position.ordinal != 0 ||
+          position.key.find_first_not_of('\0', parameters_.value_size) != std::string::npos);
 }
 
 sort::Cut Rebalancer::get_position_after_value(const sort::Cut& position) const {
