@@ -138,7 +138,7 @@ class SortedOutput:
 
 
 def _check_merged_outputs(outputs: list[OutputFiles], duplicate_files: str) -> list[str]:
-    """Returns the warnings, without the late and omitted files that a later one of `outputs` holds."""
+    """Returns the warnings, without the late and omitted files that a later output holds."""
     sources = [OutputSources(output.directory, output.manifest) for output in outputs]
     messages = [] if duplicate_files == "keep" else check_disjoint_sources(sources)
     for output in outputs:

@@ -1,6 +1,6 @@
-"""Over nights of files that are copied, renamed, grown, cut, recompressed and withdrawn, each record
-is in the merged outputs exactly once, or a command names the file. The model is independent of
-rangesort, and predicts which."""
+"""Over nights of files that are copied, renamed, grown, cut, recompressed and withdrawn, each
+record is in the merged outputs exactly once, or a command names the file. The model is independent
+of rangesort, and predicts which."""
 
 import collections
 import itertools
