@@ -37,3 +37,9 @@ def test_runbook_has_every_error_code():
     codes = re.findall(r'return "([a-z_]+)";', (REPOSITORY / "src/proto/job_error.cc").read_text())
     runbook = (REPOSITORY / "docs/runbook.md").read_text()
     assert codes and [code for code in codes if f"`{code}`" not in runbook] == []
+
+
+def test_journal_index_lists_every_entry():
+    index_path = REPOSITORY / "journal/README.md"
+    assert set(re.findall(r"\]\(([\w.-]+)\)", index_path.read_text())) == {
+        path.name for path in index_path.parent.glob("*.md") if path != index_path}

@@ -1,0 +1,29 @@
+# A manual by task
+
+## Problem
+
+`docs/` grew from 13,100 words in 1.0 to 22,800 in 1.1. A model that read it could not predict
+whether a file is accepted, and found no recipe for a month's merge or for mixed headers.
+
+## Choices
+
+| Text | Choice | Why |
+|---|---|---|
+| Recipes | One new page, `nightly.md` | They were spread over the installation page and the runbook. |
+| Error codes | Only in the runbook | Two tables listed them, and only one had the actions. |
+| The run format, 1,010 words | The headers in `src/run` | No user depends on it, and the structs stated most of it already. |
+| Measurements, 4,400 words | 1,350 words, and `measurements-1.1.md` | Most tables compared 1.1 with 1.0. |
+| Names of the fault tests | Kept | They cost two words a row, and a test now checks them. |
+
+To lose no limit, a script listed each code span and each number with a unit that the old pages had
+and the new ones lacked. Among them were four limits that still held: the 2 GiB zstd window, the
+384 MiB of names, the size of a batch, and the rule for 64 workers. It cannot see a fact in plain words.
+
+## What running the recipes corrected
+
+- A late job by hand, with `--exclude-sorted` for one night, sorted a file that the nightly script had
+  skipped as the previous night's. The month's merge then refused it. The recipe is now to repeat the
+  nightly command.
+- `--max-bad-files` does not cover an unfinished upload, which still stops a night.
+- `sort` still needs `--restart` for a lower `--memory`, although a cluster plans again by itself.
+- A zstd window may take half of `--memory`, not a third.
