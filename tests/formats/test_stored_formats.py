@@ -60,7 +60,9 @@ def test_state_opens_with_its_history_and_its_job_finishes(cluster, tmp_path, na
     assert status["input_warning"] is None
     assert bool(cluster.list_events(unfinished["job_id"], "plan_discarded")) != keeps_plan
     # A later release need not adopt the runs of a plan that it keeps.
-    assert keeps_plan or worker.count_faults("map.start") >= status["maps"]["total"]
+    # From version 2 on, the copy has given the input other versions, so each first map fails.
+    attempt_count = 1 if name == "version-1" else 2
+    assert keeps_plan or worker.count_faults("map.start") == attempt_count * status["maps"]["total"]
     # The copy has given the staged ranges other versions, so all ranges are computed.
     assert worker.count_faults("reduce.start") == RANGE_COUNT
     wait_until(lambda: not worker.list_run_files(), "the runs of every plan are deleted")
