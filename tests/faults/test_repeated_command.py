@@ -317,7 +317,8 @@ def test_job_that_has_ranges_applies_the_new_duplicate_policy(cluster, policies)
     failed = cluster.run_job(files.get_job("--duplicate-files", policies[0]), expected_status=1)
     assert failed["reduces"]["completed"] == 2
     worker.restart()
-    job = files.get_job("--duplicate-files", policies[1], without=[9] if policies[1] == "skip" else [])
+    job = files.get_job("--duplicate-files", policies[1],
+                        without=[9] if policies[1] == "skip" else [])
     if policies[1] == "refuse":
         assert cluster.run_job(job, expected_status=1)["error"]["code"] == "input_duplicate"
         check_no_output(job)
