@@ -140,12 +140,14 @@ void run_with_random_faults(World& world) {
   if (input_injector) input_injector->stop_changes(/*repairs_files=*/!accepts_bad_files);
   checker.check_condition(loop.run_until(loop.get_time() + kCompletionTimeoutMs, is_finished),
                           "I8: a job did not finish after the faults stopped");
+  checker.check_condition(
+      !injector.has_only_overloads() || world.event_counts["became leader"] == 1,
+      "a standby replaced a leader that kept renewing its lease");
+  // Changed files are mapped again.
   if (injector.has_only_overloads() && !input_injector) {
     const WasteChecker::Totals totals = world.waste.compute_totals();
     world.event_counts["overloaded_maps"] = totals.map_count;
     world.event_counts["overloaded_map_reruns"] = totals.map_rerun_count;
-    checker.check_condition(world.event_counts["became leader"] == 1,
-                            "a standby replaced a leader that kept renewing its lease");
     check_rerun_limit(world, totals.map_rerun_count);
   }
   check_cleanup(world);
