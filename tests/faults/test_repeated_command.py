@@ -10,7 +10,7 @@ from support.checker import check_no_output, check_output, read_manifest
 from support.depot_files import FILE_COUNT, DepotFiles
 from support.gated_job import RANGE_COUNT, TRACE_RULES, GatedJob
 from support.process import wait_until
-from support.records import make_records
+from support.records import Job, create_job, make_records
 
 all_formats = pytest.mark.parametrize("name", ["raw.dat", "gzip.gz", "zstd.zst"])
 
@@ -325,3 +325,58 @@ def test_job_that_has_ranges_applies_the_new_duplicate_policy(cluster, policies)
     else:
         cluster.run_job(job)
         check_output(job)
+
+
+def interrupt_job(cluster, job, has_failed):
+    """Stops `job` before its seal, or fails it later. Returns a function that finishes a job."""
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(
+        faults="" if has_failed else gate.make_rule("coordinator.seal_listing"))
+    [worker] = cluster.start(1, faults="output.create=enospc@3+" if has_failed else "")
+    job_id = cluster.submit_job(job)
+    if has_failed:
+        assert cluster.wait_for_job(job_id, expected_status=1)["reduces"]["completed"] == 2
+        worker.restart()
+    else:
+        coordinator.wait_for_fault("coordinator.seal_listing")
+
+    def finish_interrupted_job(final_job):
+        assert cluster.submit_job(final_job) == job_id
+        gate.open()
+        cluster.wait_for_job(job_id)
+        check_output(final_job)
+    return finish_interrupted_job
+
+
+@pytest.mark.parametrize("has_failed", [False, True], ids=["running", "failed"])
+@pytest.mark.parametrize("had_header", [False, True])
+def test_compressed_file_of_equal_size_gains_or_loses_its_header(cluster, has_failed, had_header):
+    records = make_records(5000)
+
+    def write_input(has_header):
+        first_bytes = b"HEADER".ljust(records.shape[1]) if has_header else records[0].tobytes()
+        # Level 0 makes the stored size independent of the content.
+        content = gzip.compress(first_bytes + records[1:].tobytes(), 0)
+        cluster.storage.write_file("input/a.gz", content)
+        return Job(cluster.storage, records[has_header:], options=(
+            "--ranges", 8, "--header-bytes", records.shape[1], "--header-prefix", "HEADER"))
+
+    finish_interrupted_job = interrupt_job(cluster, write_input(had_header), has_failed)
+    finish_interrupted_job(write_input(not had_header))
+
+
+@pytest.mark.parametrize("has_failed", [False, True], ids=["running", "failed"])
+def test_earlier_output_is_replaced_by_one_with_equal_file_sizes(cluster, has_failed):
+    records = make_records(5000)
+
+    def write_earlier_output():
+        day_job = create_job(cluster.storage, records, "--ranges", 1, output="day")
+        cluster.run_command("sort", "--workers", 1, *day_job.get_options())
+
+    write_earlier_output()
+    job = Job(cluster.storage, records, inputs=("day",), options=("--ranges", 8))
+    finish_interrupted_job = interrupt_job(cluster, job, has_failed)
+    cluster.storage.delete_directory("day")
+    records[5, 60] ^= 1
+    write_earlier_output()
+    finish_interrupted_job(job)

@@ -95,12 +95,18 @@ InputDifference::InputDifference(const proto::JobRecord& job,
     const auto listed = files_by_url.find(pinned.url());
     if (listed == files_by_url.end()) {
       missing_indexes.push_back(index);
-    } else if (proto::get_stored_bytes(*listed->second) != proto::get_stored_bytes(pinned) ||
-               (!proto::is_compressed(pinned) &&
-                listed->second->header_bytes() != pinned.header_bytes())) {
+      continue;
+    }
+    const proto::InputFile& file = *listed->second;
+    if (proto::get_stored_bytes(file) != proto::get_stored_bytes(pinned)) {
       resized_indexes.push_back(index);
-    } else if (!is_pinned_version(pinned.version(), listed->second->version())) {
-      other_versions.emplace_back(index, listed->second->version());
+    } else if (is_pinned_version(pinned.version(), file.version())) {
+      continue;
+    } else if (file.header_bytes() != pinned.header_bytes() ||
+               file.checksum() != pinned.checksum()) {
+      resized_indexes.push_back(index);
+    } else {
+      other_versions.emplace_back(index, file.version());
     }
   }
 }
@@ -111,7 +117,8 @@ Status InputDifference::describe_first(const proto::JobRecord& job) const {
     return attach_path(make_error(StatusCode::kAborted, "path={} {}", url, change), url);
   };
   if (!missing_indexes.empty()) return describe_file(missing_indexes[0], "no longer exists");
-  if (!resized_indexes.empty()) return describe_file(resized_indexes[0], "has a different size");
+  if (!resized_indexes.empty())
+    return describe_file(resized_indexes[0], "has a different size, header or checksum");
   return describe_file(other_versions[0].first, "has a different version");
 }
 

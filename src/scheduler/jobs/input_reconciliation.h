@@ -25,7 +25,7 @@ struct InputDifference {
   Status describe_first(const proto::JobRecord& job) const;
 
   std::vector<uint32_t> missing_indexes;
-  std::vector<uint32_t> resized_indexes;
+  std::vector<uint32_t> resized_indexes;  // Or with another header or manifest checksum.
   std::vector<std::pair<uint32_t, std::string>> other_versions;  // The sizes are equal.
 };
 
