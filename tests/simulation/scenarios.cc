@@ -247,6 +247,15 @@ void drain_holder_of_renamed_file(World& world) {
   world.clients.front()->send_request(request);
 }
 
+void add_large_stream(World& world) {
+  world.input.write_file(fmt::format("{}/stream.dat.zst", kInputUrl),
+                         {world.input.draw_records(10 * kRecordsPerMap)});
+  wait_for_event(world, "commit_started");
+  const WasteChecker::Totals totals = world.waste.compute_totals();
+  world.checker.check_condition(totals.map_attempt_count == totals.map_count,
+                                "a stream was read twice");
+}
+
 }  // namespace
 
 std::span<const Scenario> get_scenarios() {
@@ -415,6 +424,11 @@ std::span<const Scenario> get_scenarios() {
        .shape = make_shape(12, 240),
        .inject_faults = resend_input_twice,
        .max_seconds = 30},
+      {.name = "large-stream",
+       .description = "One compressed file is as large as ten maps",
+       .shape = make_shape(16, 32),
+       .inject_faults = add_large_stream,
+       .max_seconds = 12},
       {.name = "renamed-input",
        .description = "All 60 files are renamed in the map phase",
        .shape = make_file_shape(4, 60, 1),

@@ -29,6 +29,7 @@ struct Attempt {
   // One to two progress windows old, and less than one.
   ProgressSample older_progress;
   ProgressSample newer_progress;
+  double relative_size = 1;  // The multiple of the median duration that its task should take.
   bool is_optional = false;
   bool is_stalled = false;  // Its task no longer counts on it, although it may still finish first.
   bool awaits_budget_for_abort = false;  // Its worker is isolated.

@@ -56,6 +56,14 @@ TaskSet::Policy MapStage::create_policy() {
           .try_charge_budget =
               [this](uint32_t index) {
                 return job_.budget.try_charge(catalog_.get_entry(index).size_bytes);
+              },
+          // A stream is one map, however large it is.
+          .get_relative_size =
+              [this](uint32_t index) {
+                const uint64_t median_bytes =
+                    catalog_.get_entry(catalog_.get_split_count() / 2).size_bytes;
+                return std::max(1.0, 1.0 * catalog_.get_entry(index).size_bytes /
+                                         std::max<uint64_t>(median_bytes, 1));
               }};
 }
 

@@ -8,7 +8,8 @@ namespace rangesort::scheduler {
 void StragglerDetector::record_success(const Attempt& attempt) {
   // Its duration would include a wait that the next attempts need not have.
   if (attempt.start_time < clock_start_time_ && median_duration_) return;
-  recent_durations_.push_back(context_.get_now() - attempt.start_time);
+  recent_durations_.push_back(std::chrono::round<Duration>(
+      (context_.get_now() - attempt.start_time) / attempt.relative_size));
   if (recent_durations_.size() > context_.get_policy().duration_history_size) {
     recent_durations_.pop_front();
   }
@@ -26,7 +27,7 @@ bool StragglerDetector::is_late(const Attempt& attempt) const {
   const FailurePolicy& policy = context_.get_policy();
   const Duration age = get_time_since(attempt.start_time);
   return median_duration_ && age > policy.min_overdue_age &&
-         age > *median_duration_ * policy.overdue_duration_factor;
+         age > *median_duration_ * attempt.relative_size * policy.overdue_duration_factor;
 }
 
 // Progress made before a worker slowed down says nothing about the remaining time, so this uses the
@@ -35,7 +36,7 @@ bool StragglerDetector::is_backup_faster(const Attempt& attempt) const {
   const double recent_fraction = attempt.progress.fraction - attempt.older_progress.fraction;
   const Duration window = context_.get_now() - attempt.older_progress.time;
   return window * (1 - attempt.progress.fraction) >=
-         median_duration_.value_or(Duration()) * recent_fraction;
+         median_duration_.value_or(Duration()) * attempt.relative_size * recent_fraction;
 }
 
 bool StragglerDetector::has_stalled(const Attempt& attempt) const {

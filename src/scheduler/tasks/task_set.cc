@@ -198,6 +198,7 @@ void TaskSet::start_attempt(const Worker& worker, uint32_t task_index, bool is_o
   attempt.is_optional = is_optional;
   if (is_optional && needs_[task_index] != Need::kRelocation)
     has_used_optional_attempt_[task_index] = true;
+  attempt.relative_size = policy_.get_relative_size(attempt.identity.index());
   stragglers_.record_start(attempt);
   update_queues(task_index);
   policy_.handle_start(attempt, is_backup);
@@ -252,6 +253,7 @@ void TaskSet::adopt_attempt(Attempt& attempt) {
   // Its origin is unknown, and only a task's sole attempt must be able to fail the job.
   attempt.is_optional = attempts_.contains(attempt.identity.index());
   cluster_.attempts.add_to_group(group_id_, attempt);
+  attempt.relative_size = policy_.get_relative_size(attempt.identity.index());
   stragglers_.record_start(attempt);
   update_queues(attempt.identity.index());
 }

@@ -45,6 +45,7 @@ class TaskSet {
     std::function<bool(uint32_t task_index)> try_charge_budget = [](uint32_t) { return true; };
     // If set, each task runs only on this worker, even if it drains, and takes no slot.
     std::function<WorkerIndex(uint32_t task_index)> find_required_worker;
+    std::function<double(uint32_t task_index)> get_relative_size = [](uint32_t) { return 1.0; };
   };
 
   TaskSet(Context& context, Cluster& cluster, uint32_t task_count, Policy policy);
