@@ -114,6 +114,10 @@ modelled. The separate plan above 8.6 TB was replaced by a rule for the slot siz
 A rule on slices would also apply to 10 GB on workers of 256 MiB and 8 threads, and leave them 6
 slots. The count of slots does not. It keeps 11 slots for 16 threads at 40 TB, where there were 5.
 
+That rule alone was worse on few hosts, where a holder's read cache is divided among over 1,000 runs:
+32 hosts took 281 minutes instead of 165. So slots also grow beyond 256 for each worker. Then 26
+hosts sort 40 TB in 228 minutes; 24 took 260 with the same slots. One holder stood for all in these.
+
 400 TB on 1,000 workers, biased, takes 144 s to rebalance. The job takes 132 minutes while a reducer
 waits at 256 holders, and 39 minutes with `--max-waiting-requests 1024`.
 

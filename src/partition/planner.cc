@@ -35,6 +35,8 @@ constexpr uint64_t kMinSingleBatchRangeBytes = 512 * kMiB;
 // The number of slices grows with the square of the number of slots that the input fills. Beyond
 // this many, a worker gets fewer and larger slots.
 constexpr uint64_t kPreferredChunkCount = 20'000;
+// Likewise beyond this many for each worker, whose read cache is divided among its runs.
+constexpr uint64_t kPreferredChunksPerWorker = 256;
 // This many slots remain to overlap I/O and computation,
 constexpr uint32_t kMinSlotCount = 4;
 // and one for every this many threads. Each sorts 0.5 GB/s, as much as several hard disks write.
@@ -91,8 +93,9 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
   // needs only one slot for each thread. Fewer, larger tasks make fewer requests.
   const bool has_spare_workers =
       2 * std::ranges::count(workers, true, &WorkerCapacity::takes_maps) <= std::ssize(workers);
-  const uint64_t preferred_slot_bytes =
-      std::min(input_bytes / kPreferredChunkCount + 1, kMaxSegmentBytes);
+  const uint64_t chunk_count =
+      std::min(kPreferredChunkCount, kPreferredChunksPerWorker * workers.size());
+  const uint64_t preferred_slot_bytes = std::min(input_bytes / chunk_count + 1, kMaxSegmentBytes);
   const auto count_slots = [&](const WorkerCapacity& worker) {
     const MemoryLayout layout = compute_memory_layout(worker.memory_bytes, worker.thread_count);
     const auto count = static_cast<uint32_t>(std::min<uint64_t>(

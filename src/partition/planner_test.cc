@@ -60,11 +60,14 @@ TEST(PlannerTest, EveryTaskFitsInASlot) {
     const auto record_count = static_cast<uint64_t>(std::pow(
         1000.0 * worker.memory_bytes / record_size, std::uniform_real_distribution()(random)));
     proto::JobRecord job = make_job({record_count}, record_size);
-    const Status status = add_plan(job, {size_t{1} << random() % 11, worker}, layout);
+    const size_t worker_count = size_t{1} << random() % 11;
+    const Status status = add_plan(job, {worker_count, worker}, layout);
     ASSERT_TRUE(status.ok()) << status;
     const proto::Plan* const plan = &job.plan();
     const MemoryLayout memory = compute_memory_layout(worker.memory_bytes, worker.thread_count);
-    const bool may_have_larger_slots = record_count * record_size > 20'000 * memory.slot_bytes;
+    const bool may_have_larger_slots =
+        record_count * record_size >
+        std::min<size_t>(20'000, 256 * worker_count) * memory.slot_bytes;
     ASSERT_LE(plan->slot_bytes(), may_have_larger_slots
                                       ? memory.arena_bytes - plan->output_buffer_bytes()
                                       : memory.slot_bytes);
@@ -140,6 +143,12 @@ TEST(PlannerTest, LargeSlotsGiveRangesOfOneBatchAndOneHintAtEveryInputSize) {
     EXPECT_TRUE(plan.range_count() < 25'000 || plan.slot_bytes() == 4 * kGiB);
   }
   EXPECT_EQ(previous_slot_bytes, 4 * kGiB);
+}
+
+TEST(PlannerTest, FewWorkersGetLargerSlots) {
+  const proto::JobRecord job = make_job({400'000'000'000});
+  EXPECT_LT(create_plan(job, make_layout(), {250, {24 * kGiB, 16}}).slot_bytes(), 3 * kGiB);
+  EXPECT_EQ(create_plan(job, make_layout(), {32, {24 * kGiB, 16}}).slot_bytes(), 4 * kGiB);
 }
 
 TEST(PlannerTest, RefusesJobsBeyondALimit) {
