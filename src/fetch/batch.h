@@ -21,7 +21,7 @@ using SliceList = std::vector<std::span<const std::byte>>;
 class Batch {
  public:
   struct Shape {
-    uint64_t plan_hash = 0;
+    uint64_t seal_hash = 0;
     std::span<const uint64_t> run_names;  // By run id. They outlive the batch.
     uint32_t record_size = 0;
     std::vector<uint64_t> record_counts;  // By window; at least one.

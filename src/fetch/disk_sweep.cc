@@ -19,13 +19,13 @@ struct DiskSweep::Entry {
   size_t taken_count = 0;  // Of the ranges.
   size_t loaded_count = 0;
   bool is_cancelled = false;
-  // Stands for the ticket. A thread that is loading a range has another reference.
+  // Stands for the handle. A thread that is loading a range has another reference.
   std::shared_ptr<Entry> self;
 
   bool is_loaded() const { return loaded_count == request.ranges.size(); }
 };
 
-DiskSweep::Ticket DiskSweep::add_request(Request request) {
+DiskSweep::RequestHandle DiskSweep::add_request(Request request) {
   RS_CHECK(!request.ranges.empty());
   const auto entry = std::make_shared<Entry>(Entry{std::move(request)});
   entry->self = entry;
@@ -47,7 +47,7 @@ void DiskSweep::remove_entry(Entry* entry) {
     std::erase(pass_, entry);
     std::erase(next_pass_, entry);
   }
-  const std::shared_ptr<Entry> ticket_reference = std::move(entry->self);
+  const std::shared_ptr<Entry> handle_reference = std::move(entry->self);
 }
 
 bool DiskSweep::has_work() const {
@@ -94,7 +94,7 @@ void DiskSweep::load_ranges(const std::stop_token& stop_token) {
       range = entry->request.ranges[entry->taken_count++];
       if (entry->taken_count == entry->request.ranges.size()) pass_.pop_front();
     }
-    if (const auto reader = runs_.get_run_reader(entry->request.plan_hash, range.run_id);
+    if (const auto reader = runs_.get_run_reader(entry->request.seal_hash, range.run_id);
         reader.ok()) {
       (*reader)->get_cached_file().load_slice(range.file_range, range.read_end_offset);
     }

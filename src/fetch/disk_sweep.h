@@ -31,20 +31,20 @@ class DiskSweep {
 
   struct Request {
     sort::Cut position;  // The lower cut.
-    uint64_t plan_hash = 0;
+    uint64_t seal_hash = 0;
     std::vector<Range> ranges;
     // Called once, on another thread, with a lock held. Errors are left to the caller's own reads.
     std::function<void()> on_loaded;
   };
 
   struct Entry;
-  struct TicketDeleter {
+  struct RequestDeleter {
     DiskSweep* sweep;
     void operator()(Entry* entry) const { sweep->remove_entry(entry); }
   };
   // Destroying it cancels the request. After on_loaded, it must be destroyed as soon as the loaded
   // data is being sent: the sweep stays only a few requests ahead. Must not outlive the sweep.
-  using Ticket = std::unique_ptr<Entry, TicketDeleter>;
+  using RequestHandle = std::unique_ptr<Entry, RequestDeleter>;
 
   // A pass starts after `start_fraction` of its requests, in [0, 1), and wraps around. If all
   // holders had the same value, they would all send to the same reducers at the same time.
@@ -54,7 +54,7 @@ class DiskSweep {
   RunSource& get_runs() const { return runs_; }
 
   // Requires: `request.ranges` is not empty.
-  Ticket add_request(Request request);
+  RequestHandle add_request(Request request);
 
  private:
   void remove_entry(Entry* entry);
@@ -72,7 +72,7 @@ class DiskSweep {
   // Both have the requests with a range that no thread has taken.
   std::deque<Entry*> pass_ ABSL_GUARDED_BY(mutex_);
   std::deque<Entry*> next_pass_ ABSL_GUARDED_BY(mutex_);
-  size_t loaded_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Of the requests that still have a ticket.
+  size_t loaded_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Of the requests that still have a handle.
   std::vector<std::jthread> threads_ ABSL_GUARDED_BY(mutex_);  // Started by the first request.
 };
 

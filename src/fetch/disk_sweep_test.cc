@@ -27,7 +27,7 @@ class DiskSweepTest : public testing::Test {
       loaded_keys_ += key;
     };
     const sort::Cut position = {std::string(1, key)};
-    tickets_[key] = sweep_.add_request({position, 0, {{}}, record_key});
+    handles_[key] = sweep_.add_request({position, 0, {{}}, record_key});
   }
 
   void release_disk() { source_.stalled_access_index = UINT64_MAX; }
@@ -37,11 +37,11 @@ class DiskSweepTest : public testing::Test {
     return loaded_keys_;
   }
 
-  // Destroys the tickets of loaded requests until none is left.
+  // Destroys the handles of loaded requests until none is left.
   std::string serve_requests() {
     wait_until([&] {
-      for (const char key : get_loaded_keys()) tickets_.erase(key);
-      return tickets_.empty();
+      for (const char key : get_loaded_keys()) handles_.erase(key);
+      return handles_.empty();
     });
     return get_loaded_keys();
   }
@@ -51,7 +51,7 @@ class DiskSweepTest : public testing::Test {
   Mutex mutex_;
   std::string loaded_keys_;
   fetch::DiskSweep sweep_{source_, 0.5, 1};
-  std::map<char, fetch::DiskSweep::Ticket> tickets_;
+  std::map<char, fetch::DiskSweep::RequestHandle> handles_;
 };
 
 TEST_F(DiskSweepTest, LoadsInKeyOrderFromItsStartFraction) {
@@ -72,8 +72,8 @@ TEST_F(DiskSweepTest, StaysFewRequestsAheadAndFinishesItsPassBeforeLaterRequests
 
 TEST_F(DiskSweepTest, CancelsRequestsWithoutWaitingForTheDisk) {
   for (const char key : std::string("ab")) add_request(key);
-  tickets_.erase('#');
-  tickets_.erase('a');
+  handles_.erase('#');
+  handles_.erase('a');
   release_disk();
   EXPECT_EQ(serve_requests(), "b");
   EXPECT_EQ(source_.access_count, 2U);
@@ -181,17 +181,17 @@ TEST_F(UncachedFetchTest, SweepJoinsTheRangesOfWaitingRequestsUpToTheReadSize) {
   runs_->read_cache_bytes = 2 * kMiB;  // Reads ahead by less than 500 KiB.
   fetch::DiskSweep sweep(*local_source_, 0, 1);
   std::atomic<size_t> loaded_count = 0;
-  std::vector<fetch::DiskSweep::Ticket> tickets;
+  std::vector<fetch::DiskSweep::RequestHandle> handles;
   local_source_->stalled_access_index = 0;
   for (const uint64_t offset : {5 * kMiB, uint64_t{0}, kMiB, 3 * kMiB}) {
     const sort::Cut position = {.ordinal = offset};
-    tickets.push_back(sweep.add_request({.position = position,
+    handles.push_back(sweep.add_request({.position = position,
                                          .ranges = {{0, {offset, offset + 1}, 2 * kMiB}},
                                          .on_loaded = [&] { ++loaded_count; }}));
     wait_until([&] { return local_source_->stall_count > 0; });
   }
   local_source_->stalled_access_index = UINT64_MAX;
-  wait_until([&] { return loaded_count == tickets.size(); });
+  wait_until([&] { return loaded_count == handles.size(); });
   run::CachedFile& file = runs_->get_reader(0)->get_cached_file();
   EXPECT_TRUE(file.is_cached({0, kMiB + 1}));
   EXPECT_FALSE(file.is_cached({2 * kMiB, 2 * kMiB + 1}));

@@ -145,7 +145,7 @@ class BatchFetch {
     const RunHolder& holder = schedule_.get_locations().holders[scheduled.holder_index];
     proto::FetchRequest request = *request_.cuts;
     request.set_worker_id(holder.worker_id);
-    request.set_plan_hash(batch_.get_shape().plan_hash);
+    request.set_seal_hash(batch_.get_shape().seal_hash);
     request.mutable_run_ids()->Add(scheduled.run_ids.begin(), scheduled.run_ids.end());
     request.set_verify_blocks(scheduled.verify_blocks);
     auto transfer =

@@ -98,7 +98,7 @@ TEST_F(FetchLivenessTest, IsolatedReducerReportsEveryHolder) {
       net::open_listening_socket(net::resolve_address({"127.0.0.1", 0})->front()).value();
   std::vector<fetch::RunHolder> holders;
   proto::RunLocations update;
-  update.set_seal_hash(locations_->get_plan_hash());
+  update.set_seal_hash(locations_->get_seal_hash());
   for (uint32_t index = 0; index < kHolderCount; ++index) {
     holders.push_back({std::to_string(index), net::get_socket_address(listener.get())});
     proto::RunLocations::Location& location = *update.add_locations();

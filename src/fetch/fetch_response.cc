@@ -132,7 +132,7 @@ Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, Open
                                                            std::span<std::byte> workspace) {
   std::shared_ptr<const run::RunReader> reader;
   const auto locate_slice = [&]() -> Result<OpenSlice> {
-    RS_ASSIGN_OR_RETURN(reader, runs_.get_run_reader(request_.plan_hash(), run_id));
+    RS_ASSIGN_OR_RETURN(reader, runs_.get_run_reader(request_.seal_hash(), run_id));
     RS_RETURN_IF_ERROR(inject_fault("fetch.serve", reader->get_path()));
     run::CachedFile& file = reader->get_cached_file();
     if (mode == OpenMode::kAvoidDisk && file.get_read_cache() != nullptr) {
@@ -160,7 +160,7 @@ Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, Open
   };
   Result<OpenSlice> slice = locate_slice();
   if (slice.ok() || (reader == nullptr && absl::IsUnavailable(slice.status()))) return slice;
-  runs_.report_lost_run(request_.plan_hash(), run_id, reader.get(), slice.status());
+  runs_.report_lost_run(request_.seal_hash(), run_id, reader.get(), slice.status());
   return make_error(StatusCode::kNotFound, "run_id={} is lost", run_id);
 }
 
@@ -229,7 +229,7 @@ Result<ResponseChunk> FetchResponse::peek_chunk(std::span<std::byte> buffer,
     }
     if (Status status = builder.append_slice(slices_[index], source); !status.ok()) {
       if (!builder.is_run_replaced) {
-        runs_.report_lost_run(request_.plan_hash(), slices_[index].header.run_id,
+        runs_.report_lost_run(request_.seal_hash(), slices_[index].header.run_id,
                               source.reader.get(), status);
       }
       return status;
@@ -247,8 +247,8 @@ FileRange FetchResponse::get_unconsumed_range(size_t slice_index, const OpenSlic
       source.file_range.end_offset};
 }
 
-DiskSweep::Ticket FetchResponse::request_load(std::span<std::byte> workspace,
-                                              std::function<void()> on_loaded) {
+DiskSweep::RequestHandle FetchResponse::request_load(std::span<std::byte> workspace,
+                                                     std::function<void()> on_loaded) {
   const auto run_ids = std::span(request_.run_ids().data(), request_.run_ids_size())
                            .subspan(next_run_index_ - slices_.size());
   std::vector<DiskSweep::Range> ranges;
@@ -271,7 +271,7 @@ DiskSweep::Ticket FetchResponse::request_load(std::span<std::byte> workspace,
     remaining_bytes -= ranges.back().file_range.get_size_bytes();
   }
   if (ranges.empty()) return {};
-  return sweep_.add_request({lower_cut_.value_or(sort::Cut{}), request_.plan_hash(),
+  return sweep_.add_request({lower_cut_.value_or(sort::Cut{}), request_.seal_hash(),
                              std::move(ranges), std::move(on_loaded)});
 }
 

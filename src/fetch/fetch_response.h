@@ -49,7 +49,8 @@ class FetchResponse {
                                    ChunkOptions options);
 
   // Asks the sweep for the next few MiB of the response. Returns null if it needs no load.
-  DiskSweep::Ticket request_load(std::span<std::byte> workspace, std::function<void()> on_loaded);
+  DiskSweep::RequestHandle request_load(std::span<std::byte> workspace,
+                                        std::function<void()> on_loaded);
 
   void consume_bytes(uint64_t size_bytes);
 

@@ -132,7 +132,7 @@ void FetchServingThread::serve_connection(uint64_t token, bool is_loaded) {
   const auto entry = connections_.find(token);
   if (entry == connections_.end()) return;
   Connection& connection = entry->second;
-  if (connection.sweep_ticket && !is_loaded) {
+  if (connection.sweep_request && !is_loaded) {
     // The event may also be a stale one, from before the response was queued.
     if (net::wait_for_socket(connection.channel->get_socket(), POLLRDHUP, {}))
       close_connection(token);
@@ -152,9 +152,9 @@ void FetchServingThread::serve_connection(uint64_t token, bool is_loaded) {
     }
     if (!*is_writable) break;
   }
-  const uint32_t events = connection.sweep_ticket ? EPOLLRDHUP
-                          : connection.response   ? EPOLLOUT
-                                                  : EPOLLIN;
+  const uint32_t events = connection.sweep_request ? EPOLLRDHUP
+                          : connection.response    ? EPOLLOUT
+                                                   : EPOLLIN;
   if (std::exchange(connection.awaited_events, events) != events) {
     poller_.modify_socket(connection.channel->get_socket(), token, events);
   }
@@ -176,7 +176,7 @@ void FetchServingThread::close_stalled_connections() {
   const auto is_stalled = [&](uint64_t token) {
     const auto entry = connections_.find(token);
     return entry != connections_.end() && !entry->second.is_persistent &&
-           !entry->second.sweep_ticket && entry->second.progress_time < oldest_allowed_time;
+           !entry->second.sweep_request && entry->second.progress_time < oldest_allowed_time;
   };
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     const uint64_t token = (entry++)->first;
@@ -210,12 +210,12 @@ Status FetchServingThread::read_request(Connection& connection) {
 // Returns false if the next bytes of the response are cached after all.
 bool FetchServingThread::try_queue_response(uint64_t token, Connection& connection,
                                             std::span<std::byte> workspace) {
-  connection.sweep_ticket = connection.response->request_load(workspace, [this, token] {
+  connection.sweep_request = connection.response->request_load(workspace, [this, token] {
     const MutexLock lock(&mutex_);
     if (loaded_tokens_.empty()) poller_.wake();
     loaded_tokens_.push_back(token);
   });
-  if (!connection.sweep_ticket) return false;
+  if (!connection.sweep_request) return false;
   ++queued_count_;
   meter_.begin_work(Clock::now());
   // Lets the reducer ask its other holders meanwhile.
@@ -224,8 +224,8 @@ bool FetchServingThread::try_queue_response(uint64_t token, Connection& connecti
 }
 
 void FetchServingThread::leave_sweep(Connection& connection) {
-  if (!connection.sweep_ticket) return;
-  connection.sweep_ticket.reset();
+  if (!connection.sweep_request) return;
+  connection.sweep_request.reset();
   connection.progress_time = Clock::now();
   meter_.end_work(connection.progress_time);
   --queued_count_;

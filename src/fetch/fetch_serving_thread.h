@@ -56,7 +56,7 @@ class FetchServingThread {
     ResponseChannel* channel;  // Owned by `channels_`.
     Clock::time_point progress_time;
     std::unique_ptr<FetchResponse> response;
-    DiskSweep::Ticket sweep_ticket;  // Set while the response waits for the disk.
+    DiskSweep::RequestHandle sweep_request;  // Set while the response waits for the disk.
     uint32_t awaited_events = EPOLLIN;
     bool is_persistent = false;
     bool use_sendfile = false;
@@ -86,7 +86,7 @@ class FetchServingThread {
   // A round is the work for one batch of events. The start time is Time::max() between rounds.
   std::atomic<Clock::time_point> round_start_time_ = Clock::time_point::max();
   std::atomic<bool> had_long_round_ = false;  // Since the last confirm_requests.
-  std::atomic<size_t> queued_count_ = 0;      // Of the connections with a sweep ticket.
+  std::atomic<size_t> queued_count_ = 0;      // Of the connections with a sweep handle.
 
   Mutex mutex_;
   std::map<uint64_t, ResponseChannel> channels_ ABSL_GUARDED_BY(mutex_);  // By token.

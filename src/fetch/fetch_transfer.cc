@@ -42,7 +42,7 @@ bool FetchTransfer::is_runnable() const {
 
 std::optional<Signal> FetchTransfer::take_signal() {
   if (needs_block_buffer()) signal_ = Signal::kData;
-  if (!signal_ && sweep_ticket_) return Signal::kConfirmation;
+  if (!signal_ && sweep_request_) return Signal::kConfirmation;
   // See fetch_protocol.h.
   if (!signal_ && open_frame_bytes_ > 0 && !stream_->is_encrypted()) return Signal::kConfirmation;
   return std::exchange(signal_, std::nullopt);
@@ -54,7 +54,7 @@ std::optional<Outcome> FetchTransfer::get_outcome() const {
 }
 
 pollfd FetchTransfer::get_poll_entry() const {
-  if (sweep_ticket_) return {loaded_event_.get(), POLLIN, 0};
+  if (sweep_request_) return {loaded_event_.get(), POLLIN, 0};
   return {awaited_events_ == 0 ? -1 : stream_->get_socket(), awaited_events_, 0};
 }
 
@@ -118,16 +118,16 @@ Result<bool> FetchTransfer::open_next_frame() {
 
 // After a load, one chunk is read even if it has been evicted, so that the response advances.
 Result<size_t> FetchTransfer::read_local_bytes(std::span<std::byte> buffer) {
-  const bool is_loaded = std::exchange(sweep_ticket_, {}) != nullptr;
+  const bool is_loaded = std::exchange(sweep_request_, {}) != nullptr;
   RS_ASSIGN_OR_RETURN(
       ResponseChunk chunk,
       local_response_->peek_chunk(buffer, buffers_.workspace, {.allow_disk_read = is_loaded}));
   if (chunk.needs_disk) {
     loaded_event_ = FileDescriptor(::eventfd(0, EFD_CLOEXEC));
     if (!loaded_event_.is_open()) return make_errno_error(errno, "eventfd", holder_.worker_id);
-    sweep_ticket_ = local_response_->request_load(
+    sweep_request_ = local_response_->request_load(
         buffers_.workspace, [this] { ::eventfd_write(loaded_event_.get(), 1); });
-    if (sweep_ticket_) return 0;
+    if (sweep_request_) return 0;
     RS_ASSIGN_OR_RETURN(chunk, local_response_->peek_chunk(buffer, buffers_.workspace, {}));
   }
   local_response_->consume_bytes(chunk.buffered_bytes);

@@ -74,8 +74,8 @@ class FetchTransfer {
   ResponseDecoder decoder_;
   Stage stage_ = Stage::kConnect;
   std::unique_ptr<FetchResponse> local_response_;
-  FileDescriptor loaded_event_;     // Becomes readable when the sweep has loaded the request.
-  DiskSweep::Ticket sweep_ticket_;  // Set while local_response_ waits for the disk.
+  FileDescriptor loaded_event_;  // Becomes readable when the sweep has loaded the request.
+  DiskSweep::RequestHandle sweep_request_;  // Set while local_response_ waits for the disk.
   std::unique_ptr<net::Stream> stream_;
   bool may_be_stale_ = false;  // The stream was idle, and has delivered no byte since.
   short awaited_events_ = 0;

@@ -11,13 +11,13 @@ constexpr uint32_t kMaxHolderCount = 1 << 20;
 
 }  // namespace
 
-RunLocationTable::RunLocationTable(uint64_t plan_hash, uint32_t run_count)
-    : plan_hash_(plan_hash), run_count_(run_count) {
+RunLocationTable::RunLocationTable(uint64_t seal_hash, uint32_t run_count)
+    : seal_hash_(seal_hash), run_count_(run_count) {
   current_.run_holders.resize(run_count);
 }
 
 Status RunLocationTable::apply_update(const proto::RunLocations& update) {
-  if (update.seal_hash() != plan_hash_) return {};
+  if (update.seal_hash() != seal_hash_) return {};
   absl::flat_hash_map<uint32_t, RunHolder> new_holders;
   for (const proto::RunLocations::Holder& holder : update.holders()) {
     const Result<net::Address> address = net::parse_address(holder.address());

@@ -36,20 +36,20 @@ struct RunLocationSnapshot {
 class RunLocationTable {
  public:
   // Starts with no holder for any run.
-  RunLocationTable(uint64_t plan_hash, uint32_t run_count);
+  RunLocationTable(uint64_t seal_hash, uint32_t run_count);
 
   // Ignores an update for another plan. Returns kDataLoss, and changes nothing, if the update has
   // a malformed address, a run id out of range or an undefined holder index.
   Status apply_update(const proto::RunLocations& update);
 
-  uint64_t get_plan_hash() const { return plan_hash_; }
+  uint64_t get_seal_hash() const { return seal_hash_; }
   uint32_t get_run_count() const { return run_count_; }
   // Increases with each applied update.
   uint64_t get_version() const { return version_; }
   std::shared_ptr<const RunLocationSnapshot> get_snapshot() const;
 
  private:
-  const uint64_t plan_hash_;
+  const uint64_t seal_hash_;
   const uint32_t run_count_;
   std::atomic<uint64_t> version_ = 0;
   mutable Mutex mutex_;

@@ -80,7 +80,7 @@ class FetchTest : public testing::Test {
   // Gives each run all of `holders`, rotated by its run id if `rotate_by_run`.
   void set_holders(const std::vector<fetch::RunHolder>& holders, bool rotate_by_run = false) {
     proto::RunLocations update;
-    update.set_seal_hash(locations_->get_plan_hash());
+    update.set_seal_hash(locations_->get_seal_hash());
     for (const fetch::RunHolder& holder : holders) {
       proto::RunLocations::Holder& entry = *update.add_holders();
       entry.set_holder_index(update.holders_size() - 1);
@@ -105,7 +105,7 @@ class FetchTest : public testing::Test {
   // `extra_record_count` is added to the record count of the first.
   StatusCode fetch_batch(const std::vector<proto::Interval>& windows, int extra_record_count = 0,
                          size_t block_capacity_bytes = 16 * kMiB) {
-    fetch::Batch::Shape shape{locations_->get_plan_hash(), runs_->get_run_names(),
+    fetch::Batch::Shape shape{locations_->get_seal_hash(), runs_->get_run_names(),
                               TestRuns::kRecordSize};
     proto::FetchRequest cuts;
     *cuts.mutable_interval() = windows.back();
@@ -170,7 +170,7 @@ class FetchTest : public testing::Test {
   proto::FetchRequest make_request(const std::string& worker_id) const {
     proto::FetchRequest request;
     request.set_worker_id(worker_id);
-    request.set_plan_hash(locations_->get_plan_hash());
+    request.set_seal_hash(locations_->get_seal_hash());
     for (uint32_t run_id = 0; run_id < runs_->get_run_count(); ++run_id) {
       request.add_run_ids(run_id);
     }

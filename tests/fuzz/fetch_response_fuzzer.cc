@@ -14,7 +14,7 @@ namespace {
 
 using Bytes = std::vector<std::byte>;
 
-constexpr uint64_t kPlanHash = 7;
+constexpr uint64_t kSealHash = 7;
 
 Bytes workspace(run::kCodecWorkspaceBytes + run::kMaxBlockRecordBytes);
 
@@ -92,7 +92,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::vector<uint64_t> run_names(runs.size());
   std::iota(run_names.begin(), run_names.end(), 0);
   const std::unique_ptr<fetch::Batch> batch =
-      fetch::Batch::create({kPlanHash, run_names, record_size, record_counts}, memory);
+      fetch::Batch::create({kSealHash, run_names, record_size, record_counts}, memory);
 
   // The second request is a reducer's retry of the runs that the first did not deliver.
   const bool has_damage = input.ConsumeBool();

@@ -13,7 +13,7 @@ namespace rangesort::scheduler {
 // So the sealed files existed together, with the content that the runs hold.
 class InputSeal {
  public:
-  InputSeal(JobContext& job, MapStage& maps) : job_(job), maps_(maps) {}
+  InputSeal(ExecutionContext& job, MapStage& maps) : job_(job), maps_(maps) {}
 
   // Requires: the job is not sealed, and no other output operation is needed.
   void advance();
@@ -33,7 +33,7 @@ class InputSeal {
   bool check_range_files(const std::vector<proto::InputFile>& files);
   bool check_duplicates(const std::vector<proto::InputFile>& files);
 
-  JobContext& job_;
+  ExecutionContext& job_;
   MapStage& maps_;
   // The number of input failures when the listing in flight was requested.
   std::optional<size_t> listed_failure_count_;

@@ -68,7 +68,7 @@ class JobExecution {
   std::vector<TaskSet*> list_task_sets();
   double compute_progress();
 
-  JobContext job_;
+  ExecutionContext job_;
   OutputCommit commit_;
   PlanStage planning_;
   std::optional<SampleStage> sampling_;

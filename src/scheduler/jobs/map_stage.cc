@@ -19,7 +19,7 @@ constexpr uint64_t kScratchHeadroomFactor = 2;
 
 }  // namespace
 
-MapStage::MapStage(JobContext& job)
+MapStage::MapStage(ExecutionContext& job)
     : job_(job),
       runs_(job.context, job.cluster),
       catalog_(job, runs_),

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/execution_context.h"
 #include "scheduler/jobs/run_catalog.h"
 #include "scheduler/jobs/run_table.h"
 #include "scheduler/jobs/stage.h"
@@ -22,7 +22,7 @@ class MapStage final : public Stage {
   // The final failure of each map whose files have changed or are bad. It does not run again.
   using InputFailures = std::map<uint32_t, proto::TaskFailure>;
 
-  explicit MapStage(JobContext& job);
+  explicit MapStage(ExecutionContext& job);
 
   TaskSet& get_tasks() { return tasks_; }
   TaskSet* find_tasks() override { return &tasks_; }
@@ -78,7 +78,7 @@ class MapStage final : public Stage {
   Need compute_run_need(RunName name, bool is_running);
   void update_need(uint32_t index);
 
-  JobContext& job_;
+  ExecutionContext& job_;
   RunTable runs_;
   RunCatalog catalog_;
   TaskSet tasks_;

@@ -48,7 +48,7 @@ void add_committed_urls(const proto::JobRecord& job, proto::CommitDecision& deci
 
 }  // namespace
 
-OutputCommit::OutputCommit(JobContext& job)
+OutputCommit::OutputCommit(ExecutionContext& job)
     : job_(job),
       barrier_sequence_(job.job.state() == proto::RUNNING ? 0 : job.context.get_last_sequence()) {}
 

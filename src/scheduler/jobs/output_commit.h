@@ -5,13 +5,13 @@
 #include <optional>
 #include <vector>
 
-#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/execution_context.h"
 #include "scheduler/jobs/version_comparison.h"
 
 namespace rangesort::scheduler {
 
 // Takes a job's output from an empty staging directory to a published manifest. Errors go to
-// JobContext::error. docs/architecture.md has a diagram of the states.
+// ExecutionContext::error. docs/architecture.md has a diagram of the states.
 class OutputCommit {
  public:
   enum class State {
@@ -26,7 +26,7 @@ class OutputCommit {
     kPublished,
   };
 
-  explicit OutputCommit(JobContext& job);
+  explicit OutputCommit(ExecutionContext& job);
 
   State get_state() const { return state_; }
   Stage* find_comparison() { return comparison_ ? &*comparison_ : nullptr; }
@@ -43,7 +43,7 @@ class OutputCommit {
   void withdraw_commit(bool clears_committed_urls);
   void revoke_ranges(const std::vector<uint32_t>& range_indexes);
 
-  JobContext& job_;
+  ExecutionContext& job_;
   State state_ = State::kPreparing;
   uint64_t barrier_sequence_;  // The next operation waits for this record.
   // False if the job already had a commit record, on which an earlier leader may still act.

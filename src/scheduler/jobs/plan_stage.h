@@ -5,7 +5,7 @@
 
 #include "partition/mapped_input.h"
 #include "partition/planner.h"
-#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/execution_context.h"
 
 namespace rangesort::scheduler {
 
@@ -22,7 +22,7 @@ uint64_t sum_scratch_bytes(const Context& context, const WorkerTable& workers,
 // Waits briefly for the workers of a starting cluster, and logs the plan and the missing splits.
 class PlanStage {
  public:
-  explicit PlanStage(JobContext& job) : job_(job) {}
+  explicit PlanStage(ExecutionContext& job) : job_(job) {}
 
   void advance();
   // Returns the plan for the seal, or nothing while the workers cannot merge `runs`.
@@ -34,7 +34,7 @@ class PlanStage {
   bool is_awaiting_workers();
   void report_impossible_plan(const Status& cause);
 
-  JobContext& job_;
+  ExecutionContext& job_;
   std::optional<Instant> first_worker_time_;
   std::optional<uint64_t> planned_capacity_version_;
 };

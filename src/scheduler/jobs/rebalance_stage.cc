@@ -21,8 +21,9 @@ constexpr uint64_t kMaxQueryBytesInFlight = 64 * kMiB;
 constexpr double kHalfProgressRoundCount = 3;
 
 // With the hints, this is all that rebalancing takes from the job.
-partition::Rebalancer::Parameters create_parameters(const JobContext& job, const proto::Plan& plan,
-                                                    uint64_t record_count, uint32_t run_count) {
+partition::Rebalancer::Parameters create_parameters(const ExecutionContext& job,
+                                                    const proto::Plan& plan, uint64_t record_count,
+                                                    uint32_t run_count) {
   const uint64_t holder_count =
       std::min<uint64_t>(job.cluster.workers.get_connected_count(), run_count);
   const uint64_t sample_bytes = std::min(holder_count * kSampleBytesPerHolder, kMaxSampleBytes);
@@ -37,7 +38,7 @@ partition::Rebalancer::Parameters create_parameters(const JobContext& job, const
 
 }  // namespace
 
-RebalanceStage::RebalanceStage(JobContext& job, MapStage& maps, const proto::Plan& plan,
+RebalanceStage::RebalanceStage(ExecutionContext& job, MapStage& maps, const proto::Plan& plan,
                                uint64_t record_count, uint32_t run_count)
     : job_(job),
       maps_(maps),

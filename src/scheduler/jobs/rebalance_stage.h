@@ -15,8 +15,8 @@ namespace rangesort::scheduler {
 // runs of one holder, and every run is answered exactly once. Requires: the runs have their ranks.
 class RebalanceStage final : public Stage {
  public:
-  RebalanceStage(JobContext& job, MapStage& maps, const proto::Plan& plan, uint64_t record_count,
-                 uint32_t run_count);
+  RebalanceStage(ExecutionContext& job, MapStage& maps, const proto::Plan& plan,
+                 uint64_t record_count, uint32_t run_count);
 
   TaskSet* find_tasks() override { return tasks_ ? &*tasks_ : nullptr; }
   // Returns a fraction that never decreases. The number of rounds is not known in advance.
@@ -43,7 +43,7 @@ class RebalanceStage final : public Stage {
   void report_lost_runs(uint32_t task_index, const std::string& reason);
   std::optional<WorkerIndex> find_holder(uint32_t run_id) const;
 
-  JobContext& job_;
+  ExecutionContext& job_;
   MapStage& maps_;
   const partition::Rebalancer::Parameters parameters_;
   partition::Rebalancer rebalancer_;

@@ -6,7 +6,7 @@
 
 namespace rangesort::scheduler {
 
-ReduceStage::ReduceStage(JobContext& job)
+ReduceStage::ReduceStage(ExecutionContext& job)
     : job_(job), tasks_(job.context, job.cluster, job.job.ranges_size(), create_policy()) {
   job.details.clear_range_size_bytes();
   for (int index = 0; index < job.job.ranges_size(); ++index) {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <set>
 
-#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/execution_context.h"
 #include "scheduler/jobs/stage.h"
 
 namespace rangesort::scheduler {
@@ -11,7 +11,7 @@ namespace rangesort::scheduler {
 // Runs a reduce for each range without an accepted file. Requires: the job's ranges are durable.
 class ReduceStage final : public Stage {
  public:
-  explicit ReduceStage(JobContext& job);
+  explicit ReduceStage(ExecutionContext& job);
 
   TaskSet& get_tasks() { return tasks_; }
   TaskSet* find_tasks() override { return &tasks_; }
@@ -28,7 +28,7 @@ class ReduceStage final : public Stage {
   void update_placement();
   uint64_t get_range_bytes(uint32_t range_index) const;
 
-  JobContext& job_;
+  ExecutionContext& job_;
   TaskSet tasks_;
   std::vector<bool> is_oversubscribed_;  // By worker.
   std::set<uint32_t> started_ranges_;

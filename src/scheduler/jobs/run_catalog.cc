@@ -15,7 +15,8 @@ std::optional<uint32_t> find_index(const std::map<uint64_t, uint32_t>& indexes, 
 
 }  // namespace
 
-RunCatalog::RunCatalog(JobContext& job, RunTable& runs) : job_(job), runs_(runs), inputs_(job.job) {
+RunCatalog::RunCatalog(ExecutionContext& job, RunTable& runs)
+    : job_(job), runs_(runs), inputs_(job.job) {
   for (const proto::Split& split : job.job.splits()) {
     const partition::Extents extents = partition::get_split_extents(inputs_, split);
     Entry& entry =

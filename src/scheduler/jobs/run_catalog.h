@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "partition/splits.h"
-#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/execution_context.h"
 #include "scheduler/jobs/run_table.h"
 
 namespace rangesort::scheduler {
@@ -27,7 +27,7 @@ class RunCatalog {
   };
 
   // `runs` must outlive this object.
-  RunCatalog(JobContext& job, RunTable& runs);
+  RunCatalog(ExecutionContext& job, RunTable& runs);
 
   uint32_t get_split_count() const { return entries_.size(); }
   const Entry& get_entry(uint32_t index) const { return entries_[index]; }
@@ -52,7 +52,7 @@ class RunCatalog {
   void delete_runs(WorkerIndex holder, const std::vector<RunName>& names);
   void log_input_size();
 
-  JobContext& job_;
+  ExecutionContext& job_;
   RunTable& runs_;
   const proto::PinnedInputs inputs_;
   std::vector<Entry> entries_;

@@ -30,7 +30,7 @@ uint64_t sum_unmapped_raw_bytes(const proto::JobRecord& job) {
 
 }  // namespace
 
-SampleStage::SampleStage(JobContext& job)
+SampleStage::SampleStage(ExecutionContext& job)
     : job_(job),
       sample_(job.job, job.layout, job.cluster.workers.get_connected_count()),
       tasks_(job.context, job.cluster, sample_.get_task_count(), create_policy()) {

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "partition/key_sample.h"
-#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/execution_context.h"
 #include "scheduler/jobs/stage.h"
 
 namespace rangesort::scheduler {
@@ -13,7 +13,7 @@ namespace rangesort::scheduler {
 // plan.
 class SampleStage final : public Stage {
  public:
-  explicit SampleStage(JobContext& job);
+  explicit SampleStage(ExecutionContext& job);
 
   TaskSet* find_tasks() override { return &tasks_; }
   void handle_success(const Attempt& attempt, const proto::TaskResult& result) override;
@@ -33,7 +33,7 @@ class SampleStage final : public Stage {
   // Returns false, and reports the shortage, if the runs cannot fit.
   bool check_scratch_space();
 
-  JobContext& job_;
+  ExecutionContext& job_;
   partition::KeySample sample_;
   TaskSet tasks_;
   bool allows_maps_ = false;

@@ -145,7 +145,8 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   return status;
 }
 
-std::string describe_blocked_job(const JobContext& job, const std::vector<TaskSet*>& task_sets) {
+std::string describe_blocked_job(const ExecutionContext& job,
+                                 const std::vector<TaskSet*>& task_sets) {
   const Cluster& cluster = job.cluster;
   if (const Status error = job.context.get_storage_error(job.job.job_id()); !error.ok()) {
     return fmt::format("{}storage is unavailable: {}", job.context.is_log_blocked() ? "state " : "",

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/execution_context.h"
 #include "scheduler/tasks/task_set.h"
 
 namespace rangesort::scheduler {
@@ -19,7 +19,8 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
                                   int64_t now_ms);
 
 // Returns why the running job makes no progress, or an empty string.
-std::string describe_blocked_job(const JobContext& job, const std::vector<TaskSet*>& task_sets);
+std::string describe_blocked_job(const ExecutionContext& job,
+                                 const std::vector<TaskSet*>& task_sets);
 
 proto::WorkerStatus build_worker_status(const Cluster& cluster, const Worker& worker);
 

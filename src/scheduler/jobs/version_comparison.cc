@@ -5,7 +5,7 @@
 
 namespace rangesort::scheduler {
 
-VersionComparison::VersionComparison(JobContext& job,
+VersionComparison::VersionComparison(ExecutionContext& job,
                                      const std::vector<proto::InputFile>& modified_files)
     : job_(job),
       comparisons_(plan_comparisons(modified_files)),

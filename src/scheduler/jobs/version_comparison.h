@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/execution_context.h"
 #include "scheduler/jobs/stage.h"
 
 namespace rangesort::scheduler {
@@ -15,7 +15,7 @@ namespace rangesort::scheduler {
 // output is right either way, so a file that cannot be read counts as changed.
 class VersionComparison final : public Stage {
  public:
-  VersionComparison(JobContext& job, const std::vector<proto::InputFile>& modified_files);
+  VersionComparison(ExecutionContext& job, const std::vector<proto::InputFile>& modified_files);
 
   TaskSet* find_tasks() override { return &tasks_; }
   void handle_success(const Attempt& attempt, const proto::TaskResult& result) override;
@@ -39,7 +39,7 @@ class VersionComparison final : public Stage {
   TaskSet::Policy create_policy();
   uint64_t get_size_bytes(uint32_t index) const;
 
-  JobContext& job_;
+  ExecutionContext& job_;
   std::map<uint32_t, std::string> versions_;  // By file index.
   std::set<uint32_t> changed_indexes_;
   const std::vector<Comparison> comparisons_;

@@ -12,9 +12,9 @@
 namespace rangesort::scheduler {
 
 // What the stages of one execution share. All arguments outlive it.
-struct JobContext {
-  JobContext(Context& context, Cluster& cluster, const proto::JobRecord& job,
-             proto::JobDetails& details);
+struct ExecutionContext {
+  ExecutionContext(Context& context, Cluster& cluster, const proto::JobRecord& job,
+                   proto::JobDetails& details);
 
   // Fails the job if more workers are not to be expected. Otherwise only sets `shortage`, and the
   // caller reports it again while it lasts.

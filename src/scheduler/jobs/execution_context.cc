@@ -1,4 +1,4 @@
-#include "scheduler/jobs/job_context.h"
+#include "scheduler/jobs/execution_context.h"
 
 #include <algorithm>
 
@@ -6,8 +6,8 @@
 
 namespace rangesort::scheduler {
 
-JobContext::JobContext(Context& context, Cluster& cluster, const proto::JobRecord& job,
-                       proto::JobDetails& details)
+ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const proto::JobRecord& job,
+                                   proto::JobDetails& details)
     : context(context),
       cluster(cluster),
       job(job),
@@ -16,13 +16,13 @@ JobContext::JobContext(Context& context, Cluster& cluster, const proto::JobRecor
       statistics(context, cluster, job, details),
       budget(context, job) {}
 
-Duration JobContext::get_membership_age() const {
+Duration ExecutionContext::get_membership_age() const {
   const WorkerTable& workers = cluster.workers;
   return context.get_now() -
          std::max(workers.get_last_join_time(), workers.get_last_departure_time());
 }
 
-void JobContext::report_shortage(proto::JobError cause) {
+void ExecutionContext::report_shortage(proto::JobError cause) {
   const size_t expected_count = job.request().expected_worker_count();
   if ((expected_count > 0 && cluster.workers.get_connected_count() >= expected_count) ||
       get_membership_age() >= context.get_policy().shortage_timeout) {
@@ -32,7 +32,7 @@ void JobContext::report_shortage(proto::JobError cause) {
   }
 }
 
-bool JobContext::try_change_input(proto::JobError cause) {
+bool ExecutionContext::try_change_input(proto::JobError cause) {
   if (job.input_change_count() >= context.get_policy().max_input_changes) {
     error = std::move(cause);
     return false;
@@ -41,14 +41,14 @@ bool JobContext::try_change_input(proto::JobError cause) {
   return true;
 }
 
-void JobContext::set_phase(proto::Phase phase) {
+void ExecutionContext::set_phase(proto::Phase phase) {
   proto::LogRecord record;
   record.set_phase(phase);
   context.update_job(job, std::move(record));
 }
 
-proto::MapTask JobContext::create_map_task(const proto::Split& split,
-                                           partition::Extents extents) const {
+proto::MapTask ExecutionContext::create_map_task(const proto::Split& split,
+                                                 partition::Extents extents) const {
   proto::MapTask task;
   *task.mutable_extents() = std::move(extents);
   task.set_record_terminator(job.request().input_options().record_terminator());
