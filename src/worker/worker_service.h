@@ -61,7 +61,8 @@ class WorkerService final : private SessionHandler {
   // Used only by the maintenance thread.
   uint64_t maintenance_count_ = 0;
 
-  std::atomic<std::chrono::steady_clock::time_point> probe_time_ = std::chrono::steady_clock::now();
+  // Until its first probe, a worker is no evidence that other disks work.
+  std::atomic<std::chrono::steady_clock::time_point> probe_time_{};
 
   // Each uses only those before it.
   Outbox outbox_;

@@ -94,7 +94,6 @@ void ModelWorker::start_process() {
   if (disk_.worker_id.empty()) disk_.worker_id = fmt::format("{}-{:.6}", node_, world_.draw_id());
   memory_.incarnation = world_.draw_id();
   memory_.arena.free_bytes = get_arena_bytes();
-  memory_.probe_ms = world_.loop.get_time();
   handle_timer();
 }
 
