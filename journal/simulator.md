@@ -135,7 +135,7 @@ restored in its own commit, and seeds 1 to 14,000 then ran on the unchanged sche
 |---|---|---|---|
 | A leader may start right after a power loss | 25, such as 96 and 1404 | It waited 2.5 s for workers that notice after 4 s, or after 10 s if they await a Welcome. | It waits 6 s; the Welcome timeout is 4 s. The checker now counts absent workers as lost after 6 s, not 0.4 s. |
 | No exemption from the 1% limit | 5165, 7724, 13611 | All disks stalled while most were idle. | Workers probe their disks. |
-| 900 s to finish, 120 s to clean up | 13731 | A slow holder kept the runs that the budget did not cover. | They all move. No scaling by workload was needed. |
+| 900 s to finish, 120 s to clean up | 13731 | A slow holder kept the runs that the budget did not cover. | They all move. |
 | 5 s of isolation, 30 s of stall | 5053967 | A reducer lost its ranges after 2 s of reports. | 3 s |
 | Only other versions excuse a map | 13069, 25388; later 3606, 7001562, 7004826, 7007470 | A takeover lost the pin of a resent file, and its runs were not adopted. | `runs-belong-to-files.md` |
 | A failed digest task excuses nothing | None; 1644 after the timing had shifted | Files resent with equal bytes failed the job. | The same |
@@ -156,3 +156,8 @@ four slow disks to the two fast ones was right.
 
 The default run has 2,000 seeds again. A planted bug that one seed in 1,500 shows would still escape
 whenever the timing shifts, so the two rare ones have unit tests, and the lease bug has a scenario.
+
+On the final rules, 8,000 new seeds from 7200001 had two failures. 7200365 moved a holder's runs to
+workers that had just restarted during a stall of all disks; a worker now counts as unconfirmed until
+its first probe. 7202407 is open: 40,000 records, with four of five disks slow for good, were at 79%
+of their ranges after 900 s. It is the first case for scaling that limit by workload.

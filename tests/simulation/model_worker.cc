@@ -311,7 +311,8 @@ void ModelWorker::delete_runs(const proto::RunDeletion& deletion) {
     disk_.runs.erase(deletion.run_set_id());
     if (deletion.run_set_id() == get_run_set_id()) end_job();
   } else if (const auto runs = disk_.runs.find(deletion.run_set_id()); runs != disk_.runs.end()) {
-    world_.record_event("runs_deleted", fmt::format("node={} run_count={}", node_, deletion.run_names_size()));
+    world_.record_event("runs_deleted",
+                        fmt::format("node={} run_count={}", node_, deletion.run_names_size()));
     for (const uint64_t name : deletion.run_names()) {
       runs->second.erase(name);
     }
