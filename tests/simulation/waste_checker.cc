@@ -102,8 +102,9 @@ void WasteChecker::handle_map(const proto::MapTask& map, const proto::JobRecord&
   const auto split = std::ranges::find(record.splits(), map.split_id(), &proto::Split::id);
   versions.push_back(std::to_string(std::min(split->reread_count(), modification_count)));
   // A late submission may pin an earlier version again, whose first request then fails.
+  const bool has_switched = std::exchange(history.last_versions, versions) != versions;
   if (history.attempted_versions.insert(std::move(versions)).second ||
-      (!map.ignores_versions() && world_.input.has_other_version(map.extents()))) {
+      (has_switched && !map.ignores_versions() && world_.input.has_other_version(map.extents()))) {
     history.record_outdated_result();
   }
 }
