@@ -161,3 +161,59 @@ On the final rules, 8,000 new seeds from 7200001 had two failures. 7200365 moved
 workers that had just restarted during a stall of all disks; a worker now counts as unconfirmed until
 its first probe. 7202407 is open: 40,000 records, with four of five disks slow for good, were at 79%
 of their ranges after 900 s. It is the first case for scaling that limit by workload.
+
+## Input that changes
+
+Runs now belong to files (`runs-belong-to-files.md`), so the input model was rewritten. A file is raw,
+a stream or seekable, and its estimated size is 0 to 400% of the true one. A map reads run by run
+through the real `RecordScanner`, and stores provisional runs before it meets a missing trailer.
+Numeric order is no longer the stable order, so reducers break ties by rank. One seed in three changes
+its files, at random times and within 300 ms of a listing, a seal, a takeover or a commit.
+`InputChecker` keeps every state that the input has had.
+
+All seeds mean other runs than before, the four `regression` seeds included. The causes of the old
+failures have rules of their own: unchanged input may not fail a job (5007893, 1644), and no wrong
+estimate or lost pin excuses a map (5014999, 13069, 25388).
+
+### Rules that changed, for review
+
+| Before | Now | Why |
+|---|---|---|
+| The output has the initial record count, and is the stable sort of the recorded versions. | It is that sort; the recorded sizes and checksums are true; the files existed together; each other file is reported, or held under an earlier name; omitted files were bad; no content is held twice or skipped wrongly. | The count changes. |
+| No task starts before its cuts are durable. | No map starts before its split is durable, and no reduce before its seal. No run that the log names is deleted. | Cuts are hints. |
+| `input_changed` is allowed after any correction. | It needs more than 8 changes, a file that vanished without another name, or a refused listing. | Stricter. |
+| Maps are counted by index. | By split id, across plans and commands. A split is dropped only if a name or size among its files differs, and a job is released only when it expires. | Indexes last one epoch. |
+| Other versions excuse a map unless its run is logged. | Each new version excuses one, and so does a pinned version that is no longer current. | A map replaces the digest task, which was not counted. A late submission can pin an old version. |
+| A discarded plan excuses the reduces. | So does a seal of other splits or content, but no other seal. | |
+| A failure or cancellation loses the running attempts. | So do a suspension, an input change and an unsealing. | They restart the execution. |
+| | A result that no stored run holds is lost if the log lacks it. A map that is aborted after its file has changed is lost. | A map that only digests leaves nothing to adopt. |
+| A map's size is exact. | Before its first result, the smaller of the estimate and the truth. | The budget knows only the estimate. |
+| A drain loses a worker's runs once. | Once for each request. | A successor that lacks the first request aborts its maps. |
+| No worker keeps an entry for a released plan. | No worker keeps a run. Without other faults, none keeps a dropped run when its job succeeds or is prepared. | A run set without runs has no file. |
+| A map of a replaced file fails after its whole transfer. | At its first request, if the file was replaced before. | As a conditional GET does. |
+
+The limits of all scenarios are unchanged. In the chaos runs, the three scenarios that change input
+may return a job to an earlier phase. They must keep one job id instead, and the two that change one
+small file must never return to zero finished maps.
+
+### What it found
+
+| Finding | Fix |
+|---|---|
+| A new leader adopted maps in every slot. They waited for cuts, and the sample waited for a slot, for ever. | An adopted map starts the sample's timeout. |
+| Maps started before their plan was durable. A successor planned again and repeated them, and the runs of a job that was never logged stayed in scratch. | The map stage starts once the plan is durable. |
+| A deletion waited for the log, while the next execution adopted the same run after its file was restored. | The same: inventories now follow the deletions. |
+| A stream took longer than the median map, so it always got a backup and was read twice. | Lateness is relative to the size. |
+| The holder of a stream was found slow for being busy, and the stream moved from worker to worker. | Empty slices make no holder slow. |
+| Two of three holders were late for one query, with all disks equally slow. | No verdict while most queries are unanswered. A first try scaled the timeout by the number of runs, which was not the cause: both had a backlog of writes. |
+| Each of the 240 parts of a resent file was attempted, and short link cuts during the sample marked six workers slow for 13 s. | One changed part stops the others. A late sample task marks nobody. |
+| An S3 output kept the input list of an earlier commit decision. A late upload stayed if no leader ran for a minute. | Cleanup keeps only what the job's manifest lists, and is repeated for an hour. |
+| A drain retried the maps of a renamed file for ever, and starved all others. | Already gone when found: a relocation is tried once. It has a scenario. |
+
+Reading found one more, which 4,000 seeds had not: after `--duplicate-files skip` had dropped a copy, a
+correction of the original at equal size left the copy out. It needs a change between two listings a
+few milliseconds apart, so it has a unit test.
+
+Of the 2,000 default seeds, 128 detect the planted bug that accepts provisional runs, 15 the one that
+keeps them, and 8 the one in the seal hash. The last shows as a job that never ends, not as a wrong
+order: workers keep the ranks of the earlier seal.

@@ -126,8 +126,9 @@ def check_read_command_returns_the_records(history):
 
 def check_complete_output_reports_no_omission(history):
     """Only one scenario adds files or gives them other content."""
-    for output, report in [*((read["output"], read["manifest"]) for read in history.published_reads),
-                           *((get_output(status), status) for _, status in history.reports)]:
+    reports = [(read["output"], read["manifest"]) for read in history.published_reads]
+    reports += [(get_output(status), status) for _, status in history.reports]
+    for output, report in reports:
         urls = report.get("late_files") or report.get("changed_files")
         if urls and output not in history.changing_outputs:
             yield f"job_id={report['job_id']} reports urls={urls} as late or changed"
@@ -255,7 +256,8 @@ def check_exit_status(history):
         is_preparation = "--prepare" in command["arguments"]
         if command["command"] in ("submit", "wait") and "--detach" not in command["arguments"]:
             expected_statuses = {"succeeded": (0,), "prepared": (0,) if is_preparation else (1,),
-                                 "failed": (1,), "cancelled": (1,), None: (1, 2, 3)}.get(state, (3,))
+                                 "failed": (1,), "cancelled": (1,),
+                                 None: (1, 2, 3)}.get(state, (3,))
         elif command["command"] == "cancel":
             expected_statuses = (0,) if state == "cancelled" else (1, 2, 3)
         if command["exit_status"] not in expected_statuses:

@@ -98,12 +98,10 @@ InputDifference::InputDifference(const proto::JobRecord& job,
       continue;
     }
     const proto::InputFile& file = *listed->second;
-    if (proto::get_stored_bytes(file) != proto::get_stored_bytes(pinned)) {
-      resized_indexes.push_back(index);
-    } else if (is_pinned_version(pinned.version(), file.version())) {
-      continue;
-    } else if (file.header_bytes() != pinned.header_bytes() ||
-               file.checksum() != pinned.checksum()) {
+    const bool has_same_size = proto::get_stored_bytes(file) == proto::get_stored_bytes(pinned);
+    if (has_same_size && is_pinned_version(pinned.version(), file.version())) continue;
+    if (!has_same_size || file.header_bytes() != pinned.header_bytes() ||
+        file.checksum() != pinned.checksum()) {
       resized_indexes.push_back(index);
     } else {
       other_versions.emplace_back(index, file.version());
