@@ -217,3 +217,12 @@ few milliseconds apart, so it has a unit test.
 Of the 2,000 default seeds, 128 detect the planted bug that accepts provisional runs, 15 the one that
 keeps them, and 8 the one in the seal hash. The last shows as a job that never ends, not as a wrong
 order: workers keep the ranks of the earlier seal.
+
+Seeds 400001 to 420000 on 8dc95ef gave no wrong output, and these seven failures. 100 chaos runs with
+changing files gave none.
+
+| Seeds | Cause, as far as known |
+|---|---|
+| 403161, 406557 | Still reducing after 900 s, on disks that stay 20 times slower |
+| 401005, 411965, 413785, 418391 | Maps reran beyond the 1% limit or the budget |
+| 411621 | A sealed job was continued with a new `--exclude` for a late file. The input list has the pattern, but not the file among `skipped_files`. |
