@@ -118,12 +118,14 @@ def test_documented_cron_entry_sorts_the_previous_day(cluster, storage, tmp_path
     job = create_job(storage, make_records(1000), directory="scans/2027-03-07",
                      output="sorted/2027-03-07")
     (tmp_path / "rangesort-nightly").symlink_to(SCRIPT)
-    crontab = re.search(r"```crontab\n(.*?)```", (REPOSITORY / "docs/nightly.md").read_text(),
-                        re.DOTALL)[1]
+    page = (REPOSITORY / "docs/nightly.md").read_text()
+    (tmp_path / "nightly.toml").write_text(re.search(r"```toml\n(.*?)```", page, re.DOTALL)[1])
+    crontab = (f"RANGESORT_SECRET_FILE={cluster.secret_path}\n"
+               + re.search(r"```crontab\n(.*?)```", page, re.DOTALL)[1])
     for documented_text, test_text in {
             "/usr/local/bin": f"{tmp_path}:{BINARY.parent}:{SYSTEM_PATH}",
-            "/etc/rangesort/secret": cluster.secret_path, "/data/": f"{storage.root}/",
-            "10.0.0.1:7400": cluster.coordinator_addresses[0],
+            "/etc/rangesort/": f"{tmp_path}/", "/data/": f"{storage.root}/",
+            "127.0.0.1:7400": cluster.coordinator_addresses[0],
             "yesterday": "'2027-03-08 yesterday'"}.items():
         assert documented_text in crontab
         crontab = crontab.replace(documented_text, str(test_text))
