@@ -33,6 +33,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [cluster-data-path](cluster-data-path.md): task and request sizes on VMs.
 - [rebalancing](rebalancing.md): balanced ranges from any sample. Its counting from blocks is **replaced** by rebalancing-at-scale.
 - [rebalancing-at-scale](rebalancing-at-scale.md): counting from sparse key indexes.
+- [cuts](cuts.md): a range bound inside a block is made cheap, instead of making the sample better.
 
 ## Coordinator and failures
 

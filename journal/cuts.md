@@ -34,11 +34,11 @@ poor or no cuts (one run each).
 
 A column payload is an array of fixed-width fields for each column, so it has random access.
 
-| Change | Excess over good cuts | Shape |
+| Change | Reduces, in excess of good cuts | Shape |
 |---|---|---|
 | The holder searches a block by decoding ten records, and slices it by copying bits | 1.0 to 0.5 | gzip, slices of 25 KB, one window |
 | The same | 1.0 to 0.7 | gzip, slices of 40 KB, four windows |
-| Also, the reducer decodes only a window's rows of a block, and the holder locates all inner cuts in one search | 1.4 to 0.4, both together | Raw without cuts, slices of 70 KB, three windows |
+| Also, the reducer decodes only a window's rows of a block, and the holder locates all inner cuts in one search | 1.4 to 0.5, both together | Raw without cuts, slices of 70 KB, three windows |
 
 These are single runs, side by side on a loaded machine. A slice keeps a column's whole dictionary,
 unless plain values are smaller. LZ4 blocks are still decoded whole and encoded again; that case
