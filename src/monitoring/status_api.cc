@@ -21,55 +21,9 @@ struct PageAsset {
   const char* content;
 };
 
-constexpr const char* kScriptType = "text/javascript; charset=utf-8";
-
-// CMakeLists.txt converts each file in page/ to a string literal.
+// CMakeLists.txt generates an element for each file in page/.
 constexpr PageAsset kPageAssets[] = {
-    {
-        "/",
-        "text/html; charset=utf-8",
-#include "page/index.html.inc"
-    },
-    {
-        "/style.css",
-        "text/css; charset=utf-8",
-#include "page/style.css.inc"
-    },
-    {
-        "/format.js",
-        kScriptType,
-#include "page/format.js.inc"
-    },
-    {
-        "/charts.js",
-        kScriptType,
-#include "page/charts.js.inc"
-    },
-    {
-        "/dom.js",
-        kScriptType,
-#include "page/dom.js.inc"
-    },
-    {
-        "/polling.js",
-        kScriptType,
-#include "page/polling.js.inc"
-    },
-    {
-        "/job.js",
-        kScriptType,
-#include "page/job.js.inc"
-    },
-    {
-        "/tables.js",
-        kScriptType,
-#include "page/tables.js.inc"
-    },
-    {
-        "/main.js",
-        kScriptType,
-#include "page/main.js.inc"
-    },
+#include "page_assets.inc"
 };
 
 // What a path needs from the scheduler, and how to format it.
