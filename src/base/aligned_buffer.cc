@@ -12,7 +12,7 @@ namespace rangesort {
 
 Result<AlignedBuffer> AlignedBuffer::allocate(size_t size_bytes) {
   if (size_bytes == 0) return AlignedBuffer();
-  const size_t mapped_bytes = divide_rounding_up(size_bytes, kPageBytes) * kPageBytes;
+  const size_t mapped_bytes = round_up(size_bytes, kPageBytes);
   void* mapping = mmap(nullptr, mapped_bytes + kHugePageBytes, PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapping == MAP_FAILED) {

@@ -20,10 +20,9 @@ Status read_fully(int descriptor, std::span<std::byte> buffer, uint64_t offset,
         TEMP_FAILURE_RETRY(::pread(descriptor, buffer.data(), buffer.size(), offset));
     if (count < 0) return make_errno_error(errno, "read", path);
     if (count == 0) {
-      return attach_path(
-          make_error(StatusCode::kDataLoss, "path={}: end of file at offset={}, missing_bytes={}",
-                     path, offset, buffer.size()),
-          path);
+      return make_path_error(StatusCode::kDataLoss, path,
+                             "path={}: end of file at offset={}, missing_bytes={}", path, offset,
+                             buffer.size());
     }
     buffer = buffer.subspan(count);
     offset += count;

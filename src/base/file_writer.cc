@@ -7,7 +7,6 @@
 #include <cerrno>
 #include <cstring>
 
-#include "base/error_number.h"
 #include "base/fault_injection.h"
 #include "base/file_io.h"
 #include "base/page_cache.h"
@@ -20,9 +19,7 @@ constexpr size_t kMaxDirectChunkBytes = 2 * kMiB;
 // A buffered write is a copy, so the producer makes it while the chunk is in its processor's cache.
 constexpr size_t kMaxBufferedChunkBytes = 256 * kKiB;
 
-size_t align_up(size_t size_bytes) {
-  return divide_rounding_up(size_bytes, kDirectIoAlignmentBytes) * kDirectIoAlignmentBytes;
-}
+size_t align_up(size_t size_bytes) { return round_up(size_bytes, kDirectIoAlignmentBytes); }
 
 }  // namespace
 

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "base/aligned_buffer.h"
-#include "base/error_number.h"
 #include "base/file_io.h"
 #include "base/random_id.h"
 #include "base/sizes.h"

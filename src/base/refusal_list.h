@@ -19,9 +19,8 @@ class RefusalList {
   // Adds "input=URL: MESSAGE".
   template <typename... Args>
   void add_refusal(std::string_view url, fmt::format_string<Args...> format, Args&&... args) {
-    add_error(attach_path(make_error(StatusCode::kInvalidArgument, "input={}: {}", url,
-                                     fmt::format(format, std::forward<Args>(args)...)),
-                          url));
+    add_error(make_path_error(StatusCode::kInvalidArgument, url, "input={}: {}", url,
+                              fmt::format(format, std::forward<Args>(args)...)));
   }
 
   void add_error(Status error);

@@ -13,4 +13,8 @@ constexpr uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
 
+constexpr uint64_t round_up(uint64_t value, uint64_t unit) {
+  return divide_rounding_up(value, unit) * unit;
+}
+
 }  // namespace rangesort

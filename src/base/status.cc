@@ -7,8 +7,6 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "base/error_number.h"
-
 namespace rangesort {
 namespace {
 

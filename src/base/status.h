@@ -32,11 +32,29 @@ Status make_error(StatusCode code, fmt::format_string<Args...> format, Args&&...
 // Returns "OPERATION failed: path=PATH: DESCRIPTION (ENAME)" with `path` attached.
 Status make_errno_error(int error_number, std::string_view operation, std::string_view path);
 
+// Returns whether make_errno_error made `status` from `error_number`.
+bool has_error_number(const Status& status, int error_number);
+
 // Records the file or URL that `status` concerns; it becomes `error.path` in a job's status.
 Status attach_path(Status status, std::string_view path);
 
+template <typename... Args>
+Status make_path_error(StatusCode code, std::string_view path, fmt::format_string<Args...> format,
+                       Args&&... args) {
+  return attach_path(make_error(code, format, std::forward<Args>(args)...), path);
+}
+
 // Returns the path given to attach_path, or an empty string.
 std::string get_attached_path(const Status& status);
+
+inline Status change_error_code(const Status& error, StatusCode code) {
+  return attach_path({code, error.message()}, get_attached_path(error));
+}
+
+// Returns `status` if it is kUnavailable, and otherwise OK.
+inline Status keep_outage(const Status& status) {
+  return absl::IsUnavailable(status) ? status : Status();
+}
 
 inline std::string get_message(const Status& status) { return std::string(status.message()); }
 

@@ -49,9 +49,9 @@ Result<TaskResults> run_tasks_on_workers(const client::ClientOptions& options, c
     if (!batch.results(index).has_failure()) continue;
     const proto::TaskFailure& failure = batch.results(index).failure();
     const bool is_transient = failure.cause() == proto::TaskFailure::STORAGE_UNAVAILABLE;
-    return attach_path(make_error(is_transient ? StatusCode::kUnavailable : StatusCode::kAborted,
-                                  "{} worker={}", failure.message(), batch.worker_ids(index)),
-                       failure.path());
+    return make_path_error(is_transient ? StatusCode::kUnavailable : StatusCode::kAborted,
+                           failure.path(), "{} worker={}", failure.message(),
+                           batch.worker_ids(index));
   }
   return TaskResults(batch.results().begin(), batch.results().end());
 }

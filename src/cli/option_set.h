@@ -1,7 +1,6 @@
 // Typed options on top of CLI11.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <set>

@@ -70,26 +70,21 @@ std::optional<SeekTableLayout> parse_seek_table_layout(
                          kEntryBytes + (has_checksums ? kChecksumBytes : 0)};
 }
 
-std::optional<uint64_t> parse_seek_table_footer(
-    std::span<const std::byte, kSeekTableFooterBytes> footer) {
-  const std::optional<SeekTableLayout> layout = parse_seek_table_layout(footer);
-  return layout ? std::optional(layout->get_table_bytes()) : std::nullopt;
-}
-
 Result<std::vector<FrameSize>> parse_seek_table(std::span<const std::byte> table) {
-  if (table.size() < get_seek_table_bytes(0) ||
-      parse_seek_table_footer(table.last<kSeekTableFooterBytes>()) != table.size() ||
+  const std::optional<SeekTableLayout> layout =
+      table.size() < get_seek_table_bytes(0)
+          ? std::nullopt
+          : parse_seek_table_layout(table.last<kSeekTableFooterBytes>());
+  if (!layout || layout->get_table_bytes() != table.size() ||
       load_uint32(table, 0) != kSkippableFrameMagic ||
       load_uint32(table, sizeof kSkippableFrameMagic) != table.size() - kHeaderBytes) {
     return make_error(StatusCode::kDataLoss, "invalid zstd seek table: table_bytes={}",
                       table.size());
   }
-  const SeekTableLayout layout =
-      parse_seek_table_layout(table.last<kSeekTableFooterBytes>()).value();
   std::vector<FrameSize> frames;
-  frames.reserve(layout.frame_count);
-  layout.visit_entries(table.subspan(kHeaderBytes, layout.frame_count * layout.entry_bytes),
-                       [&](FrameSize frame) { frames.push_back(frame); });
+  frames.reserve(layout->frame_count);
+  layout->visit_entries(table.subspan(kHeaderBytes, layout->frame_count * layout->entry_bytes),
+                        [&](FrameSize frame) { frames.push_back(frame); });
   return frames;
 }
 

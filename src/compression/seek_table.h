@@ -45,11 +45,6 @@ struct SeekTableLayout {
 std::optional<SeekTableLayout> parse_seek_table_layout(
     std::span<const std::byte, kSeekTableFooterBytes> footer);
 
-// Returns the size of the whole table that ends with `footer`, or nothing if `footer` is not that
-// of a seek table. The size is untrusted, and may exceed that of the file.
-std::optional<uint64_t> parse_seek_table_footer(
-    std::span<const std::byte, kSeekTableFooterBytes> footer);
-
 // Returns kDataLoss unless `table` is exactly one seek table. Does not compare the sizes with the
 // file, and ignores a checksum column.
 Result<std::vector<FrameSize>> parse_seek_table(std::span<const std::byte> table);

@@ -14,7 +14,10 @@ TEST(SeekTableTest, EncodesTheLayoutOfTheSpecification) {
   const std::string table = encode_seek_table(frames);
   EXPECT_EQ(table, "\x5e\x2a\x4d\x18\x11\0\0\0\2\1\0\0\5\4\3\0\1\0\0\0\0\xb1\xea\x92\x8f"s);
   EXPECT_EQ(get_seek_table_bytes(frames.size()), table.size());
-  EXPECT_EQ(parse_seek_table_footer(to_bytes(table).last<kSeekTableFooterBytes>()), table.size());
+  EXPECT_EQ(parse_seek_table_layout(to_bytes(table).last<kSeekTableFooterBytes>())
+                .value()
+                .get_table_bytes(),
+            table.size());
   EXPECT_EQ(parse_seek_table(to_bytes(table)).value(), frames);
 }
 

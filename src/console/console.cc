@@ -1,7 +1,6 @@
 #include "console/console.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/strip.h>
 #include <boost/locale/utf.hpp>
 #include <nlohmann/json.hpp>
 
@@ -54,10 +53,6 @@ ExitStatus get_exit_status(const Status& status) {
     default:
       return ExitStatus::kFailure;
   }
-}
-
-Status convert_to_usage_error(const Status& error) {
-  return attach_path(absl::InvalidArgumentError(error.message()), get_attached_path(error));
 }
 
 std::string escape_control_characters(std::string_view text) {

@@ -22,9 +22,6 @@ enum class ExitStatus : uint8_t {
 
 ExitStatus get_exit_status(const Status& status);
 
-// Returns `error` with the code kInvalidArgument.
-Status convert_to_usage_error(const Status& error);
-
 // Returns `text` with each byte of a control character (C0, DEL, C1), a bidirectional override or
 // an invalid UTF-8 sequence written as \xNN.
 std::string escape_control_characters(std::string_view text);

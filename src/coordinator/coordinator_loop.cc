@@ -173,7 +173,8 @@ bool CoordinatorLoop::handle_client_frame(scheduler::SessionId session_id,
   } else {
     const Status error = make_error(StatusCode::kUnavailable, "coordinator {} is not the leader",
                                     net::format_address(server_->get_address()));
-    server_->send_frame(session_id, make_reply_frame(make_error_reply(error), log_error_));
+    server_->send_frame(session_id,
+                        make_reply_frame(scheduler::make_error_reply(error), log_error_));
   }
   return true;
 }

@@ -1,18 +1,18 @@
 #include "coordinator/leader.h"
 
 #include <algorithm>
-#include <chrono>
 #include <utility>
 #include <variant>
 
 #include "base/logging.h"
-#include "base/units.h"
 #include "coordinator/output_operation.h"
 #include "coordinator/submission.h"
 #include "storage/retry_status.h"
 
 namespace rangesort::coordinator {
 namespace {
+
+using scheduler::make_error_reply;
 
 // Each may take 1 KiB for each of 1.4 million files. More than one, so that a listing that hangs
 // delays no other.
@@ -29,14 +29,6 @@ proto::ClientRequest make_probe_request(const scheduler::Submission& submission)
 }
 
 }  // namespace
-
-proto::ClientReply make_error_reply(const Status& status) {
-  proto::ClientReply reply;
-  reply.set_error_code(static_cast<int32_t>(status.code()));
-  reply.set_error_message(get_message(status));
-  reply.set_error_path(get_attached_path(status));
-  return reply;
-}
 
 rpc::Frame make_reply_frame(proto::ClientReply reply, const Status& log_error) {
   reply.set_log_error_code(static_cast<int32_t>(log_error.code()));

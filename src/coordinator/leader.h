@@ -20,7 +20,6 @@
 
 namespace rangesort::coordinator {
 
-proto::ClientReply make_error_reply(const Status& status);
 rpc::Frame make_reply_frame(proto::ClientReply reply, const Status& log_error);
 
 // Used only on the scheduler thread. Storage work runs on background threads, and its results are

@@ -24,7 +24,7 @@ namespace rangesort::coordinator {
 namespace {
 
 using Kind = scheduler::OutputOperation::Kind;
-using InputChanges = scheduler::OutputResult::InputChanges;
+using input::InputChanges;
 
 // Unreachable input storage must not hold up a commit, whose manifest then says that the listing is
 // unknown. S3 lists 1,000 files in a request of about 200 ms.
@@ -33,9 +33,7 @@ constexpr std::chrono::milliseconds kInputListingTimeoutPerFile{1};
 
 Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
   RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
-  RS_ASSIGN_OR_RETURN(input::InputChanges changes, input::find_input_changes(job));
-  return InputChanges{std::move(changes.late_urls), std::move(changes.modified_files),
-                      std::move(changes.warning)};
+  return input::find_input_changes(job);
 }
 
 scheduler::OutputResult list_input(const proto::JobRecord& job) {
@@ -60,8 +58,7 @@ Result<std::optional<output::Manifest>> find_manifest(storage::Storage& storage,
 
 // A job whose output may be visible must not fail, so the scheduler has to repeat the operation.
 scheduler::OutputResult make_unknown_result(const Status& cause) {
-  return {.status =
-              attach_path({StatusCode::kUnavailable, cause.message()}, get_attached_path(cause))};
+  return {.status = change_error_code(cause, StatusCode::kUnavailable)};
 }
 
 // Tells whose manifest it is, and makes the job's own durable.

@@ -1,7 +1,5 @@
 #include "coordinator/submission.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <vector>
 
@@ -22,6 +20,7 @@
 #include "output/publication.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
+#include "scheduler/jobs/input_reconciliation.h"
 #include "sort/extent_digester.h"
 #include "sort/record_layout.h"
 #include "storage/extents.h"
@@ -31,7 +30,6 @@ namespace rangesort::coordinator {
 namespace {
 
 using input::convert_to_refusal;
-using Digests = std::vector<std::optional<proto::ContentDigest>>;
 
 constexpr uint64_t kSampleKeyCount = 5;
 // The coordinator reads this much in well under a minute, while the client waits.
@@ -73,76 +71,52 @@ void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& subm
 }
 
 // Gives each input file of the published job its current version, if that has the recorded content.
-Status repin_equal_files(const Digests& digests, scheduler::Submission& submission,
-                         const std::stop_token& stop_token) {
-  if (!submission.published_job || !(submission.inputs.ok() || submission.refused_inputs))
-    return {};
-  absl::flat_hash_map<std::string_view, const proto::InputFile*> current_files;
-  for (const proto::InputFile& file :
-       submission.refused_inputs ? *submission.refused_inputs : *submission.inputs) {
-    current_files[file.url()] = &file;
-  }
-  proto::JobRecord& job = *submission.published_job;
+Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile> listed_files,
+                         std::string& warning, const std::stop_token& stop_token) {
   google::protobuf::Map<uint32_t, std::string> versions;
   const proto::PinnedInputs inputs(job);
-  struct Comparison {
-    uint32_t file_index;
-    proto::InputFile current;
-    proto::ContentDigest digest;
-  };
-  std::vector<Comparison> comparisons;
+  std::vector<std::pair<uint32_t, proto::InputFile>> comparisons;  // With their current versions.
   uint64_t compared_bytes = 0;
-  for (uint32_t index = 0; index < inputs.get_count(); ++index) {
+  const scheduler::InputDifference difference(job, listed_files);
+  for (const auto& [index, version] : difference.other_versions) {
     const proto::InputFile& pinned = inputs.get_file(index);
-    const auto entry = current_files.find(pinned.url());
-    if (entry == current_files.end() ||
-        proto::get_stored_bytes(*entry->second) != proto::get_stored_bytes(pinned) ||
-        is_same_version(pinned.version(), entry->second->version())) {
-      continue;
-    }
-    const std::optional<proto::ContentDigest>& digest = digests[index];
-    if (digest && compared_bytes + pinned.size_bytes() <= kMaxComparedBytes) {
+    if (pinned.has_digest() && compared_bytes + pinned.size_bytes() <= kMaxComparedBytes) {
       compared_bytes += pinned.size_bytes();
-      comparisons.push_back({index, pinned, *digest});
-      comparisons.back().current.set_version(entry->second->version());
-    } else if (is_same_version(remove_change_time(pinned.version()), entry->second->version())) {
-      versions[index] = entry->second->version();
-      submission.input_warning = fmt::format(
+      comparisons.emplace_back(index, pinned).second.set_version(version);
+    } else if (is_same_version(remove_change_time(pinned.version()), version)) {
+      versions[index] = version;
+      warning = fmt::format(
           "file_count={} have another change time, last path={}; `rangesort verify` compares them",
           versions.size(), pinned.url());
     }
   }
   std::vector<const proto::InputFile*> files;
   files.reserve(comparisons.size());
-  for (const Comparison& comparison : comparisons) files.push_back(&comparison.current);
+  for (const auto& [file_index, file] : comparisons) files.push_back(&file);
   const uint32_t record_size = job.request().record_size();
   RS_ASSIGN_OR_RETURN(
       const auto contents,
       input::digest_files(files, record_size, compared_bytes + record_size, stop_token));
   for (size_t index = 0; index < comparisons.size(); ++index) {
-    const auto& [file_index, current, digest] = comparisons[index];
-    if (contents[index].ok() && contents[index]->size_bytes() == current.size_bytes() &&
-        sort::is_same_content(contents[index]->digest(), digest)) {
-      versions[file_index] = current.version();
+    const auto& [file_index, file] = comparisons[index];
+    if (contents[index].ok() && contents[index]->size_bytes() == file.size_bytes() &&
+        sort::is_same_content(contents[index]->digest(), file.digest())) {
+      versions[file_index] = file.version();
     }
   }
   if (!versions.empty()) proto::set_pinned_versions(job, versions);
   return {};
 }
 
-// Sets `digests` to those of the published job's input files, if there is such a job.
-Status inspect_output(scheduler::Submission& submission, Digests& digests) {
+Status inspect_output(scheduler::Submission& submission) {
   const std::string& output_url = submission.request.output_url();
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
   submission.staging_url = storage->get_staging_url(output_url, submission.job_id);
   Status status = storage->check_output_unused(output_url);
   submission.output_status = convert_to_refusal(status);
   if (!absl::IsAlreadyExists(status)) return status;
-  RS_ASSIGN_OR_RETURN(std::optional<output::PublishedJob> published,
-                      output::read_published_job(*storage, output_url));
-  if (published) {
-    digests = std::move(published->input_digests);
-    submission.published_job = std::move(published->job);
+  RS_ASSIGN_OR_RETURN(submission.published_job, output::read_published_job(*storage, output_url));
+  if (submission.published_job) {
     const std::string& job_id = submission.published_job->job_id();
     // The id becomes part of a path that cleanup deletes.
     if (job_id.empty() || job_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
@@ -159,11 +133,8 @@ Status inspect_output(scheduler::Submission& submission, Digests& digests) {
 }
 
 // A corrected output answers both its own command and that of the output which it corrects.
-Status inspect_corrected_output(scheduler::Submission& submission) {
-  if (!submission.published_job || !(submission.inputs.ok() || submission.refused_inputs))
-    return {};
-  std::vector<proto::InputFile>& files =
-      submission.refused_inputs ? *submission.refused_inputs : *submission.inputs;
+Status inspect_corrected_output(scheduler::Submission& submission,
+                                std::vector<proto::InputFile>& files) {
   const proto::JobRequest& request = submission.request;
   proto::JobRecord& published = *submission.published_job;
   if (std::ranges::equal(published.request().input_urls(), request.input_urls())) {
@@ -206,8 +177,7 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
   RS_ASSIGN_OR_RETURN(*submission.request.mutable_output_url(),
                       storage::normalize_url(request.output_url()));
   // The output comes first, so that its input list is packed before the listing takes memory.
-  Digests digests;
-  if (const Status status = convert_to_refusal(inspect_output(submission, digests)); !status.ok()) {
+  if (const Status status = convert_to_refusal(inspect_output(submission)); !status.ok()) {
     // Its mounts and credentials may differ from the client's.
     return make_error(status.code(), "the coordinator cannot use the output: {}",
                       get_message(status));
@@ -217,8 +187,13 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
   if (submission.inputs.ok() && !submission.published_job) {
     RS_RETURN_IF_ERROR(input::estimate_sizes(submission.request, *submission.inputs));
   }
-  RS_RETURN_IF_ERROR(repin_equal_files(digests, submission, stop_token));
-  RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission)));
+  if (submission.published_job && (submission.inputs.ok() || submission.refused_inputs)) {
+    std::vector<proto::InputFile>& files =
+        submission.refused_inputs ? *submission.refused_inputs : *submission.inputs;
+    RS_RETURN_IF_ERROR(
+        repin_equal_files(*submission.published_job, files, submission.input_warning, stop_token));
+    RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission, files)));
+  }
   RS_RETURN_IF_ERROR(inject_fault("coordinator.after_inspection", request.output_url()));
   return submission;
 }
@@ -230,12 +205,9 @@ Result<std::string> sample_dry_run_input(scheduler::Submission& submission) {
   const uint32_t record_size = request.record_size();
   RS_ASSIGN_OR_RETURN(const sort::RecordLayout layout,
                       sort::RecordLayout::parse(request.key(), record_size));
-  RS_RETURN_IF_ERROR(convert_to_refusal(
-      run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
-        if (proto::get_stored_bytes(files[index]) == 0) return Status();
-        std::byte first_byte{};
-        return storage::read_stored_range(files[index], 0, {&first_byte, 1});
-      })));
+  RS_RETURN_IF_ERROR(convert_to_refusal(run_in_parallel(
+      files.size(), kStorageConcurrency,
+      [&](size_t index, size_t) { return storage::check_readable(files[index]); })));
   uint64_t record_count = 0;
   for (const proto::InputFile& file : files) record_count += file.size_bytes() / record_size;
   if (std::ranges::any_of(files, &proto::InputFile::is_size_estimated)) {

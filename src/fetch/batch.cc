@@ -136,7 +136,7 @@ class StoredBatch final : public Batch {
   };
 
   Result<std::byte*> allocate_bytes(size_t size_bytes) {
-    size_bytes = divide_rounding_up(size_bytes, alignof(BlockNode)) * alignof(BlockNode);
+    size_bytes = round_up(size_bytes, alignof(BlockNode));
     if (size_bytes <= free_space_.size()) return take_prefix(free_space_, size_bytes).data();
     has_overflowed_ = true;
     return make_error(StatusCode::kOutOfRange, "the blocks of a batch exceed capacity_bytes={}",

@@ -52,7 +52,7 @@ Status CompressedReader::locate_extents() {
     const auto [begin_index, end_index] = groups[group];
     const Status status = locate_frames(begin_index, end_index);
     for (int index = begin_index; index < end_index; ++index) locations_[index].status = status;
-    return absl::IsUnavailable(status) ? status : Status();
+    return keep_outage(status);
   }));
 
   std::vector<Prefetcher::Request> requests;

@@ -185,12 +185,11 @@ class S3Reader final : public DirectoryReader {
 Status ListingBudget::add_bytes(std::string_view url, uint64_t size_bytes) {
   if (stop_token_.stop_requested()) return absl::CancelledError("the client has left");
   if ((used_bytes_ += size_bytes) <= output::kMaxInputListBytes) return absl::OkStatus();
-  return attach_path(
-      make_error(StatusCode::kInvalidArgument,
-                 "input={}: the list of input files exceeds the limit of {} MiB, or about 1.4 "
-                 "million names; check for overlapping URLs, or concatenate small files",
-                 url, output::kMaxInputListBytes / kMiB),
-      url);
+  return make_path_error(
+      StatusCode::kInvalidArgument, url,
+      "input={}: the list of input files exceeds the limit of {} MiB, or about 1.4 million names; "
+      "check for overlapping URLs, or concatenate small files",
+      url, output::kMaxInputListBytes / kMiB);
 }
 
 Status ListingBudget::add_entry(std::string_view url) {

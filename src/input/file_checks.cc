@@ -56,13 +56,12 @@ std::vector<Status> inspect_files(std::span<const proto::InputFile* const> files
 void check_archived_files(InputSelection& selection) {
   std::vector<const proto::InputFile*> files;
   for (const auto& [file, identity] : selection.files) {
-    if (file.is_archived() && proto::get_stored_bytes(file) > 0) files.push_back(&file);
+    if (file.is_archived()) files.push_back(&file);
   }
   std::vector<Status> errors(files.size());
   run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
-    std::byte first_byte{};
-    errors[index] = storage::read_stored_range(*files[index], 0, {&first_byte, 1});
-    return absl::IsUnavailable(errors[index]) ? errors[index] : Status();
+    errors[index] = storage::check_readable(*files[index]);
+    return keep_outage(errors[index]);
   }).IgnoreError();  // The maps wait for the end of an outage.
   for (size_t index = 0; index < files.size(); ++index) {
     if (!absl::IsPermissionDenied(errors[index])) continue;

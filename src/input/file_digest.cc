@@ -16,7 +16,8 @@ constexpr uint64_t kBufferBytes = kMiB;
 
 Result<proto::SourceFile> digest_file(const proto::InputFile& file, uint32_t record_size,
                                       uint64_t max_bytes, const std::stop_token& stop_token) {
-  proto::SourceFile source = proto::make_source_file(file, proto::ContentDigest());
+  proto::SourceFile source = proto::make_source_file(file);
+  *source.mutable_digest() = {};
   source.set_size_bytes(0);
   std::vector<std::byte> buffer(std::min(max_bytes, kBufferBytes / record_size * record_size));
   RS_RETURN_IF_ERROR(visit_content(file, 0, max_bytes, buffer, [&](std::span<std::byte> bytes) {

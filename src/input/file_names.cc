@@ -167,12 +167,10 @@ Status make_name_error(const std::string& url, NameKind kind) {
   if (kind == NameKind::kBackup) cause = "a backup copy; remove it";
   if (kind == NameKind::kOtherFormat)
     cause = "a compressed format other than *.gz and *.zst; decompress it";
-  return attach_path(
-      make_error(
-          StatusCode::kInvalidArgument,
-          "input={}: its name indicates {}, skip it with --exclude, or accept it with --include",
-          url, cause),
-      url);
+  return make_path_error(
+      StatusCode::kInvalidArgument, url,
+      "input={}: its name indicates {}, skip it with --exclude, or accept it with --include", url,
+      cause);
 }
 
 std::optional<std::string> parse_staging_name(std::string_view name) {

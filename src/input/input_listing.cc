@@ -46,7 +46,7 @@ Status refuse_held_files(const proto::JobRequest& request,
     if (match.relation == sort::Relation::kDifferent ||
         (may_skip && match.source.file->has_digest()))
       continue;
-    const proto::SourceFile file = proto::make_source_file(*files[index], std::nullopt);
+    const proto::SourceFile file = proto::make_source_file(*files[index]);
     sort::refuse_duplicate({&file}, match.source, match.relation, selection.refusals);
   }
   return absl::OkStatus();

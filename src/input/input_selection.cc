@@ -123,12 +123,12 @@ Status skip_headers(const proto::InputOptions& options, InputSelection& selectio
                                                   file.size_bytes(), options.header_bytes()));
   };
   std::vector<Status> errors(selection.files.size());
-  RS_RETURN_IF_ERROR(run_in_parallel(
-      errors.size(), prefix.empty() ? 1 : kListingConcurrency, [&](size_t index, size_t) {
-        if (stop_token.stop_requested()) return absl::CancelledError("the client has left");
-        errors[index] = skip_header(selection.files[index].file);
-        return absl::IsUnavailable(errors[index]) ? errors[index] : Status();
-      }));
+  const size_t thread_count = prefix.empty() ? 1 : kListingConcurrency;
+  RS_RETURN_IF_ERROR(run_in_parallel(errors.size(), thread_count, [&](size_t index, size_t) {
+    if (stop_token.stop_requested()) return absl::CancelledError("the client has left");
+    errors[index] = skip_header(selection.files[index].file);
+    return keep_outage(errors[index]);
+  }));
   for (size_t index = 0; index < errors.size(); ++index) {
     if (!errors[index].ok()) selection.bad_files[selection.files[index].file.url()] = errors[index];
   }
@@ -243,7 +243,7 @@ std::vector<const proto::InputFile*> find_source_files(const std::vector<ListedF
 
 Status convert_to_refusal(const Status& status) {
   if (status.ok() || absl::IsUnavailable(status)) return status;
-  return attach_path({StatusCode::kInvalidArgument, status.message()}, get_attached_path(status));
+  return change_error_code(status, StatusCode::kInvalidArgument);
 }
 
 }  // namespace rangesort::input

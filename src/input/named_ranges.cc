@@ -36,7 +36,7 @@ Status check_missing_manifest(const proto::InputOptions& options, const std::str
     refusals.add_refusal(output_url,
                          "is an output without its manifest, so it may be an incomplete copy");
   }
-  return absl::IsUnavailable(status) ? status : absl::OkStatus();
+  return keep_outage(status);
 }
 
 // A pattern cannot match a range file that has been lost.

@@ -71,7 +71,7 @@ Prefetcher::Pieces Prefetcher::fetch_pieces(Pieces pieces) const {
         Piece& piece = pieces[index];
         piece.status = storage::read_stored_range(*requests_[piece.request_index].file,
                                                   piece.offset, piece.bytes);
-        return absl::IsUnavailable(piece.status) ? piece.status : Status();
+        return keep_outage(piece.status);
       });
   for (Piece& piece : pieces) piece.status.Update(outage);
   return pieces;

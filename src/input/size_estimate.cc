@@ -29,8 +29,6 @@ constexpr uint64_t kMaxDividedFileCount = 4000;
 // No store holds more in one file, and sums of larger sizes could overflow.
 constexpr uint64_t kMaxFileBytes = uint64_t{1} << 46;
 
-Status keep_outage(const Status& status) { return absl::IsUnavailable(status) ? status : Status(); }
-
 void set_content_bytes(proto::InputFile& file, uint64_t content_bytes, uint32_t record_size) {
   content_bytes = std::min(content_bytes, kMaxFileBytes);
   const uint64_t size_bytes = content_bytes - std::min(content_bytes, file.header_bytes());

@@ -199,8 +199,8 @@ Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::Jo
     if (manifest.ok()) {
       outputs.push_back({url, *std::move(manifest)});
     } else {
-      refusals.add_error(attach_path(
-          absl::InvalidArgumentError("--exclude-sorted: " + get_message(manifest.status())), url));
+      refusals.add_error(make_path_error(StatusCode::kInvalidArgument, url, "--exclude-sorted: {}",
+                                         get_message(manifest.status())));
     }
   }
   for (size_t index = 0, named_count = outputs.size(); index < named_count; ++index) {

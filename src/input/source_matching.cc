@@ -141,7 +141,7 @@ class FileMatcher {
       match_first(index, by_size_, file.size_bytes(),
                   is_object ? Relation::kEqual : Relation::kUndecided, is_moved);
     }
-    return absl::IsUnavailable(status) ? status : Status();
+    return keep_outage(status);
   }
 
   // Compares up to `max_bytes` of each of these files with the sources.

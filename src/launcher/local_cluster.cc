@@ -14,7 +14,6 @@
 #include "base/resource_limits.h"
 #include "base/text_file.h"
 #include "client/job_options.h"
-#include "console/console.h"
 #include "console/progress_display.h"
 #include "net/cluster_secret.h"
 #include "rpc/message_server.h"
@@ -68,7 +67,8 @@ Result<std::string> resolve_directory_option(std::string_view option_name, std::
 Status create_local_directory(const std::string& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
-  return error ? console::convert_to_usage_error(make_errno_error(error.value(), "mkdir", path))
+  return error ? change_error_code(make_errno_error(error.value(), "mkdir", path),
+                                   StatusCode::kInvalidArgument)
                : Status();
 }
 
@@ -80,7 +80,7 @@ Result<FileDescriptor> lock_cluster_directory(const std::string& directory) {
       ::fstat(file.get(), &attributes) == 0) {
     if (attributes.st_nlink > 0) return file;
   } else if (errno != EWOULDBLOCK && errno != ENOENT) {
-    return console::convert_to_usage_error(make_errno_error(errno, "lock", path));
+    return change_error_code(make_errno_error(errno, "lock", path), StatusCode::kInvalidArgument);
   }
   return make_error(StatusCode::kAlreadyExists,
                     "directory={} is in use by another rangesort process", directory);

@@ -10,7 +10,6 @@
 
 #include "base/parallel.h"
 #include "base/random_id.h"
-#include "console/console.h"
 #include "launcher/local_cluster.h"
 #include "storage/url.h"
 
@@ -138,7 +137,7 @@ Status SortDirectories::create_private_directory(const std::string& path) {
   RS_RETURN_IF_ERROR(create_local_directory(storage::get_parent_url(path)));
   if (::mkdir(path.c_str(), S_IRWXU) == 0) return {};
   if (errno != EEXIST)
-    return console::convert_to_usage_error(make_errno_error(errno, "mkdir", path));
+    return change_error_code(make_errno_error(errno, "mkdir", path), StatusCode::kInvalidArgument);
   if (is_own_directory(path)) return {};
   return make_error(StatusCode::kInvalidArgument, "path={} is not a directory of uid={}", path,
                     ::geteuid());

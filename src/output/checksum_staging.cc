@@ -42,9 +42,8 @@ Result<std::string> load_checksums(storage::Storage& storage, const proto::JobRe
     RS_ASSIGN_OR_RETURN(checksums, storage.read_file(file.block_checksums_url(), size_bytes));
   }
   if (checksums.size() != size_bytes || !matches_block_digest(checksums, file.block_digest())) {
-    return attach_path(
-        make_error(StatusCode::kDataLoss, "the block checksums of file={} are corrupt", file.url()),
-        file.url());
+    return make_path_error(StatusCode::kDataLoss, file.url(),
+                           "the block checksums of file={} are corrupt", file.url());
   }
   return checksums;
 }

@@ -6,7 +6,7 @@
 #include "base/sizes.h"
 #include "compression/frame_codec.h"
 #include "compression/seek_table.h"
-#include "storage/storage.h"
+#include "storage/extents.h"
 
 namespace rangesort::output {
 
@@ -31,16 +31,15 @@ Status FrameReader::read_blocks(uint64_t offset_bytes, std::span<std::byte> reco
       const uint64_t max_offset = std::min(offsets[index] + workspace.size(), offsets[end_index]);
       frames = workspace.first(*std::prev(std::ranges::upper_bound(offsets, max_offset)) -
                                offsets[index]);
-      RS_RETURN_IF_ERROR(read_stored_bytes(offsets[index], frames));
+      RS_RETURN_IF_ERROR(storage::read_stored_range(file_, offsets[index], frames));
     }
     const std::span<std::byte> frame = take_prefix(frames, offsets[index + 1] - offsets[index]);
     const Status status =
         decoder.decode_frame(frame, take_prefix(records, std::min(records.size(), block_bytes_)));
     if (!status.ok()) {
-      return attach_path(make_error(StatusCode::kDataLoss,
-                                    "file={}: the zstd frame at offset_bytes={} is corrupt: {}",
-                                    file_.url(), offsets[index], get_message(status)),
-                         file_.url());
+      return make_path_error(StatusCode::kDataLoss, file_.url(),
+                             "file={}: the zstd frame at offset_bytes={} is corrupt: {}",
+                             file_.url(), offsets[index], get_message(status));
     }
   }
   return {};
@@ -58,11 +57,10 @@ Result<FrameReader::FrameOffsets> FrameReader::get_frame_offsets(bool is_last_re
 // The manifest determines the table's size, and the content size of each frame.
 Result<FrameReader::FrameOffsets> FrameReader::read_seek_table() const {
   const auto make_table_error = [&] {
-    return attach_path(make_error(StatusCode::kDataLoss,
-                                  "file={}: its zstd seek table is corrupt, or is not that of "
-                                  "content_bytes={} in frames of block_bytes={}",
-                                  file_.url(), file_.size_bytes(), block_bytes_),
-                       file_.url());
+    return make_path_error(StatusCode::kDataLoss, file_.url(),
+                           "file={}: its zstd seek table is corrupt, or is not that of "
+                           "content_bytes={} in frames of block_bytes={}",
+                           file_.url(), file_.size_bytes(), block_bytes_);
   };
   const uint64_t frame_count = divide_rounding_up(file_.size_bytes(), block_bytes_);
   const uint64_t table_bytes = compression::get_seek_table_bytes(frame_count);
@@ -71,7 +69,7 @@ Result<FrameReader::FrameOffsets> FrameReader::read_seek_table() const {
   }
   const uint64_t table_offset = file_.compressed_bytes() - table_bytes;
   std::vector<std::byte> table(table_bytes);
-  RS_RETURN_IF_ERROR(read_stored_bytes(table_offset, table));
+  RS_RETURN_IF_ERROR(storage::read_stored_range(file_, table_offset, table));
   const Result<std::vector<compression::FrameSize>> frames = compression::parse_seek_table(table);
   if (!frames.ok() || frames->size() != frame_count) return make_table_error();
   auto offsets = std::make_shared<std::vector<uint64_t>>(1);
@@ -86,12 +84,6 @@ Result<FrameReader::FrameOffsets> FrameReader::read_seek_table() const {
   }
   if (offsets->back() != table_offset) return make_table_error();
   return offsets;
-}
-
-Status FrameReader::read_stored_bytes(uint64_t offset_bytes, std::span<std::byte> buffer) const {
-  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(file_.url()));
-  return storage->read_range({file_.url(), file_.compressed_bytes(), file_.version()}, offset_bytes,
-                             buffer);
 }
 
 }  // namespace rangesort::output

@@ -33,7 +33,6 @@ class FrameReader {
 
   Result<FrameOffsets> get_frame_offsets(bool is_last_read);
   Result<FrameOffsets> read_seek_table() const;
-  Status read_stored_bytes(uint64_t offset_bytes, std::span<std::byte> buffer) const;
 
   const proto::InputFile file_;
   const uint64_t block_bytes_;

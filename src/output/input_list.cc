@@ -29,11 +29,10 @@ constexpr std::array<std::string_view, 6> kSkipReasonNames = {"hidden", "exclude
                                                               "sorted", "duplicate", "unfinished"};
 constexpr std::array<std::string_view, 3> kDuplicatePolicyNames = {"refuse", "skip", "keep"};
 
-using OptionalDigest = std::optional<proto::ContentDigest>;
 using Strings = google::protobuf::RepeatedPtrField<std::string>;
 
 template <typename File>
-OutputJson encode_file(const File& file, const proto::ContentDigest* digest) {
+OutputJson encode_file(const File& file) {
   OutputJson element = {{"url", encode_bytes(file.url())},
                         {"size_bytes", proto::get_stored_bytes(file)},
                         {"version", encode_bytes(file.version())}};
@@ -41,11 +40,12 @@ OutputJson encode_file(const File& file, const proto::ContentDigest* digest) {
     element["decompressed_bytes"] = file.header_bytes() + file.size_bytes();
   }
   if (file.header_bytes() > 0) element["header_bytes"] = file.header_bytes();
-  if (digest != nullptr) {
-    element["checksum"] = format_checksum(digest->checksum());
-    element["ordered_checksum"] = format_checksum(digest->ordered_checksum());
-    element["first_record_checksum"] = format_checksum(digest->first_record_checksum());
-    element["head_hashes"] = fmt::format("{:08x}", fmt::join(digest->head_hashes(), ""));
+  if (file.has_digest()) {
+    const proto::ContentDigest& digest = file.digest();
+    element["checksum"] = format_checksum(digest.checksum());
+    element["ordered_checksum"] = format_checksum(digest.ordered_checksum());
+    element["first_record_checksum"] = format_checksum(digest.first_record_checksum());
+    element["head_hashes"] = fmt::format("{:08x}", fmt::join(digest.head_hashes(), ""));
   }
   return element;
 }
@@ -55,7 +55,7 @@ uint64_t decode_header_bytes(const JsonField& object, uint64_t max_bytes = INT64
 }
 
 template <typename File>
-OptionalDigest decode_file(const JsonField& element, File& file) {
+void decode_file(const JsonField& element, File& file) {
   file.set_url(element["url"].get_bytes());
   uint64_t size_bytes = element["size_bytes"].get_unsigned();
   if (element.has_member("decompressed_bytes")) {
@@ -65,12 +65,12 @@ OptionalDigest decode_file(const JsonField& element, File& file) {
   file.set_header_bytes(decode_header_bytes(element, size_bytes));
   file.set_size_bytes(size_bytes - file.header_bytes());
   file.set_version(element["version"].get_bytes());
-  if (!element.has_member("checksum")) return std::nullopt;
-  proto::ContentDigest digest;
+  if (!element.has_member("checksum")) return;
+  proto::ContentDigest& digest = *file.mutable_digest();
   digest.set_checksum(element["checksum"].get_checksum());
   digest.set_ordered_checksum(element["ordered_checksum"].get_checksum());
   digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
-  if (!element.has_member("head_hashes")) return digest;
+  if (!element.has_member("head_hashes")) return;
   const std::string bytes = element["head_hashes"].get_hex_bytes();
   for (size_t offset = 0; offset + sizeof(uint32_t) <= bytes.size() &&
                           offset < (sort::kHeadRecordCount - 1) * sizeof(uint32_t);
@@ -79,7 +79,6 @@ OptionalDigest decode_file(const JsonField& element, File& file) {
     std::memcpy(&hash, &bytes[offset], sizeof(hash));
     digest.add_head_hashes(be32toh(hash));
   }
-  return digest;
 }
 
 void add_strings(std::string_view name, const Strings& strings, DocumentWriter& writer) {
@@ -94,8 +93,7 @@ StreamedArray stream_strings(std::string_view name, Strings& strings) {
 
 void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer) {
   writer.add_array("inherited_sources", provenance.inherited_sources_size(), [&](size_t index) {
-    const proto::SourceFile& source = provenance.inherited_sources(static_cast<int>(index));
-    return encode_file(source, source.has_digest() ? &source.digest() : nullptr);
+    return encode_file(provenance.inherited_sources(static_cast<int>(index)));
   });
   writer.add_array("origins", provenance.origins_size(), [&](size_t index) -> OutputJson {
     const proto::Origin& origin = provenance.origins(static_cast<int>(index));
@@ -131,9 +129,9 @@ void decode_skipped_file(const JsonField& element, proto::SkippedFile& file) {
 
 Status check_digest_sum(const InputList& list, const Manifest& manifest) {
   uint64_t checksum = 0;
-  for (const OptionalDigest& digest : list.digests) {
-    if (!digest) return absl::OkStatus();
-    checksum += digest->checksum();
+  for (const proto::InputFile& file : list.files) {
+    if (!file.has_digest()) return absl::OkStatus();
+    checksum += file.digest().checksum();
   }
   if (checksum == manifest.checksum) return absl::OkStatus();
   return make_error(StatusCode::kDataLoss,
@@ -141,8 +139,7 @@ Status check_digest_sum(const InputList& list, const Manifest& manifest) {
                     checksum, manifest.checksum);
 }
 
-std::string serialize_files(const auto& files, const std::vector<OptionalDigest>& digests,
-                            const proto::InputOptions& options,
+std::string serialize_files(const auto& files, const proto::InputOptions& options,
                             const proto::Provenance* provenance) {
   DocumentWriter writer;
   writer.add_member("format_version", kInputListFormatVersion);
@@ -156,8 +153,7 @@ std::string serialize_files(const auto& files, const std::vector<OptionalDigest>
   add_strings("exclude_sorted", options.excluded_output_urls(), writer);
   writer.add_array("files", files.size(), [&](size_t index) {
     const proto::InputFile& file = *(files.begin() + static_cast<std::ptrdiff_t>(index));
-    const OptionalDigest& digest = digests.at(index);
-    OutputJson element = encode_file(file, digest ? &*digest : nullptr);
+    OutputJson element = encode_file(file);
     if (proto::is_compressed(file)) {
       element["compression"] = file.compression() == proto::COMPRESSION_GZIP ? "gzip" : "zstd";
     }
@@ -196,17 +192,12 @@ Result<proto::DuplicatePolicy> parse_duplicate_policy(std::string_view name) {
 }
 
 std::string serialize_input_list(const InputList& list) {
-  return serialize_files(list.files, list.digests, list.options,
-                         list.provenance ? &*list.provenance : nullptr);
+  return serialize_files(list.files, list.options, list.provenance ? &*list.provenance : nullptr);
 }
 
 std::string serialize_job_inputs(const proto::JobRecord& job) {
   const proto::PinnedInputs inputs(job);
-  std::vector<OptionalDigest> digests;
-  for (const proto::InputFile& file : inputs.get_files()) {
-    digests.push_back(file.has_digest() ? OptionalDigest(file.digest()) : std::nullopt);
-  }
-  return serialize_files(inputs.get_files(), digests, job.request().input_options(),
+  return serialize_files(inputs.get_files(), job.request().input_options(),
                          job.has_provenance() ? &job.provenance() : nullptr);
 }
 
@@ -215,7 +206,7 @@ Result<InputList> parse_input_list(std::string_view content) {
   proto::Provenance provenance;
   const auto add_file = [&](const JsonField& element) {
     proto::InputFile& file = list.files.emplace_back();
-    list.digests.push_back(decode_file(element, file));
+    decode_file(element, file);
     if (file.compressed_bytes() > 0) {
       file.set_compression(element["compression"].get_string() == "gzip" ? proto::COMPRESSION_GZIP
                                                                          : proto::COMPRESSION_ZSTD);
@@ -223,10 +214,7 @@ Result<InputList> parse_input_list(std::string_view content) {
     if (element.has_member("output")) file.set_sorted_output_url(element["output"].get_bytes());
   };
   const auto add_source = [&](const JsonField& element) {
-    proto::SourceFile& source = *provenance.add_inherited_sources();
-    if (const OptionalDigest digest = decode_file(element, source)) {
-      *source.mutable_digest() = *digest;
-    }
+    decode_file(element, *provenance.add_inherited_sources());
   };
   const auto add_skipped_file = [&](const JsonField& element) {
     decode_skipped_file(element, *provenance.add_skipped_files());
@@ -290,7 +278,7 @@ Result<InputList> read_input_list(storage::Storage& storage, const std::string& 
   Result<InputList> list = parse_input_list(content);
   const Status status = list.ok() ? check_digest_sum(*list, manifest) : list.status();
   if (status.ok()) return list;
-  return attach_path(make_error(status.code(), "file={}: {}", url, get_message(status)), url);
+  return make_path_error(status.code(), url, "file={}: {}", url, get_message(status));
 }
 
 Result<InputList> read_input_list(const std::string& output_url, const Manifest& manifest) {

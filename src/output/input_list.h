@@ -23,9 +23,8 @@ inline constexpr uint64_t kMaxInputListBytes = 384 * kMiB;
 constexpr uint64_t get_list_entry_bytes(std::string_view url) { return url.size() + 230; }
 
 struct InputList {
-  std::vector<proto::InputFile> files;                       // In input order.
-  std::vector<std::optional<proto::ContentDigest>> digests;  // One for each file.
-  std::optional<proto::Provenance> provenance;               // Absent in a list of release 1.0.
+  std::vector<proto::InputFile> files;          // In input order.
+  std::optional<proto::Provenance> provenance;  // Absent in a list of release 1.0.
   proto::InputOptions options;
 };
 

@@ -101,17 +101,6 @@ Status validate_checksum_files(const Manifest& manifest) {
   return absl::OkStatus();
 }
 
-template <typename Document>
-Result<Document> read_document(storage::Storage& storage, const std::string& url,
-                               Result<Document> (*parse_document)(std::string_view)) {
-  RS_ASSIGN_OR_RETURN(const std::string content, storage.read_file(url, kMaxDocumentBytes));
-  Result<Document> document = parse_document(content);
-  if (document.ok()) return document;
-  return attach_path(
-      make_error(document.status().code(), "file={}: {}", url, get_message(document.status())),
-      url);
-}
-
 }  // namespace
 
 std::vector<ChecksumLocation> locate_block_checksums(const Manifest& manifest) {
@@ -145,13 +134,13 @@ Result<proto::InputFile> pin_listed_file(const std::string& output_url, const st
   const std::string url = storage::join_url(output_url, path);
   Result<proto::InputFile> file = storage::pin_file(url);
   if (absl::IsNotFound(file.status())) {
-    return attach_path(make_data_loss_error("file={} is in the manifest but is missing", url), url);
+    return make_path_error(StatusCode::kDataLoss, url, "file={} is in the manifest but is missing",
+                           url);
   }
   if (file.ok() && file->size_bytes() != size_bytes) {
-    return attach_path(
-        make_data_loss_error("file={}: size_bytes={} differs from the manifest's size_bytes={}",
-                             url, file->size_bytes(), size_bytes),
-        url);
+    return make_path_error(StatusCode::kDataLoss, url,
+                           "file={}: size_bytes={} differs from the manifest's size_bytes={}", url,
+                           file->size_bytes(), size_bytes);
   }
   return file;
 }
@@ -180,10 +169,9 @@ Status pin_range_files(const std::string& output_url, std::span<const ManifestRa
 
 Status check_range_checksum(const ManifestRange& range, const std::string& url, uint64_t checksum) {
   if (checksum == range.checksum) return absl::OkStatus();
-  return attach_path(
-      make_data_loss_error("file={}: checksum={:016x} differs from the manifest's checksum={:016x}",
-                           url, checksum, range.checksum),
-      url);
+  return make_path_error(StatusCode::kDataLoss, url,
+                         "file={}: checksum={:016x} differs from the manifest's checksum={:016x}",
+                         url, checksum, range.checksum);
 }
 
 Status validate_manifest(const Manifest& manifest) {
@@ -220,7 +208,12 @@ Status validate_manifest(const Manifest& manifest) {
 }
 
 Result<Manifest> read_manifest(storage::Storage& storage, const std::string& output_url) {
-  return read_document(storage, storage::join_url(output_url, kManifestName), parse_manifest);
+  const std::string url = storage::join_url(output_url, kManifestName);
+  RS_ASSIGN_OR_RETURN(const std::string content, storage.read_file(url, kMaxDocumentBytes));
+  Result<Manifest> manifest = parse_manifest(content);
+  if (manifest.ok()) return manifest;
+  return make_path_error(manifest.status().code(), url, "file={}: {}", url,
+                         get_message(manifest.status()));
 }
 
 Result<Manifest> read_manifest(const std::string& output_url) {
@@ -231,11 +224,10 @@ Result<Manifest> read_manifest(const std::string& output_url) {
 Result<Manifest> read_required_manifest(const std::string& output_url) {
   Result<Manifest> manifest = read_manifest(output_url);
   if (!absl::IsNotFound(manifest.status())) return manifest;
-  return attach_path(make_error(StatusCode::kInvalidArgument,
-                                "output={} is not the output of a finished job: it has no "
-                                "rangesort manifest ({})",
-                                output_url, kManifestName),
-                     output_url);
+  return make_path_error(
+      StatusCode::kInvalidArgument, output_url,
+      "output={} is not the output of a finished job: it has no rangesort manifest ({})",
+      output_url, kManifestName);
 }
 
 }  // namespace rangesort::output

@@ -18,11 +18,9 @@ TEST(ManifestTest, RoundTripsWithPathsThatAreNotUtf8) {
   EXPECT_EQ(parse_manifest(serialize_manifest(manifest)).value(), manifest);
 
   const proto::InputFile file = storage::make_input_file({"/latin-\xe9", 20, "etag"});
-  EXPECT_EQ(parse_input_list(serialize_input_list({{file}, {std::nullopt}}))
-                .value()
-                .files.at(0)
-                .SerializeAsString(),
-            file.SerializeAsString());
+  EXPECT_EQ(
+      parse_input_list(serialize_input_list({{file}})).value().files.at(0).SerializeAsString(),
+      file.SerializeAsString());
 }
 
 TEST(ManifestTest, RejectsEachInvalidMember) {

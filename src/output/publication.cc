@@ -95,8 +95,8 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
   return publication;
 }
 
-Result<std::optional<PublishedJob>> read_published_job(storage::Storage& storage,
-                                                       const std::string& output_url) {
+Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& storage,
+                                                           const std::string& output_url) {
   const Result<Manifest> manifest = read_manifest(storage, output_url);
   if (absl::IsNotFound(manifest.status())) return std::nullopt;
   RS_RETURN_IF_ERROR(manifest.status());
@@ -141,7 +141,7 @@ Result<std::optional<PublishedJob>> read_published_job(storage::Storage& storage
     file.set_first_key(range.first_key);
     file.set_last_key(range.last_key);
   }
-  return PublishedJob{std::move(job), std::move(inputs.digests)};
+  return job;
 }
 
 }  // namespace rangesort::output

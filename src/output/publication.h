@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/status.h"
 #include "proto/state.pb.h"
@@ -21,15 +20,10 @@ Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
                                                      const std::string& publisher_id,
                                                      int64_t commit_unix_ms);
 
-struct PublishedJob {
-  proto::JobRecord job;
-  std::vector<std::optional<proto::ContentDigest>> input_digests;  // One for each of job.inputs.
-};
-
 // Returns nullopt if `output_url` holds no manifest. Otherwise sets job_id, request (input_urls,
 // output_url, key, record_size, stable), inputs, input_bytes, state, submit_unix_ms, end_unix_ms
 // and accepted_files (with published URLs).
-Result<std::optional<PublishedJob>> read_published_job(storage::Storage& storage,
-                                                       const std::string& output_url);
+Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& storage,
+                                                           const std::string& output_url);
 
 }  // namespace rangesort::output

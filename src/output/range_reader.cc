@@ -63,13 +63,11 @@ Status RangeReader::read_blocks(RecordInterval blocks, std::span<std::byte> reco
     RS_ASSIGN_OR_RETURN(const uint64_t expected_checksum,
                         checksums_->read_checksum(first_checksum_index_ + block_index));
     if (checksum != expected_checksum) {
-      return attach_path(
-          make_error(StatusCode::kDataLoss,
-                     "file={}: the block at offset_bytes={} has checksum={:016x}, but "
-                     "checksum_file={} has checksum={:016x}",
-                     get_url(), begin * record_size_, checksum, checksums_->get_url(),
-                     expected_checksum),
-          get_url());
+      return make_path_error(StatusCode::kDataLoss, get_url(),
+                             "file={}: the block at offset_bytes={} has checksum={:016x}, but "
+                             "checksum_file={} has checksum={:016x}",
+                             get_url(), begin * record_size_, checksum, checksums_->get_url(),
+                             expected_checksum);
     }
   }
   return absl::OkStatus();

@@ -32,10 +32,9 @@ class SourceReader {
         generation > 0 || (list.provenance && !list.provenance->inherited_sources().empty());
     if (!list.provenance) return add_unmarked_files(list.files, manifest, generation);
     sources_.files.reserve(list.files.size() + list.provenance->inherited_sources_size());
-    for (size_t index = 0; index < list.files.size(); ++index) {
-      if (!list.files[index].sorted_output_url().empty()) continue;
-      RS_RETURN_IF_ERROR(
-          add_file(proto::InputFile(std::move(list.files[index])), std::move(list.digests[index])));
+    for (proto::InputFile& file : list.files) {
+      if (!file.sorted_output_url().empty()) continue;
+      RS_RETURN_IF_ERROR(add_file(proto::InputFile(std::move(file))));
     }
     for (proto::SourceFile& source : *list.provenance->mutable_inherited_sources()) {
       RS_RETURN_IF_ERROR(add_source(std::move(source)));
@@ -79,7 +78,7 @@ class SourceReader {
       if (const std::optional<std::string> url = get_range_output_url(file.url())) {
         files_by_output[*url].push_back(&file);
       } else {
-        RS_RETURN_IF_ERROR(add_file(file, std::nullopt));
+        RS_RETURN_IF_ERROR(add_file(file));
       }
     }
     for (const auto& [url, range_files] : files_by_output) {
@@ -96,7 +95,7 @@ class SourceReader {
         sources_.unknown_urls.push_back(url);
       }
       for (const proto::InputFile* file : range_files) {
-        RS_RETURN_IF_ERROR(add_file(*file, std::nullopt));
+        RS_RETURN_IF_ERROR(add_file(*file));
       }
     }
     return absl::OkStatus();
@@ -118,8 +117,8 @@ class SourceReader {
     return current.ok() && is_same_version(remove_change_time(file.version()), current->version());
   }
 
-  Status add_file(const proto::InputFile& file, std::optional<proto::ContentDigest> digest) {
-    return add_source(proto::make_source_file(file, std::move(digest)));
+  Status add_file(const proto::InputFile& file) {
+    return add_source(proto::make_source_file(file));
   }
 
   Status add_source(proto::SourceFile source) {

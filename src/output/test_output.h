@@ -85,8 +85,7 @@ class DatasetTest : public testing::Test {
     }
     write_file("input.dat", input);
     write_file("output/_inputs.json",
-               serialize_input_list({.files = {storage::pin_file(get_url("input.dat")).value()},
-                                     .digests = {std::nullopt}}));
+               serialize_input_list({.files = {storage::pin_file(get_url("input.dat")).value()}}));
     write_file("output/_manifest.json", serialize_manifest(manifest));
   }
 

@@ -1,7 +1,6 @@
 #include "output/zstd_range_writer.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 #include <vector>
 

@@ -6,7 +6,6 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <span>
 #include <vector>
 
 #include "partition/boundary_placement.h"

@@ -4,14 +4,14 @@
 
 namespace rangesort::proto {
 
-SourceFile make_source_file(const InputFile& file, std::optional<ContentDigest> digest) {
+SourceFile make_source_file(const InputFile& file) {
   SourceFile source;
   source.set_url(file.url());
   source.set_size_bytes(file.size_bytes());
   source.set_header_bytes(file.header_bytes());
   source.set_compressed_bytes(file.compressed_bytes());
   source.set_version(file.version());
-  if (digest) *source.mutable_digest() = *std::move(digest);
+  if (file.has_digest()) *source.mutable_digest() = file.digest();
   return source;
 }
 

@@ -26,7 +26,7 @@ uint64_t get_stored_bytes(const File& file) {
                                      : file.header_bytes() + file.size_bytes();
 }
 
-SourceFile make_source_file(const InputFile& file, std::optional<ContentDigest> digest);
+SourceFile make_source_file(const InputFile& file);
 
 // Returns `warning`, extended by one for the removed sources of `provenance`.
 std::string add_removal_warning(const std::string& warning, const Provenance& provenance);

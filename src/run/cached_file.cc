@@ -45,8 +45,7 @@ Status CachedFile::read_range(uint64_t offset, std::span<std::byte> output) cons
 
 FileRange CachedFile::align_range(FileRange range, uint64_t alignment_bytes) const {
   return {range.begin_offset / alignment_bytes * alignment_bytes,
-          std::min(divide_rounding_up(range.end_offset, alignment_bytes) * alignment_bytes,
-                   size_bytes_)};
+          std::min(round_up(range.end_offset, alignment_bytes), size_bytes_)};
 }
 
 // A second descriptor for each run would halve the number of runs that stay open.

@@ -87,7 +87,7 @@ Result<std::unique_ptr<RunReader>> RunReader::open(const std::string& path,
 }
 
 Status RunReader::annotate_error(const Status& status) const {
-  return attach_path(make_error(status.code(), "path={}: {}", path_, get_message(status)), path_);
+  return make_path_error(status.code(), path_, "path={}: {}", path_, get_message(status));
 }
 
 Status RunReader::read_footer(uint64_t name, ReadCache* read_cache) {

@@ -67,7 +67,7 @@ class RunWriter {
   // An index that would take more than half of `staging` goes on the heap.
   void allocate_index(std::span<std::byte>& staging) {
     const size_t entry_count = get_max_index_entry_count(plan_, options_.record_count);
-    const size_t index_bytes = divide_rounding_up(entry_count * sizeof(BlockBoundary), 4096) * 4096;
+    const size_t index_bytes = round_up(entry_count * sizeof(BlockBoundary), 4096);
     if (index_bytes <= staging.size() / 2) {
       index_ = {reinterpret_cast<BlockBoundary*>(take_prefix(staging, index_bytes).data()),
                 entry_count};

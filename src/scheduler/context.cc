@@ -43,14 +43,6 @@ void Context::send_message(SessionId session_id, proto::CoordinatorMessage messa
                          std::make_shared<const proto::CoordinatorMessage>(std::move(message))});
 }
 
-void Context::send_error(RequestId request_id, const Status& status) {
-  proto::ClientReply reply;
-  reply.set_error_code(static_cast<int32_t>(status.code()));
-  reply.set_error_message(get_message(status));
-  reply.set_error_path(get_attached_path(status));
-  add_effect(SendReply{request_id, std::move(reply)});
-}
-
 uint64_t Context::append_record(proto::LogRecord record) {
   proto::apply_log_record(record, state_);
   add_effect(AppendRecord{++last_sequence_, std::move(record)});

@@ -40,7 +40,9 @@ class Context {
   void add_effect(Effect effect) { effects_.push_back(std::move(effect)); }
   std::vector<Effect> take_effects() { return std::exchange(effects_, {}); }
   void send_message(SessionId session_id, proto::CoordinatorMessage message);
-  void send_error(RequestId request_id, const Status& status);
+  void send_error(RequestId request_id, const Status& status) {
+    add_effect(SendReply{request_id, make_error_reply(status)});
+  }
 
   // Both apply the record at once and return its sequence number.
   uint64_t append_record(proto::LogRecord record);

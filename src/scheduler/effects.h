@@ -37,6 +37,14 @@ struct SendReply {
   proto::ClientReply reply;
 };
 
+inline proto::ClientReply make_error_reply(const Status& status) {
+  proto::ClientReply reply;
+  reply.set_error_code(static_cast<int32_t>(status.code()));
+  reply.set_error_message(get_message(status));
+  reply.set_error_path(get_attached_path(status));
+  return reply;
+}
+
 // Records are numbered from 1 in each epoch. Answer with Scheduler::handle_log_durable.
 struct AppendRecord {
   uint64_t sequence;
@@ -71,17 +79,12 @@ struct OutputOperation {
 
 struct OutputResult {
   enum class Manifest { kAbsent, kPublished, kForeign };  // kForeign: other data is in OUTPUT.
-  struct InputChanges {
-    std::vector<std::string> late_urls;
-    std::vector<proto::InputFile> modified_files;  // With their current size and version.
-    std::string warning;                           // Why late_urls may be incomplete.
-  };
   Status status;  // kUnavailable: outcome unknown; the scheduler repeats the operation.
   Manifest manifest = Manifest::kAbsent;
   std::vector<uint32_t> damaged_range_indexes;  // Absent, or of another size or version.
   input::InputListing listing;                  // Set by kListInput.
   // Set by kCheck. For the time, see storage::PublishRequest.
-  Result<InputChanges> input_changes = InputChanges();
+  Result<input::InputChanges> input_changes = input::InputChanges();
   std::optional<SteadyTime> listing_expiry_time;
   bool was_repeated = false;  // Set by the scheduler: an earlier attempt had an unknown outcome.
 };

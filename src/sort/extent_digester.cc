@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/status.h"
 #include "sort/checksum.h"
 
 namespace rangesort::sort {

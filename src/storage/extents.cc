@@ -52,12 +52,18 @@ Status read_stored_range(const proto::InputFile& file, uint64_t offset_bytes,
   return storage->read_range(make_file_info(file), offset_bytes, buffer);
 }
 
+Status check_readable(const proto::InputFile& file) {
+  std::byte first_byte{};
+  return proto::get_stored_bytes(file) == 0 ? Status()
+                                            : read_stored_range(file, 0, {&first_byte, 1});
+}
+
 Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
                        std::span<std::byte> buffer, const FillCallback& on_filled) {
   RS_CHECK(!proto::is_compressed(file));
   RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(file.url()));
-  return storage->read_range_in_parts(make_file_info(file), file.header_bytes() + offset_bytes,
-                                      buffer, on_filled);
+  return storage->read_range(make_file_info(file), file.header_bytes() + offset_bytes, buffer,
+                             on_filled);
 }
 
 uint64_t get_read_size(uint64_t max_bytes, uint32_t record_size) {

@@ -31,7 +31,10 @@ Result<proto::InputFile> pin_file(const std::string& url);
 Status read_stored_range(const proto::InputFile& file, uint64_t offset_bytes,
                          std::span<std::byte> buffer);
 
-// Storage::read_range_in_parts, from the end of the header. Requires: `file` is raw.
+// Reads the first stored byte of `file`, if it has one.
+Status check_readable(const proto::InputFile& file);
+
+// Storage::read_range, from the end of the header. Requires: `file` is raw.
 Status read_file_range(const proto::InputFile& file, uint64_t offset_bytes,
                        std::span<std::byte> buffer, const FillCallback& on_filled = {});
 

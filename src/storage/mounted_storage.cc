@@ -2,7 +2,6 @@
 
 #include <cerrno>
 
-#include "base/error_number.h"
 #include "storage/posix_storage.h"
 
 namespace rangesort::storage {
@@ -19,9 +18,9 @@ class MountedStorage final : public PosixStorage {
   Result<FileInfo> get_file_info(const std::string& url) override {
     return classify_result(PosixStorage::get_file_info(url));
   }
-  Status read_range_in_parts(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
-                             const FillCallback& on_filled) override {
-    return classify_result(PosixStorage::read_range_in_parts(file, offset, buffer, on_filled));
+  Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
+                    const FillCallback& on_filled) override {
+    return classify_result(PosixStorage::read_range(file, offset, buffer, on_filled));
   }
   Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override {
     return classify_result(PosixStorage::read_file(url, max_size_bytes));
@@ -85,7 +84,7 @@ Status IoErrorClassifier::classify_error(Status status, Clock::time_point now) {
   if (now > last_error_time_ + kMaxOutageDuration) first_error_time_ = now;
   last_error_time_ = now;
   if (now > first_error_time_ + kMaxOutageDuration) return status;
-  return attach_path({StatusCode::kUnavailable, status.message()}, get_attached_path(status));
+  return change_error_code(status, StatusCode::kUnavailable);
 }
 
 std::unique_ptr<Storage> create_mounted_storage() { return std::make_unique<MountedStorage>(); }

@@ -103,10 +103,9 @@ Status link_file(const std::string& source_path, const std::string& target_path)
   if (::link(source_path.c_str(), target_path.c_str()) == 0) return {};
   const int error_number = errno;
   if (error_number == EPERM || error_number == EOPNOTSUPP || error_number == ENOSYS) {
-    return attach_path(make_error(StatusCode::kInvalidArgument,
-                                  "{}; outputs and state need a file system with hard links",
-                                  get_message(make_errno_error(error_number, "link", target_path))),
-                       target_path);
+    return make_path_error(StatusCode::kInvalidArgument, target_path,
+                           "{}; outputs and state need a file system with hard links",
+                           get_message(make_errno_error(error_number, "link", target_path)));
   }
   return make_errno_error(error_number, "link", error_number == ENOENT ? source_path : target_path);
 }

@@ -117,14 +117,8 @@ Result<FileInfo> PosixStorage::get_file_info(const std::string& url) {
   return make_file_info(url, attributes);
 }
 
-Status PosixStorage::read_range(const FileInfo& file, uint64_t offset,
-                                std::span<std::byte> buffer) {
-  return read_range_in_parts(file, offset, buffer, {});
-}
-
-Status PosixStorage::read_range_in_parts(const FileInfo& file, uint64_t offset,
-                                         std::span<std::byte> buffer,
-                                         const FillCallback& on_filled) {
+Status PosixStorage::read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
+                                const FillCallback& on_filled) {
   RS_RETURN_IF_ERROR(check_read_bounds(file, offset, buffer.size()));
   RS_RETURN_IF_ERROR(inject_fault("input.read", file.url));
   return retry_stale_handle([&]() -> Status {

@@ -152,7 +152,8 @@ Result<FileInfo> S3Storage::get_file_info(const std::string& url) {
                          response->http.get_header("x-amz-storage-class"));
 }
 
-Status S3Storage::read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) {
+Status S3Storage::read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
+                             const FillCallback& /*on_filled*/) {
   RS_RETURN_IF_ERROR(check_read_bounds(file, offset, buffer.size()));
   RS_RETURN_IF_ERROR(inject_fault("input.read", file.url));
   if (buffer.empty()) {

@@ -17,7 +17,8 @@ class S3Storage final : public ObjectStorage {
   Result<std::vector<FileInfo>> list_files(const std::string& directory_url) override;
   Status list_keys(const KeyQuery& query, const std::function<bool(FileInfo)>& visit_key) override;
   Result<FileInfo> get_file_info(const std::string& url) override;
-  Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) override;
+  Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
+                    const FillCallback& on_filled) override;
   Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override;
   Result<std::vector<std::string>> read_files(const std::vector<std::string>& urls,
                                               uint64_t max_size_bytes) override;

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "storage/storage_errors.h"
 #include "storage/url.h"
 
 namespace rangesort::storage {

@@ -85,14 +85,9 @@ class Storage {
 
   // Fills `buffer` from `offset`. Returns kFailedPrecondition unless the file still has the size
   // and version in `file`, whatever its inode number.
-  virtual Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) = 0;
-
-  // As read_range. Only a back end that loses nothing by small reads calls `on_filled`.
-  virtual Status read_range_in_parts(const FileInfo& file, uint64_t offset,
-                                     std::span<std::byte> buffer,
-                                     const FillCallback& /*on_filled*/) {
-    return read_range(file, offset, buffer);
-  }
+  // Only a back end that loses nothing by small reads calls `on_filled`.
+  virtual Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
+                            const FillCallback& on_filled = {}) = 0;
 
   // Returns a whole file, or kDataLoss if it exceeds `max_size_bytes`.
   virtual Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) = 0;

@@ -16,8 +16,8 @@ namespace rangesort::storage {
 template <typename... Args>
 Status make_storage_error(StatusCode code, std::string_view url, fmt::format_string<Args...> format,
                           Args&&... args) {
-  return attach_path(
-      make_error(code, "url={}: {}", url, fmt::format(format, std::forward<Args>(args)...)), url);
+  return make_path_error(code, url, "url={}: {}", url,
+                         fmt::format(format, std::forward<Args>(args)...));
 }
 
 inline Status check_pinned_version(const FileInfo& pinned, const FileInfo& current) {

@@ -85,8 +85,7 @@ class ScanPlan {
         const bool is_compressed = proto::is_compressed(*file);
         const uint64_t size_bytes =
             is_compressed ? file_bytes
-                          : std::min(divide_rounding_up(free_bytes, unit_bytes) * unit_bytes,
-                                     file_bytes - offset);
+                          : std::min(round_up(free_bytes, unit_bytes), file_bytes - offset);
         *tasks_.back().mutable_scan()->add_extents() =
             storage::make_extent(*file, offset, is_compressed && block_bytes == 0 ? 0 : size_bytes);
         file_indexes_.push_back(file_count_);
@@ -159,8 +158,7 @@ Result<std::vector<OptionalFile>> pin_files(
                            !proto::is_compressed(expected_files[index]) &&
                            listed->second.size_bytes == expected_files[index].size_bytes();
     results[index] = is_listed ? storage::make_input_file(listed->second) : pin_one_file(index);
-    const Status& status = results[index].status();
-    return absl::IsUnavailable(status) ? status : absl::OkStatus();
+    return keep_outage(results[index].status());
   }));
   std::vector<OptionalFile> files(file_count);
   for (size_t index = 0; index < file_count; ++index) {
@@ -184,6 +182,7 @@ Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
   }
   if (file.ok() && proto::is_compressed(listed_file)) {
     proto::InputFile compressed_file = listed_file;
+    compressed_file.clear_digest();  // It would enlarge the scan task.
     compressed_file.set_compressed_bytes(file->size_bytes());
     compressed_file.set_version(file->version());
     if (file->size_bytes() > 0) return compressed_file;

@@ -73,7 +73,7 @@ Status execute_with_input_memory(const storage::ExtentList& extents, TaskArena& 
     // Geometric growth bounds the number of retries if each file needs a little more.
     decoder_bytes = std::clamp(decoder_bytes + decoder_bytes / 4, *required_bytes,
                                max_bytes - kMinRecordAndBufferBytes);
-    decoder_bytes = divide_rounding_up(decoder_bytes, kPageBytes) * kPageBytes;
+    decoder_bytes = round_up(decoder_bytes, kPageBytes);
     const uint64_t other_bytes = std::min(record_bytes + buffer_bytes, max_bytes - decoder_bytes);
     buffer_bytes = proto::get_compressed_buffer_bytes(other_bytes);
     record_bytes = other_bytes - buffer_bytes;

@@ -31,7 +31,7 @@ Status pin_current_versions(storage::ExtentList& extents) {
     proto::InputFile& file = *extent.mutable_file();
     RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(file.url()));
     const Result<storage::FileInfo> current = storage->get_file_info(file.url());
-    if (!current.ok()) return absl::IsUnavailable(current.status()) ? current.status() : Status();
+    if (!current.ok()) return keep_outage(current.status());
     if (proto::is_compressed(file)) {
       file.set_compressed_bytes(current->size_bytes);
     } else {

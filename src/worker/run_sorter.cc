@@ -62,7 +62,7 @@ Result<std::span<std::byte>> RunSorter::start_load(uint64_t max_record_count,
   std::span<std::byte> memory = memory_.subspan(staging_.size());
   const size_t size_bytes = record_count * record_size_;
   const std::span<std::byte> records =
-      take_prefix(memory, divide_rounding_up(size_bytes, 16) * 16).first(size_bytes);
+      take_prefix(memory, round_up(size_bytes, 16)).first(size_bytes);
   sorter_ = sort::make_record_sorter(chunk_plan_->layout, records,
                                      take_prefix(memory, record_count * kSortBytesPerRecord));
   return records;

@@ -1,7 +1,5 @@
 #include "worker/sample_task.h"
 
-#include <algorithm>
-
 #include "base/fault_injection.h"
 #include "input/input_reader.h"
 #include "run/block_encoder.h"

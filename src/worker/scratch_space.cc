@@ -221,11 +221,10 @@ Status ScratchSpace::extend_file(ScratchFile& file, uint64_t size_bytes) {
     return absl::OkStatus();
   }
   const std::string root_path(storage::get_parent_url(storage::get_parent_url(file.path_)));
-  return attach_path(make_error(StatusCode::kResourceExhausted,
-                                "No space left for scratch: path={}: size_bytes={} and "
-                                "used_bytes={} exceed --scratch-limit={}",
-                                root_path, size_bytes, used_bytes - file.size_bytes_, limit_bytes_),
-                     root_path);
+  return make_path_error(StatusCode::kResourceExhausted, root_path,
+                         "No space left for scratch: path={}: size_bytes={} and "
+                         "used_bytes={} exceed --scratch-limit={}",
+                         root_path, size_bytes, used_bytes - file.size_bytes_, limit_bytes_);
 }
 
 void ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {

@@ -1,7 +1,6 @@
 #include "worker/storage_tasks.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/s3_url.h"
 #include "proto/input_file.h"
@@ -23,11 +22,8 @@ Status list_output(const std::string& url) {
 }
 
 Status execute_probe_task(const proto::ProbeTask& task) {
-  if (proto::get_stored_bytes(task.input()) > 0) {
-    std::array<std::byte, 1> first_byte{};
-    RS_RETURN_IF_ERROR(attach_failure_cause(storage::read_stored_range(task.input(), 0, first_byte),
-                                            ErrorSource::kInput));
-  }
+  RS_RETURN_IF_ERROR(
+      attach_failure_cause(storage::check_readable(task.input()), ErrorSource::kInput));
   return attach_failure_cause(list_output(task.output_url()), ErrorSource::kOutput);
 }
 

@@ -7,10 +7,6 @@
 namespace rangesort::worker {
 namespace {
 
-size_t round_up_to_pages(size_t size_bytes) {
-  return divide_rounding_up(size_bytes, kPageBytes) * kPageBytes;
-}
-
 Status make_abort_error(size_t size_bytes) {
   return make_error(StatusCode::kCancelled,
                     "the task was aborted while it waited for size_bytes={} of memory", size_bytes);
@@ -39,7 +35,7 @@ Status TaskArena::check_size(size_t size_bytes) const {
 Result<TaskArena::Lease> TaskArena::acquire_memory(size_t size_bytes, Priority priority,
                                                    const std::stop_token& stop_token) {
   RS_RETURN_IF_ERROR(check_size(size_bytes));
-  size_bytes = round_up_to_pages(size_bytes);
+  size_bytes = round_up(size_bytes, kPageBytes);
   Lease lease;
   {
     const MutexLock lock(&mutex_);
@@ -59,7 +55,7 @@ Result<TaskArena::Lease> TaskArena::acquire_memory(size_t size_bytes, Priority p
 }
 
 Result<TaskArena::Lease> TaskArena::try_acquire_memory(size_t size_bytes) {
-  size_bytes = round_up_to_pages(size_bytes);
+  size_bytes = round_up(size_bytes, kPageBytes);
   Lease lease;
   {
     const MutexLock lock(&mutex_);
@@ -71,8 +67,8 @@ Result<TaskArena::Lease> TaskArena::try_acquire_memory(size_t size_bytes) {
 
 Result<TaskArena::Lease> TaskArena::acquire_output_buffer(const TaskMemory& task,
                                                           const std::stop_token& stop_token) {
-  const size_t size_bytes = round_up_to_pages(task.output_buffer_bytes);
-  const size_t task_bytes = size_bytes + round_up_to_pages(task.memory_bytes);
+  const size_t size_bytes = round_up(task.output_buffer_bytes, kPageBytes);
+  const size_t task_bytes = size_bytes + round_up(task.memory_bytes, kPageBytes);
   RS_RETURN_IF_ERROR(check_size(task_bytes));
   Lease lease;
   {

@@ -1,6 +1,5 @@
 #include "worker/worker.h"
 
-#include <csignal>
 #include <cstdlib>
 #include <future>
 
@@ -24,8 +23,6 @@ Result<WorkerExit> serve_until_stopped(const WorkerOptions& options,
 }  // namespace
 
 Result<WorkerExit> run_worker(const WorkerOptions& options) {
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);
   const std::stop_source stop_source;
   std::promise<void> shutdown_promise;
   const std::future<void> shutdown = shutdown_promise.get_future();

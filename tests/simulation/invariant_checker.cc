@@ -77,13 +77,11 @@ void InvariantChecker::check_manifest(const std::string& output_url, const std::
   for (const output::ChecksumFile& file : manifest.checksum_files) read_listed_file(file.path);
   input_checker_.check_manifest(manifest, inputs);
   std::vector<Record> expected_output;
-  for (size_t index = 0; index < inputs.files.size(); ++index) {
-    const proto::InputFile& file = inputs.files[index];
+  for (const proto::InputFile& file : inputs.files) {
     const FileContent& content = input_.get_content(file.version());
     check_condition(
         !content.is_truncated && file.size_bytes() == content.records.size() * kRecordSize &&
-            inputs.digests[index].value_or(proto::ContentDigest()).checksum() ==
-                compute_checksum(content.records),
+            file.digest().checksum() == compute_checksum(content.records),
         "I1: a recorded file is truncated, or has another size or checksum:", file.url());
     expected_output.insert(expected_output.end(), content.records.begin(), content.records.end());
   }

@@ -99,9 +99,9 @@ Result<storage::FileInfo> ModelStorage::get_file_info(const std::string& url) {
 }
 
 Status ModelStorage::read_range(const storage::FileInfo& file, uint64_t offset,
-                                std::span<std::byte> buffer) {
+                                std::span<std::byte> buffer, const FillCallback& /*on_filled*/) {
   if (!holds_records(file.url)) {
-    return call_storage([&] { return world_.storage.read_range(file, offset, buffer); });
+    return call_storage([&] { return world_.storage.read_range(file, offset, buffer, {}); });
   }
   // Payloads are not modelled, so the coordinator sees pseudorandom binary data.
   static const std::vector<std::byte> payload = generate_payload();

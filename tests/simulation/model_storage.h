@@ -25,8 +25,8 @@ class ModelStorage final : public storage::ObjectStorage {
   Status list_keys(const storage::KeyQuery& query,
                    const std::function<bool(storage::FileInfo)>& visit_key) override;
   Result<storage::FileInfo> get_file_info(const std::string& url) override;
-  Status read_range(const storage::FileInfo& file, uint64_t offset,
-                    std::span<std::byte> buffer) override;
+  Status read_range(const storage::FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
+                    const FillCallback& on_filled) override;
   Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override;
   Result<std::unique_ptr<storage::PendingFile>> create_pending_file(
       const std::string& url, std::optional<uint64_t> size_bytes,

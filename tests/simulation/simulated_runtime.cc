@@ -94,7 +94,8 @@ Result<std::vector<Result<proto::SourceFile>>> input::digest_files(
       return absl::AbortedError("the file has another version");
     std::span records = world.input.get_content(file.version()).records;
     records = records.first(std::min<uint64_t>(records.size(), max_bytes / record_size));
-    proto::SourceFile source = proto::make_source_file(file, proto::ContentDigest());
+    proto::SourceFile source = proto::make_source_file(file);
+    *source.mutable_digest() = {};
     sort::add_to_digest(*source.mutable_digest(), std::as_bytes(records),
                         sizeof(simulation::Record), 0);
     source.set_size_bytes(records.size() * record_size);

@@ -66,7 +66,6 @@ class WorkerHealth {
 
   const Health& get_health(WorkerIndex index) const { return records_[index].health; }
   Duration get_silence(WorkerIndex index) const;
-  Instant get_responsive_since(WorkerIndex index) const { return records_[index].responsive_since; }
   // Returns why the worker is avoided or gets no tasks, or an empty string.
   std::string describe_problem(WorkerIndex index) const;
   const LinkMonitor& get_links() const { return links_; }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "proto/persistent_state.h"
-
 namespace rangesort::scheduler {
 
 ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const proto::JobRecord& job,

@@ -76,7 +76,7 @@ void add_removed_sources(const proto::JobRecord& job, std::span<const proto::Inp
   }
   for (const proto::InputFile& file : partition::list_mapped_files(job)) {
     if (file.has_digest() && file.size_bytes() > 0 && is_removed(file.url())) {
-      *provenance.add_removed_sources() = proto::make_source_file(file, file.digest());
+      *provenance.add_removed_sources() = proto::make_source_file(file);
     }
   }
 }
@@ -112,7 +112,7 @@ InputDifference::InputDifference(const proto::JobRecord& job,
 Status InputDifference::describe_first(const proto::JobRecord& job) const {
   const auto describe_file = [&](uint32_t index, std::string_view change) {
     const std::string url = proto::PinnedInputs(job).get_file(index).url();
-    return attach_path(make_error(StatusCode::kAborted, "path={} {}", url, change), url);
+    return make_path_error(StatusCode::kAborted, url, "path={} {}", url, change);
   };
   if (!missing_indexes.empty()) return describe_file(missing_indexes[0], "no longer exists");
   if (!resized_indexes.empty())

@@ -47,7 +47,7 @@ void drop_renamed_sources(const std::vector<proto::InputFile>& files, uint32_t r
   std::vector<proto::SourceFile> candidates;
   candidates.reserve(files.size() + provenance.removed_sources_size());
   for (const proto::InputFile& file : files) {
-    if (file.size_bytes() > 0) candidates.push_back(proto::make_source_file(file, file.digest()));
+    if (file.size_bytes() > 0) candidates.push_back(proto::make_source_file(file));
   }
   const size_t present_count = candidates.size();
   std::ranges::move(*provenance.mutable_removed_sources(), std::back_inserter(candidates));
@@ -134,8 +134,8 @@ void InputSeal::follow_listing(input::InputListing listing, const InputDifferenc
   if (!keeps_files && !listing.refusal.ok()) {
     job_.error = create_change_error(change, ", and now: " + get_message(listing.refusal));
   } else if (const auto url = find_lost_file(job, difference, listing.files, listing.provenance)) {
-    job_.error = create_change_error(attach_path(
-        make_error(StatusCode::kNotFound, "path={} was removed before it was read", *url), *url));
+    job_.error = create_change_error(make_path_error(
+        StatusCode::kNotFound, *url, "path={} was removed before it was read", *url));
   } else if (!job_.try_change_input(create_change_error(change, ", and it keeps changing"))) {
     return;
   } else if (keeps_files) {
@@ -209,7 +209,7 @@ bool InputSeal::check_duplicates(const std::vector<proto::InputFile>& files) {
   std::vector<proto::SourceFile> sources;
   for (const proto::InputFile& file : files) {
     if (file.sorted_output_url().empty()) {
-      sources.push_back(proto::make_source_file(file, file.digest()));
+      sources.push_back(proto::make_source_file(file));
     }
   }
   const Result<std::vector<uint32_t>> skipped_indexes =

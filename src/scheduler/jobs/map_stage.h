@@ -32,7 +32,6 @@ class MapStage final : public Stage {
                       bool is_final) override;
 
   RunTable& get_runs() { return runs_; }
-  const RunCatalog& get_catalog() const { return catalog_; }
   const InputFailures& get_input_failures() const { return input_failures_; }
   // Whether every split has a result or an input failure.
   bool has_read_all_splits() const;

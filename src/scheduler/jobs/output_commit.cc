@@ -132,8 +132,7 @@ void OutputCommit::handle_check(const OutputResult& check) {
                                   get_message(check.input_changes.status()));
   }
   listing_expiry_time_ = check.listing_expiry_time;
-  comparison_.emplace(job_,
-                      check.input_changes.value_or(OutputResult::InputChanges()).modified_files);
+  comparison_.emplace(job_, check.input_changes.value_or(input::InputChanges()).modified_files);
   state_ = State::kComparing;
   advance();
 }

@@ -84,8 +84,7 @@ TEST_F(OutputCommitTest, DecisionRecordsLateAndChangedFiles) {
   proto::InputFile longer_file = create_file(1, "appended");
   longer_file.set_size_bytes(longer_file.size_bytes() + kRecordSize);
   run_to_check();
-  answer_operation(Kind::kCheck,
-                   {.input_changes = OutputResult::InputChanges{{"late"}, {longer_file}}});
+  answer_operation(Kind::kCheck, {.input_changes = input::InputChanges{{"late"}, {longer_file}}});
   EXPECT_THAT(get_job().late_files(), ElementsAre("late"));
   EXPECT_THAT(get_job().changed_files(), ElementsAre(longer_file.url()));
   EXPECT_EQ(get_job().input_warning(), "");
@@ -105,8 +104,7 @@ class VersionComparisonTest : public OutputCommitTest {
  protected:
   void start_comparison(const proto::InputFile& modified_file) {
     run_to_check();
-    answer_operation(Kind::kCheck,
-                     {.input_changes = OutputResult::InputChanges{{}, {modified_file}}});
+    answer_operation(Kind::kCheck, {.input_changes = input::InputChanges{{}, {modified_file}}});
   }
 
   void finish_digest(uint64_t digest) {

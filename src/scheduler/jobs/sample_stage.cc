@@ -4,7 +4,6 @@
 
 #include "proto/input_file.h"
 #include "proto/job_error.h"
-#include "proto/persistent_state.h"
 #include "scheduler/jobs/plan_stage.h"
 
 namespace rangesort::scheduler {

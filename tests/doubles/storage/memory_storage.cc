@@ -78,8 +78,8 @@ Result<FileInfo> MemoryStorage::get_file_info(const std::string& url) {
   return make_file_info(url, file);
 }
 
-Status MemoryStorage::read_range(const FileInfo& file, uint64_t offset,
-                                 std::span<std::byte> buffer) {
+Status MemoryStorage::read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
+                                 const FillCallback& /*on_filled*/) {
   RS_RETURN_IF_ERROR(check_read_bounds(file, offset, buffer.size()));
   RS_ASSIGN_OR_RETURN(const File current, find_file(Operation::kRead, file.url));
   RS_RETURN_IF_ERROR(check_pinned_version(file, make_file_info(file.url, current)));

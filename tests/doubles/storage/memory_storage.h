@@ -33,7 +33,8 @@ class MemoryStorage final : public ObjectStorage {
 
   Result<std::vector<FileInfo>> list_files(const std::string& directory_url) override;
   Result<FileInfo> get_file_info(const std::string& url) override;
-  Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer) override;
+  Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
+                    const FillCallback& on_filled) override;
   Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override;
   Result<std::unique_ptr<PendingFile>> create_pending_file(const std::string& url,
                                                            std::optional<uint64_t> size_bytes,
