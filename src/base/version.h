@@ -6,7 +6,7 @@
 namespace rangesort {
 
 // Peers with different values refuse each other.
-inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kProtocolVersion = 3;
 
 std::string_view get_program_version();
 
