@@ -29,7 +29,7 @@ TEST(JobReportTest, EachListOfFilesHasAWarningAndANextStep) {
   EXPECT_THAT(format_warnings(job, 0),
               ElementsAre(EndsWith("/in/a.gz: truncated"), EndsWith("/in/b.dat")));
   EXPECT_THAT(format_summary(job, 0), AllOf(Contains(HasSubstr("repair the omitted files")),
-                                            Contains(HasSubstr("every other output")),
+                                            Contains(HasSubstr("any output of this input")),
                                             Contains(HasSubstr("if a removed file was replaced"))));
 }
 
@@ -41,7 +41,7 @@ TEST(JobReportTest, AdviceForLateFilesNamesTheFirstOutputInEveryRound) {
     job.set_output(output);
     EXPECT_THAT(
         format_summary(job, 0),
-        Contains(HasSubstr("/out/03-01-late-N (an unused N) and --exclude-sorted /out/03-01;")));
+        Contains(HasSubstr("/out/03-01-late-N (an unused N) and --exclude-sorted /out/03-01 (")));
   }
 }
 
