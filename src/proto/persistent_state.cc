@@ -250,6 +250,7 @@ void release_job(JobRecord& job) {
   provenance.clear_unknown_source_urls();
   provenance.clear_skipped_files();
   provenance.clear_origins();
+  provenance.clear_dropped_sources();
   job.clear_splits();
   job.clear_mapped_splits();
   job.clear_partitioning();

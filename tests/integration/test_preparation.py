@@ -154,3 +154,33 @@ def test_removed_sources_are_below_the_remaining_input_urls(cluster):
     files.delete_file(0)
     assert cluster.run_job(files.get_job())["removed_sources"] == [files.get_url(0)]
     check_output(files.get_job())
+
+
+@pytest.mark.parametrize("name", ["raw.dat", "gzip.gz"])
+def test_mapped_file_that_is_damaged_and_then_withdrawn_is_a_removed_source(cluster, name):
+    files = DepotFiles(cluster, name, file_count=2)
+    cluster.start(1)
+    prepare_job(files)
+    files.truncate_file(0)
+    assert prepare_job(files)["removed_sources"] == []
+    files.delete_file(0)
+    assert cluster.run_job(files.get_job())["removed_sources"] == [files.get_url(0)]
+    check_output(files.get_job())
+
+
+def test_mapped_file_that_is_withdrawn_before_its_next_map_is_a_removed_source(cluster):
+    files = DepotFiles(cluster, "raw.dat", file_count=2)
+    gate = cluster.create_gate()
+    gate.open()
+    [worker] = cluster.start(1, faults=gate.make_rule("map.start"))
+    prepare_job(files)
+    start_count = worker.count_faults("map.start")
+    gate.close()
+    files.append_record(0)
+    job_id = cluster.submit_job(files.get_job("--prepare"))
+    wait_until(lambda: worker.count_faults("map.start") > start_count, "the next map is blocked")
+    files.delete_file(0)
+    gate.open()
+    cluster.wait_for_status(job_id, lambda status: status["state"] == "prepared")
+    assert cluster.run_job(files.get_job())["removed_sources"] == [files.get_url(0)]
+    check_output(files.get_job())

@@ -51,10 +51,36 @@ void append_input_change(Context& context, const proto::JobRecord& job,
   context.record_event(job, "input_reconciled", message);
 }
 
+// Returns the splits that `files` retain, and records the mapped files of the others. Such a file
+// may vanish before its next map, and is then a removed source all the same.
+std::vector<proto::Split> retain_splits(const proto::JobRecord& job,
+                                        std::span<const proto::InputFile> files,
+                                        proto::Provenance& provenance) {
+  std::vector<proto::Split> splits = partition::find_retained_splits(job, files);
+  absl::flat_hash_set<uint64_t> retained_ids;
+  for (const proto::Split& split : splits) retained_ids.insert(split.id());
+  const std::vector<proto::InputFile> mapped_files = partition::list_mapped_files(job);
+  absl::flat_hash_set<std::string_view> urls;
+  provenance.clear_dropped_sources();
+  for (const proto::Split& split : job.splits()) {
+    if (retained_ids.contains(split.id())) continue;
+    for (const proto::InputFile& file :
+         std::span(mapped_files).subspan(split.first_file_index(), split.file_count())) {
+      if (file.has_digest() && file.size_bytes() > 0 && urls.insert(file.url()).second) {
+        *provenance.add_dropped_sources() = proto::make_source_file(file);
+      }
+    }
+  }
+  for (const proto::SourceFile& source : job.provenance().dropped_sources()) {
+    if (!urls.contains(source.url())) *provenance.add_dropped_sources() = source;
+  }
+  return splits;
+}
+
 void reconcile_input(Context& context, const proto::JobRecord& job,
                      std::vector<proto::InputFile> files, proto::Provenance provenance,
                      uint32_t change_count) {
-  const std::vector<proto::Split> splits = partition::find_retained_splits(job, files);
+  const std::vector<proto::Split> splits = retain_splits(job, files, provenance);
   append_input_change(context, job, std::move(files), std::move(provenance), splits, change_count);
 }
 
@@ -67,18 +93,15 @@ void add_removed_sources(const proto::JobRecord& job, std::span<const proto::Inp
   for (const proto::SourceFile& source : provenance.removed_sources()) {
     known_urls.insert(source.url());
   }
-  const auto is_removed = [&](const std::string& url) {
-    return known_urls.insert(url).second && !omitted_names.contains_file(url) &&
-           input::is_selected(job.request(), url);
-  };
-  for (const proto::SourceFile& source : job.provenance().removed_sources()) {
-    if (is_removed(source.url())) *provenance.add_removed_sources() = source;
-  }
-  for (const proto::InputFile& file : partition::list_mapped_files(job)) {
-    if (file.has_digest() && file.size_bytes() > 0 && is_removed(file.url())) {
-      *provenance.add_removed_sources() = proto::make_source_file(file);
+  for (const proto::SourceFile& source : provenance.dropped_sources()) {
+    if (!known_urls.contains(source.url()) && !omitted_names.contains_file(source.url()) &&
+        input::is_selected(job.request(), source.url())) {
+      *provenance.add_removed_sources() = source;
     }
   }
+  auto& sources = *provenance.mutable_removed_sources();
+  std::sort(sources.pointer_begin(), sources.pointer_end(),
+            [](const auto* left, const auto* right) { return left->url() < right->url(); });
 }
 
 }  // namespace
@@ -130,8 +153,9 @@ bool can_keep_files(const proto::JobRecord& job, const InputDifference& differen
 void replace_input(Context& context, const proto::JobRecord& job,
                    std::vector<proto::InputFile> files, proto::Provenance provenance,
                    std::span<const std::string> sorted_urls, uint32_t change_count) {
+  const std::vector<proto::Split> splits = retain_splits(job, files, provenance);
   add_removed_sources(job, files, sorted_urls, provenance);
-  reconcile_input(context, job, std::move(files), std::move(provenance), change_count);
+  append_input_change(context, job, std::move(files), std::move(provenance), splits, change_count);
 }
 
 void update_versions(Context& context, const proto::JobRecord& job,
