@@ -19,6 +19,9 @@
 namespace rangesort::input {
 namespace {
 
+// A file that changes during this many listings in a row is still being written.
+constexpr int kMaxListingAttemptCount = 3;
+
 // On S3 a URL costs two requests in succession, one for the prefix and one for the object.
 constexpr size_t kListingConcurrency = 2 * kStorageConcurrency;
 
@@ -203,9 +206,18 @@ Result<InputSelection> select_files(const proto::JobRequest& request,
 
 Result<InputSelection> select_inputs(const proto::JobRequest& request,
                                      const std::stop_token& stop_token) {
-  Result<InputSelection> selection = select_files(request, stop_token);
-  if (!selection.ok()) return convert_to_refusal(selection.status());
-  return selection;
+  // A file that is replaced or renamed between its listing and the read of its head is not bad.
+  const auto has_changed = [](const auto& entry) {
+    return absl::IsFailedPrecondition(entry.second) || absl::IsNotFound(entry.second);
+  };
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<InputSelection> selection = select_files(request, stop_token);
+    if (!selection.ok()) return convert_to_refusal(selection.status());
+    if (attempt_count == kMaxListingAttemptCount ||
+        std::ranges::none_of(selection->bad_files, has_changed)) {
+      return selection;
+    }
+  }
 }
 
 Result<std::vector<output::OutputSources>> read_all_sources(std::span<const ListedOutput> outputs,

@@ -380,3 +380,23 @@ def test_earlier_output_is_replaced_by_one_with_equal_file_sizes(cluster, has_fa
     records[5, 60] ^= 1
     write_earlier_output()
     finish_interrupted_job(job)
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("change", ["corrected", "renamed"])
+def test_file_that_changes_while_the_listing_reads_its_header_is_not_bad(cluster, change):
+    files = DepotFiles(cluster, "raw.dat", file_count=2)
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("input.read"))
+    cluster.start(1)
+    options = ("--max-bad-files", 1, "--header-bytes", 10, "--header-prefix", "HEADER")
+    client = cluster.start_process("submit", *cluster.get_coordinator_option(),
+                                   *files.get_job(*options).get_options())
+    coordinator.wait_for_fault("input.read")
+    if change == "corrected":
+        files.write_file(0, files.records[0][::-1])
+    else:
+        files.rename_file(0, 5)
+    gate.open()
+    assert client.wait_for_exit() == 0
+    assert check_output(files.get_job(*options))["omitted_files"] == []
