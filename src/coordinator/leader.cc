@@ -272,11 +272,11 @@ void Leader::apply_effect(scheduler::OutputOperation& effect) {
        epoch_id = epoch_id_, &threads = services_.threads]() -> Continuation {
         return [result = run_output_operation(operation, epoch_id, threads),
                 job_id = operation->job.job_id(),
-                output_url = operation->job.request().output_url()](Leader& leader) {
+                output_url = operation->job.request().output_url()](Leader& leader) mutable {
           if (result.manifest == scheduler::OutputResult::Manifest::kPublished) {
             leader.last_publications_[output_url] = ++leader.publication_count_;
           }
-          leader.scheduler_.handle_output_result(job_id, result);
+          leader.scheduler_.handle_output_result(job_id, std::move(result));
         };
       });
 }

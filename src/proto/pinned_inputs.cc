@@ -74,7 +74,7 @@ const InputFile& PinnedInputs::get_file(uint32_t index) const {
   RS_CHECK(index < get_count());
   if (block_index_ != index / kFilesPerBlock) {
     block_index_ = index / kFilesPerBlock;
-    decode_block(job_.packed_inputs().blocks(static_cast<int>(*block_index_)), block_);
+    decode_block(packed_.blocks(static_cast<int>(*block_index_)), block_);
   }
   return block_.files(static_cast<int>(index % kFilesPerBlock));
 }

@@ -24,7 +24,7 @@ void set_pinned_versions(JobRecord& job,
 InputSet pack_input_set(std::vector<InputFile> files);
 
 // Reads the files in input order. Consecutive indexes are fastest.
-// `job` must outlive this object. Not thread-safe.
+// The packed inputs must outlive this object. Not thread-safe.
 class PinnedInputs {
   struct FileGetter {
     const InputFile& operator()(uint32_t index) const { return inputs->get_file(index); }
@@ -33,9 +33,10 @@ class PinnedInputs {
   using Iterator = boost::transform_iterator<FileGetter, boost::counting_iterator<uint32_t>>;
 
  public:
-  explicit PinnedInputs(const JobRecord& job) : job_(job) {}
+  explicit PinnedInputs(const PackedInputs& packed) : packed_(packed) {}
+  explicit PinnedInputs(const JobRecord& job) : PinnedInputs(job.packed_inputs()) {}
 
-  uint32_t get_count() const { return job_.packed_inputs().file_count(); }
+  uint32_t get_count() const { return packed_.file_count(); }
   // The result is valid until the next call.
   const InputFile& get_file(uint32_t index) const;
   // Returns get_file of each index, for one pass.
@@ -46,7 +47,7 @@ class PinnedInputs {
   std::vector<InputFile> copy_files() const;
 
  private:
-  const JobRecord& job_;
+  const PackedInputs& packed_;
   mutable std::optional<uint32_t> block_index_;
   mutable InputFileList block_;
 };

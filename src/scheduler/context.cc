@@ -125,14 +125,14 @@ std::optional<OutputResult> Context::poll_output_operation(
   return std::nullopt;
 }
 
-void Context::handle_output_result(const std::string& job_id, const OutputResult& result) {
+void Context::handle_output_result(const std::string& job_id, OutputResult result) {
   OutputState& state = output_states_.at(job_id);
   state.in_flight = false;
   if (result.status.code() == StatusCode::kUnavailable) {
     state.last_error = result.status;
     state.retry_time = now_ + get_policy().output_retry_delay;
   } else {
-    state.result.emplace(result).was_repeated = !state.last_error.ok();
+    state.result.emplace(std::move(result)).was_repeated = !state.last_error.ok();
   }
 }
 

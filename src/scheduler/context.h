@@ -64,7 +64,7 @@ class Context {
   std::optional<OutputResult> poll_output_operation(
       const proto::JobRecord& job, OutputOperation::Kind kind,
       std::optional<SteadyTime> listing_expiry_time = {});
-  void handle_output_result(const std::string& job_id, const OutputResult& result);
+  void handle_output_result(const std::string& job_id, OutputResult result);
 
   void set_log_error(const Status& status) { log_error_ = status; }
   bool is_log_blocked() const { return !log_error_.ok(); }

@@ -213,8 +213,8 @@ void Scheduler::handle_log_error(const Status& status) {
   implementation_->context.set_log_error(status);
 }
 
-void Scheduler::handle_output_result(const std::string& job_id, const OutputResult& result) {
-  implementation_->context.handle_output_result(job_id, result);
+void Scheduler::handle_output_result(const std::string& job_id, OutputResult result) {
+  implementation_->context.handle_output_result(job_id, std::move(result));
 }
 
 std::vector<Effect> Scheduler::take_effects() {

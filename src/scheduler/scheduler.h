@@ -65,7 +65,7 @@ class Scheduler {
   void handle_log_durable(uint64_t sequence);
   // Reports why appends are being retried; shown as blocked_reason until the next durable record.
   void handle_log_error(const Status& status);
-  void handle_output_result(const std::string& job_id, const OutputResult& result);
+  void handle_output_result(const std::string& job_id, OutputResult result);
 
   // Assigns tasks and returns the effects of all events since the last call, in order.
   std::vector<Effect> take_effects();

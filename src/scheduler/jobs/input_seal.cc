@@ -41,12 +41,12 @@ proto::JobError create_bad_file_error(const std::vector<proto::BadFile>& bad_fil
 }
 
 // Drops the removed sources that were only renamed, or renamed and appended to.
-void drop_renamed_sources(const std::vector<proto::InputFile>& files, uint32_t record_size,
+void drop_renamed_sources(const proto::PinnedInputs& inputs, uint32_t record_size,
                           proto::Provenance& provenance) {
   if (provenance.removed_sources().empty()) return;
   std::vector<proto::SourceFile> candidates;
-  candidates.reserve(files.size() + provenance.removed_sources_size());
-  for (const proto::InputFile& file : files) {
+  candidates.reserve(inputs.get_count() + provenance.removed_sources_size());
+  for (const proto::InputFile& file : inputs.get_files()) {
     if (file.size_bytes() > 0) candidates.push_back(proto::make_source_file(file));
   }
   const size_t present_count = candidates.size();
@@ -116,6 +116,7 @@ void InputSeal::handle_listing(input::InputListing listing) {
                                        ? InputDifference::Inodes::kIgnored
                                        : InputDifference::Inodes::kCompared);
   if (!difference.is_empty()) return follow_listing(std::move(listing), difference);
+  listing = {};  // Lowers the peak memory of confirm_input.
   if (maps_.get_input_failures().empty()) return confirm_input();
   if (std::vector<proto::BadFile> bad_files = list_bad_files(); !bad_files.empty()) {
     return handle_bad_files(std::move(bad_files));
@@ -175,11 +176,12 @@ void InputSeal::handle_bad_files(std::vector<proto::BadFile> bad_files) {
 void InputSeal::confirm_input() {
   const proto::JobRecord& job = job_.job;
   std::vector<proto::InputFile> files = partition::list_mapped_files(job);
-  if (!check_range_files(files) || !check_duplicates(files)) return;
-  proto::Provenance provenance = job.provenance();
-  drop_renamed_sources(files, job.request().record_size(), provenance);
+  if (!check_range_files(files)) return;
   proto::InputSet input = proto::pack_input_set(std::move(files));
-  *input.mutable_provenance() = std::move(provenance);
+  const proto::PinnedInputs inputs(input.packed_inputs());
+  if (!check_duplicates(inputs)) return;
+  *input.mutable_provenance() = job.provenance();
+  drop_renamed_sources(inputs, job.request().record_size(), *input.mutable_provenance());
   if (const auto message = proto::check_measured_count(
           job.request(), input.size().input_bytes() / job.request().record_size())) {
     job_.error = proto::create_job_error(ErrorCode::kRecordCountMismatch, *message,
@@ -204,10 +206,11 @@ bool InputSeal::check_range_files(const std::vector<proto::InputFile>& files) {
   return false;
 }
 
-bool InputSeal::check_duplicates(const std::vector<proto::InputFile>& files) {
+bool InputSeal::check_duplicates(const proto::PinnedInputs& inputs) {
   const proto::JobRecord& job = job_.job;
   std::vector<proto::SourceFile> sources;
-  for (const proto::InputFile& file : files) {
+  sources.reserve(inputs.get_count());
+  for (const proto::InputFile& file : inputs.get_files()) {
     if (file.sorted_output_url().empty()) {
       sources.push_back(proto::make_source_file(file));
     }

@@ -31,7 +31,7 @@ class InputSeal {
   void handle_bad_files(std::vector<proto::BadFile> bad_files);
   void confirm_input();
   bool check_range_files(const std::vector<proto::InputFile>& files);
-  bool check_duplicates(const std::vector<proto::InputFile>& files);
+  bool check_duplicates(const proto::PinnedInputs& inputs);
 
   ExecutionContext& job_;
   MapStage& maps_;
