@@ -171,7 +171,7 @@ sort_late_files() {
       # The input of an earlier night may have been archived.
       if (($1 < 0)) && is_input_absent; then
         echo "input=${options[1]} no longer exists" >&2
-      elif [[ $reply == *removed_sources* ]]; then
+      elif [[ $reply == *"in removed_sources were withdrawn"* ]]; then
         report_incomplete "input=${options[1]} has lost files that were sorted: see removed_sources"
       elif is_all_sorted; then
         echo "input=${options[1]} has no late files" >&2

@@ -184,3 +184,13 @@ def test_drain_of_the_only_worker_blocks_the_job_until_another_joins(cluster):
     cluster.start_worker(faults=gated.faults)
     gated.run_to_success()
     assert worker.wait_for_exit() == 0
+
+
+def test_job_is_planned_again_for_the_small_workers_that_remain(cluster):
+    gated = GatedJob(cluster, "map.start", 1, create_job(cluster.storage, make_records(2_000_000)))
+    large_workers = gated.add_workers(1, memory="256MiB")
+    gated.run_to_gate()
+    cluster.start(2, memory="32MiB")
+    large_workers[0].destroy()
+    gated.run_to_success()
+    assert len(gated.list_events("planned")) == 2

@@ -71,6 +71,9 @@ def test_skipped_copy_is_late_only_after_it_is_rewritten(tree):
     tree.write_records("in/b.dat.gz", tree.records["in/a.dat"])
     job = tree.sort(["in"], "output", ["in/a.dat", "in/c.dat"], ["--duplicate-files", "skip"])
     assert read_manifest(job)["late_files"] == []
+    (job_status,) = tree.cluster.run_client("status")["jobs"]
+    (event,) = tree.cluster.list_events(job_status["job_id"], "duplicates_skipped")
+    assert "in/b.dat.gz" in event["message"]
     assert json.loads(tree.submit(job, expected_status=0).stdout)["late_files"] == []
     tree.cluster.run_command("verify", tree.get_url("output"), "--input", tree.get_url("in"))
     tree.write_files("in/b.dat.gz")

@@ -150,6 +150,19 @@ def test_repaired_file_is_sorted_on_the_next_night(nights):
     nights.check_outputs()
 
 
+def test_unrepaired_gzip_file_is_reported_as_bad_and_not_as_removed(nights):
+    nights.options = ("--max-bad-files", 1)
+    nights.deliver_file(DAYS[0], "a.dat.gz")
+    nights.deliver_file(DAYS[0], "cut.dat.gz")
+    path = f"scans/{DAYS[0]}/cut.dat.gz"
+    nights.storage.write_file(path, nights.storage.read_file(path)[:-30])
+    nights.sort_day(DAYS[0], expected_status=4)
+    messages = nights.sort_day(DAYS[0], expected_status=4).stderr
+    late_job_messages = messages.partition("for late files")[2]
+    assert "input_malformed" in late_job_messages and "cut.dat.gz" in late_job_messages
+    assert "lost files" not in messages and "--allow-empty" not in messages
+
+
 def test_output_of_another_job_gets_no_late_output(cluster, nights):
     for day in DAYS[:2]:
         nights.deliver_file(day, "a.dat")

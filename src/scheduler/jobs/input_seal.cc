@@ -184,8 +184,11 @@ void InputSeal::confirm_input() {
   drop_renamed_sources(inputs, job.request().record_size(), *input.mutable_provenance());
   if (const auto message = proto::check_measured_count(
           job.request(), input.size().input_bytes() / job.request().record_size())) {
-    job_.error = proto::create_job_error(ErrorCode::kRecordCountMismatch, *message,
-                                         job.request().input_urls(0));
+    const auto& bad_files = job.provenance().bad_files();
+    job_.error = input.size().input_bytes() == 0 && !bad_files.empty()
+                     ? create_bad_file_error({bad_files.begin(), bad_files.end()})
+                     : proto::create_job_error(ErrorCode::kRecordCountMismatch, *message,
+                                               job.request().input_urls(0));
     return;
   }
   input_ = std::move(input);
@@ -224,6 +227,9 @@ bool InputSeal::check_duplicates(const proto::PinnedInputs& inputs) {
   if (skipped_indexes->empty()) return true;
   std::set<std::string_view> urls;
   for (const uint32_t index : *skipped_indexes) urls.insert(sources[index].url());
+  job_.context.record_event(
+      job, "duplicates_skipped",
+      fmt::format("file_count={}, first path={}", urls.size(), *urls.begin()));
   omit_files(job_.context, job, [&](const proto::InputFile& file, proto::Provenance& provenance) {
     if (!urls.contains(file.url())) return false;
     proto::SkippedFile& skipped = *provenance.add_skipped_files();
