@@ -196,7 +196,6 @@ def test_mapped_file_that_moves_over_an_unmapped_one_is_never_sorted_twice(clust
     coordinator = cluster.start_coordinator(
         faults="coordinator.seal_listing=eio@1" if obstacle == "error" else "")
     gated_job = start_gated_job(files, "map.start", 3)
-    gated_job.job = files.get_job("--duplicate-files", "keep")
     gated_job.submit()
     gated_job.wait_for_status(lambda status: status["maps"]["completed"] == 2)
     (root / files.get_path(0)).rename(root / files.get_path(FILE_COUNT - 1))
@@ -205,9 +204,10 @@ def test_mapped_file_that_moves_over_an_unmapped_one_is_never_sorted_twice(clust
         cluster.storage.write_file("input/upload.tmp/a.dat", b"x")
     elif obstacle == "broken_link":
         (root / "input/link.dat").symlink_to("absent")
-    gated_job.job = files.get_job("--duplicate-files", "keep")
+    gated_job.job = files.get_job()
     if obstacle != "none":
-        assert gated_job.run_to_failure()["retryable"]
+        error = gated_job.run_to_failure()
+        assert error["retryable"] and error["code"] != "input_duplicate"
         assert coordinator.count_faults("coordinator.seal_listing") == (obstacle == "error")
         shutil.rmtree(root / "input/upload.tmp", ignore_errors=True)
         (root / "input/link.dat").unlink(missing_ok=True)
