@@ -351,3 +351,91 @@ Counted in seeds 1 to 2,000, of which 263 have only uniform overloads.
 | `test_a_misstated_size_is_measured_again` | Counts plans; one more case | Stricter |
 | `test_bad_file_is_named_with_its_cause` | No longer expects the word "decompressed" | Yes, but for that word |
 | The week, the chaos runs and the seeds | Some input and output is compressed. | Yes |
+
+## Fifth audit: input that changes under a job
+
+A model that wrote none of the code read the seal, the reconciliation and the admission, and tested
+real processes on POSIX and MinIO. It fixed the defects below itself, so those fixes have tests but no
+second reviewer.
+
+### Promises and evidence
+
+A seeded driver outside the repository acted as depots and an operator. It added, re-sent, rewrote,
+extended, renamed, overwrote, copied, truncated, recompressed and removed raw, gzip and zstd files,
+between commands and during them. It also changed the order of `--input`, the compression, the range
+count and the policies between commands. Meanwhile workers were killed, wiped, paused and given other
+memory, the coordinator was killed and paused, `sort` was killed, and urgent jobs suspended the job.
+
+| Promise | Check, by the driver's own code |
+|---|---|
+| P1, P2 | The output equals the stable sort of the recorded files, in one state that they had during the command. A failed or prepared job has no manifest. |
+| Each file once, or named | Each stable file is sorted, omitted, late or a true duplicate. Late outputs and their merged read equal the stable sort of all content. |
+| `removed_sources` | It has each prepared file that is gone, and no renamed or present one. |
+| P3, P5 | Each failure and refusal has its documented cause in the history. No command takes 150 s, and no process crashes. |
+| P4, repeated commands | The job keeps its id. One rewritten file drops only its own splits. |
+| Cleanup | Scratch, staging and the directory of `sort` are empty within 60 s. |
+
+| Build | Nights | Violations |
+|---|---|---|
+| Just after 948d567, with few faults | 596 | 26 skipped duplicates reported as late (fixed by 6dfff18); 3 from a bound of the driver that ignored regrouped neighbours |
+| 1941ee7 | 994 | Defects 5 (twice) and 6 |
+| 2497eaf | 316 | None |
+
+93 upgrade cases passed with the binary of 1.1: jobs stopped in the map, the reduce and the commit,
+failed jobs, `commit_unknown`, an interrupted `sort`, its outputs in `--exclude-sorted` and merged
+reads, and its readers on new outputs. `--include` and unreadable files were not exercised.
+
+### Defects
+
+Reading found 1 to 4 and 7, and the driver 5 and 6. Each has a test that failed before its fix.
+
+| # | Input | Result | Fix |
+|---|---|---|---|
+| 1 | The original of a skipped duplicate is corrected at equal size | Exit 0 without the copy's records | 360f17c, found by the simulator at the same time |
+| 2 | A failed job with ranges is repeated with another `--duplicate-files` | The old decision stayed: doubled under `refuse`, missing under `keep` | 1941ee7 |
+| 3 | `--exclude-sorted` grows, or an `--input` URL is dropped, after a preparation | `removed_sources` was cleared. A file that a late output had sorted was reported as removed. | 1941ee7 |
+| 4 | A gzip file of equal stored size gains or loses its header | Exit 0 with the header as a record, or without the first record | b05c984 |
+| 5 | A mapped file loses its split, and is withdrawn before its next map | Not in `removed_sources` | 95909a4 |
+| 6 | A file is re-sent or renamed while the listing reads its head | A good file was omitted as unreadable | 2497eaf |
+| 7 | An earlier output in the input is replaced by one with equal file sizes | `input_corrupt` from every repeated command | b05c984 |
+
+1, 2, 4 and 7 have one cause: the path that keeps a job's file list updated only the versions, although
+other decisions depend on the content or on the request.
+
+Not fixed:
+
+- After a worker's loss, the map of a renamed file can be retried for 30 s before the listing that
+  explains it, because a task that fails everywhere waits for a departed worker. So
+  `test_worker_loss_after_a_change_of_sealed_files_costs_its_runs_and_those_files` failed 4 of 12 runs
+  under load. Exempting unreadable input would omit a good file while its only host restarts.
+- A file that was omitted as bad stays omitted, by name, if it is repaired after the job has ranges.
+- By reading only: the seal ignores a refusal of a file that was rewritten at equal size, such as an
+  overlap with an output in `--exclude-sorted`.
+
+### The restored checks
+
+| Check | Verdict | Evidence that it can fail |
+|---|---|---|
+| A failed digest task excuses nothing; changed input allows only the expected codes | Restored | A seal that fails at any change fails 11 of 60 seeds. |
+| 2,000 seeds, and a test for each rare planted bug | Restored | The patches apply; their run was not repeated. |
+| Repeated work counts across plans | Restored | Dropping all splits at a change fails 26 of 60 seeds. |
+| 900 s and 120 s; any start after a power loss; 5 s and 30 s; no exemption from the 1% limit | Restored | The seeds in `simulator.md` |
+| The budget after a rollback | Restored | By reading only |
+| Only other versions excuse a map | Restored, then loosened by 4d5458d, which credited every attempt on a changed file. Now the pin must have changed. | 4,000 seeds pass the stricter rule. |
+| A failed read is a violation at once | Restored | `test_checker.py` |
+
+### Tests that changed since 1.1
+
+| Test | Change | As strict? |
+|---|---|---|
+| `test_input_faults.py`, `test_input_versions.py` | Changed input is sorted instead of failing the job | Yes: specified, and the output is compared with the new input. |
+| `test_compressed_faults.py` | No measuring pass; exact map counts | Yes |
+| `test_worker_loss.py` | Two tests fix their file count | Yes: the assertions are unchanged. |
+| `input_recheck_test.cc` | Replaced by `InputSealTest` and `VersionComparisonTest` | Yes. A commit compares once, so the case of a version that keeps changing moved to the seal. |
+| `test_stored_formats.py` | An exact map count became a lower bound | No; exact again |
+| Simulator: one leader under overload | Skipped in seeds with changing input | No; restored. Those seeds, a third, still skip the 1% limit. |
+| Simulator: credits for slow disks, repeated drains, unlogged results and intermittent silence | Follow new rules of the product | Looser, each for one named cause |
+| Simulator: the four regression seeds | Their workloads changed with the model | No: nothing shows that they still meet their faults. |
+| `stalled-query` | The 1% limit instead of 2 reruns | Stricter |
+| `OneStalledHolderLosesItsRunsAfterTheStallTimeout` | Runs move after seconds | Yes: specified |
+| Chaos: a job never returns to an earlier phase | Exempts three scenarios that change input | Specified; they must keep their job id and some maps instead. |
