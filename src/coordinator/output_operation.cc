@@ -17,6 +17,7 @@
 #include "proto/output_file.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
+#include "scheduler/jobs/input_reconciliation.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
@@ -40,7 +41,10 @@ scheduler::OutputResult list_input(const proto::JobRecord& job) {
   const auto inspect_input = [&]() -> Result<input::InputListing> {
     RS_RETURN_IF_ERROR(inject_fault("coordinator.seal_listing"));
     RS_ASSIGN_OR_RETURN(input::InputListing listing, input::inspect_inputs(job.request()));
-    RS_RETURN_IF_ERROR(input::estimate_sizes(job.request(), listing.files));
+    // Only a changed input is planned again, and the seek tables of 4,000 files take 13 s to read.
+    if (!scheduler::InputDifference(job, listing.files).is_empty()) {
+      RS_RETURN_IF_ERROR(input::estimate_sizes(job.request(), listing.files));
+    }
     return listing;
   };
   Result<input::InputListing> listing = inspect_input();
@@ -71,12 +75,25 @@ scheduler::OutputResult confirm_manifest(storage::Storage& storage, const proto:
   return {.manifest = scheduler::OutputResult::Manifest::kPublished};
 }
 
-bool is_intact(const proto::JobRecord& job, const proto::RangeFile& accepted,
-               const storage::FileInfo& file) {
-  return file.size_bytes == proto::get_range_file_bytes(job.request(), accepted) &&
-         (job.has_commit_decided()
-              ? storage::has_staged_version(file, accepted.version())
-              : is_same_version_ignoring_inode(accepted.version(), file.version));
+// Whether a staged file is as its reducer left it. `listed_files` are sorted by URL.
+Result<bool> is_intact(storage::Storage& storage, const proto::JobRecord& job,
+                       std::span<const storage::FileInfo> listed_files,
+                       const storage::FileInfo& expected) {
+  const auto is_expected = [&](const storage::FileInfo& file) {
+    return file.size_bytes == expected.size_bytes &&
+           (job.has_commit_decided()
+                ? storage::has_staged_version(file, expected.version)
+                : is_same_version_ignoring_inode(expected.version, file.version));
+  };
+  const auto listed =
+      std::ranges::lower_bound(listed_files, expected.url, {}, &storage::FileInfo::url);
+  if (listed != listed_files.end() && listed->url == expected.url && is_expected(*listed)) {
+    return true;
+  }
+  // A network file system may have served the listing from its cache.
+  const Result<storage::FileInfo> file = storage.get_file_info(expected.url);
+  if (!file.ok() && !absl::IsNotFound(file.status())) return file.status();
+  return file.ok() && is_expected(*file);
 }
 
 // Returns kAlreadyExists if the output holds other data.
@@ -84,23 +101,24 @@ Result<std::vector<uint32_t>> find_damaged_ranges(storage::Storage& storage,
                                                   const proto::JobRecord& job) {
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
                       storage.list_staged_files(job.request().output_url(), job.staging_url()));
-  RS_ASSIGN_OR_RETURN(std::vector<uint32_t> damaged_indexes,
-                      output::find_ranges_with_damaged_checksums(storage, job));
+  std::vector<uint32_t> damaged_indexes;
   for (const auto& [range_index, accepted] : job.accepted_files()) {
-    const auto listed =
-        std::ranges::lower_bound(files, accepted.url(), {}, &storage::FileInfo::url);
-    if (listed != files.end() && listed->url == accepted.url() &&
-        is_intact(job, accepted, *listed)) {
-      continue;
+    RS_ASSIGN_OR_RETURN(
+        bool is_range_intact,
+        is_intact(storage, job, files,
+                  {.url = accepted.url(),
+                   .size_bytes = proto::get_range_file_bytes(job.request(), accepted),
+                   .version = accepted.version()}));
+    if (is_range_intact && accepted.has_block_checksums_url()) {
+      RS_ASSIGN_OR_RETURN(is_range_intact,
+                          is_intact(storage, job, files,
+                                    {.url = accepted.block_checksums_url(),
+                                     .size_bytes = output::get_checksum_bytes(job, accepted),
+                                     .version = accepted.block_checksums_version()}));
     }
-    // A network file system may have served the listing from its cache.
-    const Result<storage::FileInfo> file = storage.get_file_info(accepted.url());
-    if (!file.ok() && !absl::IsNotFound(file.status())) return file.status();
-    if (!file.ok() || !is_intact(job, accepted, *file)) damaged_indexes.push_back(range_index);
+    if (!is_range_intact) damaged_indexes.push_back(range_index);
   }
   std::ranges::sort(damaged_indexes);
-  damaged_indexes.erase(std::unique(damaged_indexes.begin(), damaged_indexes.end()),
-                        damaged_indexes.end());
   return damaged_indexes;
 }
 

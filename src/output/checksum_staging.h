@@ -2,11 +2,11 @@
 //
 // A range's checksums travel in its RangeFile, and so reach the state log, if they fit in the
 // range's share of a fixed budget. Otherwise the reducer stages them in a file beside the range.
-// The publisher concatenates both kinds, one checksum file at a time.
+// The publisher concatenates logged checksums. It publishes a staged file without reading it, since
+// one host needs minutes for the thousands of files of a large job.
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "base/status.h"
 #include "output/block_checksums.h"
@@ -21,13 +21,11 @@ namespace rangesort::output {
 Status stage_block_checksums(storage::Storage& storage, const BlockHasher& hasher,
                              uint32_t range_count, proto::RangeFile& file);
 
-// Returns the accepted ranges whose checksums are absent or corrupt, in increasing order.
-Result<std::vector<uint32_t>> find_ranges_with_damaged_checksums(storage::Storage& storage,
-                                                                 const proto::JobRecord& job);
+// Returns the size of the block checksums of `file`.
+uint64_t get_checksum_bytes(const proto::JobRecord& job, const proto::RangeFile& file);
 
 // Adds the block checksums to `manifest`, which has its ranges, and their files to `publication`.
-// Adds nothing if rangesort 1.0 wrote one of the ranges. `storage` and `job` must outlive
-// `publication`.
+// Adds nothing if rangesort 1.0 wrote one of the ranges. `job` must outlive `publication`.
 void add_checksum_files(storage::Storage& storage, const proto::JobRecord& job, Manifest& manifest,
                         storage::PublishRequest& publication);
 

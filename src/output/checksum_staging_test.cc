@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "base/sizes.h"
 #include "output/publication.h"
 #include "proto/pinned_inputs.h"
@@ -73,24 +75,30 @@ TEST(ChecksumStagingTest, LoggedChecksumsOfAJobAreBounded) {
   EXPECT_FALSE(is_logged(1'000'000, 40'000'000'000'000));
 }
 
-TEST(ChecksumStagingTest, LargeJobIsPublishedWithSeveralBoundedFiles) {
+TEST(ChecksumStagingTest, StagedFilesArePublishedAsTheyAreAndLoggedChecksumsAreConcatenated) {
   constexpr uint64_t kBlockCount = 80'000;  // 21 GB
   storage::MemoryStorage storage;
-  const proto::JobRecord job = stage_job(storage, 60, kBlockCount);
+  proto::JobRecord job = stage_job(storage, 60, kBlockCount);
   EXPECT_LT(job.ByteSizeLong(), 16 * kKiB);
+  const std::string checksums = make_hasher(kBlockCount).serialize_checksums();
+  for (const uint32_t index : {7, 8, 59}) {
+    job.mutable_accepted_files()->at(index).set_block_checksums(checksums);
+  }
   const storage::PublishRequest request = make_publish_request(storage, job, "epoch", 0).value();
   const Manifest manifest = parse_manifest(request.manifest.content).value();
-  ASSERT_EQ(request.generated_files.size(), 2);
-  std::vector<std::string> contents;
+  EXPECT_EQ(request.generated_files.size(), 2);
+  std::map<std::string, std::string> contents;
   for (const auto& file : request.generated_files) {
-    contents.push_back(file.generate_content().value());
-    EXPECT_LE(contents.back().size(), 32 * kMiB);
+    contents[file.published_path] = file.generate_content().value();
   }
-  const std::string expected_checksums = make_hasher(kBlockCount).serialize_checksums();
+  for (const auto& file : std::span(request.data_files).subspan(60)) {
+    contents[file.published_path] = storage.read_file(file.staged_url, kMiB).value();
+  }
   const std::vector<ChecksumLocation> locations = locate_block_checksums(manifest);
   ASSERT_EQ(locations.size(), 60);
   for (const auto& [file_index, offset_bytes, size_bytes] : locations) {
-    EXPECT_TRUE(contents[file_index].substr(offset_bytes, size_bytes) == expected_checksums);
+    const std::string& content = contents.at(manifest.checksum_files[file_index].path);
+    EXPECT_TRUE(content.substr(offset_bytes, size_bytes) == checksums);
   }
 }
 
@@ -99,7 +107,6 @@ TEST(ChecksumStagingTest, RangeOfRelease10LeavesTheOutputWithoutChecksumFiles) {
   proto::JobRecord job = stage_job(storage, 2, 3);
   job.mutable_accepted_files()->at(1).clear_block_digest();
   job.mutable_accepted_files()->at(1).clear_block_checksums();
-  EXPECT_TRUE(find_ranges_with_damaged_checksums(storage, job).value().empty());
   const storage::PublishRequest request = make_publish_request(storage, job, "epoch", 0).value();
   EXPECT_TRUE(request.generated_files.empty());
   EXPECT_FALSE(parse_manifest(request.manifest.content).value().has_block_checksums());

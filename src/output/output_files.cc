@@ -29,14 +29,19 @@ Status OutputFiles::open_ranges(RecordInterval positions) {
   const size_t first_index = find_range_index(positions.begin);
   const size_t range_count = find_range_index(positions.end - 1) + 1 - first_index;
   if (manifest_.has_block_checksums()) {
-    for (size_t index = checksum_locations_[first_index].file_index;
-         index <= checksum_locations_[first_index + range_count - 1].file_index; ++index) {
-      if (checksum_readers_[index]) continue;
+    const size_t first_file_index = checksum_locations_[first_index].file_index;
+    const size_t file_count =
+        checksum_locations_[first_index + range_count - 1].file_index + 1 - first_file_index;
+    RS_RETURN_IF_ERROR(run_in_parallel(file_count, kStorageConcurrency, [&](size_t item, size_t) {
+      const size_t index = first_file_index + item;
+      if (checksum_readers_[index]) return Status();
       const ChecksumFile& listed_file = manifest_.checksum_files[index];
-      RS_ASSIGN_OR_RETURN(proto::InputFile file,
-                          pin_listed_file(output_url_, listed_file.path, listed_file.size_bytes));
-      checksum_readers_[index] = std::make_unique<ChecksumFileReader>(std::move(file));
-    }
+      Result<proto::InputFile> file =
+          pin_listed_file(output_url_, listed_file.path, listed_file.size_bytes);
+      if (!file.ok()) return file.status();
+      checksum_readers_[index] = std::make_unique<ChecksumFileReader>(*std::move(file));
+      return Status();
+    }));
   }
   return run_in_parallel(range_count, kStorageConcurrency, [&](size_t item, size_t) -> Status {
     const size_t index = first_index + item;

@@ -121,6 +121,9 @@ std::optional<OutputResult> Context::poll_output_operation(
     *operation.job.mutable_request() = job.request();
     *operation.job.mutable_committed_url_hashes() = job.committed_url_hashes();
   }
+  if (kind == OutputOperation::Kind::kListInput) {
+    *operation.job.mutable_packed_inputs() = job.packed_inputs();
+  }
   add_effect(std::move(operation));
   return std::nullopt;
 }

@@ -72,7 +72,7 @@ struct OutputOperation {
   };
   Kind kind;
   // kCheck and kPublish get the whole record; the others, job_id, state, phase, request,
-  // staging_url, commit_decided and committed_url_hashes.
+  // staging_url, commit_decided and committed_url_hashes. kListInput also gets packed_inputs.
   proto::JobRecord job;
   std::optional<SteadyTime> listing_expiry_time;  // For kPublish: that of the preceding kCheck.
 };

@@ -277,14 +277,20 @@ Status check_checksum_file(const std::string& output_url, const output::Checksum
 Status check_checksum_files(const std::string& output_url, const output::Manifest& manifest,
                             VerifyReport& report) {
   const std::vector<output::ChecksumLocation> locations = output::locate_block_checksums(manifest);
-  size_t range_index = 0;
-  for (const output::ChecksumFile& file : manifest.checksum_files) {
-    Status status = check_checksum_file(
-        output_url, file, std::span(manifest.ranges).subspan(range_index, file.range_count),
-        std::span(locations).subspan(range_index, file.range_count));
-    if (absl::IsUnavailable(status)) return status;
+  std::vector<Status> statuses(manifest.checksum_files.size());
+  RS_RETURN_IF_ERROR(
+      run_in_parallel(statuses.size(), kStorageConcurrency, [&](size_t index, size_t) {
+        const output::ChecksumFile& file = manifest.checksum_files[index];
+        const size_t range_index =
+            std::ranges::lower_bound(locations, index, {}, &output::ChecksumLocation::file_index) -
+            locations.begin();
+        statuses[index] = check_checksum_file(
+            output_url, file, std::span(manifest.ranges).subspan(range_index, file.range_count),
+            std::span(locations).subspan(range_index, file.range_count));
+        return keep_outage(statuses[index]);
+      }));
+  for (const Status& status : statuses) {
     if (!status.ok()) report.problems.push_back(get_message(status));
-    range_index += file.range_count;
   }
   return absl::OkStatus();
 }

@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.checker import read_manifest
 from support.gated_job import RANGE_COUNT, GatedJob
 from support.outputs import get_output_url
 
@@ -24,7 +25,9 @@ def test_logged_and_staged_checksums_survive_a_coordinator_restart(cluster, stor
     assert len(list_staged_checksums(storage)) == 1
     cluster.coordinators[0].restart()
     gated.check_repeated_work(gated.run_to_success())
-    assert list_staged_checksums(storage) == []
+    # On S3, a staged file is published under its name.
+    assert set(list_staged_checksums(storage)) <= {
+        f"{gated.job.output}/{entry['path']}" for entry in read_manifest(gated.job)["checksum_files"]}
     assert "warning" not in cluster.run_command("verify", get_output_url(gated.job)).stderr
 
 

@@ -40,9 +40,14 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
 void add_committed_urls(const proto::JobRecord& job, proto::CommitDecision& decision) {
   const std::set<uint64_t> known_hashes(job.committed_url_hashes().begin(),
                                         job.committed_url_hashes().end());
-  for (uint32_t index = 0; index < job.accepted_files().size(); ++index) {
-    const uint64_t hash = proto::hash_committed_url(job.accepted_files().at(index).url());
+  const auto add_url = [&](const std::string& url) {
+    const uint64_t hash = proto::hash_committed_url(url);
     if (!known_hashes.contains(hash)) decision.add_added_url_hashes(hash);
+  };
+  for (uint32_t index = 0; index < job.accepted_files().size(); ++index) {
+    const proto::RangeFile& file = job.accepted_files().at(index);
+    add_url(file.url());
+    if (file.has_block_checksums_url()) add_url(file.block_checksums_url());
   }
 }
 
