@@ -15,9 +15,9 @@ from support.records import Job, create_job, make_records
 all_formats = pytest.mark.parametrize("name", ["raw.dat", "gzip.gz", "zstd.zst"])
 
 
-def start_gated_job(files, point, first_occurrence, worker_count=1):
+def start_gated_job(files, point, first_occurrence, worker_count=1, faults=""):
     gated_job = GatedJob(files.cluster, point, first_occurrence, files.get_job())
-    gated_job.add_workers(worker_count)
+    gated_job.add_workers(worker_count, faults=faults)
     return gated_job
 
 
@@ -119,7 +119,7 @@ def test_recompressed_file_is_mapped_alone(cluster):
 def test_worker_loss_after_a_change_of_sealed_files_costs_its_runs_and_those_files(
         cluster, name, change):
     files = DepotFiles(cluster, name)
-    gated_job = start_gated_job(files, "reduce.start", 2, worker_count=2)
+    gated_job = start_gated_job(files, "reduce.start", 2, worker_count=2, faults="map.done=sleep:0")
     gated_job.run_to_gate()
     victim = max(cluster.workers, key=lambda worker: len(worker.list_run_files()))
     lost_count = gated_job.count_runs([victim])
@@ -142,9 +142,11 @@ def test_worker_loss_after_a_change_of_sealed_files_costs_its_runs_and_those_fil
     else:
         status = finish_job(gated_job, files)
         assert gated_job.list_events("job_unsealed")
-        # Each map of the victim may run before the job is unsealed, and again after it.
+        # Each map of the victim may run before the job is unsealed, and again after it. A map of
+        # an absent file reads nothing, and is retried while the victim may still return.
         changed_map_count = status["maps"]["total"] - (FILE_COUNT - len(changed_indexes))
-        assert files.count_maps() <= FILE_COUNT + 4 * lost_count + changed_map_count
+        assert FILE_COUNT < cluster.count_faults("map.done", "sleep:0") <= (
+            FILE_COUNT + 2 * lost_count + changed_map_count)
 
 
 @all_formats

@@ -102,9 +102,9 @@ def test_runs_avoid_a_full_scratch_directory_while_space_is_scarce(cluster):
 
 
 def test_input_is_divided_among_workers_whose_scratch_is_smaller_than_an_ordinary_run(cluster):
-    cluster.start(20, "--scratch-limit", "4MB", memory="256MiB")
-    job = create_job(cluster.storage, make_records(400_000))
+    cluster.start(70, "--scratch-limit", "2MB", memory="32MiB")
+    job = create_job(cluster.storage, make_random_records(800_000), key="0:10")
     status = cluster.run_job(job)
     check_output(job)
-    assert status["maps"]["total"] >= 10
+    assert status["maps"]["total"] >= 40
     assert status["maps"]["attempts"] <= 2 * status["maps"]["total"]
