@@ -110,11 +110,18 @@ Result<std::vector<uint32_t>> find_damaged_ranges(storage::Storage& storage,
                    .size_bytes = proto::get_range_file_bytes(job.request(), accepted),
                    .version = accepted.version()}));
     if (is_range_intact && accepted.has_block_checksums_url()) {
+      const uint64_t size_bytes = output::get_checksum_bytes(job, accepted);
       RS_ASSIGN_OR_RETURN(is_range_intact,
                           is_intact(storage, job, files,
                                     {.url = accepted.block_checksums_url(),
-                                     .size_bytes = output::get_checksum_bytes(job, accepted),
+                                     .size_bytes = size_bytes,
                                      .version = accepted.block_checksums_version()}));
+      // Rangesort 1.1 logged no version, so only the content shows a replacement.
+      if (is_range_intact && accepted.block_checksums_version().empty()) {
+        Status status = output::verify_staged_checksums(storage, accepted, size_bytes);
+        if (!status.ok() && !absl::IsNotFound(status) && !absl::IsDataLoss(status)) return status;
+        is_range_intact = status.ok();
+      }
     }
     if (!is_range_intact) damaged_indexes.push_back(range_index);
   }

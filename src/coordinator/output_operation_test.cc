@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "output/block_checksums.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
 #include "storage/memory_storage.h"
@@ -79,6 +80,19 @@ TEST_F(OutputOperationTest, ReportsAbsentAndTruncatedFiles) {
   EXPECT_EQ(result.status, Status());
   EXPECT_EQ(result.damaged_range_indexes, (std::vector<uint32_t>{0, 1}));
   EXPECT_FALSE(list_urls().contains(kManifestUrl));
+}
+
+TEST_F(OutputOperationTest, ReportsCorruptStagedChecksumsOfRelease11) {
+  proto::JobRecord job = job_;
+  proto::RangeFile& file = job.mutable_accepted_files()->at(1);
+  output::BlockHasher hasher(/*block_bytes=*/4);
+  hasher.add_bytes(std::as_bytes(std::span(file.first_key())));
+  file.set_block_digest(hasher.compute_digest());
+  file.set_block_checksums_url(file.url() + ".checksums");
+  storage_.put_file(file.block_checksums_url(), hasher.serialize_checksums());
+  EXPECT_TRUE(run_operation(Kind::kCheck, job).damaged_range_indexes.empty());
+  storage_.put_file(file.block_checksums_url(), std::string(output::kBlockChecksumBytes, 'x'));
+  EXPECT_EQ(run_operation(Kind::kCheck, job).damaged_range_indexes, std::vector<uint32_t>{1});
 }
 
 TEST_F(OutputOperationTest, ReportsFileThatWasOverwrittenAtEqualSize) {

@@ -44,12 +44,22 @@ Status stage_block_checksums(storage::Storage& storage, const BlockHasher& hashe
   }
   file.set_block_checksums_url(file.url() + ".checksums");
   // The name is private to the attempt, so only this call's own retry can have created it.
-  const Status status = storage.create_if_absent(file.block_checksums_url(), checksums);
+  Status status = storage.create_if_absent(file.block_checksums_url(), checksums);
   if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
   RS_ASSIGN_OR_RETURN(const storage::FileInfo staged_file,
                       storage.get_file_info(file.block_checksums_url()));
   file.set_block_checksums_version(staged_file.version);
-  return absl::OkStatus();
+  // The commit trusts this version, which could already be that of a replacement.
+  return verify_staged_checksums(storage, file, checksums.size());
+}
+
+Status verify_staged_checksums(storage::Storage& storage, const proto::RangeFile& file,
+                               uint64_t size_bytes) {
+  const std::string& url = file.block_checksums_url();
+  RS_ASSIGN_OR_RETURN(const std::string checksums, storage.read_file(url, size_bytes));
+  if (matches_block_digest(checksums, file.block_digest())) return absl::OkStatus();
+  return make_path_error(StatusCode::kDataLoss, url, "the block checksums in file={} are corrupt",
+                         url);
 }
 
 void add_checksum_files(storage::Storage& storage, const proto::JobRecord& job, Manifest& manifest,

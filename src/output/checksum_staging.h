@@ -21,6 +21,11 @@ namespace rangesort::output {
 Status stage_block_checksums(storage::Storage& storage, const BlockHasher& hasher,
                              uint32_t range_count, proto::RangeFile& file);
 
+// Reads the staged checksums of `file`, at most `size_bytes`. Returns kDataLoss if they differ from
+// its block_digest.
+Status verify_staged_checksums(storage::Storage& storage, const proto::RangeFile& file,
+                               uint64_t size_bytes);
+
 // Returns the size of the block checksums of `file`.
 uint64_t get_checksum_bytes(const proto::JobRecord& job, const proto::RangeFile& file);
 

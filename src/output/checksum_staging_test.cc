@@ -64,7 +64,7 @@ TEST(ChecksumStagingTest, LoggedChecksumsOfAJobAreBounded) {
   storage::MemoryStorage storage;
   const auto is_logged = [&](uint32_t range_count, uint64_t job_bytes) {
     proto::RangeFile file;
-    file.set_url("s3://bucket/part");
+    file.set_url(fmt::format("s3://bucket/part-{}-{}", range_count, job_bytes));
     const BlockHasher hasher = make_hasher(job_bytes / range_count / get_block_record_count(1));
     EXPECT_TRUE(stage_block_checksums(storage, hasher, range_count, file).ok());
     return file.has_block_checksums();
