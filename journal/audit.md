@@ -439,3 +439,27 @@ Not fixed:
 | `stalled-query` | The 1% limit instead of 2 reruns | Stricter |
 | `OneStalledHolderLosesItsRunsAfterTheStallTimeout` | Runs move after seconds | Yes: specified |
 | Chaos: a job never returns to an earlier phase | Exempts three scenarios that change input | Specified; they must keep their job id and some maps instead. |
+
+## Sixth audit: staged checksums that the commit does not read
+
+A model that wrote none of them reviewed 9a5f28a, c1edd6d and the fifth audit's four fixes. Reading those
+fixes found no defect, and they only add tests. 9a5f28a published a corrupt checksum file in two cases,
+so that readers refused a correct output. Both fixes have a test that failed before, but no second reviewer.
+
+- The file was replaced before its worker read its version. The worker now reads the file back.
+- Release 1.1 staged the file, and logged no version. The commit now reads such a file.
+
+With one checksum file for each of 2,500 ranges and 1,024 descriptors, `read`, `verify`, those of 1.1,
+the Python reader and a second job passed on POSIX and MinIO. So did coordinator crashes at four steps of
+the commit, with state of both releases, a lost file or a moved manifest. Not fixed: on S3, the manifest
+now takes 460 bytes for each range, so its limit allows about 900,000 ranges with staged checksums. By
+reading, a reader's cache is bounded for each checksum file, so a full read keeps 32 MB for each TB.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `LargeJobIsPublishedWithSeveralBoundedFiles` | Replaced; no limit of 32 MiB | Yes: only logged checksums are concatenated, and their limit has a test. Each range's bytes are still compared. |
+| `RangeOfRelease10LeavesTheOutputWithoutChecksumFiles` | Lost the call of a deleted function | Yes |
+| `test_logged_and_staged_checksums_survive_a_coordinator_restart` | A staged file may remain if the manifest lists it. | Yes: specified. Its retention after a moved manifest had no test, and now has one. |
+| `test_worker_loss_after_a_change_of_sealed_files_costs_its_runs_and_those_files` | Bounds finished maps, more tightly, instead of started maps | No. The old bound is restored for appended files. For renamed files, failed attempts have no bound: the retries that failed the test (fifth audit) remain. |
+| `test_input_is_divided_among_workers_whose_scratch_is_smaller_than_an_ordinary_run` | 70 workers with 2 MB, and random records | Yes: the bound on attempts is the same, and the old workload still passes. |
+| `LoggedChecksumsOfAJobAreBounded` | Each call has its own URL, since the file is read back. | Yes |

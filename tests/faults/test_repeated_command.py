@@ -147,6 +147,8 @@ def test_worker_loss_after_a_change_of_sealed_files_costs_its_runs_and_those_fil
         changed_map_count = status["maps"]["total"] - (FILE_COUNT - len(changed_indexes))
         assert FILE_COUNT < cluster.count_faults("map.done", "sleep:0") <= (
             FILE_COUNT + 2 * lost_count + changed_map_count)
+        if change == "appended":
+            assert files.count_maps() <= FILE_COUNT + 4 * lost_count + changed_map_count
 
 
 @all_formats
