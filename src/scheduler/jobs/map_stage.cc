@@ -139,10 +139,14 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   }
   // A spare worker starts at once, whereas a reducer first finishes its upload.
   const bool are_reducers_waiting = job_.job.phase() == proto::REDUCE;
+  const uint64_t running_count = std::ranges::count_if(
+      job_.cluster.attempts.get_attempts_on(worker.index),
+      [](const Attempt* attempt) { return attempt->identity.kind() == proto::MAP_TASK; });
+  const bool lacks_scratch =
+      worker.heartbeat.scratch_free_bytes() < (running_count + 1) * get_run_bytes(index);
   const bool is_avoided = (!are_reducers_waiting && worker.index < is_oversubscribed_.size() &&
                            is_oversubscribed_[worker.index]) ||
-                          worker.heartbeat.scratch_free_bytes() < get_run_bytes(index) ||
-                          task.unreadable_host_indexes.contains(worker.host_index);
+                          lacks_scratch || task.unreadable_host_indexes.contains(worker.host_index);
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
 }
 
@@ -228,6 +232,13 @@ void MapStage::handle_worker_message(const Worker& worker, const proto::WorkerMe
 }
 
 void MapStage::handle_result(const Worker& worker, const proto::TaskResult& result) {
+  // Several maps may finish before the next heartbeat reports their runs.
+  proto::Heartbeat& heartbeat = job_.cluster.workers.get_worker(worker.index).heartbeat;
+  for (const proto::RunSummary& run : result.split().runs()) {
+    const uint64_t stored_bytes = std::min(run.stored_bytes(), heartbeat.scratch_free_bytes());
+    heartbeat.set_scratch_free_bytes(heartbeat.scratch_free_bytes() - stored_bytes);
+    heartbeat.set_scratch_used_bytes(heartbeat.scratch_used_bytes() + stored_bytes);
+  }
   if (catalog_.add_stored_runs(worker, result.stored_runs()) > 0) job_.shortage.clear();
   if (result.has_failure() || catalog_.try_add_result(result.split())) return;
   const uint32_t index = catalog_.find_split(result.split().split_id()).value();
