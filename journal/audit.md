@@ -461,5 +461,5 @@ reading, a reader's cache is bounded for each checksum file, so a full read keep
 | `RangeOfRelease10LeavesTheOutputWithoutChecksumFiles` | Lost the call of a deleted function | Yes |
 | `test_logged_and_staged_checksums_survive_a_coordinator_restart` | A staged file may remain if the manifest lists it. | Yes: specified. Its retention after a moved manifest had no test, and now has one. |
 | `test_worker_loss_after_a_change_of_sealed_files_costs_its_runs_and_those_files` | Bounds finished maps, more tightly, instead of started maps | No. The old bound is restored for appended files. For renamed files, failed attempts have no bound: the retries that failed the test (fifth audit) remain. |
-| `test_input_is_divided_among_workers_whose_scratch_is_smaller_than_an_ordinary_run` | 70 workers with 2 MB, and random records | Yes: the bound on attempts is the same, and the old workload still passes. |
+| `test_input_is_divided_among_workers_whose_scratch_is_smaller_than_an_ordinary_run` | 70 workers with 2 MB, and random records | Yes: the bound on attempts is the same, and the old workload still passes. On 2 CPUs it failed with `scratch_exhausted`, since a worker held only one run of 1 MB. The planner now allows runs of 256 KiB for such scratch. |
 | `LoggedChecksumsOfAJobAreBounded` | Each call has its own URL, since the file is read back. | Yes |

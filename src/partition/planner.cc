@@ -195,7 +195,7 @@ SplitSizes choose_split_sizes(const proto::JobRecord& job, const sort::RecordLay
   const uint64_t fan_in =
       choose_merge_fan_in(record_count, layout, cluster.slot_bytes, sort_bytes, force_map_merge);
   const uint64_t max_run_bytes =
-      std::max({cluster.scratch_bytes / kMinRunsPerScratch, kMinTaskBytes,
+      std::max({std::max(cluster.scratch_bytes, kMinTaskBytes) / kMinRunsPerScratch,
                 job.input_bytes() / cluster.worker_count / kMaxRunsPerScratch});
   const auto get_run_record_count = [&](uint64_t memory_bytes) {
     return std::min(fan_in * get_chunk_capacity(memory_bytes, record_size),

@@ -171,6 +171,14 @@ TEST(PlannerTest, RunsFitInTheScratchOfOneWorker) {
   for (const proto::Split& split : job.splits()) EXPECT_LE(split.size_bytes(), 2'500'000);
 }
 
+TEST(PlannerTest, SeveralRunsFitInAScratchOfTwoMegabytes) {
+  proto::JobRecord job = make_job({40'000});
+  ASSERT_TRUE(
+      add_plan(job, {4, {.memory_bytes = 32 * kMiB, .thread_count = 1, .scratch_bytes = 2'000'000}})
+          .ok());
+  for (const proto::Split& split : job.splits()) EXPECT_LE(split.size_bytes(), 500'000);
+}
+
 TEST(PlannerTest, SealKeepsTheRangesUnlessTheEstimateWasFarOff) {
   const std::vector<partition::WorkerCapacity> workers(8, {256 * kMiB, 1});
   proto::JobRecord job = make_job({100'000'000});
