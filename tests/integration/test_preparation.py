@@ -1,12 +1,14 @@
 """submit --prepare and --priority."""
 
+import gzip
+
 import pytest
 
 from support.checker import check_no_output, check_output
 from support.depot_files import FILE_COUNT, DepotFiles
 from support.gated_job import SLOTS_PER_WORKER, TRACE_RULES, GatedJob
 from support.process import wait_until
-from support.records import create_job, make_records
+from support.records import Job, create_job, make_records
 
 
 def prepare_job(files, *options):
@@ -184,3 +186,13 @@ def test_mapped_file_that_is_withdrawn_before_its_next_map_is_a_removed_source(c
     cluster.wait_for_status(job_id, lambda status: status["state"] == "prepared")
     assert cluster.run_job(files.get_job())["removed_sources"] == [files.get_url(0)]
     check_output(files.get_job())
+
+
+def test_preparations_spread_their_runs_over_the_workers(cluster):
+    workers = cluster.start(4)
+    job = Job(cluster.storage, make_records(1), inputs=("input",), options=("--prepare",))
+    for index in range(len(workers)):
+        content = gzip.compress(make_records(1000, seed=2 * index).tobytes())
+        cluster.storage.write_file(f"input/{index}.gz", content)
+        cluster.run_job(job)
+    assert [len(worker.list_run_files()) for worker in workers] == [1] * len(workers)

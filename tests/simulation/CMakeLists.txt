@@ -5,8 +5,9 @@ add_executable(simulator
   model_worker.cc scenarios.cc seeded_run.cc simulated_runtime.cc simulator.cc waste_checker.cc world.cc)
 target_link_libraries(simulator PRIVATE rangesort_coordinator rangesort_worker rangesort_test_doubles)
 # Each exceeded the budget: a broken link among three workers, the end of a partition, a range
-# revoked during a drain, and a reducer's old reports about a healthy holder.
-foreach(seed 17568 32484 52583 65742)
+# revoked during a drain, and a reducer's old reports about a healthy holder. In the last, a late
+# file that was then excluded was missing from the input list.
+foreach(seed 17568 32484 52583 65742 9042405)
   add_test(NAME simulation/regression_${seed} COMMAND simulator --seed ${seed})
 endforeach()
 foreach(first_seed RANGE 1 2000 100)

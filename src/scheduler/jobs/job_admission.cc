@@ -48,6 +48,19 @@ bool has_same_selection(const proto::JobRecord& job, const Submission& submissio
          InputDifference(job, *files).missing_indexes.empty();
 }
 
+// Whether a new --exclude skips a file that the job's input list would not name.
+bool excludes_unknown_file(const proto::JobRecord& job, const Submission& submission) {
+  if (includes_values(job.request().input_options().exclude_patterns(),
+                      submission.request.input_options().exclude_patterns())) {
+    return false;
+  }
+  std::set<std::string_view> known_urls;
+  for (const auto& file : job.provenance().skipped_files()) known_urls.insert(file.url());
+  return std::ranges::any_of(submission.provenance.skipped_files(), [&](const auto& file) {
+    return file.reason() == proto::SkippedFile::EXCLUDED && !known_urls.contains(file.url());
+  });
+}
+
 // Jobs with equal values can use each other's runs.
 std::string serialize_record_format(const proto::JobRequest& request) {
   proto::JobRequest format;
@@ -186,6 +199,7 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
                            request.input_options().duplicate_files() ==
                                job.request().input_options().duplicate_files() &&
                            is_same_job(job, submission) &&
+                           !excludes_unknown_file(job, submission) &&
                            compare_record_count(job, request).empty() &&
                            job.provenance().bad_files().size() <=
                                static_cast<int64_t>(request.input_options().max_bad_file_count());

@@ -51,19 +51,22 @@ bool SlotAllocator::has_free_slot(const Worker& worker) const {
 }
 
 std::vector<const Worker*> SlotAllocator::list_candidates() const {
-  std::vector<std::tuple<uint32_t, uint32_t, uint32_t, WorkerIndex>> entries;
+  std::vector<std::tuple<uint32_t, uint32_t, uint64_t, uint32_t, WorkerIndex>> entries;
   for (const Worker& worker : cluster_.workers.get_workers()) {
     if (!cluster_.is_responsive(worker.index) || worker.draining) continue;
     const Usage usage = compute_usage(worker);
     if (!has_free_slot(worker, usage)) continue;
-    entries.emplace_back(usage.task_count - usage.reduce_count, usage.reduce_count,
+    // Otherwise the few maps of each preparation would all leave their runs on the same workers.
+    const uint64_t held_bytes =
+        kind_ == proto::MAP_TASK ? worker.heartbeat.scratch_used_bytes() : 0;
+    entries.emplace_back(usage.task_count - usage.reduce_count, usage.reduce_count, held_bytes,
                          worker.index_on_host, worker.index);
   }
   std::ranges::sort(entries);
   std::vector<const Worker*> candidates;
   candidates.reserve(entries.size());
   for (const auto& entry : entries) {
-    candidates.push_back(&cluster_.workers.get_worker(std::get<3>(entry)));
+    candidates.push_back(&cluster_.workers.get_worker(std::get<4>(entry)));
   }
   return candidates;
 }

@@ -17,8 +17,8 @@ class SlotAllocator {
   // Whether the task fits the worker when it is idle.
   bool fits_arena(const Worker& worker) const;
   bool has_free_slot(const Worker& worker) const;
-  // Returns the responsive workers with a free slot: least loaded first, and then one worker of
-  // each host before a second.
+  // Returns the responsive workers with a free slot: least loaded first, then for maps those with
+  // the least scratch in use, and then one worker of each host before a second.
   std::vector<const Worker*> list_candidates() const;
 
  private:
