@@ -14,7 +14,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   state_log::decode_log_segment(input, "segment").IgnoreError();
 
   std::string content = state_log::encode_log_segment({});
-  const uint64_t checksum = XXH3_64bits(data, size);
+  const uint64_t checksum = XXH3_64bits_withSeed(data, size, state_log::kStateLogFormatVersion);
   std::memcpy(&content[content.size() - sizeof checksum], &checksum, sizeof checksum);
   content += input;
   const Result<proto::LogSegment> segment = state_log::decode_log_segment(content, "segment");
