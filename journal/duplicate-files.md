@@ -51,6 +51,8 @@ Peak RSS for 500,000 files of 2 KB, one run each:
 | Command | 1.1 | Now |
 |---|---|---|
 | `--exclude-sorted`, nothing late | 639 MiB | 575 MiB; 664 MiB before the input lists were parsed ahead of the listing |
-| A whole job | 382 MiB | 711 MiB with head hashes, and 1,182 MiB with the seal as well |
+| A whole job | 382 MiB | 711 MiB with head hashes, 1,182 MiB with the seal as well, and 781 MiB once the seal held one list of files instead of four |
 
-The whole job is above the goal of 1 KiB a file. Its memory has not been profiled.
+The whole job is above the goal of 1 KiB a file. By heaptrack, its peak is now at the publication: three
+copies of the splits' digests (170 bytes a file each), three of the packed list (110 each), and the input
+list as one string (390). The scheduler, the state log and the publisher each hold a copy of the job.

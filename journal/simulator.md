@@ -225,4 +225,15 @@ changing files gave none.
 |---|---|
 | 403161, 406557 | Still reducing after 900 s, on disks that stay 20 times slower |
 | 401005, 411965, 413785, 418391 | Maps reran beyond the 1% limit or the budget |
-| 411621 | A sealed job was continued with a new `--exclude` for a late file. The input list has the pattern, but not the file among `skipped_files`. |
+| 411621 | A sealed job was continued with a new `--exclude` for a late file. The input list has the pattern, but not the file among `skipped_files`. Fixed in 43ac055: such a command lists the input again. |
+
+On 7c86b17, 50,592 seeds from 9000000 to 9050999 gave 15 failures, and no wrong record. The first row is
+fixed. The causes of the others were not investigated; all concern the cost of faults.
+
+| Seeds | Check |
+|---|---|
+| 9002940, 9042405, 9044679 | As 411621 |
+| 9005212, 9018527, 9023041, 9038420 | Optional work beyond the budget, by 11 to 49% |
+| 9007229, 9027898, 9047588, 9049282, 9050536 | More than 1% of the maps reran without a loss |
+| 9038379 | A map reran although a healthy worker held its run |
+| 9020670, 9026619 | Not finished within the time limit |
