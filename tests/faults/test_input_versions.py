@@ -6,7 +6,7 @@ import os
 import numpy as np
 import pytest
 
-from support.checker import check_output, read_manifest
+from support.checker import read_manifest
 from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
 from support.process import wait_until
 from support.records import create_job, make_records, read_records, write_records
@@ -81,7 +81,8 @@ def check_complete(job, status):
 
 @pytest.mark.parametrize("replace_file", [overwrite_in_place, replace_by_rename])
 @pytest.mark.parametrize("change", ["other_records", "other_order"])
-def test_replacement_with_equal_size_and_time_is_not_mixed_with_mapped_records(cluster, replace_file, change):
+def test_replacement_with_equal_size_and_time_is_not_mixed_with_mapped_records(
+        cluster, replace_file, change):
     gated_job = start_single_file_job(cluster)
     new_job = gated_job.job.replace(
         records=make_records(RECORD_COUNT, seed=7) if change == "other_records"
@@ -131,7 +132,8 @@ def test_map_that_read_the_earlier_version_is_not_mixed_in(cluster):
     """The blocked maps have stored their runs, and report them after the new version is pinned."""
     job = create_job(cluster.storage, make_records(RECORD_COUNT), "--ranges", RANGE_COUNT,
                      file_count=1)
-    gated_job = GatedJob(cluster, "map.done", 1, job=job.replace(options=(*job.options, "--prepare")))
+    gated_job = GatedJob(cluster, "map.done", 1,
+                         job=job.replace(options=(*job.options, "--prepare")))
     [early_worker] = gated_job.add_workers(1)
     gated_job.run_to_gate()
     gated_job.job = job.replace(records=swap_neighbors(job.records))

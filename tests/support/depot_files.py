@@ -43,7 +43,8 @@ class DepotFiles:
         self.write_file(index, np.vstack([self.records[index], make_records(1, seed=999)]))
 
     def truncate_file(self, index):
-        self.storage.write_file(self.get_path(index), self.storage.read_file(self.get_path(index))[:-7])
+        path = self.get_path(index)
+        self.storage.write_file(path, self.storage.read_file(path)[:-7])
 
     def delete_file(self, index):
         self.storage.delete_file(self.get_path(index))
