@@ -97,7 +97,9 @@ Rating TaskSet::rate_worker(const Worker& worker, uint32_t task_index) const {
   }
   const auto failures = failures_.find(task_index);
   if (failures != failures_.end() && failures->second.workers.contains(worker.index)) {
-    rating = Rating::kLastResort;
+    const bool is_waiting =
+        failures->second.awaits_departed_worker && cluster_.workers.has_recent_departure();
+    rating = is_waiting ? Rating::kSuspended : Rating::kLastResort;
   }
   return std::max(rating, policy_.rate_worker(worker, task_index));
 }
@@ -315,9 +317,13 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
     if (failures.workers_with_prior_success.size() >= policy.max_task_failures) return true;
     if (failures.workers.size() >= policy.max_failed_workers) return true;
   }
-  // A restarting worker may succeed. For full scratch, the job's shortage timeout waits for it.
-  return (failure.cause() == Failure::SCRATCH_FULL || !cluster_.workers.has_recent_departure()) &&
-         has_failed_on_all_workers(task_index);
+  const bool has_failed_everywhere = has_failed_on_all_workers(task_index);
+  // For full scratch, the job's shortage timeout waits for a departed worker.
+  const bool is_waiting = has_failed_everywhere && failure.cause() != Failure::SCRATCH_FULL &&
+                          cluster_.workers.has_recent_departure();
+  failures_[task_index].awaits_departed_worker =
+      is_waiting && failure.cause() == Failure::INPUT_UNREADABLE;
+  return has_failed_everywhere && !is_waiting;
 }
 
 // Returns true if every worker has failed at this task, or at each of its last tasks. A suspect

@@ -107,6 +107,8 @@ class TaskSet {
     uint32_t count = 0;
     std::set<WorkerIndex> workers;
     std::set<WorkerIndex> workers_with_prior_success;
+    // No present worker can read the input, so only a departed one is worth another attempt.
+    bool awaits_departed_worker = false;
   };
 
   const AttemptTable::AttemptList& get_attempts(uint32_t task_index) const;

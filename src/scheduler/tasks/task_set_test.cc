@@ -194,6 +194,20 @@ TEST(FailureTest, FailedScratchOnTheOtherWorkersWaitsForOneThatRestarts) {
   }
 }
 
+TEST(FailureTest, UnreadableInputIsNotRetriedWhileADepartedWorkerMayReturn) {
+  Scenario scenario(2);
+  scenario.workers[0].map_failure = Failure::INPUT_UNREADABLE;
+  scenario.kill_worker(1);
+  scenario.run_for(25s);
+  const auto failure_count = scenario.count_events("task_failed");
+  EXPECT_GT(failure_count, 0);
+  EXPECT_LE(failure_count,
+            FailurePolicy().max_task_failures * scenario.get_status().maps().total());
+  scenario.connect_worker(1);
+  scenario.run_for(15s);
+  EXPECT_EQ(scenario.get_status().error().code(), "");
+}
+
 TEST(FailureTest, FailingWorkerRetriesWithBackoffAndIsThenAvoided) {
   Scenario scenario(4);
   scenario.workers[0].reduce_failure = Failure::OUTPUT_UNWRITABLE;
