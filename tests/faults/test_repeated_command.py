@@ -142,13 +142,11 @@ def test_worker_loss_after_a_change_of_sealed_files_costs_its_runs_and_those_fil
     else:
         status = finish_job(gated_job, files)
         assert gated_job.list_events("job_unsealed")
-        # Each map of the victim may run before the job is unsealed, and again after it. A map of
-        # an absent file reads nothing, and is retried while the victim may still return.
+        # Each map of the victim may run before the job is unsealed, and again after it.
         changed_map_count = status["maps"]["total"] - (FILE_COUNT - len(changed_indexes))
         assert FILE_COUNT < cluster.count_faults("map.done", "sleep:0") <= (
             FILE_COUNT + 2 * lost_count + changed_map_count)
-        if change == "appended":
-            assert files.count_maps() <= FILE_COUNT + 4 * lost_count + changed_map_count
+        assert files.count_maps() <= FILE_COUNT + 4 * lost_count + changed_map_count
 
 
 @all_formats
@@ -329,6 +327,16 @@ def test_job_that_has_ranges_applies_the_new_duplicate_policy(cluster, policies)
     else:
         cluster.run_job(job)
         check_output(job)
+
+
+def test_late_file_that_is_then_excluded_is_named_in_the_input_list(cluster):
+    files = DepotFiles(cluster, "raw.dat", file_count=3)
+    finish_interrupted_job = interrupt_job(cluster, files.get_job(), has_failed=True)
+    files.write_file(9)
+    job = files.get_job("--exclude", files.get_path(9).rpartition("/")[2], without=[9])
+    finish_interrupted_job(job)
+    input_list = json.loads(cluster.storage.read_file(f"{job.output}/_inputs.json"))
+    assert input_list["skipped_files"] == [{"url": files.get_url(9), "reason": "excluded"}]
 
 
 def interrupt_job(cluster, job, has_failed):
