@@ -94,8 +94,7 @@ void write_job_totals(MetricWriter& writer, const std::vector<Job>& jobs) {
 std::vector<const Job*> select_reported_jobs(const std::vector<Job>& jobs) {
   std::vector<const Job*> selected;
   for (const Job& job : jobs) {
-    const bool is_retained =
-        (job.state() == proto::FAILED || job.state() == proto::PREPARED) && !job.cleaned_up();
+    const bool is_retained = proto::is_stopped(job.state()) && !job.cleaned_up();
     if (proto::is_unfinished(job.state()) || is_retained || &job == &jobs.back())
       selected.push_back(&job);
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "proto/persistent_state.h"
+
 namespace rangesort::monitoring {
 namespace {
 
@@ -58,9 +60,7 @@ std::vector<std::string> list_output_steps(const proto::JobStatus& job) {
 
 std::vector<std::string> list_next_steps(const proto::JobStatus& job) {
   if (job.state() == proto::SUCCEEDED) return list_output_steps(job);
-  if (job.state() == proto::FAILED || job.state() == proto::PREPARED) {
-    return {get_resumption_step(job)};
-  }
+  if (proto::is_stopped(job.state())) return {get_resumption_step(job)};
   if (!job.deadline_at_risk()) return {};
   if (job.state() == proto::QUEUED) return {"submit the job with a higher --priority"};
   return {job.has_blocked_reason() ? "remove the cause that blocks the job" : "add workers"};
