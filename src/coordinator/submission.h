@@ -15,8 +15,8 @@ namespace rangesort::coordinator {
 Result<scheduler::Submission> inspect_submission(const proto::JobRequest& request,
                                                  const std::stop_token& stop_token = {});
 
-// Estimates the sizes of the compressed input files, and returns the concatenated normalized keys
-// of a few evenly spaced input records. Returns kInvalidArgument if any input file is unreadable.
+// Returns the concatenated normalized keys of a few evenly spaced input records, and adds a notice
+// to `submission` if sizes are estimated. Returns kInvalidArgument if any input file is unreadable.
 Result<std::string> sample_dry_run_input(scheduler::Submission& submission);
 
 }  // namespace rangesort::coordinator

@@ -7,7 +7,6 @@
 // deleted, so a leader cannot write into a truncated part of the log. A standby can, and therefore
 // lists the directory again after its append.
 #include "state_log/state_log.h"
-#include "base/sizes.h"
 
 #include <absl/strings/numbers.h>
 
@@ -15,6 +14,7 @@
 #include <set>
 #include <utility>
 
+#include "base/sizes.h"
 #include "proto/persistent_state.h"
 #include "state_log/state_log_format.h"
 #include "storage/storage_errors.h"
