@@ -80,11 +80,9 @@ Status FramingChecker::inspect_first_block(std::string_view records) {
     RS_ASSIGN_OR_RETURN(read_head, read_content(file_, 0, head_bytes));
     head = read_head;
   }
+  // InputReader and check_file_head check the signature of a file that has a header.
   if (offset_bytes_ == 0 && file_.header_bytes() == 0)
     RS_RETURN_IF_ERROR(check_signature(file_, head));
-  // InputReader reads the headers of raw files concurrently.
-  if (offset_bytes_ == 0 && proto::is_compressed(file_))
-    RS_RETURN_IF_ERROR(check_header_signature(file_));
   if (!is_automatic_) return absl::OkStatus();
   if (!has_head || !is_text_with_lines(head, format_.record_size))
     format_.terminator = proto::TERMINATOR_NONE;
