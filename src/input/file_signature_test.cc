@@ -1,12 +1,12 @@
 #include "input/file_signature.h"
 
 #include <gtest/gtest.h>
-#include <libdeflate.h>
 #include <lz4frame.h>
-#include <zstd.h>
 
 #include <random>
 #include <string>
+
+#include "compression/test_streams.h"
 
 namespace rangesort::input {
 namespace {
@@ -19,18 +19,11 @@ std::string make_random_bytes(size_t size_bytes, uint32_t value_count, std::mt19
   return bytes;
 }
 
-template <typename Compressor>
-std::string compress_content(const std::string& content, const Compressor& compress) {
+std::string compress_lz4(const std::string& content) {
   std::string output(2 * content.size() + 1000, '\0');
-  output.resize(compress(output.data(), output.size(), content.data(), content.size()));
+  output.resize(
+      LZ4F_compressFrame(output.data(), output.size(), content.data(), content.size(), nullptr));
   return output;
-}
-
-size_t compress_gzip(char* output, size_t capacity, const char* input, size_t size_bytes) {
-  libdeflate_compressor* const compressor = libdeflate_alloc_compressor(1);
-  capacity = libdeflate_gzip_compress(compressor, input, size_bytes, output, capacity);
-  libdeflate_free_compressor(compressor);
-  return capacity;
 }
 
 TEST(FileSignatureTest, IdentifiesCompressedDataOfAnySizeAndEntropy) {
@@ -39,12 +32,10 @@ TEST(FileSignatureTest, IdentifiesCompressedDataOfAnySizeAndEntropy) {
     for (const uint32_t value_count : {1, 16, 256}) {
       SCOPED_TRACE(testing::Message() << size_bytes << " bytes of " << value_count << " values");
       const std::string content = make_random_bytes(size_bytes, value_count, random);
-      const std::string zstd =
-          compress_content(content, [](auto... buffers) { return ZSTD_compress(buffers..., 1); });
-      const std::string lz4 = compress_content(
-          content, [](auto... buffers) { return LZ4F_compressFrame(buffers..., nullptr); });
+      const std::string zstd = compression::compress_zstd(content);
+      const std::string lz4 = compress_lz4(content);
       for (const std::string& padding : {""s, std::string(37, '\0')}) {
-        EXPECT_EQ(identify_format(compress_content(content, compress_gzip) + padding), "gzip data");
+        EXPECT_EQ(identify_format(compression::compress_gzip(content) + padding), "gzip data");
         EXPECT_EQ(identify_format(zstd + padding), "zstd data");
         EXPECT_EQ(identify_format("\x50\x2a\x4d\x18\4\0\0\0size"s.append(zstd)), "zstd data");
         EXPECT_EQ(identify_format(lz4 + padding), "LZ4 data");
