@@ -1,5 +1,5 @@
 // Decides by content whether two files hold the same records. No function performs I/O. See
-// "Duplicates" in docs/input.md; python/rangesort/sources.py implements the same rule.
+// "Duplicates" in docs/input.md; python/rangesort/duplicates.py implements the same rule.
 #pragma once
 
 #include <cstdint>
