@@ -262,15 +262,12 @@ Result<FileRange> RunReader::find_cut_blocks(const sort::Cut& cut,
   RS_ASSIGN_OR_RETURN(const auto bounds, read_partition_bounds(find_partition(cut)));
   const auto& [begin, end] = bounds;
   if (begin.ordinal >= end.ordinal) return FileRange{begin.file_offset, begin.file_offset};
-  const Result<uint64_t> ordinal = open_key_index(/*loads_range=*/true)
-                                       .estimate_ordinal(cut, run_id_, begin.ordinal, end.ordinal,
-                                                         cache_, 2 * cache_id_, workspace);
-  if (!ordinal.ok()) return annotate_error(ordinal.status());
+  RS_ASSIGN_OR_RETURN(const uint64_t ordinal, estimate_ordinal(cut, begin, end, workspace));
   const uint64_t stride = get_indexed_ordinals().stride;
   RS_ASSIGN_OR_RETURN(const RunPosition first,
-                      find_block(*ordinal - std::min(stride, *ordinal - begin.ordinal)));
+                      find_block(ordinal - std::min(stride, ordinal - begin.ordinal)));
   RS_ASSIGN_OR_RETURN(const RunPosition last,
-                      find_block(*ordinal + std::min(stride, end.ordinal - 1 - *ordinal)));
+                      find_block(ordinal + std::min(stride, end.ordinal - 1 - ordinal)));
   return FileRange{first.block_begin.file_offset, last.block_end.file_offset};
 }
 
@@ -345,6 +342,16 @@ KeyIndexReader RunReader::open_key_index(bool loads_range) const {
           }};
 }
 
+Result<uint64_t> RunReader::estimate_ordinal(const sort::Cut& cut, const BlockBoundary& begin,
+                                             const BlockBoundary& end,
+                                             std::span<std::byte> workspace) const {
+  const KeyIndexReader index = open_key_index(/*loads_range=*/true);
+  const Result<uint64_t> ordinal = index.estimate_ordinal(cut, run_id_, begin.ordinal, end.ordinal,
+                                                          cache_, 2 * cache_id_, workspace);
+  if (!ordinal.ok()) return annotate_error(ordinal.status());
+  return *ordinal;
+}
+
 Result<std::string> RunReader::read_indexed_keys(std::span<std::byte> workspace) const {
   Result<std::string> keys = open_key_index(/*loads_range=*/false).read_keys(workspace);
   return keys.ok() ? std::move(keys) : annotate_error(keys.status());
@@ -359,12 +366,9 @@ Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary&
     for (const CutSearch& search : searches) *search.position = make_position(begin);
     return absl::OkStatus();
   }
-  const Result<uint64_t> ordinal =
-      open_key_index(/*loads_range=*/true)
-          .estimate_ordinal(*searches[searches.size() / 2].cut, run_id_, begin.ordinal, end.ordinal,
-                            cache_, 2 * cache_id_, workspace);
-  if (!ordinal.ok()) return annotate_error(ordinal.status());
-  RS_ASSIGN_OR_RETURN(OpenBlock block, read_block_with_record(*ordinal, workspace));
+  RS_ASSIGN_OR_RETURN(const uint64_t estimated_ordinal,
+                      estimate_ordinal(*searches[searches.size() / 2].cut, begin, end, workspace));
+  RS_ASSIGN_OR_RETURN(OpenBlock block, read_block_with_record(estimated_ordinal, workspace));
   const auto is_left = [&](uint64_t ordinal, const CutSearch& search) {
     return sort::is_left_of_cut(plan_->layout, block.reader.read_record(ordinal), run_id_, ordinal,
                                 *search.cut);

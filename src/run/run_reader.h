@@ -155,6 +155,8 @@ class RunReader {
   Status search_blocks(const BlockBoundary& begin, const BlockBoundary& end,
                        std::span<const CutSearch> searches, std::span<std::byte> workspace) const;
   KeyIndexReader open_key_index(bool loads_range) const;
+  Result<uint64_t> estimate_ordinal(const sort::Cut& cut, const BlockBoundary& begin,
+                                    const BlockBoundary& end, std::span<std::byte> workspace) const;
   Status annotate_error(const Status& status) const;
 
   const std::string path_;
