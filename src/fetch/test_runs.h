@@ -58,7 +58,6 @@ class TestRuns {
   }
   ~TestRuns() { std::filesystem::remove_all(directory_); }
 
-  const run::RunPlan& get_plan() const { return *plan_; }
   std::span<const uint64_t> get_run_names() const { return run_names_; }
   uint32_t get_run_count() const { return records_.size(); }
   std::string get_path(uint32_t run_id) const { return directory_ / std::to_string(run_id); }

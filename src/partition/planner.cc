@@ -266,7 +266,6 @@ Result<uint64_t> choose_range_count(const proto::JobRequest& request, uint64_t r
   return range_count;
 }
 
-// Returns the least memory, in whole MiB, whose arena holds `task_bytes`.
 Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::RecordLayout& layout,
                                 const ClusterCapacity& cluster, uint64_t record_count,
                                 uint64_t run_count, uint64_t preferred_range_count) {

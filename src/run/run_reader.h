@@ -71,7 +71,6 @@ class RunReader {
                                                  RunIdentity identity, RunIndexCache& cache,
                                                  ReadCache* read_cache = nullptr);
 
-  const RunPlan& get_plan() const { return *plan_; }
   const RunSummary& get_summary() const { return summary_; }
   // Frees the part of the summary that grows with the number of input files. Not thread-safe.
   void discard_annotation() { std::string().swap(summary_.annotation); }
