@@ -171,7 +171,7 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t 
   {
     const MutexLock lock(&mutex_);
     RS_ASSIGN_OR_RETURN(name, get_run_name(seal_hash, run_id));
-    set = active_;
+    set.run_set_id = active_.run_set_id;
     const ScratchFile* file = find_file(set.run_set_id, name);
     if (file == nullptr) {
       return make_error(StatusCode::kNotFound, "run_id={} with run_name={:016x} is not in scratch",
@@ -181,6 +181,7 @@ Result<std::shared_ptr<const run::RunReader>> RunStore::get_run_reader(uint64_t 
     if (const auto entry = open_readers_.find(name); entry != open_readers_.end()) {
       reader = entry->second;
     } else {
+      set = active_;
       path = file->get_path();
     }
   }
