@@ -463,3 +463,36 @@ reading, a reader's cache is bounded for each checksum file, so a full read keep
 | `test_worker_loss_after_a_change_of_sealed_files_costs_its_runs_and_those_files` | Bounds finished maps, more tightly, instead of started maps | No. The old bound is restored for appended files. For renamed files, failed attempts have no bound: the retries that failed the test (fifth audit) remain. |
 | `test_input_is_divided_among_workers_whose_scratch_is_smaller_than_an_ordinary_run` | 70 workers with 2 MB, and random records | Yes: the bound on attempts is the same, and the old workload still passes. On 2 CPUs it failed with `scratch_exhausted`, since a worker held only one run of 1 MB. The planner now allows runs of 256 KiB for such scratch. |
 | `LoggedChecksumsOfAJobAreBounded` | Each call has its own URL, since the file is read back. | Yes |
+
+## Seventh audit: the remaining changed tests
+
+A model that wrote none of them read every change to `tests/` and to the scheduler's tests since 1.1. It
+also read 43ac055, c89d8be, 0de6cf5 and 1654a57, and found no wrong output. It ran nothing.
+
+The bound on started maps after a rename, which the sixth audit found dropped, is restored: unreadable
+input is no longer retried while a departed worker may return. The job still waits up to 30 s for that
+worker. Suspending the retries of every cause was tried first, but a failed scratch disk may recover.
+This fix has no second reviewer.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `replaced-leader` | A 4 s stall of all disks, so that the job outlasts the leader's longer wait | Yes |
+| `paused-inventory` | The pause starts at the Hello; changed after seed 19 failed | Yes |
+| `repeated-run-loss` | Deletes the first run found | Yes |
+| Loss monitor | Absent workers are lost after 6 s, not 0.4 s | Stricter |
+| Loss monitor | Leader pauses under 750 ms skip no sample; attempts are also lost at an input change, unsealing, suspension or new plan | Looser |
+| Loss monitor | A disk that is slower by any factor for 3 s excuses one move of each run | Looser: it could hide a needless move |
+| Waste checker, leak check, model client | Credits and refusals for changed input; an empty run set is no leak | Looser |
+| Seeds with changing input | Never have two clients on one output | Less coverage in those seeds |
+| Rebalancer's property test | With estimated counts, only the local rule for dividing a value is checked | As strict for exact counts only |
+| `KeepsPredictedBoundaries…` | Any hints, in two rounds | Looser |
+| `RejectsAnswersThatDoNotFitTheQuery` | Lost the cases of decreasing counts and of no samples | No |
+| `SecondReporterMoves…` | No reduce finishes meanwhile | The assertions are equal, but that case is avoided |
+| `RerunStartsOnlyOnce…`, `AwaitsAnAbsentWorker…`, `test_failed_job_resumes_with_the_current_content` | Exact counts and timeouts of the new rules | Yes |
+| `test_map_that_read_the_earlier_version_is_not_mixed_in` | A second command triggers the race | The same race |
+| Chaos: `change_files` | Has its own check, which ignores `changed_files` and `removed_sources`; old seeds give other runs | Yes for the old scenarios |
+| `compressed_input_fuzzer`, the false seek table | Follow the removal of measuring | Specified |
+
+Open: the four regression seeds have no replacement, and no planted bug shows that the simulator's check
+of failed optional work can fail. By reading, a new `--exclude-sorted` may leave a late file unnamed as
+`--exclude` did, and maps no longer prefer one worker of each host once scratch is in use.
