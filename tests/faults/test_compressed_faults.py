@@ -43,8 +43,7 @@ def test_a_restarted_coordinator_keeps_finished_and_running_streams(cluster):
     gated_job = create_gated_job(cluster, ["gzip.gz"] * 4, "map.done")
     gated_job.add_workers(1)
     gated_job.run_to_gate()
-    # A reply waits for the log, and so for the record of the first map.
-    gated_job.submit()
+    cluster.sync_state_log()
     cluster.coordinators[0].kill()
     cluster.coordinators[0].start()
     cluster.wait_for_workers()

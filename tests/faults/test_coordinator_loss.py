@@ -193,10 +193,13 @@ def read_state(storage):
     return {path: storage.read_file(path) for path in storage.list_files("state")}
 
 
-def restore_state(storage, files):
+def restart_with_state(coordinator, storage, files):
+    # After SIGKILL, the store could complete a PUT of the old log within the new one.
+    assert coordinator.terminate() == 0
     storage.delete_directory("state")
     for path, content in files.items():
         storage.write_file(path, content)
+    coordinator.start()
 
 
 @pytest.mark.all_storages
@@ -210,9 +213,7 @@ def test_state_restored_from_before_the_commit_keeps_the_output(cluster):
     coordinator.start()
     gated.run_to_success()
     versions = get_output_versions(gated.job)
-    coordinator.kill()
-    restore_state(cluster.storage, backup)
-    coordinator.start()
+    restart_with_state(coordinator, cluster.storage, backup)
     cluster.wait_for_workers()
     gated.check_repeated_work(gated.run_to_success())
     assert get_output_versions(gated.job) == versions
@@ -228,9 +229,7 @@ def test_cancellation_fails_if_restored_state_missed_the_commit(cluster):
     backup = read_state(cluster.storage)
     coordinator.start()
     gated.resume_to_success()
-    coordinator.kill()
-    restore_state(cluster.storage, backup)
-    coordinator.start()
+    restart_with_state(coordinator, cluster.storage, backup)
     assert cluster.get_status(gated.job_id)["state"] == "failed"
     assert cluster.run_client("cancel", gated.job_id, expected_status=1)["state"] == "succeeded"
     check_output(gated.job)
@@ -242,10 +241,7 @@ def test_waiting_submit_survives_the_loss_of_all_state(cluster):
     worker, _ = gated.add_workers(2)
     client = start_submit(cluster, gated.job)
     worker.wait_for_fault("reduce.start", "block")
-    [coordinator] = cluster.coordinators
-    coordinator.kill()
-    restore_state(cluster.storage, {})
-    coordinator.start()
+    restart_with_state(cluster.coordinators[0], cluster.storage, {})
     gated.gate.open()
     job_id = wait_for_final_status(client)["job_id"]
     # No log record rules out the files of the forgotten job, so they stay.
@@ -281,14 +277,44 @@ def test_leader_does_not_append_to_a_log_that_replaced_its_deleted_one(cluster):
     assert cluster.run_client("status", job_id, "--connect-timeout", "3m")["state"] == "succeeded"
 
 
-def test_drain_survives_a_crash_and_ends_with_the_worker_process(cluster):
+@pytest.mark.parametrize("moves", ["running", "logged", "unlogged"])
+def test_drain_survives_a_crash_and_ends_with_the_worker_process(cluster, moves):
+    log_gate, map_gate = cluster.create_gate(), cluster.create_gate()
+    log_gate.open()
+    map_gate.open()
+    coordinator = cluster.start_coordinator(faults=log_gate.make_rule("coordinator.before_append"))
     gated = GatedJob(cluster)
-    worker, _ = gated.add_workers(2)
-    gated.run_to_gate()
+    workers = gated.add_workers(2, faults=map_gate.make_rule("map.start"))
+    map_count = gated.run_to_gate()["maps"]["total"]
+    other_worker, worker = sorted(workers, key=lambda holder: gated.count_runs([holder]))
     moved_run_count = gated.count_runs([worker])
+    map_gate.close()
     cluster.run_client("drain", cluster.get_worker_status(worker)["worker_id"])
-    cluster.coordinators[0].restart()
-    gated.check_repeated_work(gated.run_to_success(), moved_run_count)
+    start_count = worker.count_faults("reduce.start")
+    rerun_count = gated.wait_for_status(lambda status: status["maps"]["reruns"])["maps"]["reruns"]
+    assert rerun_count < moved_run_count
+    wait_until(lambda: gated.count_starts("map") == map_count + rerun_count, "the moves start")
+    cluster.sync_state_log()
+    if moves == "unlogged":
+        log_gate.close()
+    if moves != "running":
+        map_gate.open()
+        wait_until(lambda: gated.count_starts("map") == map_count + moved_run_count,
+                   "every move starts")
+    if moves == "logged":
+        wait_until(lambda: gated.count_runs([other_worker]) == map_count, "every move finishes")
+        cluster.sync_state_log()
+    coordinator.restart()
+    cluster.wait_for_events(gated.job_id, "coordinator_started")
+    map_gate.open()
+
+    status = gated.run_to_success()
+    assert gated.count_starts("map") == map_count + moved_run_count
+    # The status omits the starts that the crash kept from the log.
+    assert status["maps"]["reruns"] == (rerun_count if moves == "unlogged" else moved_run_count)
+    assert status["reduces"]["reruns"] == 0
+    assert gated.count_starts("reduce") == status["reduces"]["total"]
+    assert worker.count_faults("reduce.start") == start_count
     assert worker.wait_for_exit() == 0
     worker.start()
     cluster.wait_for_workers()

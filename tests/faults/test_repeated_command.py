@@ -197,8 +197,12 @@ def test_mapped_file_that_moves_over_an_unmapped_one_is_never_sorted_twice(clust
     root = cluster.storage.root
     coordinator = cluster.start_coordinator(
         faults="coordinator.seal_listing=eio@1" if obstacle == "error" else "")
-    gated_job = start_gated_job(files, "map.start", 3)
+    start_gate = cluster.create_gate()
+    gated_job = start_gated_job(files, "map.start", 3, faults=start_gate.make_rule("map.start"))
     gated_job.submit()
+    # Otherwise the third file's map could overtake the first one's.
+    wait_until(lambda: cluster.count_faults("map.start", "block") == 2, "two maps start")
+    start_gate.open()
     gated_job.wait_for_status(lambda status: status["maps"]["completed"] == 2)
     (root / files.get_path(0)).rename(root / files.get_path(FILE_COUNT - 1))
     files.records[FILE_COUNT - 1] = files.records.pop(0)

@@ -132,7 +132,8 @@ def test_interim_replies_are_skipped(cluster, proxy, job):
     cluster.start(1)
     cluster.run_job(job)
     check_output(job)
-    assert rule.match_count == proxy.request_count
+    with proxy.lock:
+        assert rule.match_count == proxy.request_count
 
 
 @on_s3

@@ -65,9 +65,11 @@ def test_runs_are_not_mapped(cluster):
     gated = GatedJob(cluster, point="reduce.done", first_occurrence=1)
     [worker] = gated.add_workers(1)
     gated.run_to_gate()
+    worker.pause()  # It could close a descriptor between the listing and readlink.
     assert any(os.readlink(path).endswith(".run")
                for path in Path(f"/proc/{worker.pid}/fd").iterdir())
     assert ".run" not in Path(f"/proc/{worker.pid}/maps").read_text()
+    worker.resume()
     gated.run_to_success()
 
 

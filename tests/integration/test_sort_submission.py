@@ -80,8 +80,11 @@ def test_jobs_run_in_submission_order(cluster):
 @pytest.mark.parametrize("keeps_state", [True, False])
 def test_finished_job_is_reported_with_its_late_files(cluster, finished_job, keeps_state):
     [coordinator] = cluster.coordinators
-    coordinator.kill()
-    if not keeps_state:
+    if keeps_state:
+        coordinator.kill()
+    else:
+        # After SIGKILL, the store could complete a PUT after the deletion.
+        assert coordinator.terminate() == 0
         cluster.storage.delete_directory("state")
     coordinator.start()
     cluster.storage.write_file("input/late.dat", bytes(100))

@@ -385,7 +385,7 @@ def test_lost_workers_stay_listed_after_a_coordinator_restart(cluster, page):
     gated.run_to_gate()
     workers[0].destroy()
     gated.wait_for_events("worker_lost")
-    gated.submit()  # The reply waits for the state log.
+    cluster.sync_state_log()
     api.coordinator.kill()
     workers[1].destroy()
     api.coordinator.start()

@@ -206,6 +206,11 @@ class Cluster(contextlib.ExitStack):
             return None
         return wait_until(get_matching_status, f"status of job_id={job_id} matches")
 
+    def sync_state_log(self):
+        """Returns once the log holds all that earlier replies showed: a leader writes its log
+        before it answers a new connection."""
+        self.list_workers()
+
     def list_events(self, job_id, event_type=None):
         return [event for event in self.run_client("events", job_id)["events"]
                 if event_type in (None, event["type"])]
