@@ -1,7 +1,7 @@
 """Oversized input lists, configuration and manifests are refused within a fixed memory limit."""
 
-import os
 import subprocess
+import sys
 
 import pytest
 
@@ -12,6 +12,9 @@ from support.process import USES_SANITIZER
 MAX_RSS_BYTES = 2**30
 # Stops a process that ignores the limits, before it takes the machine's memory.
 ADDRESS_SPACE_PREFIX = ("prlimit", f"--data={3 * 2**30}")
+# A child's ru_maxrss includes the peak RSS of its parent, which must therefore not be pytest.
+MEASURING_SCRIPT = """import resource, subprocess, sys
+print(subprocess.call(sys.argv[1:]), resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)"""
 
 pytestmark = pytest.mark.skipif(USES_SANITIZER, reason="the sanitizer's memory is part of the RSS")
 
@@ -53,14 +56,12 @@ def test_client_refuses_an_oversized_file(cluster, tmp_path, option, prefix, ele
                                           suffix):
     path = tmp_path / "file"
     path.write_text(prefix + element * count + suffix)
-    with subprocess.Popen(
-            [*ADDRESS_SPACE_PREFIX, BINARY, "submit", *cluster.get_coordinator_option(), option,
-             path, "--output", tmp_path / "output", "--key", "0:10"],
-            env=cluster.environment, stderr=subprocess.PIPE, text=True) as process:
-        message = process.stderr.read(4000)
-        process.stderr.close()
-        _, wait_status, usage = os.wait4(process.pid, 0)
+    result = subprocess.run(
+        [sys.executable, "-c", MEASURING_SCRIPT, *ADDRESS_SPACE_PREFIX, BINARY, "submit",
+         *cluster.get_coordinator_option(), option, path, "--output", tmp_path / "output",
+         "--key", "0:10"], env=cluster.environment, capture_output=True, text=True)
     path.unlink()
-    assert os.waitstatus_to_exitcode(wait_status) == 2
-    assert "exceed" in message
-    assert usage.ru_maxrss * 1024 < MAX_RSS_BYTES
+    exit_status, peak_rss_kib = map(int, result.stdout.split())
+    assert exit_status == 2
+    assert "exceed" in result.stderr[:4000]
+    assert peak_rss_kib * 1024 < MAX_RSS_BYTES
