@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -41,6 +42,33 @@ TEST(FileWriterTest, RepeatsRefusedDirectWritesThroughThePageCache) {
                        0, path),
             Status());
   EXPECT_EQ(stored, content);
+}
+
+TEST(FileWriterTest, WrittenFileKeepsNoPreallocatedSpace) {
+  constexpr uint64_t kExpectedBytes = 16 * kMiB;
+  const AlignedBuffer buffer = AlignedBuffer::allocate(4 * kMiB).value();
+  for (const std::string& directory : {testing::TempDir(), std::string("/dev/shm/")}) {
+    for (const uint64_t size_bytes : {uint64_t{0}, uint64_t{100}, 4 * kMiB + 1, kExpectedBytes}) {
+      const std::string path = directory + generate_random_id();
+      const absl::Cleanup delete_file = [&] { ::unlink(path.c_str()); };
+      std::vector<std::byte> content(size_bytes);
+      for (size_t index = 0; index < size_bytes; ++index) content[index] = std::byte(index % 251);
+      const auto writer =
+          FileWriter::create_file(path, buffer.get_span(), {.expected_size_bytes = kExpectedBytes})
+              .value();
+      ASSERT_EQ(writer->get_stream().append_copy(content), Status());
+      ASSERT_EQ(writer->close_file(/*make_durable=*/true), Status());
+
+      const FileDescriptor file = open_file(path, O_RDONLY).value();
+      struct stat attributes {};
+      ASSERT_EQ(::fstat(file.get(), &attributes), 0);
+      EXPECT_EQ(attributes.st_size, size_bytes);
+      EXPECT_LT(attributes.st_blocks * 512, size_bytes + 2 * kMiB);
+      std::vector<std::byte> stored(size_bytes);
+      ASSERT_EQ(read_fully(file.get(), stored, 0, path), Status());
+      EXPECT_TRUE(stored == content);
+    }
+  }
 }
 
 }  // namespace

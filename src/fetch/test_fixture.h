@@ -30,8 +30,10 @@ inline constexpr uint64_t kServingBytes =
 
 inline void wait_until(const std::function<bool()>& is_true) {
   const Clock::time_point deadline = Clock::now() + kTimeout;
-  while (!is_true() && Clock::now() < deadline) std::this_thread::sleep_for(1ms);
-  EXPECT_TRUE(is_true());
+  while (!is_true()) {
+    ASSERT_TRUE(Clock::now() < deadline) << "the condition is still false after kTimeout";
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 // Each server has every run; the location table decides which one is asked.
