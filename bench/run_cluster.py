@@ -82,8 +82,9 @@ def parse_arguments() -> argparse.Namespace:
         help="from the job's PROGRESS on (reduce starts at 0.45), WORKERS workers on each of the "
              "last HOSTS hosts are killed with their scratch (kill), paused (pause) or slowed "
              "20-fold (slow); or all workers of those hosts are cut off and killed (lose-workers), "
-             "and their store servers are cut off too (lose-host); repeat to alternate faults, "
-             "with `none` for no fault")
+             "and their store servers are cut off too (lose-host); or a leader on the last host is "
+             "cut off and killed, with a standby (lose-leader); repeat to alternate faults, with "
+             "`none` for no fault")
     add("--allow-lost-hosts", action="store_true",
         help="continues without a host that disappears, other than the first")
     add = parser.add_argument_group("overrides of every case").add_argument
@@ -170,7 +171,8 @@ class Benchmark:
         if case.is_prepared and not is_prepared:
             name += " unprepared"
         with Services(self._options, case, self._group, self._store, build.binary,
-                      f"{case_name} {name} {round_index}") as services:
+                      f"{case_name} {name} {round_index}",
+                      has_standby=bool(fault and fault.action == "lose-leader")) as services:
             job, usage = measure_job(
                 self._options, self._group, self._store, services,
                 ["--input", dataset["url"], "--key", dataset["key"], "--stable",

@@ -29,6 +29,7 @@ class CoordinatorObserver:
         self._start_unix_seconds = time.time()
         self._initial_join_count = self._count_worker_joins()
         self._max_status_seconds = 0.0
+        self.timeline: list[dict[str, Any]] = []
 
     def time_status_request(self) -> None:
         start_seconds = time.monotonic()
@@ -48,9 +49,9 @@ class CoordinatorObserver:
             f"http://{HTTP_ADDRESS}/api/jobs/{job_id}/details",
             headers={"Authorization": f"Bearer {self._services.http_token}"})
         with urllib.request.urlopen(request) as response:
-            timeline = json.load(response)["timeline"]
+            self.timeline = json.load(response)["timeline"]
         return {**figures, "map_to_reduce_seconds":
-                compute_map_to_reduce_seconds(timeline, self._start_unix_seconds)}
+                compute_map_to_reduce_seconds(self.timeline, self._start_unix_seconds)}
 
     def _count_worker_joins(self) -> int:
         return self._services.coordinator_log_path.read_bytes().count(b"worker_joined")

@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import itertools
 import os
 import re
 import shutil
@@ -21,8 +20,10 @@ POLL_INTERVAL_SECONDS = 0.3
 SLOW_STOP_SECONDS = 0.095
 SLOW_RUN_SECONDS = 0.005
 WORKER_PORTS = f"{COORDINATOR_PORT}-{COORDINATOR_PORT + 99}"
-# These actions drop all packets of these ports, so peers see what a destroyed host shows them.
-DROPPED_PORTS = {"lose-workers": [WORKER_PORTS], "lose-host": [WORKER_PORTS, str(STORE_PORT)]}
+WORKER_PACKETS = [f"sport {WORKER_PORTS}", f"dport {WORKER_PORTS}"]
+# These actions drop all these packets, so peers see what a destroyed host shows them.
+DROPPED_PACKETS = {"lose-leader": [f"sport {COORDINATOR_PORT}"], "lose-workers": WORKER_PACKETS,
+                   "lose-host": [*WORKER_PACKETS, f"sport {STORE_PORT}", f"dport {STORE_PORT}"]}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -41,8 +42,8 @@ class Fault:
 def parse_fault(text: str) -> Fault | None:
     if text == "none":
         return None
-    match = re.fullmatch(
-        r"(kill|pause|slow|lose-workers|lose-host):(0\.\d+)(?::([1-9]\d*))?(?::([1-9]\d*))?", text)
+    match = re.fullmatch(r"(kill|pause|slow|lose-workers|lose-host|lose-leader):(0\.\d+)"
+                         r"(?::([1-9]\d*))?(?::([1-9]\d*))?", text)
     if not match:
         raise ValueError(f"fault={text} is not none or ACTION:PROGRESS[:WORKERS[:HOSTS]]")
     return Fault(match[1], float(match[2]), int(match[3] or 1), int(match[4] or 1))
@@ -54,11 +55,11 @@ def get_job_progress(services: Services) -> float:
 
 
 @contextlib.contextmanager
-def drop_packets(port_ranges: list[str]) -> Iterator[None]:
-    """Drops what this host sends to other hosts from or to these TCP ports."""
+def drop_packets(selectors: list[str]) -> Iterator[None]:
+    """Drops the TCP packets to other hosts that match one of these selectors of `ip rule`."""
     with contextlib.ExitStack() as stack:
-        for ports, end in itertools.product(port_ranges, ("sport", "dport")):
-            rule = ["ipproto", "tcp", end, ports, "blackhole"]
+        for selector in selectors:
+            rule = ["ipproto", "tcp", *selector.split(), "blackhole"]
             run_command(["ip", "rule", "add", *rule])
             stack.callback(run_command, ["ip", "rule", "delete", *rule])
         yield
@@ -103,15 +104,21 @@ class FaultInjector(contextlib.ExitStack):
         while get_job_progress(services) < fault.progress:
             if self._has_job_ended.wait(POLL_INTERVAL_SECONDS):
                 return
-        port_ranges = DROPPED_PORTS.get(fault.action, [])
+        selectors = DROPPED_PACKETS.get(fault.action, [])
+        if fault.action == "lose-leader":
+            with drop_packets(selectors):
+                os.kill(services.coordinator_id, signal.SIGKILL)
+                self.start_unix_seconds = time.time()
+                self._has_job_ended.wait()
+            return
         worker_ids = sorted(set(services.cgroups.list_process_ids()) - {services.supervisor_id},
                             key=count_runs, reverse=True)
-        if not port_ranges:
+        if not selectors:
             del worker_ids[fault.worker_count:]
         kills_workers = fault.action not in ("pause", "slow")
         # A stopped supervisor does not replace the killed workers.
         stopped_ids = [services.supervisor_id] if kills_workers else worker_ids
-        with drop_packets(port_ranges):
+        with drop_packets(selectors):
             send_signal(stopped_ids, signal.SIGSTOP)
             self.start_unix_seconds = time.time()
             if kills_workers:

@@ -64,6 +64,7 @@ def submit_job(services: Services, arguments: list[object], job: dict[str, Any])
     events = services.call_client("events", status["job_id"])["events"]
     job.update(events=events, phases=compute_phase_intervals(job),
                coordinator_figures=observer.compute_figures(status["job_id"]),
+               timeline=observer.timeline,
                peak_rss_bytes=max(worker["peak_rss_bytes"] for worker in workers),
                event_counts=collections.Counter(event["type"] for event in events))
 

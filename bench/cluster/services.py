@@ -24,10 +24,13 @@ TEMPORARY_PREFIX = "temporary"
 
 
 class Services(contextlib.ExitStack):
-    """A context manager that all hosts enter together. Logs stay in DIRECTORY/logs/`name`."""
+    """A context manager that all hosts enter together. Logs stay in DIRECTORY/logs/`name`.
+
+    With `has_standby`, the last host runs the leader, and the coordinator of host 0 is its standby.
+    """
 
     def __init__(self, options: argparse.Namespace, case: Case, group: HostGroup, store: Store,
-                 binary: Path, name: str) -> None:
+                 binary: Path, name: str, has_standby: bool) -> None:
         super().__init__()
         self._options = options
         self._case = case
@@ -37,10 +40,13 @@ class Services(contextlib.ExitStack):
         self._log_directory = options.directory / "logs" / name.replace(" ", "-")
         self.coordinator_log_path = self._log_directory / "coordinator.log"
         self.http_token = secrets.token_hex(16)
-        self._address = f"{group.hosts[0]}:{COORDINATOR_PORT}"
+        self._coordinator_indexes = [len(group.hosts) - 1, 0] if has_standby else [0]
+        self._address = ",".join(f"{group.hosts[index]}:{COORDINATOR_PORT}"
+                                 for index in self._coordinator_indexes)
         self.has_workers = group.index >= len(group.hosts) - options.worker_hosts
         # MinIO caches listings, so a deleted prefix is not used again.
-        self.temporary_url = store.get_url(f"{TEMPORARY_PREFIX}/{time.time_ns()}")
+        self.temporary_url = store.get_url(
+            f"{TEMPORARY_PREFIX}/{group.share_first_value(time.time_ns())}")
         self.supervisor_id = self.coordinator_id = 0
 
     def __enter__(self) -> "Services":
@@ -67,14 +73,16 @@ class Services(contextlib.ExitStack):
         stack.callback(shutil.rmtree, scratch_directory, ignore_errors=True)
         # Charges the program's pages to this process, so that they do not count as scratch reads.
         self._binary.read_bytes()
-        if self._group.index == 0:
+        if self._group.index in self._coordinator_indexes:
+            is_standby = self._group.index != self._coordinator_indexes[0]
             token_path = options.directory / "http-token"
             token_path.touch(mode=0o600)
             token_path.write_text(self.http_token)
             self.coordinator_id = stack.enter_context(start_process(
                 [self._binary, "coordinator", "--listen", f"0.0.0.0:{COORDINATOR_PORT}",
                  "--state", f"{self.temporary_url}/state", "--http", HTTP_ADDRESS,
-                 "--http-token-file", token_path], self.coordinator_log_path)).pid
+                 "--http-token-file", token_path, *(["--standby"] if is_standby else [])],
+                self.coordinator_log_path)).pid
             self.call_client("status", "--connect-timeout", f"{JOIN_TIMEOUT_SECONDS}s")
         self._group.wait_for_all()
         self.cgroups = stack.enter_context(WorkerCgroups(options.directory, options.scratch_reads))
