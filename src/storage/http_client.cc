@@ -156,6 +156,7 @@ Result<HttpClientResponse> exchange_messages(HttpStream& stream, ResponseReader&
   if (!write_status.ok() && !stream.is_readable()) return write_status;
   Result<HttpClientResponse> response = reader.read_response();
   if (!write_status.ok() && (!response.ok() || response->is_success())) return write_status;
+  if (response.ok()) response->longest_wait = stream.take_longest_wait();
   return response;
 }
 

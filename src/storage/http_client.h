@@ -45,6 +45,7 @@ struct HttpClientResponse {
   HttpHeaders headers;
   uint64_t body_size_bytes = 0;
   std::string body;  // Incomplete if body_size_bytes exceeds max_body_bytes.
+  std::chrono::milliseconds longest_wait{};  // For the server, while sending or receiving.
 };
 
 // An HTTP/1.1 client that reuses connections and follows no redirect. Thread-safe.

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <algorithm>
+
 #include "net/plain_stream.h"
 #include "net/socket.h"
 
@@ -52,9 +54,12 @@ bool HttpStream::is_readable() const {
 
 void HttpStream::interrupt() const { ::shutdown(stream_->get_socket(), SHUT_RDWR); }
 
-Status HttpStream::wait_for_event(short event) const {
-  const auto deadline = std::chrono::steady_clock::now() + timeout_;
-  if (net::wait_for_socket(stream_->get_socket(), event, deadline)) return {};
+Status HttpStream::wait_for_event(short event) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const bool is_ready = net::wait_for_socket(stream_->get_socket(), event, start_time + timeout_);
+  longest_wait_ = std::max(longest_wait_, std::chrono::round<std::chrono::milliseconds>(
+                                              std::chrono::steady_clock::now() - start_time));
+  if (is_ready) return {};
   return make_error(StatusCode::kUnavailable, "no progress within timeout_ms={}", timeout_.count());
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/status.h"
 #include "net/certificate_stream.h"
@@ -23,6 +24,9 @@ class HttpStream {
   // Limits each later wait for the server, not a whole transfer.
   void set_timeout(std::chrono::milliseconds timeout) { timeout_ = timeout; }
 
+  // Returns the longest such wait since the previous call.
+  std::chrono::milliseconds take_longest_wait() { return std::exchange(longest_wait_, {}); }
+
   // Precedes the transfers. Does nothing after its first success.
   Status complete_handshake();
 
@@ -40,10 +44,11 @@ class HttpStream {
  private:
   explicit HttpStream(std::unique_ptr<net::Stream> stream) : stream_(std::move(stream)) {}
 
-  Status wait_for_event(short event) const;
+  Status wait_for_event(short event);
 
   std::unique_ptr<net::Stream> stream_;
   std::chrono::milliseconds timeout_{};
+  std::chrono::milliseconds longest_wait_{};
   bool has_completed_handshake_ = false;
 };
 

@@ -11,6 +11,7 @@
 #include "storage/s3_credentials.h"
 #include "storage/s3_settings.h"
 #include "storage/s3_signature.h"
+#include "storage/stall_timeouts.h"
 
 namespace rangesort::storage {
 
@@ -64,6 +65,7 @@ class S3Client {
   const std::unique_ptr<CredentialCache> credentials_;
   HttpClient http_client_;
   RequestPacer pacer_;
+  StallTimeouts stall_timeouts_;
   std::atomic<bool> has_received_reply_ = false;
 };
 
