@@ -20,8 +20,7 @@ namespace {
 using std::chrono::milliseconds;
 using namespace std::chrono_literals;
 
-// Limits a wait for the next byte, in place of StallTimeouts.
-constexpr milliseconds kBestEffortTimeout = 3s;
+constexpr milliseconds kBestEffortTimeout = 3s;  // Of a wait for the next byte.
 
 // The coordinator retries for longer. An endpoint that has never replied is probably mistyped.
 constexpr milliseconds kRetryPeriod = 30s;
@@ -35,13 +34,6 @@ constexpr size_t kMaxServerMessageBytes = 400;
 bool is_throttling(unsigned http_status, std::string_view error_code) {
   return http_status == 429 || error_code == "SlowDown" ||
          error_code.ends_with("ThrottlingException");
-}
-
-// Requests with the same result take a store a similar time to answer.
-std::string describe_operation(const S3Request& request) {
-  return fmt::format("{} {} is_streamed={}", request.http.method,
-                     request.result_element == nullptr ? "" : request.result_element,
-                     request.http.stream_body != nullptr);
 }
 
 StatusCode classify_reply(const S3Response& response) {
@@ -143,13 +135,15 @@ S3Client::S3Client(S3Settings settings, std::unique_ptr<CredentialCache> credent
 Result<S3Response> S3Client::send_request(S3Request request) {
   std::chrono::steady_clock::time_point first_failure_time;
   RetryReporter retry_reporter;
-  milliseconds timeout = request.is_best_effort
-                             ? kBestEffortTimeout
-                             : stall_timeouts_.get_first_timeout(describe_operation(request));
+  milliseconds timeout = request.is_best_effort ? kBestEffortTimeout : kMinStallTimeout;
+  if (request.http.stream_body) timeout = upload_timeout_.get_timeout();
   Backoff backoff = kRetryBackoff;
   for (int attempt_count = 1; !request.http.stop_token.stop_requested(); ++attempt_count) {
     Result<S3Response> response = send_attempt(request, timeout);
     if (response.ok()) response->was_retried = attempt_count > 1;
+    if (response.ok() && request.http.stream_body) {
+      upload_timeout_.record_longest_wait(response->http.longest_wait);
+    }
     // The refusal of a retry does not show that the store will not apply an earlier attempt.
     if (attempt_count > 1 && request.http.headers.contains("if-none-match") && !response.ok() &&
         !absl::IsUnavailable(response.status()) && !absl::IsFailedPrecondition(response.status())) {
@@ -167,7 +161,7 @@ Result<S3Response> S3Client::send_request(S3Request request) {
     retry_reporter.report_error(response.status());
     sleep_unless_stopped(backoff.take_delay(), request.http.stop_token);
     request.http.needs_new_connection = true;
-    timeout = StallTimeouts::get_retry_timeout(timeout);
+    timeout = kMaxStallTimeout;
   }
   return make_storage_error(StatusCode::kCancelled, request.url, "the request was cancelled");
 }
@@ -193,10 +187,6 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
       http_client_.send_request(endpoint.address, target, signed_request, timeout);
   if (!reply.ok()) return make_request_error(reply.status().code(), get_message(reply.status()));
   has_received_reply_ = true;
-  // A refusal is faster than a served request, and a listing's time depends on its directory.
-  if ((reply->is_success() || reply->status_code == 404) && !request.addresses_bucket) {
-    stall_timeouts_.record_longest_wait(describe_operation(request), reply->longest_wait);
-  }
 
   S3Response response{.http = *std::move(reply)};
   if (response.http.is_success()) pacer_.record_success();

@@ -11,7 +11,7 @@
 #include "storage/s3_credentials.h"
 #include "storage/s3_settings.h"
 #include "storage/s3_signature.h"
-#include "storage/stall_timeouts.h"
+#include "storage/upload_timeout.h"
 
 namespace rangesort::storage {
 
@@ -65,7 +65,7 @@ class S3Client {
   const std::unique_ptr<CredentialCache> credentials_;
   HttpClient http_client_;
   RequestPacer pacer_;
-  StallTimeouts stall_timeouts_;
+  UploadTimeout upload_timeout_;
   std::atomic<bool> has_received_reply_ = false;
 };
 
