@@ -1,10 +1,10 @@
 #!/bin/bash
 # Usage: tests/fuzz/run.sh SECONDS
 # Runs all fuzzers concurrently for SECONDS, under AddressSanitizer and UndefinedBehaviorSanitizer.
-# Corpora, logs and failing inputs stay in build-fuzz/results/. To reproduce a failure, run
-# build-fuzz/tests/fuzz/NAME with the failing input's path.
+# With 0, only builds them. Corpora, logs and failing inputs stay in build-fuzz/results/.
+# To reproduce a failure, run build-fuzz/tests/fuzz/NAME with the failing input's path.
 set -euo pipefail
-if [[ $# -ne 1 || ! $1 =~ ^[1-9][0-9]*$ ]]; then
+if [[ $# -ne 1 || ! $1 =~ ^(0|[1-9][0-9]*)$ ]]; then
   echo "Usage: $0 SECONDS" >&2
   exit 2
 fi
@@ -17,6 +17,7 @@ cmake -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-14 \
   -DCMAKE_CXX_FLAGS_RELEASE='-O1 -DNDEBUG -fsanitize=fuzzer-no-link' \
   -DRANGESORT_SANITIZER=address,undefined -DRANGESORT_BUILD_TESTS=ON -DRANGESORT_LINK_FUZZERS=ON
 cmake --build build-fuzz --target "${names[@]}"
+(($1 > 0)) || exit 0
 
 declare -A process_ids
 for name in "${names[@]}"; do
