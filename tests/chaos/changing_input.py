@@ -2,6 +2,9 @@
 
 import dataclasses
 import gzip
+import hashlib
+import itertools
+import time
 
 from chaos.datasets import compress_zstd, compute_digests, generate_records
 
@@ -11,9 +14,16 @@ MAX_FILE_RECORD_COUNT = 8000
 
 @dataclasses.dataclass(frozen=True)
 class File:
+    origin: str  # The name under which the file was added.
     records: list
     is_truncated: bool = False
     gzip_level: int = 1
+    version: int = 0  # Differs after each write.
+
+    def describe(self):
+        content = hashlib.sha256(b"".join(self.records)).hexdigest()[:16]
+        return {"origin": self.origin, "version": self.version,
+                "content": None if self.is_truncated else content}
 
     def encode_content(self, name):
         content = b"".join(self.records)
@@ -30,10 +40,12 @@ class ChangingInput:
         self._job = job
         self._generator = generator
         self._name_count = 0
+        self._versions = itertools.count()
         self._states = [{}]  # Each maps names to files.
+        self._change_times = []  # The start and the end of the change that led to each state.
         for _ in range(FILE_COUNT):
             self._add_file(None, None)
-        self._states = self._states[-1:]
+        self._states, self._change_times = self._states[-1:], self._change_times[-1:]
 
     def change_file(self):
         name, file = self._generator.choice(sorted(self._states[-1].items()))
@@ -48,21 +60,23 @@ class ChangingInput:
                 self._write_file(name, dataclasses.replace(file, is_truncated=False))
 
     def describe_states(self, recorded_names):
-        """Returns each state's names, and the digest that its recorded files would give.
-
-        The names leave out the recorded files that were renamed.
-        """
-        recorded_files = [files[name] for files in self._states for name in recorded_names
-                          if name in files]
+        """Returns each state's files and times, and the digest of its recorded files."""
         descriptions = []
-        for files in self._states:
+        for files, (start, _), (_, end) in zip(self._states, self._change_times,
+                                               [*self._change_times[1:], (None, time.monotonic())]):
             digest = None
             if all(name in files and not files[name].is_truncated for name in recorded_names):
                 digest = compute_digests([record for name in sorted(recorded_names)
                                           for record in files[name].records])[self._job.key]
-            names = sorted(name for name, file in files.items() if file not in recorded_files)
-            descriptions.append({"names": names, "digest": digest})
+            descriptions.append({"files": {name: file.describe() for name, file in files.items()},
+                                 "start": start, "end": end, "digest": digest})
         return descriptions
+
+    def _change_state(self, files, operation, name, *arguments):
+        start = time.monotonic()
+        self._load.retry_storage(operation, f"{self._job.changing_directory}/{name}", *arguments)
+        self._states.append(files)
+        self._change_times.append((start, time.monotonic()))
 
     def _generate_records(self, max_count):
         return generate_records(self._job.dataset.name, self._generator.randint(1, max_count),
@@ -73,33 +87,30 @@ class ChangingInput:
         return f"{self._generator.randrange(100):02}n{self._name_count}{extension}"
 
     def _write_file(self, name, file):
-        self._load.retry_storage(self._load.storage.replace_file,
-                                 f"{self._job.changing_directory}/{name}",
-                                 file.encode_content(name))
-        self._states.append({**self._states[-1], name: file})
+        file = dataclasses.replace(file, version=next(self._versions))
+        self._change_state({**self._states[-1], name: file}, self._load.storage.replace_file, name,
+                           file.encode_content(name))
 
     def _remove_file(self, name, file):
         if len(self._states[-1]) > FILE_COUNT // 2:
-            self._load.retry_storage(self._load.storage.delete_file,
-                                     f"{self._job.changing_directory}/{name}")
-            self._states.append({other: file for other, file in self._states[-1].items()
-                                 if other != name})
+            self._change_state({other: file for other, file in self._states[-1].items()
+                                if other != name}, self._load.storage.delete_file, name)
 
     def _add_file(self, name, file):
-        self._write_file(self._draw_name(self._generator.choice((".dat", ".dat.gz", ".dat.zst"))),
-                         File(self._generate_records(MAX_FILE_RECORD_COUNT)))
+        name = self._draw_name(self._generator.choice((".dat", ".dat.gz", ".dat.zst")))
+        self._write_file(name, File(name, self._generate_records(MAX_FILE_RECORD_COUNT)))
 
     def _append_records(self, name, file):
-        self._write_file(name, File(file.records + self._generate_records(100)))
+        self._write_file(name, File(file.origin, file.records + self._generate_records(100)))
 
     def _correct_record(self, name, file):
-        self._write_file(name, File(file.records[:-1] + self._generate_records(1)))
+        self._write_file(name, File(file.origin, file.records[:-1] + self._generate_records(1)))
 
     def _reverse_records(self, name, file):
-        self._write_file(name, File(file.records[::-1]))
+        self._write_file(name, File(file.origin, file.records[::-1]))
 
     def _recompress_file(self, name, file):
-        self._write_file(name, File(file.records, gzip_level=10 - file.gzip_level))
+        self._write_file(name, File(file.origin, file.records, gzip_level=10 - file.gzip_level))
 
     def _rename_file(self, name, file):
         """The new name may be that of another file."""

@@ -5,10 +5,10 @@ after the other ended.
 """
 
 import collections
-import os
 import sys
 
 from chaos.history import read_history
+from chaos.input_report import LIST_NAMES, InputReport
 
 BALANCE_LIMIT = 1.1
 MIN_BALANCED_RECORD_COUNT = 10_000
@@ -96,19 +96,15 @@ def check_output_is_sorted_input(history):
 
 
 def check_changing_input_is_sorted_or_reported(history):
-    """The recorded files existed together, and the manifest names the others."""
+    """The recorded files existed together, and the manifest names what differs from them."""
     for event in history.events["input_states"]:
         output = event["output"]
         read = history.reads_by_output[output][-1]
-        if not (manifest := read["manifest"]):
+        if not read["manifest"]:
             yield f"output={output} is absent although its input was repaired"
-            continue
-        if read["digest"] not in [state["digest"] for state in event["states"]]:
-            yield f"output={output} has digest={read['digest']}, which no state of its input gives"
-        urls = manifest["late_files"] + [file["url"] for file in manifest["omitted_files"]]
-        known_names = {*event["recorded_names"], *map(os.path.basename, urls)}
-        if not any(known_names.issuperset(state["names"]) for state in event["states"]):
-            yield f"output={output} reports only names={sorted(known_names)}"
+        else:
+            for problem in InputReport(history, event, read).list_problems():
+                yield f"output={output} {problem}"
 
 
 def check_read_command_returns_the_records(history):
@@ -332,6 +328,10 @@ def count_coverage(events):
                   for read in history.events["read"])
     counts.update(("reads", "merged command" if "dataset" in read else "command")
                   for read in history.events["read_command"])
+    for event in history.events["input_states"]:
+        manifest = history.reads_by_output[event["output"]][-1]["manifest"] or {}
+        counts.update(("outputs of changing input with", name) for name in LIST_NAMES
+                      if manifest.get(name))
     for *_, (_, status) in history.reports_by_job.values():
         counts["recovery", "map_reruns"] += status["maps"]["reruns"]
         counts["recovery", "reduce_reruns"] += status["reduces"]["reruns"]

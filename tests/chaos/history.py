@@ -5,7 +5,8 @@ command   a client's `command`, `arguments`, `exit_status` and `reply`; for a jo
           `output`, `dataset`, `key` and `scenario`
 read      what a reader saw in `output`: `manifest`, `digest` of the ranges, and `problems`
 input_states  for an `output` whose input changed: its `recorded_names`, and the input's `states`,
-          each with its `names` and the `digest` of the stable sort of the recorded files, if any
+          each with its `files` by name, the `start` and `end` between which it may have been
+          visible, and the `digest` of the stable sort of the recorded files, if any
 fault     `kind` and `target`; a `state_rollback` lasts from the backup to its restoration
 memory    a worker's `peak_bytes` and `budget_bytes`
 leftover  `paths` that cleanup should have deleted

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from chaos import checker
+from chaos.input_report import LIST_NAMES
 from chaos.reader import observe_output
 from chaos.storage_client import PosixClient
 
@@ -29,9 +30,10 @@ def make_listing(*statuses):
             "reply": {"jobs": statuses}, "listed_job_count": len(statuses)}
 
 
-def make_read(job_id="a", digest="first digest", record_counts=(10_000, 10_000), problems=()):
+def make_read(job_id="a", digest="first digest", record_counts=(10_000, 10_000), problems=(),
+              **urls_by_list):
     manifest = {"job_id": job_id, "ranges": [{"record_count": count} for count in record_counts],
-                "late_files": [], "omitted_files": []}
+                "input_warning": "", **dict.fromkeys(LIST_NAMES, []), **urls_by_list}
     return {"type": "read", "output": OUTPUT, "manifest": job_id and manifest, "digest": digest,
             "problems": problems}
 
@@ -53,19 +55,40 @@ READ_COMMAND = {"type": "read_command", "outputs": [OUTPUT], "exit_status": 0,
                 "digest": "first digest"}
 ROLLBACK = {"type": "fault", "kind": "state_rollback"}
 CHANGING_SUCCESS = make_command(make_status("succeeded"), scenario="change_files")
+PREPARATION = {**make_command(make_status("prepared"), scenario="change_files"),
+               "arguments": ["--prepare"]}
 
 
-def make_input_states(*names, digest="first digest"):
-    return {"type": "input_states", "output": OUTPUT, "recorded_names": ["a.dat"],
-            "states": [{"names": names, "digest": digest}]}
+def make_input_states(*states, digest="first digest"):
+    """Each state maps names to contents, and only a.dat with content 1 gives `digest`. The first
+    state ends after the history's first event, and the others before its second."""
+    return {"type": "input_states", "output": OUTPUT, "recorded_names": ["a.dat"], "states": [
+        {"files": {name: {"origin": content, "content": content, "version": content}
+                   for name, content in contents.items()},
+         "start": 1.6 if index else 0, "end": 99 if index == len(states) - 1 else 1.7,
+         "digest": digest if contents.get("a.dat") == 1 else None}
+        for index, contents in enumerate(states)]}
 
+
+def make_changing_history(*states, **urls_by_list):
+    """The job is prepared in the first state, and commits in the last."""
+    return [PREPARATION, RUNNING, CHANGING_SUCCESS, make_read(**urls_by_list),
+            make_input_states(*states)]
+
+
+ONE_FILE, TWO_FILES, CHANGED_FILE = {"a.dat": 1}, {"a.dat": 1, "b.dat": 2}, {"a.dat": 3}
 
 VIOLATIONS = [
-    (checker.check_changing_input_is_sorted_or_reported,
-     [CHANGING_SUCCESS, make_read(), make_input_states("a.dat", digest=None)]),
-    (checker.check_changing_input_is_sorted_or_reported,
-     [CHANGING_SUCCESS, make_read(), make_input_states("a.dat", "b.dat")]),
-    (checker.check_changing_input_is_sorted_or_reported, [make_read(None), make_input_states()]),
+    *((checker.check_changing_input_is_sorted_or_reported, events) for events in (
+        [CHANGING_SUCCESS, make_read(), make_input_states(ONE_FILE, digest=None)],
+        [CHANGING_SUCCESS, make_read(), make_input_states(TWO_FILES)],
+        [make_read(None), make_input_states(ONE_FILE)],
+        make_changing_history(ONE_FILE, TWO_FILES),
+        make_changing_history(ONE_FILE, CHANGED_FILE),
+        make_changing_history(ONE_FILE, changed_files=["/a.dat"]),
+        make_changing_history(TWO_FILES, ONE_FILE),
+        make_changing_history(ONE_FILE, removed_sources=["/a.dat"]),
+        make_changing_history({"b.dat": 1}, ONE_FILE, removed_sources=["/b.dat"]))),
     (checker.check_job_never_restarts,
      [RUNNING, INPUT_FAILURE, make_listing(make_status("running", phase="map", map_count=0))]),
     (checker.check_job_never_restarts,
@@ -131,8 +154,14 @@ def test_every_check_has_a_violation():
     [RUNNING, make_read(None), INPUT_FAILURE, RUNNING, make_read(), SUCCESS, make_read()],
     [SUCCESS, {**make_read(None), "start": 0}, {**RUNNING, "start": 0}],
     [RUNNING, {**ROLLBACK, "start": 0}, make_listing()],
-    [CHANGING_SUCCESS, make_read(), make_input_states("a.dat")],
-], ids=["resumed_job", "concurrent_requests", "job_accepted_after_the_backup", "changing_input"])
+    [CHANGING_SUCCESS, make_read(), make_input_states(ONE_FILE, CHANGED_FILE)],
+    make_changing_history(ONE_FILE, TWO_FILES, late_files=["/b.dat"]),
+    make_changing_history(ONE_FILE, CHANGED_FILE, changed_files=["/a.dat"]),
+    make_changing_history(TWO_FILES, ONE_FILE, removed_sources=["/b.dat"]),
+    make_changing_history({"b.dat": 1}, ONE_FILE),
+], ids=["resumed_job", "concurrent_requests", "job_accepted_after_the_backup",
+        "change_that_may_follow_the_commit", "late_file", "changed_file", "removed_file",
+        "renamed_file"])
 def test_valid_history_passes(events):
     assert find_failed_checks(*events) == set()
 
