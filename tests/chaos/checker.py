@@ -100,6 +100,10 @@ def check_changing_input_is_sorted_or_reported(history):
     for event in history.events["input_states"]:
         output = event["output"]
         read = history.reads_by_output[output][-1]
+        rollback_count = sum(event["states"][0]["start"] <= rollback["end"] <= event["end"]
+                             for rollback in history.rollbacks)
+        if event["failure_count"] > rollback_count:
+            yield f"output={output} has failure_count={event['failure_count']} after the repair"
         if not read["manifest"]:
             yield f"output={output} is absent although its input was repaired"
         else:

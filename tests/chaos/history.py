@@ -6,7 +6,8 @@ command   a client's `command`, `arguments`, `exit_status` and `reply`; for a jo
 read      what a reader saw in `output`: `manifest`, `digest` of the ranges, and `problems`
 input_states  for an `output` whose input changed: its `recorded_names`, and the input's `states`,
           each with its `files` by name, the `start` and `end` between which it may have been
-          visible, and the `digest` of the stable sort of the recorded files, if any
+          visible, and the `digest` of the stable sort of the recorded files, if any;
+          and the `failure_count` of the submissions after the input's repair
 fault     `kind` and `target`; a `state_rollback` lasts from the backup to its restoration
 memory    a worker's `peak_bytes` and `budget_bytes`
 leftover  `paths` that cleanup should have deleted

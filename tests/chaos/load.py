@@ -94,7 +94,7 @@ class Load:
             "--key", job.key, "--stable", "--ranges", str(job.range_count),
             "--compression", job.compression, *options)
 
-    def record_input_states(self, job, changing_input):
+    def record_input_states(self, job, changing_input, failure_count):
         recorded_names = []
         if manifest := self._observations[job.output].get("manifest"):
             input_list = self.retry_storage(self.storage.read_file,
@@ -102,7 +102,8 @@ class Load:
             recorded_names = [os.path.basename(file["url"])
                               for file in json.loads(input_list)["files"]]
         self._history.record_event("input_states", output=job.output, recorded_names=recorded_names,
-                                   states=changing_input.describe_states(recorded_names))
+                                   states=changing_input.describe_states(recorded_names),
+                                   failure_count=failure_count)
 
     def wait_for_job(self, job, status):
         if "job_id" in status:

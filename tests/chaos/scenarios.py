@@ -120,8 +120,11 @@ def change_files(load, job, generator):
         load.submit_job(job, "--priority", str(generator.randint(0, 1)), *options)
         changes.result()
     changing_input.repair_files()
-    load.submit_job(job, *options)
-    load.record_input_states(job, changing_input)
+    # A restored state may forget the submission, and the runbook then says to repeat it.
+    failure_count = 0
+    while load.submit_job(job, *options).get("state") in ("failed", "prepared"):
+        failure_count += 1
+    load.record_input_states(job, changing_input, failure_count)
 
 
 SCENARIOS = (submit_and_wait, detach_and_wait, submit_duplicates, submit_conflicting_jobs,

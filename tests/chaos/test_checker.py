@@ -59,15 +59,17 @@ PREPARATION = {**make_command(make_status("prepared"), scenario="change_files"),
                "arguments": ["--prepare"]}
 
 
-def make_input_states(*states, digest="first digest"):
+def make_input_states(*states, digest="first digest", failure_count=0):
     """Each state maps names to contents, and only a.dat with content 1 gives `digest`. The first
     state ends after the history's first event, and the others before its second."""
-    return {"type": "input_states", "output": OUTPUT, "recorded_names": ["a.dat"], "states": [
+    descriptions = [
         {"files": {name: {"origin": content, "content": content, "version": content}
                    for name, content in contents.items()},
          "start": 1.6 if index else 0, "end": 99 if index == len(states) - 1 else 1.7,
          "digest": digest if contents.get("a.dat") == 1 else None}
-        for index, contents in enumerate(states)]}
+        for index, contents in enumerate(states)]
+    return {"type": "input_states", "output": OUTPUT, "recorded_names": ["a.dat"],
+            "states": descriptions, "failure_count": failure_count}
 
 
 def make_changing_history(*states, **urls_by_list):
@@ -83,6 +85,8 @@ VIOLATIONS = [
         [CHANGING_SUCCESS, make_read(), make_input_states(ONE_FILE, digest=None)],
         [CHANGING_SUCCESS, make_read(), make_input_states(TWO_FILES)],
         [make_read(None), make_input_states(ONE_FILE)],
+        [CHANGING_SUCCESS, make_read(), make_input_states(ONE_FILE, failure_count=1)],
+        [ROLLBACK, CHANGING_SUCCESS, make_read(), make_input_states(ONE_FILE, failure_count=2)],
         make_changing_history(ONE_FILE, TWO_FILES),
         make_changing_history(ONE_FILE, CHANGED_FILE),
         make_changing_history(ONE_FILE, changed_files=["/a.dat"]),
@@ -159,9 +163,10 @@ def test_every_check_has_a_violation():
     make_changing_history(ONE_FILE, CHANGED_FILE, changed_files=["/a.dat"]),
     make_changing_history(TWO_FILES, ONE_FILE, removed_sources=["/b.dat"]),
     make_changing_history({"b.dat": 1}, ONE_FILE),
+    [ROLLBACK, CHANGING_SUCCESS, make_read(), make_input_states(ONE_FILE, failure_count=1)],
 ], ids=["resumed_job", "concurrent_requests", "job_accepted_after_the_backup",
         "change_that_may_follow_the_commit", "late_file", "changed_file", "removed_file",
-        "renamed_file"])
+        "renamed_file", "submission_lost_in_a_rollback"])
 def test_valid_history_passes(events):
     assert find_failed_checks(*events) == set()
 
