@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs sweep_benchmark with a limited page cache and disk, and prints its reads. Requires root.
 
-Example: bench/sweep.py --page-cache 64 --reads 75 build/bench/micro/sweep_benchmark 2000 1 115 8
+Example: bench/sweep.py --page-cache 64 --reads 75 \\
+             build/bench/micro/sweep_benchmark 2000 1 115 8 2 236
 """
 
 import argparse

@@ -15,20 +15,21 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr uint32_t kRunCount = 14;
 constexpr size_t kReducerCount = 500;
-// A reducer's requests to its holders are spread over this time.
-constexpr Seconds kRequestSpread(0.3);
 
 struct Workload {
   size_t range_count;
   size_t batches_per_range;
   size_t slice_record_count;  // Of one run in one batch.
   Seconds upload_time;        // The mean of one batch; each varies by up to a quarter.
+  Seconds request_spread;     // A reducer's requests to its holders are spread over this time.
+  uint64_t read_cache_bytes;
 };
 
 void measure_workload(const Workload& workload) {
   const size_t batch_count = workload.range_count * workload.batches_per_range;
   const size_t record_count = batch_count * workload.slice_record_count;
-  const TestRuns runs(kRunCount, record_count, batch_count, run::BlockCodec::kNone);
+  TestRuns runs(kRunCount, record_count, batch_count, run::BlockCodec::kNone);
+  runs.read_cache_bytes = workload.read_cache_bytes;
   TestRunSource source(runs);
   const net::ClusterSecret secret = net::ClusterSecret::create("0123456789abcdef").value();
   const uint64_t serving_bytes = compute_memory_layout(256 * kMiB, 1).serving_bytes;
@@ -77,7 +78,7 @@ void measure_workload(const Workload& workload) {
       Random random(index);
       std::uniform_real_distribution fraction;
       for (size_t count = 0; count < workload.batches_per_range; ++count) {
-        std::this_thread::sleep_for(kRequestSpread * fraction(random));
+        std::this_thread::sleep_for(workload.request_spread * fraction(random));
         fetch_batch(*client, index * workload.batches_per_range + count);
         std::this_thread::sleep_for(workload.upload_time * (0.75 + fraction(random) / 2));
       }
@@ -95,12 +96,16 @@ void measure_workload(const Workload& workload) {
 }  // namespace rangesort::test_records
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 5) {
-    fmt::print(stderr, "Usage: {} RANGES BATCHES_PER_RANGE SLICE_RECORDS UPLOAD_SECONDS\n",
+  if (argument_count != 7) {
+    fmt::print(stderr,
+               "Usage: {} RANGES BATCHES_PER_RANGE SLICE_RECORDS UPLOAD_SECONDS "
+               "SPREAD_SECONDS CACHE_MIB\n",
                arguments[0]);
     return 2;
   }
   rangesort::test_records::measure_workload(
       {std::stoul(arguments[1]), std::stoul(arguments[2]), std::stoul(arguments[3]),
-       rangesort::test_records::Seconds(std::stod(arguments[4]))});
+       rangesort::test_records::Seconds(std::stod(arguments[4])),
+       rangesort::test_records::Seconds(std::stod(arguments[5])),
+       std::stoul(arguments[6]) * rangesort::kMiB});
 }

@@ -141,8 +141,29 @@ TEST_F(UncachedFetchTest, OneReadServesManyAdjacentRangesOnEveryTransport) {
   EXPECT_LT(reading_fetch_count, kPartitionCount / 5);
 }
 
+TEST_F(UncachedFetchTest, MeanReadExceedsOneMiBForRangesInAnyOrderIfTheCacheHoldsThem) {
+  set_holders({local_holder_});
+  std::vector<proto::Interval> windows;
+  for (uint64_t ordinal = 123; ordinal + kSliceRecordCount < kRecordCount;
+       ordinal += kSliceRecordCount) {
+    windows.push_back(runs_->make_interval(ordinal, ordinal + kSliceRecordCount));
+  }
+  std::ranges::shuffle(windows, Random(1));
+  // The main thread reads indexes and the counters, and the sweep's threads read all blocks.
+  const auto count_sweep_reads = [] {
+    const uint64_t own_count = read_kernel_counter("/proc/thread-self/io", "syscr:");
+    return read_kernel_counter("/proc/self/io", "syscr:") - own_count;
+  };
+  runs_->read_cache_bytes = 64 * kMiB;
+  const uint64_t initial_count = count_sweep_reads();
+  EXPECT_NEAR(measure_amplification(windows), 1, 0.1);
+  EXPECT_LE(count_sweep_reads() - initial_count,
+            kRunCount * kRecordCount * TestRuns::kRecordSize / kMiB);
+}
+
 TEST_F(UncachedFetchTest, BlocksThatCutsDivideAreReadOnlyByTheSweep) {
   set_holders({local_holder_});
+  runs_->read_cache_bytes = 8 * kMiB;  // Has no spare capacity for reading ahead.
   const proto::Interval window = runs_->make_interval(20'123, 21'456);
   const auto get_own_bytes = [] {
     return read_kernel_counter("/proc/thread-self/io", "read_bytes:");

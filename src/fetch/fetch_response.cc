@@ -181,7 +181,9 @@ FetchResponse::OpenSlice FetchResponse::start_next_slice(bool allow_disk_read,
   }
   const run::RunSlice& extent = source->extent;
   slice.reader = source->reader;
-  slice.whole_blocks = {extent.file_offset, extent.file_offset + extent.size_bytes};
+  slice.released_range = {
+      source->file_range.begin_offset,
+      std::max(source->file_range.begin_offset, extent.file_offset + extent.size_bytes)};
   header.state = SliceState::kPresent;
   header.first_ordinal = extent.first_ordinal;
   header.record_count = extent.record_count;
@@ -283,7 +285,7 @@ void FetchResponse::consume_bytes(uint64_t size_bytes) {
     if (consumed_bytes_ < slice_bytes) break;
     consumed_bytes_ -= slice_bytes;
     if (const auto reader = slice->reader.lock()) {
-      reader->get_cached_file().release_range(slice->whole_blocks);
+      reader->get_cached_file().release_range(slice->released_range);
     }
   }
   slices_.erase(slices_.begin(), slice);

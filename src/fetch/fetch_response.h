@@ -61,9 +61,9 @@ class FetchResponse {
   struct PendingSlice {
     SliceHeader header;
     std::array<uint64_t, kPartCount> part_bytes{};
-    // For CachedFile::release_range. Edge blocks are left for the adjacent slices.
+    // For CachedFile::release_range. The tail block is left for the next slice.
     std::weak_ptr<const run::RunReader> reader;
-    run::FileRange whole_blocks;
+    run::FileRange released_range;
   };
   struct OpenSlice {
     std::shared_ptr<const run::RunReader> reader;

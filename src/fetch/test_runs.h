@@ -117,7 +117,7 @@ class TestRuns {
       run::RunPlan{sort::RecordLayout::parse("0:10", kRecordSize).value(), 42, {}});
   run::RunIndexCache cache_{64 * kMiB};
   std::vector<uint64_t> run_names_;
-  run::ReadCache read_cache_{[this] { return read_cache_bytes.load(); }};
+  run::ReadCache read_cache_{{[this] { return read_cache_bytes.load(); }}};
   std::vector<Bytes> records_;
   std::vector<std::shared_ptr<const run::RunReader>> readers_;
 };

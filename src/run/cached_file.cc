@@ -9,7 +9,7 @@
 namespace rangesort::run {
 namespace {
 
-// Bounds slice_reads_ to 4 KiB. More sequential readers than this get little read-ahead anyway.
+// Bounds a ReadHistory to 4 KiB. More sequential readers than this get little read-ahead anyway.
 constexpr size_t kMaxIntervalCount = 64;
 // Reaches the largest read in four steps from one page.
 constexpr uint64_t kReadAheadGrowthFactor = 4;
@@ -62,35 +62,50 @@ void CachedFile::load_range(FileRange range) {
 
 void CachedFile::load_aligned_range(FileRange range) {
   if (is_cached(range)) return;
-  const MutexLock lock(&load_mutex_);
+  const MutexLock lock(&slice_reads_.mutex);
   if (is_cached(range)) return;
   read_disk(align_range(range, std::max(cache_->get_read_bytes(), ReadCache::kPageBytes)));
 }
 
-// Each interval of slice_reads_ stands for a sequential reader.
-uint64_t CachedFile::choose_read_ahead_bytes(uint64_t offset) const {
-  const IntervalSet preceding = slice_reads_ & Interval(0, offset);
+// Each of `intervals` stands for a sequential reader.
+uint64_t CachedFile::choose_read_ahead_bytes(const IntervalSet& intervals, uint64_t offset) const {
+  const IntervalSet preceding = intervals & Interval(0, offset);
   if (preceding.empty()) return 0;
-  // A slice continues an interval if at least two thirds of the bytes up to it were read.
+  // A range continues an interval if at least two thirds of the bytes up to it were read.
   const uint64_t sequential_bytes = length(*preceding.rbegin());
   if (offset - preceding.rbegin()->upper() > sequential_bytes / 2) return 0;
   // The other readers count twice, since their slices take space too.
   return std::min(kReadAheadGrowthFactor * sequential_bytes,
-                  cache_->get_read_bytes(2 * slice_reads_.iterative_size() - 1));
+                  cache_->get_read_bytes(2 * intervals.iterative_size() - 1));
+}
+
+void CachedFile::read_ahead(FileRange range, uint64_t min_offset, uint64_t min_end_offset,
+                            ReadHistory& history) {
+  IntervalSet& intervals = history.intervals;
+  FileRange wide = align_range(range, ReadCache::kMaxReadBytes);
+  if (!cache_->has_spare_capacity()) {
+    const uint64_t read_bytes = choose_read_ahead_bytes(intervals, range.begin_offset);
+    wide = {range.begin_offset - std::min(range.begin_offset, read_bytes / 2),
+            range.end_offset + read_bytes};
+  }
+  const IntervalSet unread =
+      IntervalSet(Interval(std::max(wide.begin_offset, min_offset), wide.end_offset)) - intervals +
+      Interval(range.begin_offset, min_end_offset);
+  const Interval& interval = *unread.find(range.begin_offset);
+  const FileRange loaded = read_disk({interval.lower(), interval.upper()});
+  intervals += Interval(loaded.begin_offset, loaded.end_offset);
+  if (intervals.iterative_size() > kMaxIntervalCount) intervals += hull(intervals);
 }
 
 void CachedFile::load_slice(FileRange slice, uint64_t end_offset) {
-  const MutexLock lock(&load_mutex_);
-  if (is_cached(slice)) return;
-  const uint64_t read_bytes = choose_read_ahead_bytes(slice.begin_offset);
-  const Interval surroundings(slice.begin_offset - std::min(slice.begin_offset, read_bytes / 2),
-                              slice.end_offset + read_bytes);
-  const IntervalSet intervals =
-      IntervalSet(surroundings) - slice_reads_ + Interval(slice.begin_offset, end_offset);
-  const Interval& interval = *intervals.find(slice.begin_offset);
-  const FileRange range = read_disk({interval.lower(), interval.upper()});
-  slice_reads_ += Interval(range.begin_offset, range.end_offset);
-  if (slice_reads_.iterative_size() > kMaxIntervalCount) slice_reads_ += hull(slice_reads_);
+  const MutexLock lock(&slice_reads_.mutex);
+  if (!is_cached(slice)) read_ahead(slice, 0, end_offset, slice_reads_);
+}
+
+void CachedFile::load_index_range(FileRange range, uint64_t index_offset) {
+  if (is_cached(range)) return;
+  const MutexLock lock(&index_reads_.mutex);
+  if (!is_cached(range)) read_ahead(range, index_offset, range.end_offset, index_reads_);
 }
 
 void CachedFile::release_range(FileRange range) {

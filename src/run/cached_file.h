@@ -31,13 +31,15 @@ class CachedFile {
   // As read_fully. Reads exactly the given bytes from the disk if they are not cached.
   Status read_range(uint64_t offset, std::span<std::byte> output) const;
 
-  // These three do nothing if their first argument is cached. This one loads nothing else.
+  // These four do nothing if their first argument is cached. This one loads nothing else.
   void load_range(FileRange range);
   // For searches, which read one run at a time.
   void load_aligned_range(FileRange range);
   // Loads up to `end_offset`. Reads further ahead and behind only where no earlier slice has, so at
   // most once for each byte.
   void load_slice(FileRange slice, uint64_t end_offset);
+  // The same for a part of the indexes, which start at `index_offset`.
+  void load_index_range(FileRange range, uint64_t index_offset);
 
   // Lets the cache evict a range that has been served.
   void release_range(FileRange range);
@@ -46,10 +48,16 @@ class CachedFile {
   using Interval = boost::icl::right_open_interval<uint64_t>;
   using IntervalSet = boost::icl::interval_set<uint64_t, std::less, Interval>;
 
+  struct ReadHistory {
+    Mutex mutex;  // Held during a load, in which its range still looks uncached.
+    IntervalSet intervals ABSL_GUARDED_BY(mutex);
+  };
+
   FileRange align_range(FileRange range, uint64_t alignment_bytes) const;
   FileRange read_disk(FileRange range);
-  uint64_t choose_read_ahead_bytes(uint64_t offset) const
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(load_mutex_);
+  uint64_t choose_read_ahead_bytes(const IntervalSet& intervals, uint64_t offset) const;
+  void read_ahead(FileRange range, uint64_t min_offset, uint64_t min_end_offset,
+                  ReadHistory& history) ABSL_EXCLUSIVE_LOCKS_REQUIRED(history.mutex);
 
   const std::string path_;
   const int descriptor_;
@@ -57,8 +65,8 @@ class CachedFile {
   ReadCache* const cache_;
   const uint64_t file_id_;
   std::atomic<bool> uses_read_cache_ = false;
-  Mutex load_mutex_;  // A range that another thread is loading looks uncached.
-  IntervalSet slice_reads_ ABSL_GUARDED_BY(load_mutex_);  // All that load_slice has read.
+  ReadHistory slice_reads_;
+  ReadHistory index_reads_;
 };
 
 }  // namespace rangesort::run

@@ -13,6 +13,11 @@ namespace {
 
 uint64_t align_down(uint64_t offset) { return offset - offset % ReadCache::kPageBytes; }
 
+// The kernel frees memory only in whole huge pages.
+uint64_t align_to_huge_page(uint64_t size_bytes) {
+  return size_bytes - size_bytes % kHugePageBytes;
+}
+
 }  // namespace
 
 uint64_t ReadCache::compute_read_bytes(uint64_t capacity_bytes, uint64_t stream_count) {
@@ -29,21 +34,37 @@ void ReadCache::remove_file() {
   const MutexLock lock(&mutex_);
   if (--file_count_ > 0) return;
   pages_by_key_.clear();
-  pages_.clear();
-  free_pages_.clear();
+  served_pages_.clear();
+  unserved_pages_.clear();
+  free_offsets_.clear();
   buffer_ = {};
-  capacity_bytes_ = UINT64_MAX;
+  own_bytes_ = UINT64_MAX;
+  capacity_bytes_ = 0;
+}
+
+uint64_t ReadCache::compute_own_bytes() const {
+  return std::min(own_bytes_, align_to_huge_page(limits_.get_own_bytes()));
+}
+
+uint64_t ReadCache::compute_capacity_bytes() const {
+  return compute_own_bytes() + align_to_huge_page(limits_.get_borrowed_bytes());
 }
 
 uint64_t ReadCache::get_capacity_bytes() const {
   const MutexLock lock(&mutex_);
-  return std::min(capacity_bytes_, get_limit_bytes_());
+  return compute_capacity_bytes();
 }
 
 uint64_t ReadCache::get_read_bytes(uint64_t stream_count) const {
   const uint64_t capacity_bytes = get_capacity_bytes();
   const MutexLock lock(&mutex_);
   return compute_read_bytes(capacity_bytes, file_count_ * stream_count);
+}
+
+bool ReadCache::has_spare_capacity() const {
+  const MutexLock lock(&mutex_);
+  return unserved_pages_.size() * kPageBytes + 2 * kMaxReadBytes * file_count_ <=
+         compute_capacity_bytes();
 }
 
 bool ReadCache::contains_range(uint64_t file_id, FileRange range) const {
@@ -70,41 +91,69 @@ bool ReadCache::try_read_range(uint64_t file_id, uint64_t offset,
   return true;
 }
 
-// The capacity is in whole huge pages, so that the kernel frees what lies beyond it.
-void ReadCache::apply_limit() {
-  const uint64_t limit_bytes = get_limit_bytes_() / kHugePageBytes * kHugePageBytes;
-  if (buffer_.size() == 0) {
-    buffer_ = AlignedBuffer::allocate(limit_bytes).value_or(AlignedBuffer());
-    capacity_bytes_ = buffer_.size();
-    for (size_t offset = 0; offset < capacity_bytes_; offset += kPageBytes) {
-      free_pages_.push_back({offset});
-    }
-  } else if (limit_bytes < capacity_bytes_) {
-    capacity_bytes_ = limit_bytes;
-    const auto is_excess = [&](const Page& page) { return page.buffer_offset >= limit_bytes; };
-    absl::erase_if(pages_by_key_, [&](const auto& entry) { return is_excess(*entry.second); });
-    pages_.remove_if(is_excess);
-    free_pages_.remove_if(is_excess);
-    ::madvise(buffer_.data() + limit_bytes, buffer_.size() - limit_bytes, MADV_DONTNEED);
+void ReadCache::apply_limits() {
+  const MutexLock lock(&mutex_);
+  update_capacity();
+}
+
+void ReadCache::update_capacity() {
+  if (buffer_.size() == 0) return;
+  own_bytes_ = compute_own_bytes();
+  const uint64_t previous_bytes = capacity_bytes_;
+  capacity_bytes_ = std::min(compute_capacity_bytes(), buffer_.size());
+  if (capacity_bytes_ >= previous_bytes) return;
+  for (auto entry = pages_by_key_.begin(); entry != pages_by_key_.end();) {
+    const Page& page = *(entry++)->second;
+    if (page.buffer_offset >= capacity_bytes_) free_page(page.key);
   }
+  discard_excess_memory();
+}
+
+void ReadCache::discard_excess_memory() {
+  ++discard_count_;
+  ::madvise(buffer_.data() + capacity_bytes_, buffer_.size() - capacity_bytes_, MADV_DONTNEED);
+}
+
+ReadCache::PageList& ReadCache::get_list(const Page& page) {
+  return page.served_bytes >= kPageBytes ? served_pages_ : unserved_pages_;
+}
+
+// Returns nothing if every page is being loaded.
+std::optional<size_t> ReadCache::allocate_page() {
+  if (free_offsets_.empty() || *free_offsets_.begin() >= capacity_bytes_) {
+    if (pages_by_key_.empty()) return std::nullopt;
+    free_page((served_pages_.empty() ? unserved_pages_ : served_pages_).front().key);
+  }
+  return free_offsets_.extract(free_offsets_.begin()).value();
 }
 
 void ReadCache::free_page(Key key) {
   if (const auto entry = pages_by_key_.extract(key)) {
-    free_pages_.splice(free_pages_.begin(), pages_, entry.mapped());
+    free_offsets_.insert(entry.mapped()->buffer_offset);
+    get_list(*entry.mapped()).erase(entry.mapped());
   }
 }
 
 FileRange ReadCache::load_range(uint64_t file_id, int descriptor, FileRange range) {
-  PageList loaded_pages;
+  std::vector<Page> loaded_pages;
   std::vector<iovec> targets;
   FileRange absent = {UINT64_MAX, 0};
+  uint64_t initial_discard_count = 0;
   {
     const MutexLock lock(&mutex_);
-    apply_limit();
+    if (buffer_.size() == 0) {
+      buffer_ = AlignedBuffer::allocate(compute_own_bytes() + kMaxBorrowedBytes)
+                    .value_or(AlignedBuffer());
+      for (size_t offset = 0; offset < buffer_.size(); offset += kPageBytes) {
+        free_offsets_.insert(offset);
+      }
+    }
+    update_capacity();
+    initial_discard_count = discard_count_;
     for (uint64_t offset = range.begin_offset; offset < range.end_offset; offset += kPageBytes) {
       if (const auto entry = pages_by_key_.find({file_id, offset}); entry != pages_by_key_.end()) {
-        pages_.splice(pages_.end(), pages_, entry->second);
+        PageList& pages = get_list(*entry->second);
+        pages.splice(pages.end(), pages, entry->second);
       } else {
         absent = {std::min(absent.begin_offset, offset), offset + kPageBytes};
       }
@@ -112,11 +161,10 @@ FileRange ReadCache::load_range(uint64_t file_id, int descriptor, FileRange rang
     for (uint64_t offset = absent.begin_offset;
          offset < absent.end_offset && targets.size() < IOV_MAX; offset += kPageBytes) {
       free_page({file_id, offset});
-      if (free_pages_.empty() && !pages_.empty()) free_page(pages_.front().key);
-      if (free_pages_.empty()) break;
-      loaded_pages.splice(loaded_pages.end(), free_pages_, free_pages_.begin());
-      loaded_pages.back() = {loaded_pages.back().buffer_offset, {file_id, offset}};
-      targets.push_back({buffer_.data() + loaded_pages.back().buffer_offset, kPageBytes});
+      const std::optional<size_t> buffer_offset = allocate_page();
+      if (!buffer_offset) break;
+      loaded_pages.push_back({*buffer_offset, {file_id, offset}});
+      targets.push_back({buffer_.data() + *buffer_offset, kPageBytes});
     }
   }
   if (targets.empty()) return {};
@@ -125,18 +173,19 @@ FileRange ReadCache::load_range(uint64_t file_id, int descriptor, FileRange rang
   absent.end_offset = absent.begin_offset + std::max<ssize_t>(size_bytes, 0);
 
   const MutexLock lock(&mutex_);
-  while (!loaded_pages.empty()) {
-    const auto page = loaded_pages.begin();
-    if (page->buffer_offset >= capacity_bytes_) {
-      loaded_pages.pop_front();
-      continue;
+  // A discard during the read may have zeroed any borrowed page, and the read may have mapped it
+  // again.
+  const bool is_discarded = discard_count_ != initial_discard_count;
+  for (const Page& page : loaded_pages) {
+    free_page(page.key);
+    pages_by_key_.emplace(page.key, unserved_pages_.insert(unserved_pages_.end(), page));
+    if ((is_discarded && page.buffer_offset >= own_bytes_) ||
+        std::min(page.key.second + kPageBytes, range.end_offset) > absent.end_offset) {
+      free_page(page.key);
     }
-    free_page(page->key);
-    pages_.splice(pages_.end(), loaded_pages, page);
-    pages_by_key_.emplace(page->key, page);
-    if (std::min(page->key.second + kPageBytes, range.end_offset) > absent.end_offset) {
-      free_page(page->key);
-    }
+  }
+  if (std::ranges::max(loaded_pages, {}, &Page::buffer_offset).buffer_offset >= capacity_bytes_) {
+    discard_excess_memory();
   }
   return absent;
 }
@@ -147,10 +196,11 @@ void ReadCache::release_range(uint64_t file_id, FileRange range) {
        offset += kPageBytes) {
     const auto entry = pages_by_key_.find({file_id, offset});
     if (entry == pages_by_key_.end()) continue;
-    uint64_t& served_bytes = entry->second->served_bytes;
-    served_bytes +=
+    Page& page = *entry->second;
+    PageList& previous_list = get_list(page);
+    page.served_bytes +=
         std::min(range.end_offset, offset + kPageBytes) - std::max(range.begin_offset, offset);
-    if (served_bytes >= kPageBytes) pages_.splice(pages_.begin(), pages_, entry->second);
+    get_list(page).splice(get_list(page).end(), previous_list, entry->second);
   }
 }
 

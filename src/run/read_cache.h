@@ -1,12 +1,14 @@
 // A worker's own cache of the runs that the page cache lacks. Measurements: journal/read-cache.md.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <optional>
 #include <span>
 
 #include "base/aligned_buffer.h"
@@ -22,7 +24,7 @@ struct FileRange {
   uint64_t get_size_bytes() const { return end_offset - begin_offset; }
 };
 
-// Holds aligned pages of files. Evicts the pages that have been served, and then the oldest. It
+// Holds aligned pages of files. Evicts the oldest served page, or else the oldest page. It
 // takes memory from the first load until the last file is removed. Thread-safe.
 class ReadCache {
  public:
@@ -30,15 +32,23 @@ class ReadCache {
   static constexpr uint64_t kPageBytes = 16 * kKiB;
   // A hard disk transfers this much in about twice the time of a seek.
   static constexpr uint64_t kMaxReadBytes = 128 * kPageBytes;
+  // Holds the parts of 20 runs that 500 reducers fetch at one time, if the runs take up to 1 GB.
+  static constexpr uint64_t kMaxBorrowedBytes = 256 * kMiB;
+
+  // Both are called for each load, with a lock held.
+  struct Limits {
+    // While the cache has memory, it uses the smallest result.
+    std::function<uint64_t()> get_own_bytes;
+    // Memory of others, up to kMaxBorrowedBytes. It is freed by the first call that sees less.
+    std::function<uint64_t()> get_borrowed_bytes = [] { return 0; };
+  };
 
   // Returns the size of a read, in whole pages and possibly 0, if each of `stream_count` sequential
   // readers keeps one in the cache. A third of the cache is left for requests that arrive out of
   // order.
   static uint64_t compute_read_bytes(uint64_t capacity_bytes, uint64_t stream_count);
 
-  // `get_limit_bytes` is called for each load. While the cache has memory, it can only shrink.
-  explicit ReadCache(std::function<uint64_t()> get_limit_bytes)
-      : get_limit_bytes_(std::move(get_limit_bytes)) {}
+  explicit ReadCache(Limits limits) : limits_(std::move(limits)) {}
 
   // Returns an id that no other file gets.
   uint64_t add_file();
@@ -46,9 +56,13 @@ class ReadCache {
   void remove_file();
 
   uint64_t get_capacity_bytes() const;
+  // Frees the memory above the current limits.
+  void apply_limits();
 
   // As compute_read_bytes, for `stream_count` readers of each file.
   uint64_t get_read_bytes(uint64_t stream_count = 1) const;
+  // Returns whether two reads of kMaxReadBytes for each file would evict no unserved page.
+  bool has_spare_capacity() const;
 
   bool contains_range(uint64_t file_id, FileRange range) const;
 
@@ -72,17 +86,26 @@ class ReadCache {
   };
   using PageList = std::list<Page>;
 
-  void apply_limit() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  uint64_t compute_own_bytes() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  uint64_t compute_capacity_bytes() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void update_capacity() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void discard_excess_memory() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::optional<size_t> allocate_page() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void free_page(Key key) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  PageList& get_list(const Page& page) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  const std::function<uint64_t()> get_limit_bytes_;
+  const Limits limits_;
   mutable Mutex mutex_;
   uint64_t file_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t last_file_id_ ABSL_GUARDED_BY(mutex_) = 0;
   AlignedBuffer buffer_ ABSL_GUARDED_BY(mutex_);
-  uint64_t capacity_bytes_ ABSL_GUARDED_BY(mutex_) = UINT64_MAX;  // The used part of buffer_.
-  PageList free_pages_ ABSL_GUARDED_BY(mutex_);
-  PageList pages_ ABSL_GUARDED_BY(mutex_);  // In eviction order, without those being loaded.
+  uint64_t own_bytes_ ABSL_GUARDED_BY(mutex_) = UINT64_MAX;
+  uint64_t capacity_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // The usable part of buffer_.
+  uint64_t discard_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // A page that is being loaded is in none of these.
+  absl::btree_set<size_t> free_offsets_ ABSL_GUARDED_BY(mutex_);
+  PageList served_pages_ ABSL_GUARDED_BY(mutex_);  // Both are in eviction order.
+  PageList unserved_pages_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<Key, PageList::iterator> pages_by_key_ ABSL_GUARDED_BY(mutex_);
 };
 

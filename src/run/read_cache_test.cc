@@ -41,7 +41,9 @@ class ReadCacheTest : public testing::Test {
   std::vector<std::byte> content_ = std::vector<std::byte>(kFileBytes);
   const FileDescriptor file_ = open_file(testing::TempDir(), O_RDWR | O_TMPFILE).value();
   std::atomic<uint64_t> limit_bytes_ = 4 * kMiB;
-  ReadCache cache_{[this] { return limit_bytes_.load(); }};
+  std::atomic<uint64_t> borrowed_bytes_ = 0;
+  ReadCache cache_{
+      {[this] { return limit_bytes_.load(); }, [this] { return borrowed_bytes_.load(); }}};
   const uint64_t file_id_ = cache_.add_file();
 };
 
@@ -86,6 +88,18 @@ TEST_F(ReadCacheTest, ShrinksToItsLimitAndGrowsOnlyAfterTheLastFile) {
   EXPECT_EQ(cache_.get_capacity_bytes(), 6 * kMiB);
 }
 
+TEST_F(ReadCacheTest, UsesBorrowedMemoryUntilItIsReclaimed) {
+  for (int count = 0; count < 2; ++count) {
+    borrowed_bytes_ = 4 * kMiB;
+    load_range({0, 8 * kMiB});
+    EXPECT_TRUE(check_range({0, 8 * kMiB}));
+    borrowed_bytes_ = 0;
+    cache_.apply_limits();
+    EXPECT_TRUE(check_range({0, 4 * kMiB}));
+    EXPECT_FALSE(check_range({4 * kMiB, 4 * kMiB + 1}));
+  }
+}
+
 TEST_F(ReadCacheTest, ReturnsOnlyTheFilesBytesDuringConcurrentLoadsAndShrinking) {
   std::atomic<size_t> hit_count = 0;
   std::vector<std::jthread> threads;
@@ -94,6 +108,7 @@ TEST_F(ReadCacheTest, ReturnsOnlyTheFilesBytesDuringConcurrentLoadsAndShrinking)
       std::mt19937 random(seed);
       for (int count = 0; count < 400; ++count) {
         if (count == 200) limit_bytes_ = 2 * kMiB;
+        borrowed_bytes_ = random() % 2 * 2 * kMiB;
         const uint64_t offset = random() % 400 * kPage;
         const FileRange range = {offset, offset + (1 + random() % 32) * kPage};
         load_range(range);

@@ -147,7 +147,8 @@ Status RunReader::read_annotation(uint64_t size_bytes) {
 
 Status RunReader::load_cut_index() const {
   const uint64_t size_bytes = get_trailer_bytes(partition_cuts_.size()) - sizeof footer_;
-  cached_file_->load_range({footer_.index_offset, footer_.index_offset + size_bytes});
+  cached_file_->load_index_range({footer_.index_offset, footer_.index_offset + size_bytes},
+                                 footer_.index_offset);
   for (size_t index = 0; index < partition_cuts_.size(); index += kEntriesPerIndexPage) {
     RS_RETURN_IF_ERROR(read_index_entry(index).status());
   }
@@ -159,7 +160,7 @@ Status RunReader::read_bytes(uint64_t file_offset, std::span<std::byte> output) 
   if (file_offset < footer_.index_offset) {
     cached_file_->load_aligned_range(range);
   } else {
-    cached_file_->load_range(range);  // One page of an index covers many MiB of blocks.
+    cached_file_->load_index_range(range, footer_.index_offset);
   }
   return read_stored_bytes(file_offset, output);
 }

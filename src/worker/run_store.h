@@ -34,7 +34,7 @@ class RunStore final : public fetch::RunSource {
     size_t max_open_run_count = 0;
     // Called for each loss, before a replacement of the run can be added. Must not block.
     std::function<void(uint64_t run_set_id, uint64_t run_name, const Status& reason)> on_run_lost;
-    std::function<uint64_t()> get_read_cache_bytes = [] { return kHugePageBytes; };
+    run::ReadCache::Limits read_cache_limits = {[] { return kHugePageBytes; }};
   };
 
   struct ActiveSet {
@@ -52,6 +52,8 @@ class RunStore final : public fetch::RunSource {
 
   // Returns the sets that have runs, and the active one.
   std::vector<uint64_t> get_run_set_ids() const;
+
+  run::ReadCache& get_read_cache() { return read_cache_; }
 
   // Returns the complete runs of a set, and deletes its other files. A later process counts the
   // retention of the set from this call.
@@ -98,7 +100,7 @@ class RunStore final : public fetch::RunSource {
 
   const Options options_;
   run::RunIndexCache index_cache_;
-  run::ReadCache read_cache_{options_.get_read_cache_bytes};
+  run::ReadCache read_cache_{options_.read_cache_limits};
 
   mutable Mutex mutex_;
   std::map<uint64_t, StoredSet> sets_ ABSL_GUARDED_BY(mutex_);

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace rangesort::worker {
 namespace {
@@ -102,6 +103,20 @@ bool TaskArena::is_high_priority_blocked() const {
   return get_claimed_bytes() > free_bytes_;
 }
 
+size_t TaskArena::lend_idle_memory(size_t max_bytes, std::chrono::nanoseconds idle_duration,
+                                   std::function<void()> on_reclaim) {
+  const size_t size_bytes = std::min(max_bytes, buffer_.size());
+  const MutexLock lock(&mutex_);
+  if (free_bytes_ < buffer_.size() ||
+      std::chrono::steady_clock::now() - release_time_ < idle_duration) {
+    return 0;
+  }
+  if (!std::exchange(on_reclaim_, std::move(on_reclaim))) {
+    RS_CHECK(::madvise(buffer_.data(), size_bytes, MADV_DONTNEED) == 0);
+  }
+  return size_bytes;
+}
+
 // Takes one range if any is large enough, and otherwise several.
 TaskArena::Lease TaskArena::allocate_pages(size_t size_bytes, End end) {
   std::vector<std::pair<std::byte*, size_t>> ranges(free_ranges_.begin(), free_ranges_.end());
@@ -110,6 +125,7 @@ TaskArena::Lease TaskArena::allocate_pages(size_t size_bytes, End end) {
       std::ranges::find_if(ranges, [&](const auto& entry) { return entry.second >= size_bytes; });
   if (range == ranges.end()) range = ranges.begin();
   Lease lease(new Allocation, {this});
+  lease->on_reclaim_ = std::exchange(on_reclaim_, nullptr);
   free_bytes_ -= size_bytes;
   for (; size_bytes > 0; ++range) {
     const std::span<std::byte> whole(range->first, range->second);
@@ -125,6 +141,7 @@ TaskArena::Lease TaskArena::allocate_pages(size_t size_bytes, End end) {
 }
 
 Result<TaskArena::Lease> TaskArena::make_contiguous(Lease lease, size_t size_bytes) {
+  if (lease->on_reclaim_) lease->on_reclaim_();
   if (lease->ranges_.size() == 1) return lease;
   for (const std::span<std::byte> range : lease->ranges_) {
     RS_CHECK(::madvise(range.data(), range.size(), MADV_DONTNEED) == 0);
@@ -149,6 +166,7 @@ void TaskArena::release_allocation(std::unique_ptr<Allocation> allocation) {
       free_ranges_.erase(entry);
     }
   }
+  release_time_ = std::chrono::steady_clock::now();
   output_bytes_ -= allocation->output_bytes_;
   admitted_bytes_ -= allocation->admitted_bytes_;
   state_changed_.notify_all();

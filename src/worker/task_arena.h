@@ -1,7 +1,9 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <cstddef>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -38,6 +40,7 @@ class TaskArena {
     AlignedBuffer separate_mapping_;            // Stands in for several ranges.
     size_t output_bytes_ = 0;
     size_t admitted_bytes_ = 0;
+    std::function<void()> on_reclaim_;  // Of the loan that it ended.
   };
   struct LeaseDeleter {
     TaskArena* arena;
@@ -69,6 +72,12 @@ class TaskArena {
   // Returns whether a high-priority caller cannot continue until a lease of task memory ends.
   bool is_high_priority_blocked() const;
 
+  // Returns how much memory the caller may use in place of the arena's: up to `max_bytes` once no
+  // lease has existed for `idle_duration`, and otherwise 0. `on_reclaim` must free that memory. It
+  // is called, without a lock, before the next lease is returned.
+  size_t lend_idle_memory(size_t max_bytes, std::chrono::nanoseconds idle_duration,
+                          std::function<void()> on_reclaim);
+
  private:
   enum class End { kBottom, kTop };
 
@@ -89,6 +98,8 @@ class TaskArena {
   size_t output_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t admitted_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::multiset<size_t> high_priority_sizes_ ABSL_GUARDED_BY(mutex_);  // Of the waiting callers.
+  std::chrono::steady_clock::time_point release_time_ ABSL_GUARDED_BY(mutex_);
+  std::function<void()> on_reclaim_ ABSL_GUARDED_BY(mutex_);  // Set during a loan.
 };
 
 }  // namespace rangesort::worker

@@ -44,6 +44,25 @@ class TaskArenaTest : public testing::Test {
   std::byte* const start_ = acquire_memory(1)->get_span().data();
 };
 
+TEST_F(TaskArenaTest, LendsMemoryOnlyWhileIdleAndReclaimsItBeforeTheNextLease) {
+  int reclaim_count = 0;
+  const auto lend_pages = [&](size_t page_count, std::chrono::hours idle_duration = 0h) {
+    return arena_->lend_idle_memory(page_count * kPageBytes, idle_duration, [&] {
+      ++reclaim_count;
+    }) / kPageBytes;
+  };
+  Lease lease = acquire_memory(1);
+  lease->get_span()[0] = std::byte{1};
+  EXPECT_EQ(lend_pages(2), 0U);
+  lease.reset();
+  EXPECT_EQ(lend_pages(2, 1h), 0U);
+  EXPECT_EQ(lend_pages(2 * kPageCount), kPageCount);
+  EXPECT_EQ(reclaim_count, 0);
+  lease = acquire_memory(1);
+  EXPECT_EQ(reclaim_count, 1);
+  EXPECT_EQ(lease->get_span()[0], std::byte{0}) << "the loan did not discard the page";
+}
+
 TEST_F(TaskArenaTest, LeasesMemoryFromTheBottomAndOutputBuffersFromTheTop) {
   Lease first = acquire_memory(3);
   const Lease output = acquire_output_buffer(2, 3);

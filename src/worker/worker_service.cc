@@ -22,6 +22,9 @@ namespace rangesort::worker {
 namespace {
 
 constexpr std::chrono::seconds kMaintenancePeriod(1);
+// Before the read cache borrows the arena. Exceeds the wait for a next task, since each loan costs
+// the page faults of the whole arena.
+constexpr std::chrono::milliseconds kMinIdleDuration(500);
 constexpr uint64_t kPeriodsPerDirectoryScan = 3600;
 
 Status check_options(const WorkerOptions& options) {
@@ -99,13 +102,18 @@ Status WorkerService::create_components() {
   const auto get_read_cache_bytes = [limits] {
     return limits.get_read_cache_bytes(net::TlsSocket::get_instance_count());
   };
+  const auto borrow_arena_bytes = [this] {
+    return arena_->lend_idle_memory(run::ReadCache::kMaxBorrowedBytes, kMinIdleDuration,
+                                    [this] { runs_->get_read_cache().apply_limits(); });
+  };
   RS_ASSIGN_OR_RETURN(
       scratch_, ScratchSpace::open(options_.scratch_directories, options_.scratch_limit_bytes));
   runs_ = std::make_unique<RunStore>(
-      *scratch_, RunStore::Options{.index_cache_bytes = layout.index_cache_bytes,
-                                   .max_open_run_count = net::raise_open_file_limit() / 8,
-                                   .on_run_lost = report_lost_run,
-                                   .get_read_cache_bytes = get_read_cache_bytes});
+      *scratch_,
+      RunStore::Options{.index_cache_bytes = layout.index_cache_bytes,
+                        .max_open_run_count = net::raise_open_file_limit() / 8,
+                        .on_run_lost = report_lost_run,
+                        .read_cache_limits = {get_read_cache_bytes, borrow_arena_bytes}});
   RS_ASSIGN_OR_RETURN(arena_, TaskArena::create(layout.arena_bytes));
   server_options_.worker_id = scratch_->get_worker_id();
   server_options_.serving_bytes = layout.serving_bytes;

@@ -77,7 +77,10 @@ std::vector<bool> find_oversubscribed_workers(const Cluster& cluster, proto::Tas
   if (cluster.workers.get_connected_count() < kMinLargeClusterSize) return is_oversubscribed;
   const uint32_t threads_per_cpu = kind == proto::REDUCE_TASK ? kReduceThreadsPerCpu : 1;
   std::vector<uint32_t> thread_counts(cluster.workers.get_host_count());
-  for (const Worker& worker : cluster.workers.get_workers()) {
+  const auto& workers = cluster.workers.get_workers();
+  for (size_t index = 0; index < workers.size(); ++index) {
+    // Reduces take a host's last workers, so that those with runs have idle memory to cache them.
+    const Worker& worker = workers[kind == proto::REDUCE_TASK ? workers.size() - 1 - index : index];
     uint32_t& thread_count = thread_counts[worker.host_index];
     if (thread_count > 0 && thread_count >= threads_per_cpu * worker.hello.host_cpu_count()) {
       is_oversubscribed[worker.index] = true;

@@ -36,7 +36,7 @@ class SlotAllocator {
   TaskMemory memory_;
 };
 
-// Returns, for each worker of a large cluster, whether usable workers with lower indexes already
+// Returns, for each worker of a large cluster, whether other usable workers already
 // occupy all CPUs of its host with tasks of `kind`. See journal/holder-count.md.
 std::vector<bool> find_oversubscribed_workers(const Cluster& cluster, proto::TaskKind kind,
                                               const std::function<bool(const Worker&)>& is_usable);

@@ -298,6 +298,11 @@ TEST(PlacementTest, NextWorkerOfHostReplacesUnusableOne) {
   EXPECT_EQ(std::ranges::count(is_oversubscribed, false),
             kWorkerCount / kWorkersPerHost * kCpusPerHost + 1);
   EXPECT_EQ(std::ranges::find(is_oversubscribed, true) - is_oversubscribed.begin(), 3);
+  const std::vector<bool> skips_reduces =
+      find_oversubscribed_workers(cluster, proto::REDUCE_TASK, [](const Worker&) { return true; });
+  for (WorkerIndex index = 1; index < kWorkerCount; ++index) {
+    EXPECT_TRUE(is_oversubscribed[index] || skips_reduces[index]) << "index=" << index;
+  }
 }
 
 TEST(FailurePolicyTest, ValidationNamesTheFieldsOfABrokenRelation) {
