@@ -85,6 +85,9 @@ create_bucket() {
 endpoints=()
 for host; do endpoints+=("$scheme://$host:9000$(realpath "$directory")/store"); done
 # MINIO_CI_CD permits a directory on the root file system. --no-compat omits an MD5 of each upload.
+# MINIO_CONN_USER_TIMEOUT=3s in the caller's environment shortens the store's stall after the loss of
+# a host from 30 s to 10 s. It is not set here: a brief partition then costs the read quorum, without
+# which MinIO before October 2025 ignores If-None-Match. See journal/fault-costs.md.
 MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_CI_CD=on \
   MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CALLHOME_ENABLE=off \
   start_service store minio --no-compat server --address :9000 --certs-dir "$certificates" \
