@@ -30,7 +30,7 @@ class Services(contextlib.ExitStack):
     """
 
     def __init__(self, options: argparse.Namespace, case: Case, group: HostGroup, store: Store,
-                 binary: Path, name: str, has_standby: bool) -> None:
+                 binary: Path, name: str, has_standby: bool = False) -> None:
         super().__init__()
         self._options = options
         self._case = case
