@@ -85,6 +85,8 @@ def print_job(name: str, job: dict[str, Any], usage: dict[str, list[Counters]],
     print(f"\n{name}: {format_values(figures)}")
     print("task seconds:", format_values(job["status"]["activity_seconds"]))
     print("events:", format_values(job["event_counts"]))
+    print("CPU% by second:", *(f"{100 * sum(fractions) / len(fractions):.0f}"
+                               for fractions in zip(*job["busy_cpu_fractions"])))
     rows = {phase: summarize_usage(hosts) for phase, hosts in usage.items()
             if hosts[0]["seconds"] > 0}
     print_rows([["phase", *summarize_usage(usage["reduce"])],

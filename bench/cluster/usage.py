@@ -93,6 +93,12 @@ class UsageRecorder:
         start, end = self._interpolate_sample(start_seconds), self._interpolate_sample(end_seconds)
         return {name: round(end[name] - start[name], 3) for name in start}
 
+    def list_busy_cpu_fractions(self, end_seconds: float) -> list[float]:
+        """Returns one fraction for each whole second."""
+        increases = [self.compute_increase(second, second + 1) for second in range(int(end_seconds))]
+        return [round(increase["busy_cpu_seconds"] / increase["available_cpu_seconds"], 2)
+                for increase in increases]
+
     def _interpolate_sample(self, seconds: float) -> Counters:
         index = bisect.bisect(self._samples, seconds, 1, len(self._samples) - 1,
                               key=lambda sample: sample["seconds"])

@@ -90,7 +90,8 @@ TaskSet::Policy ReduceStage::create_policy() {
                 }
               },
           .try_charge_budget =
-              [this](uint32_t index) { return job_.budget.try_charge(get_range_bytes(index)); }};
+              [this](uint32_t index) { return job_.budget.try_charge(get_range_bytes(index)); },
+          .balances_hosts = true};
 }
 
 void ReduceStage::rerun_range(uint32_t range_index) {

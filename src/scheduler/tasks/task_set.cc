@@ -18,6 +18,7 @@ TaskSet::TaskSet(Context& context, Cluster& cluster, uint32_t task_count, Policy
       group_id_(cluster.attempts.create_group()),
       attempts_(cluster.attempts.get_group(group_id_)),
       slots_(cluster, policy_.kind, policy_.memory),
+      balancer_(cluster),
       stragglers_(context, cluster),
       needs_(task_count),
       has_used_optional_attempt_(task_count) {
@@ -115,6 +116,7 @@ void TaskSet::assign_tasks() {
     return context_.get_now() < cluster_.health.get_history(worker->index, policy_.kind).retry_time;
   });
   std::map<uint32_t, Rating> best_ratings;
+  if (policy_.balances_hosts) balancer_.update_shares(attempts_, required_queue_.size());
   while (!candidates.empty()) {
     std::erase_if(candidates, [&](const Worker* worker) {
       const bool is_assigned = try_assign_optional_task(*worker, relocation_queue_) ||
@@ -140,6 +142,7 @@ void TaskSet::assign_tasks_to_required_workers() {
 // `best_ratings` caches, by task, the best rating of any worker, busy or not.
 bool TaskSet::try_assign_required_task(const Worker& worker,
                                        std::map<uint32_t, Rating>& best_ratings) {
+  if (policy_.balances_hosts && !balancer_.has_room(worker)) return false;
   size_t considered_count = 0;
   for (const uint32_t task_index : required_queue_) {
     if (++considered_count > kMaxTasksConsidered) break;
@@ -157,6 +160,7 @@ bool TaskSet::try_assign_required_task(const Worker& worker,
     }
     abort_least_advanced_attempt(task_index);
     start_attempt(worker, task_index);
+    if (policy_.balances_hosts) balancer_.record_start(worker);
     return true;
   }
   return false;
@@ -225,6 +229,8 @@ void TaskSet::abort_isolated_attempts() {
 }
 
 void TaskSet::handle_tick() {
+  // Progress changes the shares of the hosts.
+  if (policy_.balances_hosts) searched_capacity_version_.reset();
   abort_isolated_attempts();
   const StragglerDetector::Stragglers stragglers = stragglers_.inspect_attempts(attempts_);
   for (Attempt* attempt : stragglers.stalled) {
@@ -280,6 +286,7 @@ void TaskSet::handle_success(const Attempt& attempt) {
   cluster_.health.record_success(attempt.worker_index, policy_.kind, attempt.start_time);
   outage_message_.clear();
   stragglers_.record_success(attempt);
+  balancer_.record_success(attempt);
   update_queues(attempt.identity.index());
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "scheduler/tasks/host_balancer.h"
 #include "scheduler/tasks/slot_allocator.h"
 #include "scheduler/tasks/straggler_detector.h"
 
@@ -46,6 +47,8 @@ class TaskSet {
     // If set, each task runs only on this worker, even if it drains, and takes no slot.
     std::function<WorkerIndex(uint32_t task_index)> find_required_worker;
     std::function<double(uint32_t task_index)> get_relative_size = [](uint32_t) { return 1.0; };
+    // For equal tasks that compete for the resources of their host; see HostBalancer.
+    bool balances_hosts = false;
   };
 
   TaskSet(Context& context, Cluster& cluster, uint32_t task_count, Policy policy);
@@ -128,6 +131,7 @@ class TaskSet {
   const GroupId group_id_;
   const AttemptTable::Group& attempts_;
   SlotAllocator slots_;
+  HostBalancer balancer_;
   StragglerDetector stragglers_;
   std::vector<Need> needs_;
   size_t required_count_ = 0;
