@@ -23,6 +23,14 @@ def compute_map_to_reduce_seconds(timeline: list[dict[str, Any]],
     return float(reduce_start_ms - map_end_ms) / 1000
 
 
+def compute_reduce_tail_seconds(timeline: list[dict[str, Any]]) -> float:
+    """Returns the time from the last start of a reduce that is no backup to the last completion."""
+    entries = [entry for entry in timeline if entry["kind"] == "reduce"]
+    start_ms = max(entry["start_unix_ms"] for entry in entries if not entry["backup"])
+    end_ms = max(entry["end_unix_ms"] for entry in entries if entry["outcome"] == "completed")
+    return float(end_ms - start_ms) / 1000
+
+
 class CoordinatorObserver:
     def __init__(self, services: Services) -> None:
         self._services = services
@@ -51,7 +59,8 @@ class CoordinatorObserver:
         with urllib.request.urlopen(request) as response:
             self.timeline = json.load(response)["timeline"]
         return {**figures, "map_to_reduce_seconds":
-                compute_map_to_reduce_seconds(self.timeline, self._start_unix_seconds)}
+                compute_map_to_reduce_seconds(self.timeline, self._start_unix_seconds),
+                "reduce_tail_seconds": compute_reduce_tail_seconds(self.timeline)}
 
     def _count_worker_joins(self) -> int:
         return self._services.coordinator_log_path.read_bytes().count(b"worker_joined")

@@ -113,6 +113,8 @@ def measure_job(options: argparse.Namespace, group: HostGroup, store: Store, ser
     recorder.add_sample()
     hosts = group.gather_values({phase: recorder.compute_increase(*interval)
                                  for phase, interval in phases.items()})
+    job["busy_cpu_fractions"] = group.gather_values(recorder.list_busy_cpu_fractions(
+        max((end_seconds for _, end_seconds in phases.values()), default=0)))
     fault_times = list(itertools.chain(
         *group.gather_values([injector.start_unix_seconds] if injector else [])))
     if None in fault_times:

@@ -95,7 +95,8 @@ class UsageRecorder:
 
     def list_busy_cpu_fractions(self, end_seconds: float) -> list[float]:
         """Returns one fraction for each whole second."""
-        increases = [self.compute_increase(second, second + 1) for second in range(int(end_seconds))]
+        increases = [self.compute_increase(second, second + 1)
+                     for second in range(int(end_seconds))]
         return [round(increase["busy_cpu_seconds"] / increase["available_cpu_seconds"], 2)
                 for increase in increases]
 
