@@ -82,7 +82,8 @@ class PrefixSorter final : public RecordSorter {
           slice_counts_[slice_index] - (next_index_ & locator_.position_mask);
       const size_t count =
           std::min({remaining_count, record_count - indexed_count_, kIndexBatchCount});
-      index_batch(count);
+      index_batch(count, remaining_count,
+                  slice_starts_[std::min(slice_index + 1, slice_starts_.size() - 1)]);
       indexed_count_ += count;
       next_index_ =
           count == remaining_count ? (slice_index + 1) << position_bit_count_ : next_index_ + count;
@@ -132,12 +133,18 @@ class PrefixSorter final : public RecordSorter {
                                      std::min(kWordsPerPass, words_.size() - first_word_index));
   }
 
-  // Writes the next `count` entries, which are in one slice, with the bits that vary so far.
-  void index_batch(size_t count) {
+  // Writes the next `count` entries, with the bits that vary so far. They are among the last
+  // `remaining_count` of a slice, near whose end the prefetches continue at `next_slice`.
+  void index_batch(size_t count, size_t remaining_count, const std::byte* next_slice) {
+    const size_t tail_row = remaining_count - std::min(remaining_count, kPrefetchDistance);
     const auto get_row = [first_record = get_record(next_index_), first_index = next_index_,
-                          record_size = record_size_](size_t row) {
+                          record_size = record_size_, tail_row, next_slice](size_t row) {
       const std::byte* const record = first_record + row * record_size;
-      prefetch_line(record, kPrefetchDistance * record_size);
+      if (row < tail_row) {
+        prefetch_line(record, kPrefetchDistance * record_size);
+      } else {
+        prefetch_record(next_slice + (row - tail_row) * record_size, record_size);
+      }
       return std::pair(record, first_index + row);
     };
     const PrefixBits prefix =
