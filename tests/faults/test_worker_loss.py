@@ -149,6 +149,19 @@ def test_restart_at_the_same_address_without_valid_runs(cluster, disk):
     assert gated.list_events("runs_adopted") == []
 
 
+def test_late_inventory_of_a_new_worker_is_no_adoption(cluster):
+    # The thread that probes the disk also reads the inventory.
+    probe_gate = cluster.create_gate()
+    gated = GatedJob(cluster)
+    [worker] = gated.add_workers(1, faults=probe_gate.make_rule("scratch.probe"))
+    worker.wait_for_fault("scratch.probe")
+    gated.run_to_gate()
+    probe_gate.open()
+    wait_until(lambda: worker.count_faults("scratch.probe") > 1, "the inventory is sent")
+    gated.run_to_success()
+    assert gated.list_events("runs_adopted") == []
+
+
 def test_runs_of_an_earlier_job_are_not_adopted(cluster, tmp_path):
     gated = GatedJob(cluster, first_occurrence=1)
     victim, _ = gated.add_workers(2)

@@ -219,8 +219,9 @@ void MapStage::handle_worker_message(const Worker& worker, const proto::WorkerMe
       message.result().attempt().kind() == proto::MAP_TASK) {
     handle_result(worker, message.result());
   } else if (message.has_inventory() && message.inventory().run_set_id() == job.run_set_id()) {
-    inventory_deadlines_.erase(worker.index);
-    if (const size_t count = catalog_.add_stored_runs(worker, message.inventory().runs())) {
+    const size_t count = catalog_.add_stored_runs(worker, message.inventory().runs());
+    // An inventory that no assignment waited for lists only runs that were written meanwhile.
+    if (inventory_deadlines_.erase(worker.index) > 0 && count > 0) {
       job_.context.record_event(job, "runs_adopted",
                                 fmt::format("worker_id={} run_count={}", worker.get_id(), count));
     }
