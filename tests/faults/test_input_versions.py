@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from support.checker import read_manifest
-from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob
+from support.gated_job import RANGE_COUNT, RECORD_COUNT, GatedJob, run_to_full_output
 from support.process import wait_until
 from support.records import create_job, make_records, read_records, write_records
 
@@ -211,16 +211,14 @@ def test_manifest_says_that_the_last_listing_failed(cluster):
 @pytest.mark.all_storages
 @pytest.mark.parametrize("is_equal", [True, False], ids=["equal", "corrected"])
 def test_failed_job_resumes_with_the_current_content(cluster, is_equal):
-    gated_job = GatedJob(cluster)
-    [worker] = gated_job.add_workers(1, faults="output.create=enospc@3+")
-    assert gated_job.run_to_failure()["code"] == "output_unwritable"
+    gated_job = run_to_full_output(cluster)
     if is_equal:
         send_again(cluster.storage, FIRST_FILE)
     else:
         gated_job.job.records[0, 50:] ^= 1
         cluster.storage.write_file(FIRST_FILE, gated_job.job.records[:RECORD_COUNT // 4].tobytes())
     attempt_count = cluster.get_status(gated_job.job_id)["reduces"]["attempts"]
-    worker.restart(gated_job.faults)
+    cluster.workers[0].restart(gated_job.faults)
     status = gated_job.resume_to_success()
     check_complete(gated_job.job, status)
     # The maps of that file compare it, and store runs only if it differs.

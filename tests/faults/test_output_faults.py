@@ -6,7 +6,7 @@ import time
 import pytest
 
 from support.checker import check_no_output, check_output, is_published
-from support.gated_job import GatedJob
+from support.gated_job import GatedJob, run_to_full_output
 from support.namespace import Namespace
 from support.process import wait_until
 from support.records import create_job, make_records
@@ -52,11 +52,9 @@ def test_output_errors_on_one_worker_only_delay_the_job(cluster, point):
 
 @pytest.mark.all_storages
 def test_output_errors_on_every_worker_fail_the_job(cluster):
-    gated = GatedJob(cluster)
-    gated.add_workers(2, faults="output.create=enospc@3+")
-    error = gated.run_to_failure()
-    assert error["code"] == "output_unwritable" and "output" in error["path"]
-    assert "No space left on device" in error["message"]
+    gated = run_to_full_output(cluster, worker_count=2)
+    error = cluster.get_status(gated.job_id)["error"]
+    assert "output" in error["path"] and "No space left on device" in error["message"]
     [healthy_worker] = gated.add_workers(1)
     status = gated.resume_to_success()
     assert gated.count_starts("map") == status["maps"]["total"]

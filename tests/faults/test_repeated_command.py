@@ -8,7 +8,7 @@ import pytest
 
 from support.checker import check_no_output, check_output, read_manifest
 from support.depot_files import FILE_COUNT, DepotFiles
-from support.gated_job import RANGE_COUNT, TRACE_RULES, GatedJob
+from support.gated_job import RANGE_COUNT, TRACE_RULES, GatedJob, run_to_full_output
 from support.process import wait_until
 from support.records import Job, create_job, make_records
 
@@ -168,9 +168,7 @@ def test_failed_comparison_of_resent_files_does_not_fail_the_job(cluster, name):
 @pytest.mark.parametrize("change", ["resent", "appended", "excluded"])
 def test_job_that_has_ranges_continues_with_the_current_content(cluster, name, change):
     files = DepotFiles(cluster, name)
-    [worker] = cluster.start(1, faults=f"{TRACE_RULES},output.create=enospc@3+")
-    failed = cluster.run_job(files.get_job(), expected_status=1)
-    assert failed["reduces"]["completed"] == 2
+    failed = cluster.get_status(run_to_full_output(cluster, files.get_job()).job_id)
     job = files.get_job()
     if change == "resent":
         files.write_file(4)
@@ -180,7 +178,7 @@ def test_job_that_has_ranges_continues_with_the_current_content(cluster, name, c
         job = files.get_job()
     else:
         job = files.get_job("--exclude", "04-*", without=[4])
-    worker.restart(TRACE_RULES)
+    cluster.workers[0].restart(TRACE_RULES)
     cluster.coordinators[0].restart()
     status = cluster.run_job(job)
     assert check_output(job)["job_id"] == failed["job_id"]
@@ -299,11 +297,11 @@ def test_skipped_duplicate_is_sorted_once_its_original_is_corrected(cluster, has
     gate = cluster.create_gate()
     coordinator = cluster.start_coordinator(
         faults="" if has_failed else gate.make_rule("coordinator.seal_listing", 2))
-    [worker] = cluster.start(1, faults="output.create=enospc@3+" if has_failed else "")
     if has_failed:
-        assert cluster.run_job(job, expected_status=1)["reduces"]["completed"] == 2
-        worker.restart()
+        run_to_full_output(cluster, job)
+        cluster.workers[0].restart()
     else:
+        cluster.start(1)
         cluster.submit_job(job)
         coordinator.wait_for_fault("coordinator.seal_listing")
     files.write_file(2, make_records(len(files.records[2]), seed=99))
@@ -319,10 +317,8 @@ def test_skipped_duplicate_is_sorted_once_its_original_is_corrected(cluster, has
 def test_job_that_has_ranges_applies_the_new_duplicate_policy(cluster, policies):
     files = DepotFiles(cluster, "raw.dat", file_count=3)
     files.write_file(9, files.records[2])
-    [worker] = cluster.start(1, faults="output.create=enospc@3+")
-    failed = cluster.run_job(files.get_job("--duplicate-files", policies[0]), expected_status=1)
-    assert failed["reduces"]["completed"] == 2
-    worker.restart()
+    run_to_full_output(cluster, files.get_job("--duplicate-files", policies[0]))
+    cluster.workers[0].restart()
     job = files.get_job("--duplicate-files", policies[1],
                         without=[9] if policies[1] == "skip" else [])
     if policies[1] == "refuse":
@@ -348,12 +344,12 @@ def interrupt_job(cluster, job, has_failed):
     gate = cluster.create_gate()
     coordinator = cluster.start_coordinator(
         faults="" if has_failed else gate.make_rule("coordinator.seal_listing"))
-    [worker] = cluster.start(1, faults="output.create=enospc@3+" if has_failed else "")
-    job_id = cluster.submit_job(job)
     if has_failed:
-        assert cluster.wait_for_job(job_id, expected_status=1)["reduces"]["completed"] == 2
-        worker.restart()
+        job_id = run_to_full_output(cluster, job).job_id
+        cluster.workers[0].restart()
     else:
+        cluster.start(1)
+        job_id = cluster.submit_job(job)
         coordinator.wait_for_fault("coordinator.seal_listing")
 
     def finish_interrupted_job(final_job):

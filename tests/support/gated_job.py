@@ -94,3 +94,14 @@ class GatedJob:
         if self.job_id is None:
             self.submit()
         return self.cluster.wait_for_job(self.job_id, expected_status=expected_status)
+
+
+def run_to_full_output(cluster, job=None, worker_count=1):
+    """Starts workers that each write two ranges and then find the output full. Returns the
+    GatedJob once it has failed. The gate keeps the failure from aborting one of those ranges."""
+    gated_job = GatedJob(cluster, "output.create", 3, job)
+    gated_job.add_workers(worker_count, faults="output.create=enospc@3+")
+    gated_job.run_to_gate()
+    assert gated_job.run_to_failure()["code"] == "output_unwritable"
+    assert cluster.get_status(gated_job.job_id)["reduces"]["completed"] == 2 * worker_count
+    return gated_job
