@@ -7,9 +7,16 @@ namespace rangesort::scheduler {
 GroupId AttemptTable::create_group() { return groups_.try_emplace(++last_group_id_).first->first; }
 
 void AttemptTable::delete_group(GroupId group_id) {
-  const Group& group = groups_.at(group_id);
-  while (!group.empty()) abort_attempt(*group.begin()->second.front());
+  for (Attempt* attempt : take_attempts(group_id)) abort_attempt(*attempt);
   groups_.erase(group_id);
+}
+
+AttemptTable::AttemptList AttemptTable::take_attempts(GroupId group_id) {
+  AttemptList taken_attempts;
+  for (const auto& [task_index, attempts] : std::exchange(groups_.at(group_id), {}))
+    taken_attempts.insert(taken_attempts.end(), attempts.begin(), attempts.end());
+  for (Attempt* attempt : taken_attempts) attempt->group_id = 0;
+  return taken_attempts;
 }
 
 const AttemptTable::AttemptList& AttemptTable::get_attempts_on(WorkerIndex worker_index) const {

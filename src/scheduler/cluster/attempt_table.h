@@ -52,6 +52,8 @@ class AttemptTable {
   GroupId create_group();
   // Aborts the group's attempts.
   void delete_group(GroupId group_id);
+  // Empties the group. Call add_to_group or abort_attempt for each attempt that it returns.
+  AttemptList take_attempts(GroupId group_id);
   // The reference stays valid until delete_group.
   const Group& get_group(GroupId group_id) const { return groups_.at(group_id); }
   const AttemptList& get_attempts_on(WorkerIndex worker_index) const;

@@ -227,7 +227,12 @@ TEST_F(InputSealTest, OtherRecordsUnderOneVersionRereadTheWholeFile) {
   finish_map(task, kOtherDigest);
   tasks.clear();
   answer_operation(Kind::kPrepare);
-  EXPECT_EQ(tasks.size(), 3);
+  // The running map of the other file continues.
+  ASSERT_EQ(tasks.size(), 2);
+  for (const proto::Task& reread : tasks) {
+    EXPECT_EQ(reread.map().extents(0).file().url(), task.map().extents(0).file().url());
+  }
+  EXPECT_NE(tasks[0].map().split_id(), tasks[1].map().split_id());
 }
 
 TEST_F(InputSealTest, FileThatVanishesBeforeItsMapFailsTheJob) {

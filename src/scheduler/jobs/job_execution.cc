@@ -8,8 +8,20 @@
 namespace rangesort::scheduler {
 
 JobExecution::JobExecution(Context& context, Cluster& cluster, const proto::JobRecord& job,
-                           proto::JobDetails& details)
-    : job_(context, cluster, job, details), commit_(job_), planning_(job_) {}
+                           proto::JobDetails& details,
+                           const AttemptTable::AttemptList& running_maps)
+    : job_(context, cluster, job, details),
+      commit_(job_),
+      planning_(job_),
+      inherited_group_id_(cluster.attempts.create_group()) {
+  for (Attempt* attempt : running_maps)
+    cluster.attempts.add_to_group(inherited_group_id_, *attempt);
+}
+
+AttemptTable::AttemptList JobExecution::take_running_maps() {
+  return maps_ ? maps_->get_tasks().take_attempts()
+               : job_.cluster.attempts.take_attempts(inherited_group_id_);
+}
 
 void JobExecution::advance_stages() {
   if (!is_interrupted()) advance_mapping();
@@ -37,7 +49,12 @@ void JobExecution::advance_mapping() {
   if (job.phase() == proto::SAMPLE && !sampling_) sampling_.emplace(job_);
   // A successor without the plan could not use the runs. The wait also lets the deletions of the
   // previous execution precede the inventories.
-  if (!maps_ && job_.context.is_durable(plan_sequence_)) maps_.emplace(job_);
+  if (!maps_ && job_.context.is_durable(plan_sequence_)) {
+    maps_.emplace(job_);
+    for (Attempt* attempt : job_.cluster.attempts.take_attempts(inherited_group_id_)) {
+      if (!try_adopt_attempt(*attempt)) job_.cluster.attempts.abort_attempt(*attempt);
+    }
+  }
   if (sampling_) sampling_->advance();
   if (sampling_ && job.has_partitioning()) {
     sampling_.reset();

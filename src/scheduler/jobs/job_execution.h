@@ -19,8 +19,13 @@ namespace rangesort::scheduler {
 // suspended, or its input or plan changes.
 class JobExecution {
  public:
+  // `running_maps` are those of the job's previous execution. They continue if still needed.
   JobExecution(Context& context, Cluster& cluster, const proto::JobRecord& job,
-               proto::JobDetails& details);
+               proto::JobDetails& details, const AttemptTable::AttemptList& running_maps = {});
+  ~JobExecution() { job_.cluster.attempts.delete_group(inherited_group_id_); }
+
+  // Call right before this execution is replaced by another of the same job.
+  AttemptTable::AttemptList take_running_maps();
 
   const proto::JobRecord& get_job() const { return job_.job; }
   const JobStatistics& get_statistics() const { return job_.statistics; }
@@ -36,7 +41,7 @@ class JobExecution {
   // Call after a pause of the coordinator, which counts against no attempt.
   void restart_timeouts();
 
-  // Returns false if the job has no use for an attempt from an earlier session.
+  // Returns false if the job has no use for an attempt from an earlier session or execution.
   bool try_adopt_attempt(Attempt& attempt);
   void handle_worker_joined(Worker& worker);
   // Call when the worker's health changes or it starts draining.
@@ -76,8 +81,9 @@ class JobExecution {
   std::optional<proto::Seal> pending_seal_;  // Without its input, and the ranges being sought.
   std::optional<RebalanceStage> rebalancing_;
   std::optional<ReduceStage> reduces_;
-  uint64_t plan_sequence_ = 0;  // Maps wait for this record.
-  uint64_t seal_sequence_ = 0;  // Reduces wait for this record.
+  const GroupId inherited_group_id_;  // Has the running maps until maps_ exists.
+  uint64_t plan_sequence_ = 0;        // Maps wait for this record.
+  uint64_t seal_sequence_ = 0;        // Reduces wait for this record.
 };
 
 }  // namespace rangesort::scheduler

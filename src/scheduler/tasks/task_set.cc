@@ -257,7 +257,7 @@ void TaskSet::handle_tick() {
 }
 
 void TaskSet::adopt_attempt(Attempt& attempt) {
-  attempt.memory = policy_.memory;
+  if (attempt.memory.memory_bytes == 0) attempt.memory = policy_.memory;
   // Its origin is unknown, and only a task's sole attempt must be able to fail the job.
   attempt.is_optional = attempts_.contains(attempt.identity.index());
   cluster_.attempts.add_to_group(group_id_, attempt);

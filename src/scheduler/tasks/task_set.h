@@ -82,7 +82,9 @@ class TaskSet {
   // Queues backups of overdue attempts and replacements of stalled ones.
   void handle_tick();
 
-  // Takes over an attempt from an earlier session. Requires: its task is needed.
+  // See AttemptTable::take_attempts. The set must then be destroyed.
+  AttemptTable::AttemptList take_attempts() { return cluster_.attempts.take_attempts(group_id_); }
+  // Takes over an attempt from an earlier session or execution. Requires: its task is needed.
   void adopt_attempt(Attempt& attempt);
   // If repeating them `is_optional`, aborts each once the budget covers it, if the worker is still
   // isolated then.
