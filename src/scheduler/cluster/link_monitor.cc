@@ -20,7 +20,9 @@ void LinkMonitor::remove_worker(WorkerIndex index) {
 }
 
 void LinkMonitor::handle_reduce_success(Instant start_time) {
-  std::erase_if(reports_, [&](const auto& entry) { return entry.second.last_time < start_time; });
+  std::erase_if(reports_, [&](const auto& entry) {
+    return entry.second.last_time < start_time && !entry.second.is_holder_at_fault;
+  });
 }
 
 LinkMonitor::State LinkMonitor::get_state(WorkerIndex index) const {

@@ -27,7 +27,8 @@ class LinkMonitor {
   void add_report(WorkerIndex reducer, WorkerIndex holder);
   // Drops the reports by and about a worker whose silence or departure explains them.
   void remove_worker(WorkerIndex index);
-  // A reduce that began at `start_time` has reached every holder, which disproves older reports.
+  // A reduce that began at `start_time` has reached every holder, so older reports that are
+  // attributed to their reducer no longer count against a holder.
   void handle_reduce_success(Instant start_time);
   void update_health_states(size_t worker_count, size_t holder_count);
 

@@ -72,7 +72,9 @@ StragglerDetector::Stragglers StragglerDetector::inspect_attempts(
     for (Attempt* attempt : task_attempts) {
       if (attempt->is_stalled || !cluster_.is_responsive(attempt->worker_index)) continue;
       if (2 * get_time_since(attempt->progress.time) > context_.get_policy().progress_timeout) {
-        idle_workers.insert(attempt->worker_index);
+        // Isolation explains the stall, so it is no sign of a common cause.
+        if (!cluster_.health.get_health(attempt->worker_index).is_isolated)
+          idle_workers.insert(attempt->worker_index);
         if (has_stalled(*attempt)) stragglers.stalled.push_back(attempt);
       }
       if (!is_late(*attempt)) continue;
