@@ -88,9 +88,14 @@ struct FailurePolicy {
   // A holder that is busy for this share of the window limits its reducers.
   double saturated_busy_fraction = 0.9;
   // A saturated holder is slow if it serves this many times slower than the median holder, for
-  // `slow_confirmation_time`. Equal disks differ up to threefold, by queue depth and page cache.
+  // `slow_confirmation_time`, while most reduces wait for holders. Equal disks differ up to
+  // threefold, by queue depth and page cache.
   double slow_rate_factor = 5;
   Duration slow_confirmation_time = Seconds(3);
+  // A slow holder's runs move once it has delayed the job by this much. Most holders are briefly
+  // the bottleneck when all reducers fetch at once, and a slow disk may cost 5 s more than a dead
+  // one.
+  Duration max_holder_delay = Seconds(4);
   // A holder or an attempt without any progress for this long has lost its work. It exceeds the 15
   // s after which a storage request is repeated. For an attempt it is at least
   // `stall_duration_factor` median durations, and doubles with each stall of its task.

@@ -62,6 +62,7 @@ class Scenario {
       hello.set_arena_bytes(2 * job_.plan().slot_bytes());
       hello.set_max_task_count(2);
       workers[index].heartbeat.set_scratch_free_bytes(job_.input_bytes());
+      workers[index].heartbeat.set_fetching_reduce_count(2);
       connect_worker(index);
       proto::WorkerMessage message;
       message.mutable_inventory()->set_run_set_id(kRunSetId);

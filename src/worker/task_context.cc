@@ -25,8 +25,8 @@ Status TaskContext::set_progress(double fraction) {
 
 void TaskContext::set_activity(Activity activity) {
   const Clock::time_point now = Clock::now();
-  durations_[static_cast<size_t>(activity_)] += now - std::exchange(activity_start_time_, now);
-  activity_ = activity;
+  durations_[static_cast<size_t>(activity_.exchange(activity))] +=
+      now - std::exchange(activity_start_time_, now);
 }
 
 void TaskContext::finish_result(const Status& status, proto::TaskResult& result) {

@@ -36,7 +36,7 @@ struct ActiveJob {
   std::shared_ptr<fetch::RunLocationTable> locations;
 };
 
-// What a task spends its time on. Affects only TaskResult.activity_seconds.
+// What a task spends its time on. Results and heartbeats report it.
 enum class Activity {
   kOther,
   kInputRead,
@@ -48,7 +48,7 @@ enum class Activity {
   kOutputWrite,
 };
 
-// The state of one attempt. request_stop, get_progress and set_progress are thread-safe; the other
+// The state of one attempt. request_stop, set_progress and the getters are thread-safe; the other
 // methods are called by one of the task's threads at a time.
 class TaskContext {
  public:
@@ -70,6 +70,7 @@ class TaskContext {
 
   // Attributes the time from now on to `activity`.
   void set_activity(Activity activity);
+  Activity get_activity() const { return activity_; }
 
   // Stores the time of each activity in `result`, and `status` if it is an error.
   void finish_result(const Status& status, proto::TaskResult& result);
@@ -82,7 +83,7 @@ class TaskContext {
   std::stop_source stop_source_;
   std::atomic<double> progress_ = 0;
   double progress_per_byte_ = 0;
-  Activity activity_ = Activity::kOther;
+  std::atomic<Activity> activity_ = Activity::kOther;
   Clock::time_point activity_start_time_ = Clock::now();
   std::array<std::chrono::duration<double>, kActivityCount> durations_{};
 };

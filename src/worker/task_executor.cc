@@ -65,6 +65,12 @@ void TaskExecutor::add_progress(proto::Heartbeat& heartbeat) const {
     proto::Heartbeat::Progress& progress = *heartbeat.add_progress();
     progress.set_attempt_id(running.task.attempt().attempt_id());
     progress.set_fraction(running.context.get_progress());
+    const Activity activity = running.context.get_activity();
+    if (activity == Activity::kFetch) {
+      heartbeat.set_fetching_reduce_count(heartbeat.fetching_reduce_count() + 1);
+    } else if (running.task.has_reduce() && activity != Activity::kOther) {
+      heartbeat.set_merging_reduce_count(heartbeat.merging_reduce_count() + 1);
+    }
   }
 }
 

@@ -7,7 +7,8 @@ namespace rangesort::scheduler {
 void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& heartbeat) {
   const FailurePolicy& policy = context_.get_policy();
   const Sample last{context_.get_now(), heartbeat.served_bytes(),
-                    Duration(heartbeat.serving_busy_ms())};
+                    Duration(heartbeat.serving_busy_ms()),
+                    int64_t{heartbeat.fetching_reduce_count()} - heartbeat.merging_reduce_count()};
   Holder& holder = holders_[index];
   holder.is_probe_late = heartbeat.is_scratch_probe_late();
   std::deque<Sample>& samples = holder.samples;
@@ -54,13 +55,19 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
   const auto median = rates.begin() + std::ssize(rates) / 2;
   std::ranges::nth_element(rates, median);
   // An idle disk shows no symptom to reducers, so its worker probes it.
-  const size_t late_probe_count = std::ranges::count_if(
-      worker_indexes, [&](WorkerIndex index) { return holders_[index].is_probe_late; });
+  size_t late_probe_count = 0;
+  int64_t fetching_surplus = 0;
+  for (const WorkerIndex index : worker_indexes) {
+    const Holder& holder = holders_[index];
+    late_probe_count += holder.is_probe_late ? 1 : 0;
+    for (const Sample& sample : holder.samples) fetching_surplus += sample.fetching_surplus;
+  }
   stall_timer_.set_widespread(is_majority(blocked_count, holder_indexes.size()) ||
                               is_majority(late_probe_count, worker_indexes.size()));
-  // Then removing any one holder would not make reducers faster.
-  const bool is_load_widespread = worker_indexes.size() < 2 || stall_timer_.is_widespread() ||
-                                  is_majority(saturated_count, holder_indexes.size());
+  // Otherwise replacing any one holder would gain little.
+  const bool can_limit_job = fetching_surplus > 0 && worker_indexes.size() > 1 &&
+                             !stall_timer_.is_widespread() &&
+                             !is_majority(saturated_count, holder_indexes.size());
 
   for (const WorkerIndex index : holder_indexes) {
     Holder& holder = holders_[index];
@@ -70,20 +77,21 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
     }
     const bool is_behind = holder.is_saturated &&
                            (holder.rate == 0 || holder.rate * policy.slow_rate_factor < *median);
-    if (!is_behind || is_load_widespread) holder.last_normal_rate_time = now;
+    if (!is_behind || !can_limit_job) holder.last_normal_rate_time = now;
     const uint64_t served_bytes = holder.samples.empty() ? 0 : holder.samples.back().served_bytes;
     const std::chrono::duration<double> behind_time = now - holder.last_normal_rate_time;
     if (behind_time <= policy.tick_interval) holder.last_normal_rate_bytes = served_bytes;
     if (!is_behind) continue;
-    if (behind_time > policy.slow_confirmation_time) {
-      holder.slow_rate = (served_bytes - holder.last_normal_rate_bytes) / behind_time.count();
-      if (holder.rate > 0 || try_attribute_stall(holder.last_delivery_time)) {
-        holder.slow_until = now + policy.serving_window;
-        holder.late_until = now + policy.exclusion_duration;
-      }
+    // The window that showed it behind counts too, and must not overlap a general stall.
+    const Duration duration =
+        stall_timer_.get_elapsed_time(holder.last_normal_rate_time - policy.serving_window);
+    if (duration > policy.serving_window + policy.slow_confirmation_time &&
+        (holder.rate > 0 || try_attribute_stall(holder.last_delivery_time))) {
+      mark_slow(holder,
+                {(served_bytes - holder.last_normal_rate_bytes) / behind_time.count(), duration});
     }
     report_delay(index, holder.last_delivery_time, /*is_stall=*/true);
-    is_delaying_reducers_ |= !is_stalled(index);
+    is_delaying_reducers_ |= fetching_surplus > 0 && !is_stalled(index);
   }
 }
 
@@ -91,11 +99,20 @@ void ServingMonitor::report_delay(WorkerIndex index, Instant start_time, bool is
   const FailurePolicy& policy = context_.get_policy();
   const Duration timeout =
       is_stall ? policy.progress_timeout : policy.serving_window + policy.slow_confirmation_time;
-  if (stall_timer_.get_elapsed_time(start_time) <= timeout || !try_attribute_stall(start_time))
-    return;
   Holder& holder = holders_[index];
-  (is_stall ? holder.stalled_until : holder.late_until) =
-      context_.get_now() + policy.exclusion_duration;
+  // The network or a backlog of writes may also delay a query, but the disk then answers its probe.
+  if (stall_timer_.get_elapsed_time(start_time) <= timeout || !(is_stall || holder.is_probe_late) ||
+      !try_attribute_stall(start_time)) {
+    return;
+  }
+  if (!is_stall) return mark_slow(holder, {.duration = context_.get_now() - start_time});
+  holder.stalled_until = context_.get_now() + policy.exclusion_duration;
+}
+
+void ServingMonitor::mark_slow(Holder& holder, Slowness slowness) {
+  holder.slowness = slowness;
+  holder.slow_until = context_.get_now() + context_.get_policy().serving_window;
+  holder.late_until = context_.get_now() + context_.get_policy().exclusion_duration;
 }
 
 // If the holders that took over the runs of a stalled one deliver nothing either, moving those runs
@@ -107,10 +124,10 @@ bool ServingMonitor::try_attribute_stall(Instant start_time) {
          now - start_time > context_.get_policy().widespread_fault_timeout;
 }
 
-std::optional<double> ServingMonitor::get_slow_rate(WorkerIndex index) const {
+std::optional<ServingMonitor::Slowness> ServingMonitor::get_slowness(WorkerIndex index) const {
   const auto holder = holders_.find(index);
   if (holder == holders_.end() || context_.get_now() >= holder->second.slow_until) return {};
-  return holder->second.slow_rate;
+  return holder->second.slowness;
 }
 
 bool ServingMonitor::is_late(WorkerIndex index) const {

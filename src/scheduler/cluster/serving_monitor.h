@@ -13,6 +13,12 @@ namespace rangesort::scheduler {
 // The part of WorkerHealth that compares holders by the serving totals in their heartbeats.
 class ServingMonitor {
  public:
+  // How a slow holder has served since it fell behind.
+  struct Slowness {
+    double bytes_per_second = 0;
+    Duration duration{};
+  };
+
   explicit ServingMonitor(const Context& context) : context_(context), stall_timer_(context) {}
 
   void add_heartbeat(WorkerIndex index, const proto::Heartbeat& heartbeat);
@@ -20,15 +26,14 @@ class ServingMonitor {
   // `worker_indexes` are the workers that send heartbeats, and `holder_indexes` those with runs.
   void update_health_states(const std::vector<WorkerIndex>& worker_indexes,
                             const std::vector<WorkerIndex>& holder_indexes);
-  // The holder has delivered nothing since `start_time`. It becomes stalled, or else late.
+  // The holder has delivered nothing since `start_time`. It becomes stalled, or else slow.
   void report_delay(WorkerIndex index, Instant start_time, bool is_stall);
   // Some holder has read its disk.
   void record_delivery() { unconfirmed_stall_time_.reset(); }
 
-  // Returns the bytes per second that the holder has served since it fell behind, if it is slow
-  // now.
-  std::optional<double> get_slow_rate(WorkerIndex index) const;
-  // Whether it has lately been slow, or delayed a query, which the network may also have caused.
+  // Returns nothing unless the holder is slow now.
+  std::optional<Slowness> get_slowness(WorkerIndex index) const;
+  // Whether it has been slow within exclusion_duration.
   bool is_late(WorkerIndex index) const;
   bool is_stalled(WorkerIndex index) const;
   // Whether its served bytes have grown within serving_window.
@@ -41,6 +46,7 @@ class ServingMonitor {
     Instant time;
     uint64_t served_bytes;
     Duration busy_time;
+    int64_t fetching_surplus;  // Its reduces that waited for holders, less those that did not.
   };
   struct Holder {
     std::deque<Sample> samples;  // The oldest is at least one window old, once there is one.
@@ -51,12 +57,13 @@ class ServingMonitor {
     Instant last_normal_rate_time;  // When it was last not far slower than the others.
     Instant last_comparison_time;
     uint64_t last_normal_rate_bytes = 0;  // Served until then.
-    double slow_rate = 0;
+    Slowness slowness;
     Instant slow_until;
     Instant late_until;
     Instant stalled_until;
   };
 
+  void mark_slow(Holder& holder, Slowness slowness);
   bool try_attribute_stall(Instant start_time);
 
   const Context& context_;

@@ -277,8 +277,6 @@ TEST(LinkTest, BriefFailuresOfChangingReducersLoseNoRuns) {
 
 TEST(LinkTest, SecondReporterMovesTheFaultFromTheFirstToTheHolder) {
   Scenario scenario(20);
-  // A finished reduce would show that the holder is reachable.
-  for (ScenarioWorker& worker : scenario.workers) worker.reduce_duration = 60s;
   scenario.workers[1].unreachable_holders = {0};
   scenario.run_for(10s);
   EXPECT_THAT(scenario.get_worker_status(1).problem(), HasSubstr("it cannot reach"));
@@ -354,6 +352,30 @@ TEST(ServingTest, LowRateWithoutSaturationIsNotSlow) {
   scenario.workers[0].serving_rate /= 100;
   scenario.run_for(20s);
   EXPECT_EQ(scenario.count_map_reruns(), 0);
+}
+
+TEST(ServingTest, SaturatedHolderIsNotSlowWhileMostReducesMerge) {
+  Scenario scenario(20);
+  for (ScenarioWorker& worker : scenario.workers) worker.heartbeat.set_merging_reduce_count(3);
+  scenario.workers[0].busy_fraction = 1;
+  scenario.workers[0].serving_rate /= 20;
+  scenario.run_for(1min);
+  EXPECT_EQ(scenario.count_events("worker_avoided"), 0);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+}
+
+TEST(ServingTest, HolderThatRecoversFromHarmlessSlownessKeepsItsRuns) {
+  Scenario scenario(20);
+  for (ScenarioWorker& worker : scenario.workers) worker.map_duration = 60s;
+  scenario.kill_worker(19);  // Its two reruns show how long a map takes.
+  scenario.run_for(70s);
+  scenario.workers[0].busy_fraction = 1;
+  scenario.workers[0].serving_rate = 10e6;
+  scenario.run_for(10s);
+  ASSERT_EQ(scenario.count_events("worker_avoided"), 1);
+  scenario.workers[0].busy_fraction = 0.1;
+  scenario.run_for(2min);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
 }
 
 TEST(ServingTest, RerunStartsOnlyOnceTheSlowHolderWouldFinishLater) {

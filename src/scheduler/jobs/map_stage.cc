@@ -370,7 +370,9 @@ bool MapStage::needs_holder(const Worker& worker) const {
          });
 }
 
-bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder, double bytes_per_second) {
+bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder) {
+  const auto slowness = job_.cluster.health.get_serving().get_slowness(holder);
+  if (!slowness) return false;
   const proto::JobRecord& job = job_.job;
   const double remaining_fraction = 1 - 1.0 * job.accepted_files_size() / job.plan().range_count();
   const double unread_bytes = remaining_fraction * job.shuffle_bytes() /
@@ -381,7 +383,8 @@ bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder, double bytes_per
   const std::chrono::duration<double> remaining_time =
       remaining_fraction * Duration(map_phase == job.phase_ms().end() ? 0 : map_phase->second) +
       tasks_.get_stragglers().get_median_duration().value_or(Duration());
-  return unread_bytes > bytes_per_second * remaining_time.count();
+  const double relative_speed = slowness->bytes_per_second * remaining_time.count() / unread_bytes;
+  return slowness->duration * (1 - relative_speed) > job_.context.get_policy().max_holder_delay;
 }
 
 Need MapStage::compute_run_need(RunName name, bool is_running) {
@@ -400,9 +403,11 @@ Need MapStage::compute_run_need(RunName name, bool is_running) {
     return Need::kNone;
   }
   const WorkerIndex holder = *runs_.find_best_holder(name);
-  const std::optional<double> rate = job_.cluster.health.get_serving().get_slow_rate(holder);
-  if (!rate) return Need::kOptional;  // Nothing confirms that the holder is slow.
-  return is_rerun_faster_than_waiting(holder, *rate) ? Need::kRelocation : Need::kNone;
+  if (is_rerun_faster_than_waiting(holder)) return Need::kRelocation;
+  // Otherwise it is or was only slow, and still serves its runs.
+  const bool is_unreachable =
+      job_.cluster.health.get_health(holder).state >= HealthState::kUnreachable;
+  return is_unreachable || is_running ? Need::kOptional : Need::kNone;
 }
 
 void MapStage::update_need(uint32_t index) {

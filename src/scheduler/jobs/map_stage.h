@@ -73,7 +73,7 @@ class MapStage final : public Stage {
   void handle_input_failure(uint32_t index, const proto::TaskFailure& failure);
   void check_arena_sizes();
   bool has_available_copy(RunName name) const;
-  bool is_rerun_faster_than_waiting(WorkerIndex holder, double bytes_per_second);
+  bool is_rerun_faster_than_waiting(WorkerIndex holder);
   Need compute_run_need(RunName name, bool is_running);
   void update_need(uint32_t index);
 
