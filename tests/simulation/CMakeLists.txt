@@ -4,13 +4,8 @@ add_executable(simulator
   model_input.cc model_network.cc model_split_reader.cc model_storage.cc model_task.cc
   model_worker.cc scenarios.cc seeded_run.cc simulated_runtime.cc simulator.cc waste_checker.cc world.cc)
 target_link_libraries(simulator PRIVATE rangesort_coordinator rangesort_worker rangesort_test_doubles)
-# Each once failed. A change of the model gives a seed another run, so the first four may no longer
-# meet their faults: a broken link among three workers, the end of a partition, a range revoked
-# during a drain, and a reducer's old reports about a healthy holder. In the last, a late file that
-# was then excluded was missing from the input list.
-foreach(seed 17568 32484 52583 65742 9042405)
-  add_test(NAME simulation/regression_${seed} COMMAND simulator --seed ${seed})
-endforeach()
+# Any change of the scheduler or the model gives a seed another run, so a failed seed becomes a
+# scenario that asserts its fault.
 foreach(first_seed RANGE 1 2000 100)
   add_test(NAME simulation/seed_${first_seed} COMMAND simulator --seed ${first_seed} --count 100)
 endforeach()

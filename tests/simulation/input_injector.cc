@@ -100,7 +100,7 @@ void InputInjector::delete_runs(std::span<const Record> records) {
       std::erase_if(runs, [&, run_set_id = run_set_id](const auto& entry) {
         if (std::ranges::count(entry.second->records, record) == 0) return false;
         world_.record_event("delete_run");
-        world_.waste.record_run_loss(run_set_id, entry.first);
+        world_.waste.record_run_deletion(run_set_id, entry.first);
         return true;
       });
     }

@@ -9,12 +9,9 @@ namespace {
 // noticed.
 constexpr int64_t kWorkLossTimeoutMs = 6000;
 constexpr int64_t kIsolationTimeoutMs = 5000;
-constexpr int64_t kSlowConfirmationMs = 3000;
-constexpr int64_t kSuspicionTimeoutMs = 2000;
-// A suspect worker must send heartbeats for 0.8 s, which takes up to three intervals.
-constexpr int64_t kRecoveryMs = 1200;
-// A leader does not notice a shorter pause of its own, so its timeouts continue.
-constexpr int64_t kDetectedPauseMs = 750;
+constexpr double kSlowFactor = 5;
+// The documented 5 s, less a heartbeat interval and a sample interval.
+constexpr int64_t kSlowWindowMs = 4400;
 constexpr int64_t kStallTimeoutMs = 30'000;
 constexpr int64_t kWidespreadFaultTimeoutMs = 300'000;
 // The coordinator learns of progress up to this much later.
@@ -45,25 +42,25 @@ void LossMonitor::handle_assignment(Node node, const proto::Attempt& attempt,
     world_.waste.record_loss(attempt);
 }
 
+// The leader may act on an absence that no sample has seen.
+void LossMonitor::handle_repeated_assignment() {
+  for (Node node = 0; node < workers_.size(); ++node) update_absence(node);
+}
+
 void LossMonitor::handle_record(const proto::LogRecord& record) {
   // An operator has asked for the worker's runs to be given up.
   for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
-    // A successor that lacks the first request has aborted the maps that it caused.
-    const bool is_repeated = !drained_incarnations_.insert(incarnation).second;
-    for (Node node = 0; node < workers_.size(); ++node) {
-      if (is_repeated && world_.workers[node]->get_incarnation() == incarnation)
-        record_run_losses(node);
-      update_worker(node);
-    }
+    drained_incarnations_.insert(incarnation);
+    for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
   }
-  const bool ends_execution =
-      record.has_input_change() || record.request_change().discards_plan() ||
-      (record.has_phase() && record.phase() == proto::MAP) ||
-      (record.has_state_change() && record.state_change().state() != proto::RUNNING &&
-       record.state_change().state() != proto::SUCCEEDED);
-  if (!ends_execution) return;
+  const bool stops_job = record.has_state_change() &&
+                         record.state_change().state() != proto::RUNNING &&
+                         record.state_change().state() != proto::SUCCEEDED;
+  const bool unseals_job = record.has_input_change() || record.request_change().discards_plan() ||
+                           (record.has_phase() && record.phase() == proto::MAP);
+  if (!stops_job && !unseals_job) return;
   // Its attempts are aborted, but it may be resumed, or this record may never become durable.
-  for (Node node = 0; node < workers_.size(); ++node) record_attempt_losses(node);
+  for (Node node = 0; node < workers_.size(); ++node) record_attempt_losses(node, stops_job);
 }
 
 // The previous leader's assignments may never arrive.
@@ -177,35 +174,32 @@ void LossMonitor::find_stalled_attempts() {
   }
 }
 
+// A holder is slow if it has reads to serve, and its disk has had at most a fifth of the speed of
+// another worker's throughout kSlowWindowMs.
 void LossMonitor::find_slow_holders() {
-  const auto get_slowdown = [](ModelWorker& worker) {
-    const ModelResource& disk = worker.get_hardware().disk;
-    return disk.is_stalled() ? HUGE_VAL : disk.get_slowdown();
-  };
-  double min_slowdown = HUGE_VAL;
+  double max_work_ms = 0;
   for (const auto& worker : world_.workers) {
+    std::deque<double>& times_ms = workers_[worker->get_node()].disk_work_times_ms;
+    times_ms.push_back(worker->get_hardware().disk.get_work_time());
+    if (std::ssize(times_ms) > 1 + kSlowWindowMs / kSampleIntervalMs) times_ms.pop_front();
     if (worker->get_process()->is_alive)
-      min_slowdown = std::min(min_slowdown, get_slowdown(*worker));
+      max_work_ms = std::max(max_work_ms, times_ms.back() - times_ms.front());
   }
   for (const auto& worker : world_.workers) {
-    if (get_slowdown(*worker) <= min_slowdown) continue;
-    workers_[worker->get_node()].slow_disk.extend_outage(world_.loop.get_time(), kSampleIntervalMs);
+    WorkerHistory& history = workers_[worker->get_node()];
+    const double work_ms = history.disk_work_times_ms.back() - history.disk_work_times_ms.front();
+    const bool is_slow = worker->has_pending_read() && max_work_ms > 0 &&
+                         std::floor(kSlowFactor * work_ms) <= std::ceil(max_work_ms);
+    if (!std::exchange(history.is_slow, is_slow) && is_slow)
+      world_.record_event("holder_is_slow", fmt::format("node={}", worker->get_node()));
     record_relocatable_runs(worker->get_node());
   }
 }
 
 void LossMonitor::record_relocatable_runs(Node node) {
-  WorkerHistory& worker = workers_[node];
-  if (!worker.slow_disk.has_lasted(world_.loop.get_time(), kSlowConfirmationMs)) return;
-  std::set<uint64_t> split_ids;
-  for (const auto& [run_set_id, runs] : world_.workers[node]->get_disk().runs) {
-    for (const auto& [name, run] : runs) {
-      if (worker.relocatable_runs.emplace(run).second &&
-          split_ids.insert(run->description.split_id()).second) {
-        world_.waste.record_run_loss(run_set_id, name);
-      }
-    }
-  }
+  if (!workers_[node].is_slow) return;
+  for (const auto& [run_set_id, runs] : world_.workers[node]->get_disk().runs)
+    world_.waste.record_slow_copies(run_set_id, runs);
 }
 
 void LossMonitor::update_worker(Node node) {
@@ -237,21 +231,9 @@ void LossMonitor::update_absence(Node node) {
   const std::set<uint64_t> previous_epochs = std::exchange(worker.absent_epochs, {});
   for (const auto& coordinator : world_.coordinators) {
     const uint64_t epoch = coordinator->get_epoch();
-    if (epoch == 0) continue;
-    if (coordinator->get_process()->is_paused) {
-      Outage& pause = leader_pauses_[epoch];
-      pause.extend_outage(world_.loop.get_time(), kSampleIntervalMs);
-      if (pause.has_lasted(world_.loop.get_time(), kDetectedPauseMs)) continue;
-    }
-    const std::optional<int64_t> silence_ms = coordinator->get_silence_ms(node);
-    int64_t absence_ms = silence_ms.value_or(coordinator->get_epoch_age_ms());
-    // A silence continues an earlier one from which the worker had not recovered.
-    Outage& silence = worker.intermittent_silence;
-    const int64_t start_ms = world_.loop.get_time() - absence_ms;
-    if (silence_ms && absence_ms + kSampleIntervalMs >= kSuspicionTimeoutMs)
-      silence.extend_outage(start_ms, absence_ms + kSampleIntervalMs + kRecoveryMs);
-    if (silence_ms && start_ms <= silence.end_ms && absence_ms > 2 * kSampleIntervalMs)
-      absence_ms += std::max<int64_t>(0, start_ms - silence.start_ms);
+    if (epoch == 0 || coordinator->get_process()->is_paused) continue;
+    const int64_t absence_ms =
+        coordinator->get_silence_ms(node).value_or(coordinator->get_epoch_age_ms());
     if (absence_ms + kSampleIntervalMs < kWorkLossTimeoutMs) continue;
     worker.absent_epochs.insert(epoch);
     if (previous_epochs.contains(epoch)) continue;
@@ -260,11 +242,13 @@ void LossMonitor::update_absence(Node node) {
   }
 }
 
-void LossMonitor::record_attempt_losses(Node node) {
-  for (const proto::Attempt& attempt : world_.workers[node]->get_attempts())
-    world_.waste.record_loss(attempt);
+void LossMonitor::record_attempt_losses(Node node, bool includes_maps) {
+  std::vector<proto::Attempt> attempts = world_.workers[node]->get_attempts();
   for (const auto& [attempt_id, attempt] : workers_[node].undelivered_attempts)
-    world_.waste.record_loss(attempt);
+    attempts.push_back(attempt);
+  for (const proto::Attempt& attempt : attempts) {
+    if (includes_maps || attempt.kind() != proto::MAP_TASK) world_.waste.record_loss(attempt);
+  }
 }
 
 void LossMonitor::record_run_losses(Node node) {

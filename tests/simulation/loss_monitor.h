@@ -2,8 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
-#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,7 +14,6 @@
 
 namespace rangesort::simulation {
 
-struct StoredRun;
 struct World;
 
 class LossMonitor {
@@ -23,6 +22,8 @@ class LossMonitor {
 
   // What coordinators do.
   void handle_assignment(Node node, const proto::Attempt& attempt, bool is_session_open);
+  // Call before a repeated attempt is counted.
+  void handle_repeated_assignment();
   void handle_record(const proto::LogRecord& record);
   void handle_election();
 
@@ -33,7 +34,7 @@ class LossMonitor {
   // For `duration_ms`, some peer cannot fetch from it, or it cannot fetch from some peer.
   void handle_unreachable_holder(Node node, int64_t duration_ms);
   void handle_isolated_reducer(Node node, int64_t duration_ms);
-  // Each run on a disk that stays slower than another worker's counts as lost, once.
+  // Each run of a slow holder counts as lost, once.
   void record_relocatable_runs(Node node);
 
  private:
@@ -54,10 +55,8 @@ class LossMonitor {
     Outage inbound_outage;
     Outage outbound_outage;
     Outage stall;
-    Outage slow_disk;
-    Outage intermittent_silence;
-    // Those that slow_disk has counted as lost.
-    std::set<std::weak_ptr<const StoredRun>, std::owner_less<>> relocatable_runs;
+    std::deque<double> disk_work_times_ms;  // Recent samples of the disk's work clock.
+    bool is_slow = false;
     std::set<uint64_t> absent_epochs;                  // Of the leaders that do not hear from it.
     std::map<std::string, Progress> attempt_progress;  // By attempt id.
     uint64_t served_bytes = 0;
@@ -73,12 +72,11 @@ class LossMonitor {
   void update_absence(Node node);
   void find_isolated_reducers();
   void find_stalled_attempts();
-  void record_attempt_losses(Node node);
+  void record_attempt_losses(Node node, bool includes_maps = true);
   void record_run_losses(Node node);
 
   World& world_;
   std::set<std::string> drained_incarnations_;
-  std::map<uint64_t, Outage> leader_pauses_;  // By epoch.
   std::vector<WorkerHistory> workers_;
 };
 

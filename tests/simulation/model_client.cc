@@ -23,9 +23,7 @@ ModelClient::ModelClient(World& world, Options options)
   request_.set_allow_empty(true);
   request_.set_range_count(options_.range_count);
   request_.set_compression(options_.compression);
-  request_.mutable_input_options()->set_duplicate_files(options_.duplicate_files);
   request_.set_priority(options_.priority);
-  request_.mutable_input_options()->set_max_bad_file_count(options_.max_bad_file_count);
   world.loop.schedule_action(options_.delay_ms + world.loop.draw_integer(100, 1000),
                              [this] { handle_timer(); });
 }
@@ -46,6 +44,7 @@ void ModelClient::handle_timer() {
     if (options_.excludes_files && loop.draw_percent(5))
       exclude_named_files(world_.input.draw_url());
     *request.mutable_submit() = request_;
+    *request.mutable_submit()->mutable_input_options() = *options_.input_options;
     request.mutable_submit()->set_prepare(options_.preparation_count-- > 0);
   } else {
     request.mutable_wait()->set_job_id(job_id_);
@@ -101,7 +100,7 @@ void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
 }
 
 void ModelClient::handle_refusal(const std::string& message) {
-  const bool has_exclusions = !request_.input_options().exclude_patterns().empty();
+  const bool has_exclusions = !options_.input_options->exclude_patterns().empty();
   // The output is published and checked.
   if ((absl::StrContains(message, "whose input changed") &&
        world_.input.get_history().size() > 1) ||
@@ -120,8 +119,7 @@ void ModelClient::exclude_named_files(const std::string& message) {
   for (const auto& [url, version] : world_.input.get_versions()) {
     if (!absl::StrContains(message, url)) continue;
     world_.record_event("file_excluded", url);
-    request_.mutable_input_options()->add_exclude_patterns(
-        std::string(storage::get_base_name(url)));
+    options_.input_options->add_exclude_patterns(std::string(storage::get_base_name(url)));
   }
 }
 

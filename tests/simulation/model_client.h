@@ -19,14 +19,15 @@ class ModelClient {
     int64_t delay_ms = 0;  // Before the first command.
     int64_t preparation_count = 0;
     int32_t priority = 0;
-    uint32_t max_bad_file_count = 0;
-    proto::DuplicatePolicy duplicate_files = proto::DUPLICATES_REFUSE;
+    // Clients that share it also share their exclusions.
+    std::shared_ptr<proto::InputOptions> input_options = std::make_shared<proto::InputOptions>();
     // Whether it excludes the files that an error names, and now and then any other.
     bool excludes_files = false;
   };
 
   ModelClient(World& world, Options options);
 
+  const Options& get_options() const { return options_; }
   bool has_succeeded() const { return status_.state() == proto::SUCCEEDED; }
   // The last status that a coordinator reported.
   const proto::JobStatus& get_status() const { return status_; }

@@ -1,8 +1,18 @@
 #include "model_coordinator.h"
 
+#include "model_worker.h"
+#include "partition/mapped_input.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::simulation {
+namespace {
+
+// The documented times. They are not taken from the scheduler, so that a change there is noticed.
+constexpr int64_t kSuspicionTimeoutMs = 2000;
+constexpr int64_t kRecoveryMs = 800;
+constexpr int64_t kLateHeartbeatMs = 600;
+
+}  // namespace
 
 void ModelCoordinator::start_process(bool standby) {
   if (process_->is_alive) return;
@@ -34,7 +44,9 @@ void ModelCoordinator::kill_process(bool is_silent) {
 std::optional<int64_t> ModelCoordinator::get_silence_ms(Node worker_node) const {
   const auto session = worker_sessions_.find(worker_node);
   if (session == worker_sessions_.end()) return std::nullopt;
-  return world_.loop.get_time() - session->second.last_message_ms;
+  const int64_t gap_ms = world_.loop.get_time() - session->second.last_message_ms;
+  const std::optional<int64_t> start_ms = session->second.silence_start_ms;
+  return start_ms && gap_ms >= kLateHeartbeatMs ? world_.loop.get_time() - *start_ms : gap_ms;
 }
 
 std::shared_ptr<Session> ModelCoordinator::connect_peer(
@@ -72,7 +84,14 @@ void ModelCoordinator::receive_frame(SessionId session_id, const std::string& pa
     const Node node = session->second->to_coordinator->source;
     WorkerSession& current = worker_sessions_[node];
     if (current.id != 0 && current.id != session_id) world_.losses.handle_worker_lost(node);
-    current = {session_id, world_.loop.get_time()};
+    const int64_t now_ms = world_.loop.get_time();
+    if (current.id != 0 && now_ms - current.last_message_ms >= kSuspicionTimeoutMs) {
+      current.silence_start_ms = current.silence_start_ms.value_or(current.last_message_ms);
+      current.recovery_start_ms = now_ms;
+    }
+    if (now_ms - current.recovery_start_ms >= kRecoveryMs) current.silence_start_ms.reset();
+    current.id = session_id;
+    current.last_message_ms = now_ms;
   }
   callbacks_.on_frame(session_id, payload);
 }
@@ -166,6 +185,14 @@ void ModelCoordinator::observe_record(const proto::LogRecord& record) {
   world_.losses.handle_record(record);
   if (record.state_change().state() == proto::FAILED) world_.has_job_failed = true;
   proto::apply_log_record(record, state_);
+  if (record.has_mapped_split() && world_.has_only_crashes) {
+    for (const auto& worker : world_.workers) worker->forget_replaced_runs(record.mapped_split());
+  }
+  if (record.has_seal()) {
+    const proto::JobRecord& job = *proto::find_job(state_, record.job_id());
+    world_.max_slice_count = std::max<uint64_t>(
+        world_.max_slice_count, partition::rank_runs(job).names.size() * job.ranges_size());
+  }
 }
 
 }  // namespace rangesort::simulation

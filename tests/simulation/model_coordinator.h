@@ -40,7 +40,8 @@ class ModelCoordinator final : private rpc::MessageServer, private coordinator::
   const ProcessPointer& get_process() const { return process_; }
   // Returns 0 unless the process believes that it leads.
   uint64_t get_epoch() const { return epoch_; }
-  // Returns how long this leader has not heard from a worker, or nothing without a session.
+  // Returns how long this leader has not heard from a worker, or nothing without a session. A
+  // late heartbeat continues a silence from which the worker has not recovered.
   std::optional<int64_t> get_silence_ms(Node worker_node) const;
   int64_t get_epoch_age_ms() const { return world_.loop.get_time() - election_ms_; }
 
@@ -60,6 +61,9 @@ class ModelCoordinator final : private rpc::MessageServer, private coordinator::
   struct WorkerSession {
     scheduler::SessionId id;
     int64_t last_message_ms;
+    // Of a silence from which the worker has not recovered, and of its messages since then.
+    std::optional<int64_t> silence_start_ms;
+    int64_t recovery_start_ms = 0;
   };
 
   net::Address get_address() const override { return {"coordinator", 0}; }

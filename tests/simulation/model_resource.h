@@ -59,6 +59,12 @@ class ModelResource {
     slowdown_ = factor;
   }
 
+  // The work clock stops during a stall, and runs at 1 / slowdown_ of simulated time otherwise.
+  double get_work_time() const {
+    return base_work_ms_ +
+           static_cast<double>(std::max<int64_t>(0, loop_.get_time() - base_time_ms_)) / slowdown_;
+  }
+
   bool is_stalled() const { return get_remaining_stall_ms() > 0; }
   void stall_for(int64_t duration_ms) {
     base_work_ms_ = get_work_time();
@@ -68,11 +74,6 @@ class ModelResource {
  private:
   int64_t get_remaining_stall_ms() const {
     return std::max<int64_t>(0, base_time_ms_ - loop_.get_time());
-  }
-  // The work clock stops during a stall, and runs at 1 / slowdown_ of simulated time otherwise.
-  double get_work_time() const {
-    return base_work_ms_ +
-           static_cast<double>(std::max<int64_t>(0, loop_.get_time() - base_time_ms_)) / slowdown_;
   }
 
   const EventLoop& loop_;

@@ -28,6 +28,7 @@ class ModelTask {
   // Returns null unless it is fetching a window.
   const ModelFetch* get_fetch() const { return fetch_ ? &*fetch_ : nullptr; }
   bool has_provisional_runs() const { return !result_.stored_runs().empty(); }
+  bool has_memory() const { return has_memory_; }
   bool is_aborted() const { return is_aborted_; }
   bool is_retrying_storage() const { return is_retrying_storage_; }
 

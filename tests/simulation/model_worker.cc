@@ -150,6 +150,11 @@ void ModelWorker::send_heartbeat() {
     proto::Heartbeat::Progress& progress = *heartbeat.add_progress();
     progress.set_attempt_id(task.get_task().attempt().attempt_id());
     progress.set_fraction(task.get_progress());
+    if (task.get_fetch() != nullptr) {
+      heartbeat.set_fetching_reduce_count(heartbeat.fetching_reduce_count() + 1);
+    } else if (task.get_task().has_reduce() && task.has_memory()) {
+      heartbeat.set_merging_reduce_count(heartbeat.merging_reduce_count() + 1);
+    }
     if (task.is_retrying_storage()) heartbeat.set_storage_error("injected storage outage");
   }
   send_message(message);
@@ -381,6 +386,12 @@ void ModelWorker::check_task_fits(const proto::Task& task) const {
   world_.checker.check_condition(
       task_count <= layout_.slot_count && used_bytes <= get_arena_bytes(),
       "I7: a task exceeds its worker's arena or task count:", task.attempt().attempt_id());
+}
+
+void ModelWorker::forget_replaced_runs(const proto::MappedSplit& result) {
+  std::erase_if(memory_.run_report_times_ms[result.split_id()], [&](const auto& report) {
+    return std::ranges::count(result.runs(), report.first, &proto::RunSummary::name) == 0;
+  });
 }
 
 void ModelWorker::check_map_is_needed(const proto::MapTask& map) const {

@@ -91,6 +91,8 @@ class ModelWorker {
   void kill_process(bool is_silent);
   // Loses the messages in transit.
   void close_session();
+  // Its other runs of that split have other content, so no map could skip them.
+  void forget_replaced_runs(const proto::MappedSplit& result);
 
   // The following are for tasks.
   void send_message(const proto::WorkerMessage& message);

@@ -2,6 +2,7 @@
 
 #include "faults.h"
 #include "model_client.h"
+#include "model_task.h"
 #include "seeded_run.h"
 
 namespace rangesort::simulation {
@@ -42,6 +43,12 @@ WorldShape make_file_shape(int64_t worker_count, int64_t file_count, int64_t map
 void wait_for_event(World& world, const std::string& name, uint64_t count = 1) {
   const uint64_t expected_count = world.event_counts[name] + count;
   while (world.event_counts[name] < expected_count) world.loop.sleep_for(1);
+}
+
+void check_event_count(World& world, const std::string& name, uint64_t expected_count) {
+  world.checker.check_condition(
+      world.event_counts[name] == expected_count, "an event has another count than expected:",
+      fmt::format("{}={} expected_count={}", name, world.event_counts[name], expected_count));
 }
 
 void stall_disks_in_reduce(World& world, int64_t duration_ms) {
@@ -99,6 +106,27 @@ void destroy_host_in_reduce(World& world) {
   wait_for_event(world, "REDUCE_TASK");
   world.loop.sleep_for(500);
   for (ModelWorker* worker : world.hosts[1].workers) worker->kill_process(/*is_silent=*/true);
+}
+
+// Twelve holders serve far slower than the others, as if only their runs were not cached. They are
+// always busy, but the processors limit the job.
+void destroy_one_of_unequal_hosts(World& world) {
+  for (const auto& worker : world.workers) {
+    Hardware& hardware = worker->get_hardware();
+    hardware.processor.set_slowdown(static_cast<double>(world.loop.draw_integer(40, 80)) / 10);
+    hardware.max_scheduling_delay_ms = 300;
+  }
+  wait_for_event(world, "REDUCE_TASK");
+  for (Node node = 2; node < 14; ++node) world.workers[node]->get_hardware().disk.set_slowdown(20);
+  wait_for_event(world, "REDUCE_TASK", 1200);
+  ModelWorker& worker = *world.workers[1];
+  const size_t run_count = worker.get_disk().runs.begin()->second.size();
+  worker.kill_process(/*is_silent=*/true);
+  wait_for_event(world, "commit_started");
+  const uint64_t rerun_count = world.waste.compute_totals().map_rerun_count;
+  world.checker.check_condition(
+      run_count > 0 && rerun_count == run_count, "other maps than the lost ones reran:",
+      fmt::format("map_rerun_count={} lost_run_count={}", rerun_count, run_count));
 }
 
 void kill_worker_in_reduce(World& world) {
@@ -238,22 +266,122 @@ void rename_all_files_in_map(World& world) {
   rename_files(world, world.input.get_versions().size());
 }
 
+void request_drain(World& world, ModelWorker& worker) {
+  proto::ClientRequest request;
+  request.set_drain_worker_id(worker.get_disk().worker_id);
+  world.clients.front()->send_request(request);
+}
+
 // The maps that would move the runs fail, and have lower indexes than those that have not run.
 void drain_holder_of_renamed_file(World& world) {
   wait_for_event(world, "MAP_TASK", 16);
   rename_files(world, 1);
-  proto::ClientRequest request;
-  request.set_drain_worker_id(world.workers[1]->get_disk().worker_id);
-  world.clients.front()->send_request(request);
+  request_drain(world, *world.workers[1]);
+}
+
+void write_large_stream(World& world) {
+  world.input.write_file(fmt::format("{}/stream.dat.zst", kInputUrl),
+                         {world.input.draw_records(10 * kRecordsPerMap)});
 }
 
 void add_large_stream(World& world) {
-  world.input.write_file(fmt::format("{}/stream.dat.zst", kInputUrl),
-                         {world.input.draw_records(10 * kRecordsPerMap)});
+  write_large_stream(world);
   wait_for_event(world, "commit_started");
   const WasteChecker::Totals totals = world.waste.compute_totals();
   world.checker.check_condition(totals.map_attempt_count == totals.map_count,
                                 "a stream was read twice");
+}
+
+bool is_any_map_running(World& world) {
+  return std::ranges::any_of(world.workers, [](const auto& worker) {
+    return std::ranges::any_of(worker->get_tasks(),
+                               [](const ModelTask& task) { return task.get_task().has_map(); });
+  });
+}
+
+// The holder of the stream answers its query last, because it has far more to write.
+void slow_disks_under_large_stream(World& world) {
+  write_large_stream(world);
+  slow_all_disks(world, 10);
+  wait_for_event(world, "QUERY_TASK");
+  const int64_t start_ms = world.loop.get_time();
+  wait_for_event(world, "input_sealed");
+  world.checker.check_condition(world.loop.get_time() - start_ms > 10'000, "no query was late");
+}
+
+void stall_one_disk_in_query(World& world) {
+  wait_for_event(world, "QUERY_TASK");
+  world.workers[1]->get_hardware().disk.stall_for(kForeverMs);
+  wait_for_event(world, "worker_avoided");
+}
+
+// The reruns of the lost maps are running when one of them finds that its file has changed.
+void shorten_file_and_kill_its_holder(World& world) {
+  wait_for_event(world, "REDUCE_TASK");
+  for (const auto& [name, run] : world.workers[1]->get_disk().runs.begin()->second) {
+    for (const auto& [url, version] : ModelInput::Versions(world.input.get_versions())) {
+      FileContent content = world.input.get_content(version);
+      if (std::ranges::count(content.records, run->records.front()) == 0) continue;
+      content.records.resize(1);
+      world.input.write_file(url, std::move(content));
+      world.workers[1]->kill_process(/*is_silent=*/false);
+      wait_for_event(world, "job_unsealed");
+      world.checker.check_condition(is_any_map_running(world), "no other map was running");
+      wait_for_event(world, "commit_started");
+      return check_event_count(world, "repeated_without_loss", 0);
+    }
+  }
+}
+
+void break_link(World& world, Node first, Node second, int64_t duration_ms) {
+  cut_link(world, first, second, duration_ms);
+  cut_link(world, second, first, duration_ms);
+}
+
+void break_link_among_three_workers(World& world) {
+  wait_for_event(world, "REDUCE_TASK");
+  break_link(world, 0, 1, kForeverMs);
+  wait_for_event(world, "commit_started");
+  check_event_count(world, "worker_isolated", 2);
+}
+
+void partition_workers_briefly(World& world) {
+  wait_for_event(world, "REDUCE_TASK");
+  const std::vector<ModelWorker*> workers = get_all_workers(world);
+  isolate_workers(world, Workers(workers).first(2), 22'000, /*cuts_coordinators=*/false);
+  wait_for_event(world, "commit_started");
+  world.checker.check_condition(world.waste.compute_totals().map_rerun_count >= 30,
+                                "no side lost its runs");
+}
+
+// Other reducers read from worker 0 between the two faults.
+void break_two_links_in_turn(World& world) {
+  constexpr int64_t kCutMs = 15'000;
+  wait_for_event(world, "REDUCE_TASK");
+  break_link(world, 0, 1, kCutMs);
+  world.loop.sleep_for(2 * kCutMs);
+  check_event_count(world, "worker_isolated", 2);
+  break_link(world, 0, 2, kCutMs);
+  wait_for_event(world, "commit_started");
+  check_event_count(world, "worker_isolated", 3);
+}
+
+// The map that moves the stream's runs outlasts the reduce phase.
+void revoke_range_during_drain(World& world) {
+  write_large_stream(world);
+  wait_for_event(world, "REDUCE_TASK");
+  const auto& holder = *std::ranges::max_element(
+      world.workers, {}, [](const auto& worker) { return worker->get_disk().get_used_bytes(); });
+  request_drain(world, *holder);
+  const proto::JobRecord* job = nullptr;
+  while (job == nullptr || job->accepted_files().empty()) {
+    world.loop.sleep_for(1);
+    job = world.checker.find_logged_job(world.clients.front()->get_job_id());
+  }
+  RS_CHECK(world.storage.delete_file(job->accepted_files().begin()->second.url()).ok());
+  wait_for_event(world, "commit_started");
+  world.checker.check_condition(is_any_map_running(world), "the drain ended before the commit");
+  wait_for_event(world, "REDUCE_TASK");
 }
 
 }  // namespace
@@ -340,6 +468,14 @@ std::span<const Scenario> get_scenarios() {
        .inject_faults = destroy_host_in_reduce,
        .max_seconds = 17,
        .max_map_rerun_count = 16},
+      {.name = "unequal-hosts",
+       .description =
+           "One of 250 busy hosts loses power. Processors differ twofold, and 12 disks more",
+       .shape = make_shape(250, 1000),
+       .inject_faults = destroy_one_of_unequal_hosts,
+       .max_seconds = 70,
+       .max_map_rerun_count = 3,
+       .range_count = 2000},
       {.name = "killed-worker",
        .description =
            "One of 4 workers is killed in the reduce phase; a reference for the next two",
@@ -440,6 +576,49 @@ std::span<const Scenario> get_scenarios() {
        .inject_faults = drain_holder_of_renamed_file,
        .max_seconds = 33,
        .max_map_rerun_count = 8},
+      {.name = "unsealed-during-reruns",
+       .description = "One of 4 workers is killed after the file of one of its runs has changed",
+       .shape = make_file_shape(4, 20, 1),
+       .inject_faults = shorten_file_and_kill_its_holder,
+       .max_seconds = 11,
+       .max_map_rerun_count = 7},
+      {.name = "slow-disks-with-stream",
+       .description = "All 16 scratch disks are 10 times slower, and one holds a large stream",
+       .shape = make_shape(16, 32),
+       .inject_faults = slow_disks_under_large_stream,
+       .max_seconds = 60},
+      {.name = "stalled-disk-in-query",
+       .description = "One of 4 scratch disks stalls for good during the rebalancing",
+       .shape = make_shape(4, 64),
+       .inject_faults = stall_one_disk_in_query,
+       .max_seconds = 31,
+       .max_map_rerun_count = 16,
+       .range_count = 80},
+      {.name = "broken-link",
+       .description = "Two of 3 workers cannot reach each other",
+       .shape = make_shape(3, 30),
+       .inject_faults = break_link_among_three_workers,
+       .max_seconds = 48,
+       .range_count = 30},
+      {.name = "ending-partition",
+       .description = "Two of 4 workers cannot reach the other two for 22 s",
+       .shape = make_shape(4, 64),
+       .inject_faults = partition_workers_briefly,
+       .max_seconds = 69,
+       .max_map_rerun_count = 32,
+       .range_count = 80},
+      {.name = "links-broken-in-turn",
+       .description = "One of 6 workers loses its link to a peer, and 30 s later to another",
+       .shape = make_shape(6, 600),
+       .inject_faults = break_two_links_in_turn,
+       .max_seconds = 119,
+       .range_count = 200},
+      {.name = "revocation-during-drain",
+       .description = "The commit revokes a range while a drained worker's stream is mapped again",
+       .shape = make_shape(16, 32),
+       .inject_faults = revoke_range_during_drain,
+       .max_seconds = 17,
+       .max_map_rerun_count = 5},
   };
   return scenarios;
 }

@@ -19,6 +19,8 @@ constexpr int64_t kMinLargeWorkerCount = 64;
 constexpr uint32_t kUnlimitedBadFileCount = 1000;
 
 constexpr int64_t kCompletionTimeoutMs = 900'000;
+// The slowest disk needs 4 ms for each slice, and so all of that timeout for this many.
+constexpr int64_t kSlicesPerTimeout = 225'000;
 constexpr int64_t kCleanupTimeoutMs = 120'000;
 // Exceeds the delays of a late write and of the cleanup that is repeated for it.
 constexpr int64_t kSettlingTimeMs = 6000;
@@ -26,11 +28,24 @@ constexpr int64_t kSettlingTimeMs = 6000;
 // Returns a file or a run that should have been deleted, or an empty string.
 std::string find_leaked_data(World& world) {
   for (const auto& worker : world.workers) {
-    if (worker->get_process()->is_alive && worker->get_disk().get_used_bytes() > 0) {
+    if (worker->get_process()->is_alive && !worker->get_disk().runs.empty()) {
       return "runs on worker " + worker->get_disk().worker_id;
     }
   }
   return world.checker.find_unlisted_file();
+}
+
+// Returns false at the timeout. It grows with the slices of the largest plan, which a stream of
+// unknown size multiplies.
+bool wait_for_completion(World& world, absl::FunctionRef<bool()> is_finished) {
+  const int64_t start_ms = world.loop.get_time();
+  if (world.loop.run_until(start_ms + kCompletionTimeoutMs, is_finished)) return true;
+  const auto slice_count = static_cast<int64_t>(world.max_slice_count);
+  world.record_event("long_job", fmt::format("slice_count={}", slice_count));
+  return world.loop.run_until(start_ms + kCompletionTimeoutMs *
+                                             std::max(slice_count, kSlicesPerTimeout) /
+                                             kSlicesPerTimeout,
+                              is_finished);
 }
 
 // Returns whether all clients succeed however many files stay bad.
@@ -58,16 +73,19 @@ bool start_clients(World& world) {
       options.delay_ms = world.clients.empty() ? 0 : loop.draw_integer(0, 6000);
       options.preparation_count = loop.draw_choice({0, 0, 1, 2, 6});
       options.priority = loop.draw_choice({-1, 0, 1});
-      options.max_bad_file_count = loop.draw_choice({0U, 0U, 1U, kUnlimitedBadFileCount});
-      options.duplicate_files = proto::DUPLICATES_SKIP;
+      options.input_options->set_max_bad_file_count(
+          loop.draw_choice({0U, 0U, 1U, kUnlimitedBadFileCount}));
+      options.input_options->set_duplicate_files(proto::DUPLICATES_SKIP);
       options.excludes_files = loop.draw_percent(30);
     }
-    accepts_bad_files &= options.max_bad_file_count == kUnlimitedBadFileCount;
+    // Clients of one output would otherwise refuse each other's input.
+    if (!world.clients.empty() && world.clients[0]->get_options().output_url == options.output_url)
+      options.input_options = world.clients[0]->get_options().input_options;
+    accepts_bad_files &= options.input_options->max_bad_file_count() == kUnlimitedBadFileCount;
     world.clients.push_back(std::make_unique<ModelClient>(world, std::move(options)));
   };
   add_client("/output");
-  // Two clients of one output must have the same options.
-  if (loop.draw_percent(25) && !world.shape.has_changing_input) add_client("/output");
+  if (loop.draw_percent(25)) add_client("/output");
   if (loop.draw_percent(25) && record_count <= 2000) add_client("/second_output");
   return accepts_bad_files;
 }
@@ -138,17 +156,16 @@ void run_with_random_faults(World& world) {
   world.record_event("faults_stopped");
   injector.stop_faults();
   if (input_injector) input_injector->stop_changes(/*repairs_files=*/!accepts_bad_files);
-  checker.check_condition(loop.run_until(loop.get_time() + kCompletionTimeoutMs, is_finished),
+  checker.check_condition(wait_for_completion(world, is_finished),
                           "I8: a job did not finish after the faults stopped");
   checker.check_condition(
       !injector.has_only_overloads() || world.event_counts["became leader"] == 1,
       "a standby replaced a leader that kept renewing its lease");
-  // Changed files are mapped again.
-  if (injector.has_only_overloads() && !input_injector) {
+  if (injector.has_only_overloads()) {
     const WasteChecker::Totals totals = world.waste.compute_totals();
     world.event_counts["overloaded_maps"] = totals.map_count;
-    world.event_counts["overloaded_map_reruns"] = totals.map_rerun_count;
-    check_rerun_limit(world, totals.map_rerun_count);
+    world.event_counts["overloaded_map_reruns"] = totals.unexplained_rerun_count;
+    check_rerun_limit(world, totals.unexplained_rerun_count);
   }
   check_cleanup(world);
 }

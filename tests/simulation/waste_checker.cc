@@ -40,6 +40,8 @@ WasteChecker::Totals WasteChecker::compute_totals() const {
       ++(is_map ? totals.map_count : totals.reduce_count);
       (is_map ? totals.map_attempt_count : totals.reduce_attempt_count) += task.attempt_count;
       totals.map_rerun_count += task.rerun_count;
+      totals.unexplained_rerun_count +=
+          task.rerun_count - std::min(task.rerun_count, task.explained_rerun_count);
       totals.reexecuted_bytes +=
           std::reduce(task.attempt_bytes.begin() + 1, task.attempt_bytes.end());
       totals.optional_bytes += task.get_optional_bytes();
@@ -59,6 +61,7 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
   JobHistory& job = jobs_[attempt.job_id()];
   if (task.has_map()) handle_map(task.map(), record, job);
   TaskHistory& history = job.tasks[key];
+  if (history.attempt_count > history.loss_count) world_.losses.handle_repeated_assignment();
   if (task.has_reduce()) history.attempt_bytes.push_back(get_range_bytes(task.reduce().range()));
   job.input_bytes = std::max(job.input_bytes, record.input_bytes());
   ++history.attempt_count;
@@ -92,9 +95,13 @@ void WasteChecker::handle_map(const proto::MapTask& map, const proto::JobRecord&
   history.attempt_bytes.push_back(is_mapped ? size_bytes
                                             : std::min(size_bytes, sum_bytes(map.extents())));
   if (has_result) ++history.rerun_count;
-  // That result did not reach the log.
+  if (has_result && !is_mapped && !proto::is_sealed(record)) ++history.explained_rerun_count;
+  // The previous leader did not log that result.
+  const uint64_t election_count = world_.event_counts["became leader"];
+  const bool has_new_leader =
+      std::exchange(history.election_count, election_count) != election_count;
   if (std::exchange(history.unstored_version_hash, std::nullopt) == map.version_hash() &&
-      !is_mapped) {
+      !is_mapped && has_new_leader) {
     ++history.loss_count;
   }
   if (map.ignores_versions()) history.unstored_version_hash = map.version_hash();
@@ -215,6 +222,25 @@ void WasteChecker::record_run_loss(uint64_t run_set_id, uint64_t name) {
     ++jobs_[job_id->second].tasks[{proto::MAP_TASK, split_ids_.at(name)}].loss_count;
 }
 
+void WasteChecker::record_run_deletion(uint64_t run_set_id, uint64_t name) {
+  record_run_loss(run_set_id, name);
+  const auto job_id = job_ids_.find(run_set_id);
+  if (job_id != job_ids_.end())
+    ++jobs_[job_id->second].tasks[{proto::MAP_TASK, split_ids_.at(name)}].explained_rerun_count;
+}
+
+void WasteChecker::record_slow_copies(uint64_t run_set_id,
+                                      const std::map<uint64_t, RunPointer>& runs) {
+  const auto job_id = job_ids_.find(run_set_id);
+  if (job_id == job_ids_.end()) return;
+  std::set<uint64_t> split_ids;  // One attempt recomputes all runs of a split.
+  for (const auto& [name, run] : runs) {
+    TaskHistory& task = jobs_[job_id->second].tasks[{proto::MAP_TASK, run->description.split_id()}];
+    if (task.slow_copies.insert(run).second && split_ids.insert(run->description.split_id()).second)
+      ++task.loss_count;
+  }
+}
+
 void WasteChecker::record_modification(const proto::Task& task) {
   record_loss(task.attempt());  // No coordinator accepts its result.
   for (const proto::Extent& extent : task.map().extents())
@@ -226,6 +252,7 @@ void WasteChecker::record_loss(const proto::Attempt& attempt) {
   if (history == attempts_.end()) return;
   TaskHistory& task = jobs_[attempt.job_id()].tasks[history->second.key];
   ++task.loss_count;
+  if (task.explained_rerun_count > 0) ++task.explained_rerun_count;
   if (attempt.attempt_id() == task.last_attempt_id) task.is_last_attempt_lost = true;
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "event_loop.h"
+#include "model_input.h"
 #include "proto/state.pb.h"
 #include "proto/worker.pb.h"
 
@@ -22,6 +23,8 @@ class WasteChecker {
     uint64_t map_count = 0;
     uint64_t map_attempt_count = 0;
     uint64_t map_rerun_count = 0;  // Attempts that started after another had stored the run.
+    // Those of them that no change of the split's files and no deletion of its runs explains.
+    uint64_t unexplained_rerun_count = 0;
     uint64_t reduce_count = 0;
     uint64_t reduce_attempt_count = 0;
     uint64_t reexecuted_bytes = 0;
@@ -44,6 +47,10 @@ class WasteChecker {
   // Each loss justifies one more attempt of its task.
   void record_loss(const proto::Attempt& attempt);
   void record_run_loss(uint64_t run_set_id, uint64_t name);
+  // The same, if a third party has deleted the run.
+  void record_run_deletion(uint64_t run_set_id, uint64_t name);
+  // Each of these runs of one holder counts as lost, but only once in a job.
+  void record_slow_copies(uint64_t run_set_id, const std::map<uint64_t, RunPointer>& runs);
   // The job may plan it again, if its files come back.
   void record_dropped_split(const std::string& job_id, uint64_t split_id);
   // The files of `task` have changed under their versions, so all their splits may be read again.
@@ -55,12 +62,15 @@ class WasteChecker {
     std::vector<uint64_t> attempt_bytes;  // The size of each attempt, as far as it was known.
     uint64_t attempt_count = 0;
     uint64_t rerun_count = 0;
-    uint64_t loss_count = 0;  // Of attempts, stored runs and accepted files.
+    uint64_t explained_rerun_count = 0;  // Includes the repetitions of those that were lost.
+    uint64_t loss_count = 0;             // Of attempts, stored runs and accepted files.
     std::set<std::vector<std::string>> attempted_versions;  // Of a map's files.
     std::vector<std::string> last_versions;
     // Of a result that no stored run holds, because the map skipped its last run or ignored
     // versions.
     std::optional<uint64_t> unstored_version_hash;
+    uint64_t election_count = 0;  // At its last assignment.
+    std::set<RunPointer> slow_copies;
     std::string last_attempt_id;
     bool is_last_attempt_lost = false;
 

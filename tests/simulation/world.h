@@ -97,6 +97,7 @@ struct World {
   bool discards_sample = false;
   bool has_commit_started = false;
   bool has_job_failed = false;
+  uint64_t max_slice_count = 0;      // Runs times ranges, of any seal.
   uint64_t state_restore_count = 0;  // A restore takes longer than any request in transit.
 };
 
