@@ -73,6 +73,8 @@ class SortedExclusion {
           held_output_urls_.contains(listed.file.sorted_output_url())) {
         selection_.sorted_urls.push_back(listed.file.url());
       } else {
+        listed.file.set_is_refused(refused_urls_.contains(listed.file.url()) ||
+                                   refused_urls_.contains(listed.file.sorted_output_url()));
         late_files.push_back(std::move(listed));
       }
     }
@@ -120,14 +122,19 @@ class SortedExclusion {
         sort::refuse_duplicate(sources[source_index], sources[earlier_index], relation, overlaps);
       }
       if (is_held) held_output_urls_.insert(all_sources[index].output_url);
-      if (!is_held && !keeps_duplicates_) selection_.refusals.add_list(overlaps);
+      if (is_held || keeps_duplicates_ || overlaps.get_count() == 0) continue;
+      selection_.refusals.add_list(overlaps);
+      refused_urls_.insert(all_sources[index].output_url);
     }
     return absl::OkStatus();
   }
 
   // Returns whether `file` needs no sorting.
   bool is_held(const proto::InputFile& file, const FileMatch& match) {
-    if (!match.error.ok()) selection_.bad_files.try_emplace(file.url(), match.error);
+    if (!match.error.ok()) {
+      selection_.bad_files.try_emplace(file.url(), match.error);
+      refused_urls_.insert(file.url());
+    }
     if (match.relation == Relation::kDifferent) {
       unmatched_files_[remove_compression_extension(file.url())] = &file;
       return match.is_empty && !selection_.bad_files.contains(file.url());
@@ -162,6 +169,7 @@ class SortedExclusion {
   void refuse_changed_file(const proto::InputFile& file, const sort::Source& source,
                            std::string_view verb) {
     if (keeps_duplicates_) return;
+    refused_urls_.insert(file.url());
     selection_.refusals.add_refusal(
         file.url(),
         "{} changed since output={} read it{}: size_bytes={} version={}, was size_bytes={} "
@@ -178,6 +186,7 @@ class SortedExclusion {
   InputSelection& selection_;
   const bool keeps_duplicates_;
   absl::flat_hash_set<std::string> held_output_urls_;
+  absl::flat_hash_set<std::string> refused_urls_;  // Of files and outputs.
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> found_contents_;
   absl::flat_hash_map<std::string_view, const proto::InputFile*>
       unmatched_files_;  // By URL without .gz or .zst.

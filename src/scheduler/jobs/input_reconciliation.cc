@@ -121,6 +121,7 @@ InputDifference::InputDifference(const proto::JobRecord& job,
       continue;
     }
     const proto::InputFile& file = *listed->second;
+    if (file.is_refused()) refused_indexes.push_back(index);
     const bool has_same_size = proto::get_stored_bytes(file) == proto::get_stored_bytes(pinned);
     if (has_same_size && is_pinned_version(pinned.version(), file.version())) continue;
     if (!has_same_size || file.header_bytes() != pinned.header_bytes() ||
@@ -140,6 +141,7 @@ Status InputDifference::describe_first(const proto::JobRecord& job) const {
   if (!missing_indexes.empty()) return describe_file(missing_indexes[0], "no longer exists");
   if (!resized_indexes.empty())
     return describe_file(resized_indexes[0], "has a different size, header or checksum");
+  if (!refused_indexes.empty()) return describe_file(refused_indexes[0], "is refused");
   return describe_file(other_versions[0].first, "has a different version");
 }
 

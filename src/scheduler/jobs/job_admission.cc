@@ -44,21 +44,16 @@ bool has_same_selection(const proto::JobRecord& job, const Submission& submissio
   const bool keeps_exclusions = includes_exclusions(submission.request, job.request());
   if (keeps_exclusions && includes_exclusions(job.request(), submission.request)) return true;
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
-  return files != nullptr && (keeps_exclusions || find_late_urls(job, *files).empty()) &&
-         InputDifference(job, *files).missing_indexes.empty();
+  if (files == nullptr || !(keeps_exclusions || find_late_urls(job, *files).empty())) return false;
+  const InputDifference difference(job, *files);
+  return difference.missing_indexes.empty() && difference.refused_indexes.empty();
 }
 
-// Whether a new --exclude skips a file that the job's input list would not name.
-bool excludes_unknown_file(const proto::JobRecord& job, const Submission& submission) {
-  if (includes_values(job.request().input_options().exclude_patterns(),
-                      submission.request.input_options().exclude_patterns())) {
-    return false;
-  }
-  std::set<std::string_view> known_urls;
-  for (const auto& file : job.provenance().skipped_files()) known_urls.insert(file.url());
-  return std::ranges::any_of(submission.provenance.skipped_files(), [&](const auto& file) {
-    return file.reason() == proto::SkippedFile::EXCLUDED && !known_urls.contains(file.url());
-  });
+// A job's provenance describes a listing with these options, so other options need a new one.
+std::string serialize_selection(const proto::JobRequest& request) {
+  proto::InputOptions options = request.input_options();
+  options.clear_max_bad_file_count();
+  return options.SerializeAsString();
 }
 
 // Jobs with equal values can use each other's runs.
@@ -196,10 +191,8 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   const InputDifference difference(job, *files);
   // New files would cost a job its ranges, so they are late unless it loses those anyway.
   const bool keeps_files = !job.ranges().empty() && can_keep_files(job, difference) &&
-                           request.input_options().duplicate_files() ==
-                               job.request().input_options().duplicate_files() &&
+                           serialize_selection(request) == serialize_selection(job.request()) &&
                            is_same_job(job, submission) &&
-                           !excludes_unknown_file(job, submission) &&
                            compare_record_count(job, request).empty() &&
                            job.provenance().bad_files().size() <=
                                static_cast<int64_t>(request.input_options().max_bad_file_count());

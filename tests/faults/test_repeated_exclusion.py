@@ -1,0 +1,113 @@
+"""--exclude-sorted holds for files that change during a job, and for a job that it is added to."""
+
+import json
+
+import numpy as np
+import pytest
+
+from support.checker import check_no_output, check_output
+from support.depot_files import RECORDS_PER_FILE, DepotFiles
+from support.inputs import read_input_list
+from support.records import Job, make_records
+
+SORTED_RECORDS = make_records(RECORDS_PER_FILE, seed=101)
+CORRECTED_RECORDS = np.vstack([SORTED_RECORDS[:-1], make_records(1, seed=103)])
+
+
+@pytest.fixture
+def files(cluster):
+    """Returns three input files. The output `day` holds a fourth, which has been deleted."""
+    files = DepotFiles(cluster, "raw.dat", file_count=0)
+    files.write_file(7, SORTED_RECORDS)
+    cluster.run_command("sort", "--workers", 1,
+                        *Job(cluster.storage, SORTED_RECORDS, output="day").get_options())
+    files.delete_file(7)
+    for index in range(3):
+        files.write_file(index)
+    return files
+
+
+def get_excluding_job(files, **options):
+    return files.get_job("--exclude-sorted", files.storage.get_url("day"), **options)
+
+
+def fail_with_ranges(cluster, job):
+    [worker] = cluster.start(1, faults="output.create=enospc@3+")
+    assert cluster.run_job(job, expected_status=1)["reduces"]["completed"] == 2
+    worker.restart()
+
+
+def start_until_seal(cluster, job):
+    """Returns the job's id, and the gate that blocks the listing of its seal."""
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.seal_listing"))
+    cluster.start(1)
+    job_id = cluster.submit_job(job)
+    coordinator.wait_for_fault("coordinator.seal_listing")
+    return job_id, gate
+
+
+def check_overlap_refusal(files, job):
+    error = files.cluster.run_job(job, expected_status=2)["error"]
+    assert f"input={files.get_url(1)}: has changed since output=" in error["message"]
+
+
+@pytest.mark.parametrize("has_late_copy", [False, True])
+def test_added_exclusion_names_its_skipped_and_removed_files(cluster, files, has_late_copy):
+    fail_with_ranges(cluster, files.get_job())
+    if has_late_copy:
+        files.write_file(9, SORTED_RECORDS)
+    job = get_excluding_job(files, without=[9])
+    status = cluster.run_job(job)
+    check_output(job)
+    assert read_input_list(job)["skipped_files"] == (
+        [{"url": files.get_url(9), "reason": "sorted"}] if has_late_copy else [])
+    assert status["removed_sources"] == ([] if has_late_copy else [files.get_url(7)])
+    assert status["reduces"]["reruns"] == 0
+
+
+def test_seal_refuses_a_file_that_became_a_corrected_copy_of_equal_size(cluster, files):
+    job_id, gate = start_until_seal(cluster, get_excluding_job(files))
+    files.write_file(1, CORRECTED_RECORDS)
+    gate.open()
+    error = cluster.wait_for_job(job_id, expected_status=1)["error"]
+    assert (error["code"], error["path"]) == ("input_changed", files.get_url(1))
+    assert "has changed since output=" in error["message"]
+    check_no_output(files.get_job())
+
+    files.write_file(1)
+    assert cluster.run_job(get_excluding_job(files))["job_id"] == job_id
+    check_output(files.get_job())
+
+
+def test_late_corrected_copy_does_not_stop_the_seal_of_a_resent_file(cluster, files):
+    job = get_excluding_job(files)
+    job_id, gate = start_until_seal(cluster, job)
+    files.write_file(1)
+    files.write_file(9, CORRECTED_RECORDS)
+    gate.open()
+    assert cluster.wait_for_job(job_id)["late_files"] == [files.get_url(9)]
+    check_output(job)
+
+
+def test_failed_job_refuses_a_file_that_became_a_corrected_copy_of_equal_size(cluster, files):
+    fail_with_ranges(cluster, get_excluding_job(files))
+    files.write_file(1, CORRECTED_RECORDS)
+    check_overlap_refusal(files, get_excluding_job(files))
+    check_no_output(files.get_job())
+
+
+@pytest.mark.parametrize("state", ["running", "failed", "succeeded"])
+def test_added_exclusion_that_refuses_a_file_of_the_job_is_refused(cluster, files, state):
+    files.write_file(1, CORRECTED_RECORDS)
+    if state == "running":
+        start_until_seal(cluster, files.get_job())
+    elif state == "failed":
+        fail_with_ranges(cluster, files.get_job())
+    else:
+        cluster.start(1)
+        cluster.run_job(files.get_job())
+    result = cluster.run_command("submit", *cluster.get_coordinator_option(), "--json", "--detach",
+                                 *get_excluding_job(files).get_options(), expected_status=2)
+    assert ("has changed since output=" if state == "failed" else "other exclusions") in (
+        json.loads(result.stdout)["error"]["message"])
