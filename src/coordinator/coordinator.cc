@@ -1,5 +1,7 @@
 #include "coordinator/coordinator.h"
 
+#include <malloc.h>
+
 #include <chrono>
 #include <cstdlib>
 #include <fstream>
@@ -103,6 +105,9 @@ class Server {
 }  // namespace
 
 Status run_coordinator(const CoordinatorOptions& options) {
+  // A listing is allocated by other threads than the work that follows it. With an arena for each,
+  // that work could not reuse its memory; see journal/coordinator-memory.md.
+  ::mallopt(M_ARENA_MAX, 1);
   RS_ASSIGN_OR_RETURN(storage::Storage * state_storage, storage::get_storage(options.state_url));
   Server server(options, state_storage);
   const StopSignalHandler signal_handler([&](int /*signal_number*/) { server.request_stop(); });

@@ -106,7 +106,14 @@ class S3Reader final : public DirectoryReader {
       if (entries.size() <= kMaxShallowEntryCount) return entries;
     }
     RS_ASSIGN_OR_RETURN(const Keys keys, get_keys(prefix));
-    return group_keys(directory_url, keys, query);
+    Entries entries = group_keys(directory_url, keys, query);
+    // No later call needs the keys if all are files in `entries`.
+    if (std::cmp_equal(std::ranges::count(entries, Type::kFile, &Entry::type),
+                       cached_keys_.size())) {
+      cached_prefix_.clear();
+      cached_keys_ = std::vector<storage::FileInfo>();
+    }
+    return entries;
   }
 
  private:

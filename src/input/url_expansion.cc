@@ -92,7 +92,7 @@ class UrlExpander {
         (patterns.size() == 2 && matches_pattern(patterns[1], output::format_range_name(0, 1)));
     RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, pattern, is_last));
     find_possible_prefixes(entries);
-    for (const Entry& entry : entries) {
+    for (Entry& entry : entries) {
       if (!is_last && (entry.type == Type::kFile || entry.type == Type::kSpecial)) continue;
       if (const Selection selection = select_entry(entry, pattern);
           selection != Selection::kInput) {
@@ -100,7 +100,7 @@ class UrlExpander {
           RS_RETURN_IF_ERROR(check_hidden_entry(directory_url, entry));
         }
       } else if (is_last) {
-        RS_RETURN_IF_ERROR(add_entry(entry));
+        RS_RETURN_IF_ERROR(add_entry(std::move(entry)));
       } else if (entry.type == Type::kDirectory) {
         RS_RETURN_IF_ERROR(add_matches(entry.file.url, patterns.subspan(1)));
       } else {
@@ -223,9 +223,9 @@ class UrlExpander {
     return false;
   }
 
-  Status add_entry(const Entry& entry) {
+  Status add_entry(Entry entry) {
     if (entry.type == Type::kFile) {
-      expansion_.files.push_back({storage::make_input_file(entry.file), entry.identity});
+      expansion_.files.push_back({storage::make_input_file(std::move(entry.file)), entry.identity});
       proto::InputFile& file = expansion_.files.back().file;
       mark_compression(file);
       file.set_is_included(is_included(options_, file.url()));
@@ -258,10 +258,11 @@ class UrlExpander {
           url, "is an output without its manifest, so it may be an incomplete copy");
     }
     find_possible_prefixes(entries);
-    for (const Entry& entry : entries) {
+    if (expansion_.files.empty()) expansion_.files.reserve(entries.size());
+    for (Entry& entry : entries) {
       const Selection selection = select_entry(entry, "*");
       if (selection == Selection::kHidden) RS_RETURN_IF_ERROR(check_hidden_entry(url, entry));
-      if (selection == Selection::kInput) RS_RETURN_IF_ERROR(add_entry(entry));
+      if (selection == Selection::kInput) RS_RETURN_IF_ERROR(add_entry(std::move(entry)));
     }
     return absl::OkStatus();
   }

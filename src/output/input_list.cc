@@ -127,18 +127,6 @@ void decode_skipped_file(const JsonField& element, proto::SkippedFile& file) {
                       : static_cast<proto::SkippedFile::Reason>(name - kSkipReasonNames.begin()));
 }
 
-Status check_digest_sum(const InputList& list, const Manifest& manifest) {
-  uint64_t checksum = 0;
-  for (const proto::InputFile& file : list.files) {
-    if (!file.has_digest()) return absl::OkStatus();
-    checksum += file.digest().checksum();
-  }
-  if (checksum == manifest.checksum) return absl::OkStatus();
-  return make_error(StatusCode::kDataLoss,
-                    "its files have checksum={:016x}, but the manifest has checksum={:016x}",
-                    checksum, manifest.checksum);
-}
-
 std::string serialize_files(const auto& files, const proto::InputOptions& options,
                             const proto::Provenance* provenance) {
   DocumentWriter writer;
@@ -201,17 +189,18 @@ std::string serialize_job_inputs(const proto::JobRecord& job) {
                          job.has_provenance() ? &job.provenance() : nullptr);
 }
 
-Result<InputList> parse_input_list(std::string_view content) {
+Result<InputList> parse_input_list(std::string_view content, const FileConsumer& consume_file) {
   InputList list;
   proto::Provenance provenance;
   const auto add_file = [&](const JsonField& element) {
-    proto::InputFile& file = list.files.emplace_back();
+    proto::InputFile file;
     decode_file(element, file);
     if (file.compressed_bytes() > 0) {
       file.set_compression(element["compression"].get_string() == "gzip" ? proto::COMPRESSION_GZIP
                                                                          : proto::COMPRESSION_ZSTD);
     }
     if (element.has_member("output")) file.set_sorted_output_url(element["output"].get_bytes());
+    consume_file ? consume_file(std::move(file)) : list.files.push_back(std::move(file));
   };
   const auto add_source = [&](const JsonField& element) {
     decode_file(element, *provenance.add_inherited_sources());
@@ -272,18 +261,32 @@ Result<InputList> parse_input_list(std::string_view content) {
 }
 
 Result<InputList> read_input_list(storage::Storage& storage, const std::string& output_url,
-                                  const Manifest& manifest) {
+                                  const Manifest& manifest, const FileConsumer& consume_file) {
   const std::string url = storage::join_url(output_url, manifest.input_list_path);
   RS_ASSIGN_OR_RETURN(const std::string content, storage.read_file(url, kMaxListDocumentBytes));
-  Result<InputList> list = parse_input_list(content);
-  const Status status = list.ok() ? check_digest_sum(*list, manifest) : list.status();
-  if (status.ok()) return list;
-  return make_path_error(status.code(), url, "file={}: {}", url, get_message(status));
+  uint64_t checksum = 0;
+  bool has_all_digests = true;
+  Result<InputList> list = parse_input_list(content, [&](proto::InputFile file) {
+    checksum += file.digest().checksum();
+    has_all_digests = has_all_digests && file.has_digest();
+    consume_file(std::move(file));
+  });
+  if (list.ok() && has_all_digests && checksum != manifest.checksum) {
+    list = make_error(StatusCode::kDataLoss,
+                      "its files have checksum={:016x}, but the manifest has checksum={:016x}",
+                      checksum, manifest.checksum);
+  }
+  if (list.ok()) return list;
+  return make_path_error(list.status().code(), url, "file={}: {}", url, get_message(list.status()));
 }
 
 Result<InputList> read_input_list(const std::string& output_url, const Manifest& manifest) {
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
-  return read_input_list(*storage, output_url, manifest);
+  std::vector<proto::InputFile> files;
+  const auto add_file = [&](proto::InputFile file) { files.push_back(std::move(file)); };
+  RS_ASSIGN_OR_RETURN(InputList list, read_input_list(*storage, output_url, manifest, add_file));
+  list.files = std::move(files);
+  return list;
 }
 
 }  // namespace rangesort::output

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -28,6 +29,9 @@ struct InputList {
   proto::InputOptions options;
 };
 
+// Takes the files of a list as they are parsed, in place of InputList.files.
+using FileConsumer = std::function<void(proto::InputFile)>;
+
 // Returns auto, lf, crlf or none.
 std::string_view get_terminator_name(proto::RecordTerminator terminator);
 Result<proto::RecordTerminator> parse_terminator_name(std::string_view name);
@@ -40,11 +44,11 @@ std::string serialize_input_list(const InputList& list);
 std::string serialize_job_inputs(const proto::JobRecord& job);
 
 // Returns kDataLoss if `content` is malformed, and kInvalidArgument for a newer format_version.
-Result<InputList> parse_input_list(std::string_view content);
+Result<InputList> parse_input_list(std::string_view content, const FileConsumer& consume_file = {});
 
 // Also returns kDataLoss if the digests of the files do not add up to the manifest's checksum.
 Result<InputList> read_input_list(storage::Storage& storage, const std::string& output_url,
-                                  const Manifest& manifest);
+                                  const Manifest& manifest, const FileConsumer& consume_file);
 Result<InputList> read_input_list(const std::string& output_url, const Manifest& manifest);
 
 }  // namespace rangesort::output

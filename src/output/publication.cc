@@ -100,14 +100,16 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
   const Result<Manifest> manifest = read_manifest(storage, output_url);
   if (absl::IsNotFound(manifest.status())) return std::nullopt;
   RS_RETURN_IF_ERROR(manifest.status());
-  RS_ASSIGN_OR_RETURN(InputList inputs, read_input_list(storage, output_url, *manifest));
+  proto::InputPacker packer;
+  const auto add_file = [&](proto::InputFile file) { packer.add_file(std::move(file)); };
+  RS_ASSIGN_OR_RETURN(InputList inputs, read_input_list(storage, output_url, *manifest, add_file));
 
   proto::JobRecord job;
   job.set_job_id(manifest->job_id);
   job.set_state(proto::SUCCEEDED);
   job.set_submit_unix_ms(manifest->submit_unix_ms);
   job.set_end_unix_ms(manifest->commit_unix_ms);
-  proto::set_pinned_inputs(job, std::move(inputs.files));
+  proto::set_input_set(job, std::move(packer).finish_set());
   for (const auto& [url, code, message] : manifest->omitted_files) {
     proto::BadFile& file = *job.mutable_provenance()->add_bad_files();
     file.set_url(url);

@@ -2,28 +2,35 @@
 
 #include "partition/identity_hash.h"
 #include "partition/splits.h"
+#include "proto/persistent_state.h"
 #include "sort/extent_digester.h"
 
 namespace rangesort::partition {
 
-std::vector<proto::InputFile> list_mapped_files(const proto::JobRecord& job) {
-  std::vector<proto::InputFile> files = proto::PinnedInputs(job).copy_files();
-  for (proto::InputFile& file : files) {
-    if (estimate_file_bytes(file) == 0) {
-      file.mutable_digest();
-    } else {
+void visit_mapped_files(const proto::JobRecord& job,
+                        const std::function<void(uint32_t index, proto::InputFile)>& visit_file) {
+  const proto::PinnedInputs inputs(job);
+  uint32_t next_index = 0;
+  const auto visit_unmapped_files = [&](uint32_t end_index) {
+    for (; next_index < end_index; ++next_index) {
+      proto::InputFile file = inputs.get_file(next_index);
       file.clear_digest();
+      if (estimate_file_bytes(file) == 0) file.mutable_digest();
+      visit_file(next_index, std::move(file));
     }
-  }
+  };
   proto::MappedSplit::Content total;  // Of the parts of one file so far.
   bool is_complete = true;
   for (const proto::Split& split : job.splits()) {
     const auto result = job.mapped_splits().find(split.id());
     is_complete = (is_complete || split.offset_bytes() == 0) && result != job.mapped_splits().end();
     if (!is_complete) continue;
-    auto content = result->second.contents().begin();
-    for (proto::InputFile& file :
-         std::span(files).subspan(split.first_file_index(), split.file_count())) {
+    const proto::MappedSplit unpacked = proto::unpack_contents(result->second);
+    auto content = unpacked.contents().begin();
+    for (uint32_t index = split.first_file_index();
+         index < split.first_file_index() + split.file_count(); ++index) {
+      visit_unmapped_files(index);
+      proto::InputFile file = inputs.get_file(index);
       if (estimate_file_bytes(file) == 0) continue;
       if (split.offset_bytes() == 0) {
         total = *content;
@@ -37,9 +44,10 @@ std::vector<proto::InputFile> list_mapped_files(const proto::JobRecord& job) {
       file.set_header_bytes(total.header_bytes());
       file.set_is_size_estimated(false);
       *file.mutable_digest() = total.digest();
+      visit_file(next_index++, std::move(file));
     }
   }
-  return files;
+  visit_unmapped_files(inputs.get_count());
 }
 
 RankedRuns rank_runs(const proto::JobRecord& job) {

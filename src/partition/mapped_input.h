@@ -2,14 +2,18 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "proto/state.pb.h"
 
 namespace rangesort::partition {
 
-// Returns the job's files. Those whose splits all have a result get their size and digest.
-std::vector<proto::InputFile> list_mapped_files(const proto::JobRecord& job);
+// Calls `visit_file` for each of the job's files, in input order. Those whose splits all have a
+// result get their size and digest. The job's own list of files has no digests, which would double
+// its memory.
+void visit_mapped_files(const proto::JobRecord& job,
+                        const std::function<void(uint32_t index, proto::InputFile)>& visit_file);
 
 // The runs in input order, which breaks ties between equal keys.
 struct RankedRuns {

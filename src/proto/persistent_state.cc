@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/status.h"
 #include "proto/format2_log.h"
 #include "proto/output_file.h"
 #include "proto/pinned_inputs.h"
@@ -111,7 +112,12 @@ void apply_plan_change(const PlanChange& change, JobRecord& job) {
 void apply_mapped_split(const MappedSplit& split, JobRecord& job) {
   MappedSplit& stored = (*job.mutable_mapped_splits())[split.split_id()];
   job.set_shuffle_bytes(job.shuffle_bytes() - sum_stored_bytes(stored) + sum_stored_bytes(split));
-  stored = split;
+  MappedSplit unpacked;
+  *unpacked.mutable_contents() = split.contents();
+  stored.set_split_id(split.split_id());
+  stored.set_version_hash(split.version_hash());
+  *stored.mutable_runs() = split.runs();
+  stored.set_packed_contents(unpacked.SerializeAsString());
 }
 
 void apply_seal(const Seal& seal, JobRecord& job) {
@@ -277,6 +283,13 @@ const JobRecord* find_job(const PersistentState& state, std::string_view job_id)
   const auto match = std::find_if(state.jobs().rbegin(), state.jobs().rend(),
                                   [&](const auto& job) { return job.job_id() == job_id; });
   return match == state.jobs().rend() ? nullptr : &*match;
+}
+
+MappedSplit unpack_contents(const MappedSplit& split) {
+  MappedSplit unpacked;
+  RS_CHECK(unpacked.ParseFromString(split.packed_contents()));
+  unpacked.mutable_contents()->MergeFrom(split.contents());
+  return unpacked;
 }
 
 uint64_t sum_stored_output_bytes(const JobRecord& job) {

@@ -30,6 +30,9 @@ inline bool is_sealed(const JobRecord& job) {
 // Returns the enumerator in lower case.
 std::string get_phase_name(Phase phase);
 
+// Returns a message with only the `contents` of one of JobRecord.mapped_splits.
+MappedSplit unpack_contents(const MappedSplit& split);
+
 // Returns the size of the accepted files.
 uint64_t sum_stored_output_bytes(const JobRecord& job);
 

@@ -14,7 +14,7 @@ namespace {
 // and decoding a block takes about 20 microseconds.
 constexpr uint32_t kFilesPerBlock = 128;
 
-void add_block(const InputFileList& list, PackedInputs& packed) {
+void move_block(InputFileList& list, PackedInputs& packed) {
   const std::string content = list.SerializeAsString();
   const auto size_bytes = static_cast<int>(content.size());
   std::string buffer(LZ4_compressBound(size_bytes), '\0');
@@ -24,6 +24,8 @@ void add_block(const InputFileList& list, PackedInputs& packed) {
   PackedInputs::Block& block = *packed.add_blocks();
   block.set_size_bytes(size_bytes);
   block.set_compressed_content(buffer.data(), compressed_bytes);
+  packed.set_file_count(packed.file_count() + list.files_size());
+  list.Clear();
 }
 
 // The log's checksum has covered `block`.
@@ -38,25 +40,31 @@ void decode_block(const PackedInputs::Block& block, InputFileList& list) {
 
 }  // namespace
 
+void InputPacker::add_file(InputFile file) {
+  InputSize& size = *input_.mutable_size();
+  size.set_input_bytes(size.input_bytes() + file.size_bytes());
+  size.set_is_estimated(size.is_estimated() || file.is_size_estimated());
+  input_.set_stored_bytes(input_.stored_bytes() + get_stored_bytes(file));
+  *block_.add_files() = std::move(file);
+  if (block_.files_size() == kFilesPerBlock) move_block(block_, *input_.mutable_packed_inputs());
+}
+
+InputSet InputPacker::finish_set() && {
+  if (!block_.files().empty()) move_block(block_, *input_.mutable_packed_inputs());
+  return std::move(input_);
+}
+
 InputSet pack_input_set(std::vector<InputFile> files) {
-  InputSet input;
-  InputSize& size = *input.mutable_size();
-  input.mutable_packed_inputs()->set_file_count(files.size());
-  InputFileList list;
-  for (size_t index = 0; index < files.size(); ++index) {
-    size.set_input_bytes(size.input_bytes() + files[index].size_bytes());
-    size.set_is_estimated(size.is_estimated() || files[index].is_size_estimated());
-    input.set_stored_bytes(input.stored_bytes() + get_stored_bytes(files[index]));
-    *list.add_files() = std::move(files[index]);
-    if ((index + 1) % kFilesPerBlock != 0 && index + 1 < files.size()) continue;
-    add_block(list, *input.mutable_packed_inputs());
-    list.Clear();
-  }
-  return input;
+  InputPacker packer;
+  for (InputFile& file : files) packer.add_file(std::move(file));
+  return std::move(packer).finish_set();
 }
 
 void set_pinned_inputs(JobRecord& job, std::vector<InputFile> files) {
-  InputSet input = pack_input_set(std::move(files));
+  set_input_set(job, pack_input_set(std::move(files)));
+}
+
+void set_input_set(JobRecord& job, InputSet input) {
   *job.mutable_packed_inputs() = std::move(*input.mutable_packed_inputs());
   job.set_input_bytes(input.size().input_bytes());
   job.set_is_size_estimated(input.size().is_estimated());
@@ -65,9 +73,14 @@ void set_pinned_inputs(JobRecord& job, std::vector<InputFile> files) {
 
 void set_pinned_versions(JobRecord& job,
                          const google::protobuf::Map<uint32_t, std::string>& versions) {
-  std::vector<InputFile> files = PinnedInputs(job).copy_files();
-  for (const auto& [index, version] : versions) files.at(index).set_version(version);
-  set_pinned_inputs(job, std::move(files));
+  const PinnedInputs inputs(job);
+  InputPacker packer;
+  for (uint32_t index = 0; index < inputs.get_count(); ++index) {
+    InputFile file = inputs.get_file(index);
+    if (versions.contains(index)) file.set_version(versions.at(index));
+    packer.add_file(std::move(file));
+  }
+  set_input_set(job, std::move(packer).finish_set());
 }
 
 const InputFile& PinnedInputs::get_file(uint32_t index) const {

@@ -16,11 +16,23 @@ namespace rangesort::proto {
 
 // Replaces the input files of `job`, and their totals.
 void set_pinned_inputs(JobRecord& job, std::vector<InputFile> files);
+void set_input_set(JobRecord& job, InputSet input);  // Ignores its provenance.
 // `versions` is by file index.
 void set_pinned_versions(JobRecord& job,
                          const google::protobuf::Map<uint32_t, std::string>& versions);
 
-// Returns `files` and their totals, without a provenance.
+// Packs files one at a time, in input order.
+class InputPacker {
+ public:
+  void add_file(InputFile file);
+  // Returns the files and their totals, without a provenance.
+  InputSet finish_set() &&;
+
+ private:
+  InputSet input_;
+  InputFileList block_;
+};
+
 InputSet pack_input_set(std::vector<InputFile> files);
 
 // Reads the files in input order. Consecutive indexes are fastest.

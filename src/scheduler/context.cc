@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "partition/mapped_input.h"
 #include "proto/persistent_state.h"
+#include "proto/pinned_inputs.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -112,6 +114,7 @@ std::optional<OutputResult> Context::poll_output_operation(
   OutputOperation operation{.kind = kind, .listing_expiry_time = listing_expiry_time};
   if (kind == OutputOperation::Kind::kCheck || kind == OutputOperation::Kind::kPublish) {
     operation.job = job;
+    operation.job.clear_mapped_splits();
   } else {
     operation.job.set_job_id(job.job_id());
     operation.job.set_state(job.state());
@@ -123,6 +126,13 @@ std::optional<OutputResult> Context::poll_output_operation(
   }
   if (kind == OutputOperation::Kind::kListInput) {
     *operation.job.mutable_packed_inputs() = job.packed_inputs();
+  }
+  // A job that was migrated in its commit has no splits, and its digests in its list of files.
+  if (kind == OutputOperation::Kind::kPublish && job.has_plan()) {
+    proto::InputPacker packer;
+    partition::visit_mapped_files(
+        job, [&](uint32_t, proto::InputFile file) { packer.add_file(std::move(file)); });
+    proto::set_input_set(operation.job, std::move(packer).finish_set());
   }
   add_effect(std::move(operation));
   return std::nullopt;

@@ -12,11 +12,11 @@ FileInfo make_file_info(const proto::InputFile& file) {
   return {file.url(), proto::get_stored_bytes(file), file.version()};
 }
 
-proto::InputFile make_input_file(const FileInfo& file) {
+proto::InputFile make_input_file(FileInfo file) {
   proto::InputFile input_file;
-  input_file.set_url(file.url);
+  input_file.set_url(std::move(file.url));
   input_file.set_size_bytes(file.size_bytes);
-  input_file.set_version(file.version);
+  input_file.set_version(std::move(file.version));
   input_file.set_is_archived(file.is_archived);
   return input_file;
 }

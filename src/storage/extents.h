@@ -15,7 +15,7 @@ namespace rangesort::storage {
 using ExtentList = google::protobuf::RepeatedPtrField<proto::Extent>;
 
 FileInfo make_file_info(const proto::InputFile& file);
-proto::InputFile make_input_file(const FileInfo& file);
+proto::InputFile make_input_file(FileInfo file);
 
 // Makes the sizes and offsets of `file`, which has no header yet, start after `header_bytes`.
 // Returns false if it is known to be shorter.

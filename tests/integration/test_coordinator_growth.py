@@ -1,4 +1,4 @@
-"""The coordinator's memory and log grow by a small constant for each range and run."""
+"""The coordinator's memory and log grow by a small constant for each range, run and file."""
 
 import pytest
 
@@ -13,6 +13,9 @@ MAX_LOG_BYTES_PER_TASK = 1000
 MAX_BASE_LOG_BYTES = 10_000
 # The first job's threads and buffers, and the pages of the binary that it uses.
 MAX_BASE_RSS_BYTES = 6 * 2**20
+# The listing holds each URL, and the input list does. That is 1 KiB for a URL of 112 bytes.
+MAX_RSS_BYTES_PER_FILE = 800
+MAX_RSS_BYTES_PER_URL_BYTE = 2
 
 
 @pytest.mark.parametrize("range_count", [1, 3000])
@@ -38,3 +41,20 @@ def test_memory_and_log_are_bounded_for_each_range_and_run(cluster, storage, ran
     assert log_bytes <= MAX_BASE_LOG_BYTES + MAX_LOG_BYTES_PER_TASK * task_count
     assert (coordinator.get_peak_rss_bytes() - idle_rss_bytes
             <= MAX_BASE_RSS_BYTES + MAX_RSS_BYTES_PER_TASK * task_count)
+
+
+def test_memory_is_bounded_for_each_input_file(cluster, storage):
+    """Covers a job and its repeated command, which also reads the published input list."""
+    coordinator = cluster.start_coordinator()
+    cluster.start(1)
+    file_counts, peak_rss_bytes = (5000, 35_000), []
+    for file_count in file_counts:
+        # A file of 16 records has a whole head, and so the largest digest.
+        job = create_job(storage, make_records(16 * file_count), file_count=file_count,
+                         directory=f"input-{file_count}", output=f"output-{file_count}")
+        assert cluster.run_job(job)["job_id"] == cluster.run_job(job)["job_id"]
+        peak_rss_bytes.append(coordinator.get_peak_rss_bytes())
+    check_output(job)
+    url_bytes = len(storage.get_url(storage.list_files(job.inputs[0])[0]))
+    assert (peak_rss_bytes[1] - peak_rss_bytes[0]) / (file_counts[1] - file_counts[0]) <= (
+        MAX_RSS_BYTES_PER_FILE + MAX_RSS_BYTES_PER_URL_BYTE * url_bytes)

@@ -180,7 +180,8 @@ void WasteChecker::handle_seal(const proto::Seal& seal, const proto::JobRecord& 
   std::vector<uint64_t> content;
   for (const proto::Split& split : record.splits()) {
     content.push_back(split.id());
-    for (const auto& extent : record.mapped_splits().at(split.id()).contents()) {
+    const proto::MappedSplit result = proto::unpack_contents(record.mapped_splits().at(split.id()));
+    for (const auto& extent : result.contents()) {
       content.push_back(extent.digest().ordered_checksum());
     }
   }

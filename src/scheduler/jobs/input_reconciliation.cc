@@ -59,18 +59,17 @@ std::vector<proto::Split> retain_splits(const proto::JobRecord& job,
   std::vector<proto::Split> splits = partition::find_retained_splits(job, files);
   absl::flat_hash_set<uint64_t> retained_ids;
   for (const proto::Split& split : splits) retained_ids.insert(split.id());
-  const std::vector<proto::InputFile> mapped_files = partition::list_mapped_files(job);
-  absl::flat_hash_set<std::string_view> urls;
-  provenance.clear_dropped_sources();
+  std::vector<bool> is_dropped(job.packed_inputs().file_count());
   for (const proto::Split& split : job.splits()) {
     if (retained_ids.contains(split.id())) continue;
-    for (const proto::InputFile& file :
-         std::span(mapped_files).subspan(split.first_file_index(), split.file_count())) {
-      if (file.has_digest() && file.size_bytes() > 0 && urls.insert(file.url()).second) {
-        *provenance.add_dropped_sources() = proto::make_source_file(file);
-      }
-    }
+    std::fill_n(is_dropped.begin() + split.first_file_index(), split.file_count(), true);
   }
+  absl::flat_hash_set<std::string_view> urls;
+  provenance.clear_dropped_sources();
+  partition::visit_mapped_files(job, [&](uint32_t index, const proto::InputFile& file) {
+    if (!is_dropped[index] || !file.has_digest() || file.size_bytes() == 0) return;
+    urls.insert((*provenance.add_dropped_sources() = proto::make_source_file(file)).url());
+  });
   for (const proto::SourceFile& source : job.provenance().dropped_sources()) {
     if (!urls.contains(source.url())) *provenance.add_dropped_sources() = source;
   }
@@ -200,15 +199,15 @@ std::optional<std::string> find_lost_file(const proto::JobRecord& job,
   absl::flat_hash_set<std::pair<uint64_t, std::string>> identities;
   for (const proto::InputFile& file : listed_files) identities.insert(get_identity(file));
   const OmittedNames omitted_names(listed_provenance);
-  const std::vector<proto::InputFile> files = partition::list_mapped_files(job);
-  for (const uint32_t index : difference.missing_indexes) {
-    const proto::InputFile& file = files[index];
-    if (!file.has_digest() && !omitted_names.contains_file(file.url()) &&
+  std::optional<std::string> url;
+  partition::visit_mapped_files(job, [&](uint32_t index, const proto::InputFile& file) {
+    if (!url && std::ranges::binary_search(difference.missing_indexes, index) &&
+        !file.has_digest() && !omitted_names.contains_file(file.url()) &&
         !identities.contains(get_identity(file))) {
-      return file.url();
+      url = file.url();
     }
-  }
-  return std::nullopt;
+  });
+  return url;
 }
 
 }  // namespace rangesort::scheduler

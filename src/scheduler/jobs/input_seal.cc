@@ -41,14 +41,9 @@ proto::JobError create_bad_file_error(const std::vector<proto::BadFile>& bad_fil
 }
 
 // Drops the removed sources that were only renamed, or renamed and appended to.
-void drop_renamed_sources(const proto::PinnedInputs& inputs, uint32_t record_size,
+void drop_renamed_sources(std::vector<proto::SourceFile> candidates, uint32_t record_size,
                           proto::Provenance& provenance) {
   if (provenance.removed_sources().empty()) return;
-  std::vector<proto::SourceFile> candidates;
-  candidates.reserve(inputs.get_count() + provenance.removed_sources_size());
-  for (const proto::InputFile& file : inputs.get_files()) {
-    if (file.size_bytes() > 0) candidates.push_back(proto::make_source_file(file));
-  }
   const size_t present_count = candidates.size();
   std::ranges::move(*provenance.mutable_removed_sources(), std::back_inserter(candidates));
   provenance.clear_removed_sources();
@@ -140,6 +135,7 @@ void InputSeal::follow_listing(input::InputListing listing, const InputDifferenc
   } else if (!job_.try_change_input(create_change_error(change, ", and it keeps changing"))) {
     return;
   } else if (keeps_files) {
+    listing = {};  // Lowers the peak memory.
     update_versions(job_.context, job, difference, job.input_change_count() + 1);
   } else {
     replace_input(job_.context, job, std::move(listing.files), std::move(listing.provenance),
@@ -175,13 +171,32 @@ void InputSeal::handle_bad_files(std::vector<proto::BadFile> bad_files) {
 
 void InputSeal::confirm_input() {
   const proto::JobRecord& job = job_.job;
-  std::vector<proto::InputFile> files = partition::list_mapped_files(job);
-  if (!check_range_files(files)) return;
-  proto::InputSet input = proto::pack_input_set(std::move(files));
-  const proto::PinnedInputs inputs(input.packed_inputs());
-  if (!check_duplicates(inputs)) return;
+  // Versions take a fifth of the memory, and are compared only with a source that has no digest.
+  const bool needs_versions =
+      !job.provenance().removed_sources().empty() ||
+      !std::ranges::all_of(job.provenance().inherited_sources(), &proto::SourceFile::has_digest);
+  proto::InputPacker packer;
+  std::vector<proto::SourceFile> sources;
+  sources.reserve(job.packed_inputs().file_count() + job.provenance().removed_sources_size());
+  std::vector<proto::SourceFile> ranges;  // Of earlier outputs.
+  std::optional<std::pair<uint32_t, proto::InputFile>> corrupt_file;
+  partition::visit_mapped_files(job, [&](uint32_t index, proto::InputFile file) {
+    if (!corrupt_file && is_range_file(file) && file.digest().checksum() != file.checksum()) {
+      corrupt_file.emplace(index, file);
+    }
+    proto::SourceFile source = proto::make_source_file(file);
+    if (!needs_versions) delete source.release_version();
+    (file.sorted_output_url().empty() ? sources : ranges).push_back(std::move(source));
+    file.clear_digest();
+    packer.add_file(std::move(file));
+  });
+  if (corrupt_file) return handle_corrupt_range(corrupt_file->first, corrupt_file->second);
+  if (!check_duplicates(sources)) return;
+  proto::InputSet input = std::move(packer).finish_set();
   *input.mutable_provenance() = job.provenance();
-  drop_renamed_sources(inputs, job.request().record_size(), *input.mutable_provenance());
+  std::ranges::move(ranges, std::back_inserter(sources));
+  drop_renamed_sources(std::move(sources), job.request().record_size(),
+                       *input.mutable_provenance());
   if (const auto message = proto::check_measured_count(
           job.request(), input.size().input_bytes() / job.request().record_size())) {
     const auto& bad_files = job.provenance().bad_files();
@@ -194,30 +209,18 @@ void InputSeal::confirm_input() {
   input_ = std::move(input);
 }
 
-bool InputSeal::check_range_files(const std::vector<proto::InputFile>& files) {
-  const auto file = std::ranges::find_if(files, [](const proto::InputFile& file) {
-    return is_range_file(file) && file.digest().checksum() != file.checksum();
-  });
-  if (file == files.end()) return true;
+void InputSeal::handle_corrupt_range(uint32_t file_index, const proto::InputFile& file) {
   job_.error = proto::create_job_error(
       ErrorCode::kInputCorrupt,
       fmt::format("input={}: checksum={:016x} differs from the manifest's checksum={:016x}",
-                  file->url(), file->digest().checksum(), file->checksum()),
-      file->sorted_output_url().empty() ? file->url() : file->sorted_output_url());
+                  file.url(), file.digest().checksum(), file.checksum()),
+      file.sorted_output_url().empty() ? file.url() : file.sorted_output_url());
   // The damage may have occurred in transit.
-  reread_files(job_.context, job_.job, file - files.begin(), 1);
-  return false;
+  reread_files(job_.context, job_.job, file_index, 1);
 }
 
-bool InputSeal::check_duplicates(const proto::PinnedInputs& inputs) {
+bool InputSeal::check_duplicates(std::span<const proto::SourceFile> sources) {
   const proto::JobRecord& job = job_.job;
-  std::vector<proto::SourceFile> sources;
-  sources.reserve(inputs.get_count());
-  for (const proto::InputFile& file : inputs.get_files()) {
-    if (file.sorted_output_url().empty()) {
-      sources.push_back(proto::make_source_file(file));
-    }
-  }
   const Result<std::vector<uint32_t>> skipped_indexes =
       sort::find_duplicate_files(sources, job.provenance(), job.request());
   if (!skipped_indexes.ok()) {

@@ -30,8 +30,8 @@ class InputSeal {
   void follow_listing(input::InputListing listing, const InputDifference& difference);
   void handle_bad_files(std::vector<proto::BadFile> bad_files);
   void confirm_input();
-  bool check_range_files(const std::vector<proto::InputFile>& files);
-  bool check_duplicates(const proto::PinnedInputs& inputs);
+  void handle_corrupt_range(uint32_t file_index, const proto::InputFile& file);
+  bool check_duplicates(std::span<const proto::SourceFile> sources);
 
   ExecutionContext& job_;
   MapStage& maps_;

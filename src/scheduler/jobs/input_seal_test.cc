@@ -139,8 +139,11 @@ TEST_F(InputSealTest, ListingStartsAfterTheLastMapAndSealsTheJob) {
   EXPECT_EQ(get_job().phase(), proto::MAP);
   answer_listing({file_0, file_1});
   EXPECT_EQ(get_job().phase(), proto::COMMIT);
-  EXPECT_EQ(proto::PinnedInputs(get_job()).get_file(0).digest().ordered_checksum(),
-            2 * kRecordedDigest);
+  std::vector<uint64_t> digests;
+  partition::visit_mapped_files(get_job(), [&](uint32_t, const proto::InputFile& file) {
+    digests.push_back(file.digest().ordered_checksum());
+  });
+  EXPECT_THAT(digests, ElementsAre(2 * kRecordedDigest, kRecordedDigest));
 }
 
 TEST_F(InputSealTest, NewAndRefusedNamesDoNotDelayTheSeal) {

@@ -1,6 +1,7 @@
 #include "scheduler/jobs/version_comparison.h"
 
 #include "proto/input_file.h"
+#include "proto/persistent_state.h"
 #include "sort/extent_digester.h"
 
 namespace rangesort::scheduler {
@@ -81,7 +82,8 @@ TaskSet::Policy VersionComparison::create_policy() {
 
 void VersionComparison::handle_success(const Attempt& attempt, const proto::TaskResult& result) {
   const Comparison& comparison = comparisons_[attempt.identity.index()];
-  const proto::MappedSplit& sealed = job_.job.mapped_splits().at(comparison.split->id());
+  const proto::MappedSplit sealed =
+      proto::unpack_contents(job_.job.mapped_splits().at(comparison.split->id()));
   for (int index = 0; index < comparison.extents.size(); ++index) {
     const proto::MappedSplit::Content& expected = sealed.contents(comparison.extent_indexes[index]);
     const proto::MappedSplit::Content& found = result.split().contents(index);
