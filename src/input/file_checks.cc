@@ -1,6 +1,5 @@
 #include "input/file_checks.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -111,18 +110,26 @@ void check_files(const proto::JobRequest& request, InputSelection& selection) {
 // Two paths name one file if device and inode are equal. Size and modification time must agree too,
 // because some network file systems do not have unique inode numbers.
 void check_distinct_files(const std::vector<ListedFile>& files, RefusalList& refusals) {
-  using Identity = std::tuple<uint64_t, std::string_view, storage::FileIdentity>;
+  const auto get_key = [](const ListedFile* listed) {
+    return std::tuple(listed->identity, proto::get_stored_bytes(listed->file),
+                      get_version_time_or_etag(listed->file.version()));
+  };
+  const auto hash_key = [&](const ListedFile* file) { return absl::HashOf(get_key(file)); };
+  const auto has_same_key = [&](const ListedFile* left, const ListedFile* right) {
+    return get_key(left) == get_key(right);
+  };
   absl::flat_hash_set<std::string_view> urls(files.size());
-  absl::flat_hash_map<Identity, std::string_view> url_by_identity;
-  for (const auto& [file, identity] : files) {
-    if (!urls.insert(file.url()).second) {
-      refusals.add_refusal(file.url(), "is named twice");
-    } else if (identity != storage::FileIdentity()) {
-      const auto [entry, is_new] = url_by_identity.try_emplace(
-          {proto::get_stored_bytes(file), get_version_time_or_etag(file.version()), identity},
-          file.url());
+  // Stored keys would add a fifth to the memory of a listing.
+  absl::flat_hash_set<const ListedFile*, decltype(hash_key), decltype(has_same_key)> first_files(
+      files.size(), hash_key, has_same_key);
+  for (const ListedFile& listed : files) {
+    const std::string& url = listed.file.url();
+    if (!urls.insert(url).second) {
+      refusals.add_refusal(url, "is named twice");
+    } else if (listed.identity != storage::FileIdentity()) {
+      const auto [first, is_new] = first_files.insert(&listed);
       if (is_new) continue;
-      refusals.add_refusal(file.url(), "is named twice: it is the same file as {}", entry->second);
+      refusals.add_refusal(url, "is named twice: it is the same file as {}", (*first)->file.url());
     }
   }
 }

@@ -1,6 +1,7 @@
 #include "sort/duplicate_files.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -109,29 +110,39 @@ class SourceMatcher {
     }
   }
 
-  void match_heads() {
-    std::vector<Posting> postings;
-    postings.reserve(sources_.size() * (kHeadRecordCount - 1));
-    // The earlier source stands for an equal one.
-    const auto is_indexed = [&](uint32_t index) {
-      return matches_[index].relation != Relation::kEqual;
-    };
+  // The earlier source stands for an equal one.
+  Hashes get_indexed_hashes(uint32_t index) const {
+    return matches_[index].relation == Relation::kEqual ? Hashes()
+                                                        : get_distinct_hashes(get_digest(index));
+  }
+
+  absl::flat_hash_set<uint32_t> find_shared_hashes() const {
+    std::vector<uint32_t> hashes;
+    hashes.reserve(sources_.size() * (kHeadRecordCount - 1));
     for (uint32_t index = 0; index < sources_.size(); ++index) {
-      if (!is_indexed(index)) continue;
-      for (const uint32_t hash : get_distinct_hashes(get_digest(index))) {
-        postings.push_back({hash, index});
+      std::ranges::copy(get_indexed_hashes(index), std::back_inserter(hashes));
+    }
+    std::ranges::sort(hashes);
+    absl::flat_hash_set<uint32_t> shared_hashes;
+    for (size_t index = 1; index < hashes.size(); ++index) {
+      if (hashes[index - 1] == hashes[index]) shared_hashes.insert(hashes[index]);
+    }
+    return shared_hashes;
+  }
+
+  void match_heads() {
+    const absl::flat_hash_set<uint32_t> shared_hashes = find_shared_hashes();
+    std::vector<uint32_t> indexes;
+    std::vector<Posting> postings;
+    for (uint32_t index = 0; index < sources_.size(); ++index) {
+      const size_t earlier_count = postings.size();
+      for (const uint32_t hash : get_indexed_hashes(index)) {
+        if (shared_hashes.contains(hash)) postings.push_back({hash, index});
       }
+      if (postings.size() > earlier_count) indexes.push_back(index);
     }
     std::ranges::sort(postings);
-    std::vector<bool> has_shared_hash(sources_.size());
-    for (size_t index = 1; index < postings.size(); ++index) {
-      if (postings[index - 1].hash != postings[index].hash) continue;
-      has_shared_hash[postings[index - 1].source_index] = true;
-      has_shared_hash[postings[index].source_index] = true;
-    }
-    for (uint32_t index = 0; index < sources_.size(); ++index) {
-      if (has_shared_hash[index]) match_head(index, postings);
-    }
+    for (const uint32_t index : indexes) match_head(index, postings);
   }
 
   // A source with a short head needs fewer shared records, so it looks for later sources too.

@@ -1,10 +1,12 @@
 """The coordinator's memory and log grow by a small constant for each range, run and file."""
 
+import numpy as np
 import pytest
 
 from support.checker import check_output
+from support.namespace import Namespace
 from support.process import wait_until
-from support.records import create_job, make_records
+from support.records import Job, create_job, make_records
 
 RECORD_COUNT = 600_000
 # At these rates, the 34,000 ranges and runs of 40 TB take 270 MB of memory and 34 MB of log.
@@ -45,16 +47,24 @@ def test_memory_and_log_are_bounded_for_each_range_and_run(cluster, storage, ran
 
 def test_memory_is_bounded_for_each_input_file(cluster, storage):
     """Covers a job and its repeated command, which also reads the published input list."""
+    # A disk can take minutes to delete this many files.
+    namespace = cluster.enter_context(Namespace("mount"))
+    input_directory = storage.root / "input"
+    input_directory.mkdir(parents=True)
+    namespace.run_command("mount", "-t", "tmpfs", "tmpfs", input_directory)
+    cluster.prefix = namespace.prefix
     coordinator = cluster.start_coordinator()
-    cluster.start(1)
-    file_counts, peak_rss_bytes = (5000, 35_000), []
+    cluster.start(1, memory="256MiB")
+    file_counts, peak_rss_bytes = (10_000, 50_000), []
+    # A file of 16 records has a whole head, and so the largest digest.
+    contents = make_records(16 * file_counts[-1]).reshape(file_counts[-1], 16, -1)
     for file_count in file_counts:
-        # A file of 16 records has a whole head, and so the largest digest.
-        job = create_job(storage, make_records(16 * file_count), file_count=file_count,
-                         directory=f"input-{file_count}", output=f"output-{file_count}")
+        for index in range(file_count):
+            path = input_directory / f"{index:06}.dat"
+            namespace.resolve_path(path).write_bytes(contents[index].tobytes())
+        job = Job(storage, np.vstack(contents[:file_count]), output=f"output-{file_count}")
         assert cluster.run_job(job)["job_id"] == cluster.run_job(job)["job_id"]
         peak_rss_bytes.append(coordinator.get_peak_rss_bytes())
     check_output(job)
-    url_bytes = len(storage.get_url(storage.list_files(job.inputs[0])[0]))
-    assert (peak_rss_bytes[1] - peak_rss_bytes[0]) / (file_counts[1] - file_counts[0]) <= (
-        MAX_RSS_BYTES_PER_FILE + MAX_RSS_BYTES_PER_URL_BYTE * url_bytes)
+    bytes_per_file = (peak_rss_bytes[1] - peak_rss_bytes[0]) / (file_counts[1] - file_counts[0])
+    assert bytes_per_file <= MAX_RSS_BYTES_PER_FILE + MAX_RSS_BYTES_PER_URL_BYTE * len(str(path))
