@@ -290,7 +290,7 @@ void LogDriver::start_compaction() {
   if (!compaction) return;
   const MutexLock lock(&mutex_);
   is_compacting_ = true;
-  threads_.start_thread([this, compaction = *std::move(compaction)] {
+  threads_.start_thread([this, compaction = *std::move(compaction)]() mutable {
     const Status status = compaction.compact_log();
     if (!status.ok()) log_warning("state log compaction failed: {}", get_message(status));
     const MutexLock exit_lock(&mutex_);

@@ -76,7 +76,7 @@ struct StateLog::Listing {
 StateLog::PendingSegment::PendingSegment(proto::LogSegment next_segment)
     : segment(std::move(next_segment)), content(encode_log_segment(segment)) {}
 
-Status LogCompaction::compact_log() const {
+Status LogCompaction::compact_log() {
   const auto check_checksum = [&](const std::string& url, uint64_t checksum) {
     if (checksum == segment_checksum) return Status();
     return storage::make_storage_error(StatusCode::kAborted, url, "belongs to another state log");
@@ -91,9 +91,10 @@ Status LogCompaction::compact_log() const {
   const std::string snapshot_url = get_file_url(directory_url, segment_number, kSnapshotSuffix);
   Status status = storage->create_if_absent(snapshot_url, snapshot);
   if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+  const size_t snapshot_hash = std::hash<std::string>()(std::exchange(snapshot, {}));
   RS_ASSIGN_OR_RETURN(const std::string content, storage->read_file(snapshot_url, kMaxFileBytes));
   // Decoding would take as much memory as the state, and longer than encoding it.
-  if (content != snapshot) {
+  if (std::hash<std::string>()(content) != snapshot_hash) {
     RS_ASSIGN_OR_RETURN(const proto::LogSegment stored, decode_log_segment(content, snapshot_url));
     RS_RETURN_IF_ERROR(check_checksum(snapshot_url, stored.previous_checksum()));
   }

@@ -29,7 +29,7 @@ inline bool is_fenced(const Status& status) { return status.code() == StatusCode
 // run on another thread, arbitrarily late or never, and a failure needs no handling. Deletes
 // nothing unless the directory still holds its log, and the stored snapshot is intact.
 struct LogCompaction {
-  Status compact_log() const;
+  Status compact_log();  // Frees `snapshot`.
 
   storage::Storage* storage;
   std::string directory_url;

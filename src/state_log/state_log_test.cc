@@ -35,7 +35,7 @@ struct LogDirectory {
     for (int index = 0; index < record_count; ++index) {
       confirmed_names.push_back(std::to_string(confirmed_names.size()));
       ASSERT_EQ(append_name(log, confirmed_names.back()), Status());
-      if (const std::optional<LogCompaction> compaction = log.take_compaction()) {
+      if (std::optional<LogCompaction> compaction = log.take_compaction()) {
         ASSERT_EQ(compaction->compact_log(), Status());
       }
     }
@@ -171,7 +171,7 @@ TEST(StateLogTest, LateCompactionLeavesAnotherLogInItsDirectoryAlone) {
   for (const size_t record_count : {1, 5}) {
     LogDirectory directory;
     StateLog old_leader = directory.start_leader("old");
-    const LogCompaction compaction = prepare_compaction(old_leader);
+    LogCompaction compaction = prepare_compaction(old_leader);
     directory.storage.set_files({});
     StateLog new_leader = directory.start_leader("new");
     for (size_t index = 0; index < record_count; ++index) {
@@ -185,7 +185,7 @@ TEST(StateLogTest, LateCompactionLeavesAnotherLogInItsDirectoryAlone) {
 TEST(StateLogTest, CompactionKeepsSegmentsIfTheStoredSnapshotIsDamaged) {
   LogDirectory directory;
   StateLog leader = directory.start_leader("first");
-  const LogCompaction compaction = prepare_compaction(leader);
+  LogCompaction compaction = prepare_compaction(leader);
   const std::string url = fmt::format("/state/{:020}.snapshot", compaction.segment_number);
   directory.storage.put_file(url, compaction.snapshot.substr(1));
   EXPECT_EQ(compaction.compact_log().code(), StatusCode::kDataLoss);

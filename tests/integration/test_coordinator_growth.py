@@ -1,5 +1,7 @@
 """The coordinator's memory and log grow by a small constant for each range, run and file."""
 
+import tempfile
+
 import numpy as np
 import pytest
 
@@ -15,9 +17,8 @@ MAX_LOG_BYTES_PER_TASK = 1000
 MAX_BASE_LOG_BYTES = 10_000
 # The first job's threads and buffers, and the pages of the binary that it uses.
 MAX_BASE_RSS_BYTES = 6 * 2**20
-# The listing holds each URL, and the input list does. That is 1 KiB for a URL of 112 bytes.
-MAX_RSS_BYTES_PER_FILE = 800
-MAX_RSS_BYTES_PER_URL_BYTE = 2
+MAX_RSS_BYTES_PER_FILE = 1024
+URL_BYTES = 64
 
 
 @pytest.mark.parametrize("range_count", [1, 3000])
@@ -48,9 +49,8 @@ def test_memory_and_log_are_bounded_for_each_range_and_run(cluster, storage, ran
 def test_memory_is_bounded_for_each_input_file(cluster, storage):
     """Covers a job and its repeated command, which also reads the published input list."""
     # A disk can take minutes to delete this many files.
+    input_directory = cluster.enter_context(tempfile.TemporaryDirectory(dir="/tmp"))
     namespace = cluster.enter_context(Namespace("mount"))
-    input_directory = storage.root / "input"
-    input_directory.mkdir(parents=True)
     namespace.run_command("mount", "-t", "tmpfs", "tmpfs", input_directory)
     cluster.prefix = namespace.prefix
     coordinator = cluster.start_coordinator()
@@ -60,11 +60,12 @@ def test_memory_is_bounded_for_each_input_file(cluster, storage):
     contents = make_records(16 * file_counts[-1]).reshape(file_counts[-1], 16, -1)
     for file_count in file_counts:
         for index in range(file_count):
-            path = input_directory / f"{index:06}.dat"
+            path = f"{input_directory}/{index:06}".ljust(URL_BYTES, "x")
             namespace.resolve_path(path).write_bytes(contents[index].tobytes())
-        job = Job(storage, np.vstack(contents[:file_count]), output=f"output-{file_count}")
+        job = Job(storage, np.vstack(contents[:file_count]), inputs=(input_directory,),
+                  output=f"output-{file_count}")
         assert cluster.run_job(job)["job_id"] == cluster.run_job(job)["job_id"]
         peak_rss_bytes.append(coordinator.get_peak_rss_bytes())
     check_output(job)
     bytes_per_file = (peak_rss_bytes[1] - peak_rss_bytes[0]) / (file_counts[1] - file_counts[0])
-    assert bytes_per_file <= MAX_RSS_BYTES_PER_FILE + MAX_RSS_BYTES_PER_URL_BYTE * len(str(path))
+    assert bytes_per_file <= MAX_RSS_BYTES_PER_FILE
