@@ -10,6 +10,8 @@ foreach(first_seed RANGE 1 2000 100)
   add_test(NAME simulation/seed_${first_seed} COMMAND simulator --seed ${first_seed} --count 100)
 endforeach()
 add_test(NAME simulation/scenarios COMMAND simulator --scenario all)
+# The budget covers the ranges of one end, or one range of each, depending on the seed.
+add_test(NAME simulation/broken_link COMMAND simulator --scenario broken-link --count 10)
 
 add_executable(projection
   cost_model_holder.cc cost_model_worker.cc event_loop.cc fiber.cc projection.cc

@@ -372,6 +372,9 @@ void revoke_range_during_drain(World& world) {
   wait_for_event(world, "REDUCE_TASK");
   const auto& holder = *std::ranges::max_element(
       world.workers, {}, [](const auto& worker) { return worker->get_disk().get_used_bytes(); });
+  std::set<uint64_t> split_ids;
+  for (const auto& [name, run] : holder->get_disk().runs.begin()->second)
+    split_ids.insert(run->description.split_id());
   request_drain(world, *holder);
   const proto::JobRecord* job = nullptr;
   while (job == nullptr || job->accepted_files().empty()) {
@@ -382,6 +385,9 @@ void revoke_range_during_drain(World& world) {
   wait_for_event(world, "commit_started");
   world.checker.check_condition(is_any_map_running(world), "the drain ended before the commit");
   wait_for_event(world, "REDUCE_TASK");
+  wait_for_event(world, "commit_started");
+  world.checker.check_condition(world.waste.compute_totals().map_rerun_count == split_ids.size(),
+                                "the drained worker's maps did not rerun once each");
 }
 
 }  // namespace
