@@ -82,3 +82,17 @@ then joined the blocks; it now uses four threads and one array. Incompressible r
 in `sort` but twice the time: the likely cause is that a file of unknown size was not
 preallocated, so each direct write extended it. Segments of known size now are. The effect of these
 two changes has not been timed, and this disk's write times vary twofold.
+
+## Incompressible records, again
+
+With zstd output they cost 8% more CPU than without, against a limit of 5%. Samples of 3 GB on 4
+workers, in ranges of 47 MB, of about 8,500 in all:
+
+| Extra work | Before | After | Change |
+|---|---|---|---|
+| A copy from the frame's buffer to the file's | 230 | 0 | Raw blocks hold whole records, so the merge writes into the file's buffer. |
+| Probing | 240 | 120 | Four frames instead of eight |
+| XXH64, which `zstd -t` checks | 235 | 260 | Kept; it is now computed in parts. |
+
+That leaves 4%. The totals of equal runs differ by more than this, because the kernel's zeroing of
+new pages takes between 90 and 2,200 samples. We first took that for a cost of the writer.

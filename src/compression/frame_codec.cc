@@ -1,11 +1,10 @@
 #include "compression/frame_codec.h"
 
 #define ZSTD_STATIC_LINKING_ONLY
-#include <xxhash.h>
 #include <zstd.h>
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
+#include <climits>
 
 #include "base/sizes.h"
 
@@ -20,11 +19,10 @@ constexpr int kLevel = 1;
 constexpr unsigned char kFrameDescriptor = 0b1010'0100;
 // RFC 8878, section 3.1.1.2: a block header is the size, type 0 for raw, and a flag for the last.
 constexpr int kBlockSizeShift = 3;
-
-template <size_t Size>
-std::span<const std::byte> get_bytes(const std::array<unsigned char, Size>& field) {
-  return std::as_bytes(std::span(field));
-}
+constexpr size_t kMagicBytes = 4;
+constexpr size_t kContentSizeBytes = 4;
+constexpr size_t kBlockHeaderBytes = 3;
+constexpr size_t kChecksumBytes = 4;
 
 }  // namespace
 
@@ -48,27 +46,54 @@ Result<std::span<const std::byte>> FrameEncoder::encode_frame(std::span<const st
                     content.size(), ZSTD_getErrorName(size_bytes));
 }
 
-size_t UncompressedFrame::get_frame_bytes(size_t content_bytes) {
-  return sizeof frame_header_ + content_bytes + sizeof checksum_ +
-         divide_rounding_up(content_bytes, ZSTD_BLOCKSIZE_MAX) * sizeof block_headers_[0];
+RawFrameEncoder::RawFrameEncoder(uint32_t record_size)
+    : record_size_(record_size),
+      max_block_bytes_(size_t{ZSTD_BLOCKSIZE_MAX} / record_size * record_size) {}
+
+size_t RawFrameEncoder::get_frame_bytes(size_t content_bytes) const {
+  return kMagicBytes + sizeof kFrameDescriptor + kContentSizeBytes + content_bytes +
+         divide_rounding_up(content_bytes, max_block_bytes_) * kBlockHeaderBytes + kChecksumBytes;
 }
 
-ByteSpans UncompressedFrame::encode_frame(std::span<const std::byte> content) {
-  boost::endian::store_little_u32(frame_header_.data(), ZSTD_MAGICNUMBER);
-  frame_header_[sizeof(uint32_t)] = kFrameDescriptor;
-  boost::endian::store_little_u32(&frame_header_[sizeof(uint32_t) + 1], content.size());
-  boost::endian::store_little_u32(checksum_.data(), XXH64(content.data(), content.size(), 0));
-  block_headers_.resize(divide_rounding_up(content.size(), ZSTD_BLOCKSIZE_MAX));
-  ByteSpans parts = {get_bytes(frame_header_)};
-  for (auto& header : block_headers_) {
-    const auto block = content.first(std::min<size_t>(content.size(), ZSTD_BLOCKSIZE_MAX));
-    content = content.subspan(block.size());
-    boost::endian::store_little_u24(header.data(),
-                                    block.size() << kBlockSizeShift | (content.empty() ? 1 : 0));
-    parts.insert(parts.end(), {get_bytes(header), block});
+void RawFrameEncoder::add_field(uint32_t value, size_t size_bytes) {
+  for (; size_bytes > 0; --size_bytes, value >>= CHAR_BIT) {
+    fields_.push_back(static_cast<std::byte>(value));
   }
-  parts.push_back(get_bytes(checksum_));
-  return parts;
+}
+
+void RawFrameEncoder::start_frame(size_t content_bytes) {
+  add_field(ZSTD_MAGICNUMBER, kMagicBytes);
+  add_field(kFrameDescriptor, sizeof kFrameDescriptor);
+  add_field(content_bytes, kContentSizeBytes);
+  XXH64_reset(&checksum_, 0);
+  content_bytes_ = content_bytes;
+  start_block();
+}
+
+void RawFrameEncoder::start_block() {
+  block_bytes_ = std::min(content_bytes_, max_block_bytes_);
+  add_field(block_bytes_ << kBlockSizeShift | (block_bytes_ == content_bytes_ ? 1 : 0),
+            kBlockHeaderBytes);
+}
+
+Result<size_t> RawFrameEncoder::produce_bytes(std::span<std::byte> space,
+                                              const ContentSource& produce_content) {
+  const size_t field_bytes = fields_.size();
+  std::ranges::copy(fields_, space.begin());
+  fields_.clear();
+  space = space.subspan(field_bytes, std::min(space.size() - field_bytes, block_bytes_));
+  if (space.size() < record_size_) return field_bytes;
+  RS_ASSIGN_OR_RETURN(const size_t size_bytes,
+                      produce_content(space.first(space.size() / record_size_ * record_size_)));
+  XXH64_update(&checksum_, space.data(), size_bytes);
+  content_bytes_ -= size_bytes;
+  block_bytes_ -= size_bytes;
+  if (content_bytes_ == 0) {
+    add_field(XXH64_digest(&checksum_), kChecksumBytes);
+  } else if (block_bytes_ == 0) {
+    start_block();
+  }
+  return field_bytes + size_bytes;
 }
 
 FrameDecoder::FrameDecoder() : context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {

@@ -1,8 +1,11 @@
 // Single zstd frames with a content size and a checksum, encoded and decoded in memory.
 #pragma once
 
-#include <array>
+#include <xxhash.h>
+
 #include <cstddef>
+#include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -14,9 +17,7 @@ struct ZSTD_DCtx_s;
 
 namespace rangesort::compression {
 
-using ByteSpans = std::vector<std::span<const std::byte>>;
-
-// Returns a bound of the size of a frame from FrameEncoder or UncompressedFrame.
+// Returns a bound of the size of a frame from FrameEncoder or RawFrameEncoder.
 size_t get_max_frame_bytes(size_t content_bytes);
 
 // Allocates no memory. Not thread-safe.
@@ -34,19 +35,34 @@ class FrameEncoder {
   ZSTD_CCtx_s* context_;  // In the workspace.
 };
 
-// A frame of raw blocks, whose size is known before its content. The library cannot write one.
-class UncompressedFrame {
+// Writes frames of raw blocks, whose size is known before their content. The library cannot. The
+// content is produced directly in the output, so each block holds whole records.
+class RawFrameEncoder {
  public:
-  static size_t get_frame_bytes(size_t content_bytes);
+  // Writes at least one record to a span that holds one, and returns the number of bytes.
+  using ContentSource = std::function<Result<size_t>(std::span<std::byte>)>;
 
-  // Returns the parts of the frame in order. They refer to `content`, which is not empty, and to
-  // this object until the next call.
-  ByteSpans encode_frame(std::span<const std::byte> content);
+  explicit RawFrameEncoder(uint32_t record_size);
+
+  size_t get_frame_bytes(size_t content_bytes) const;
+  // Requires: `content_bytes` is a positive number of whole records, and !needs_content().
+  void start_frame(size_t content_bytes);
+  bool needs_content() const { return content_bytes_ > 0; }
+  // Writes the next bytes to `space` and returns their count, which is 0 after the last frame.
+  // Requires: `space` holds one record, and at least 16 bytes.
+  Result<size_t> produce_bytes(std::span<std::byte> space, const ContentSource& produce_content);
 
  private:
-  std::array<unsigned char, 9> frame_header_{};
-  std::vector<std::array<unsigned char, 3>> block_headers_;
-  std::array<unsigned char, 4> checksum_{};
+  void add_field(uint32_t value, size_t size_bytes);
+  void start_block();
+
+  uint32_t record_size_;
+  size_t max_block_bytes_;
+  XXH64_state_t checksum_{};
+  std::vector<std::byte> fields_;  // They precede the next content.
+  // What remains of the frame and of its current block.
+  size_t content_bytes_ = 0;
+  size_t block_bytes_ = 0;
 };
 
 // Needs no window beside the content, whatever a frame's header states. Not thread-safe.

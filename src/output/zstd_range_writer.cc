@@ -15,14 +15,13 @@
 namespace rangesort::output {
 namespace {
 
-using compression::ByteSpans;
-using compression::UncompressedFrame;
+using ByteSpans = std::vector<std::span<const std::byte>>;
 
 // A frame that saves less than 1/32 of its content counts as incompressible.
 constexpr size_t kMinSavingDivisor = 32;
-// After this many in succession, about 2 MiB, frames are written without compression. Their size
+// After this many in succession, about 1 MiB, frames are written without compression. Their size
 // is then known in advance, so one request sends any number of them, as it does raw records.
-constexpr size_t kProbeFrameCount = 8;
+constexpr size_t kProbeFrameCount = 4;
 // Compression is tried again with each segment, and after this many frames: about 256 MiB.
 constexpr uint64_t kMaxUncompressedFrameCount = 1024;
 // With a frame and the seek table, spare memory forms one segment.
@@ -36,10 +35,16 @@ class SegmentReader {
   uint64_t get_offset_bytes() const { return offset_bytes_; }
   uint64_t get_remaining_bytes() const { return segment_.size_bytes - offset_bytes_; }
 
+  // Fills a prefix of `space`, and returns its size.
+  Result<size_t> read_some_records(std::span<std::byte> space) {
+    RS_ASSIGN_OR_RETURN(const size_t size_bytes, segment_.produce_bytes(offset_bytes_, space));
+    offset_bytes_ += size_bytes;
+    return size_bytes;
+  }
+
   Status read_records(std::span<std::byte> records) {
     while (!records.empty()) {
-      RS_ASSIGN_OR_RETURN(const size_t size_bytes, segment_.produce_bytes(offset_bytes_, records));
-      offset_bytes_ += size_bytes;
+      RS_ASSIGN_OR_RETURN(const size_t size_bytes, read_some_records(records));
       records = records.subspan(size_bytes);
     }
     return {};
@@ -78,6 +83,7 @@ class ZstdRangeWriter final : public RangeWriter {
   ZstdRangeWriter(const Options& options, std::unique_ptr<storage::PendingFile> file,
                   std::span<std::byte> workspace)
       : url_(options.url),
+        record_size_(options.record_size),
         total_bytes_(options.record_count ? *options.record_count * options.record_size
                                           : UINT64_MAX),
         file_(std::move(file)),
@@ -175,28 +181,31 @@ class ZstdRangeWriter final : public RangeWriter {
     const uint64_t end_framed_bytes = framed_bytes_ + reader.get_remaining_bytes();
     const size_t first_index = frame_sizes_.size();
     uint64_t size_bytes = spilled_frames.size();
+    compression::RawFrameEncoder encoder(record_size_);
     while (!has_all_frames() && framed_bytes_ + get_next_content_bytes() <= end_framed_bytes &&
            frame_sizes_.size() - first_index < kMaxUncompressedFrameCount) {
-      add_frame_size(UncompressedFrame::get_frame_bytes(get_next_content_bytes()));
+      add_frame_size(encoder.get_frame_bytes(get_next_content_bytes()));
       size_bytes += frame_sizes_.back().stored_bytes;
     }
     const std::span<const std::byte> seek_table = get_final_seek_table();
-    UncompressedFrame frame;
     ByteSpans parts;
     size_t frame_index = first_index;
     const auto produce_bytes = [&](uint64_t offset_bytes,
                                    std::span<std::byte> space) -> Result<size_t> {
       if (offset_bytes == 0) {
         RS_RETURN_IF_ERROR(reader.seek_to_offset(start_offset_bytes, content_));
+        encoder = compression::RawFrameEncoder(record_size_);
         parts = {spilled_frames};
         frame_index = first_index;
       }
       if (const size_t moved_bytes = move_bytes(parts, space)) return moved_bytes;
-      const std::span<std::byte> content = content_.first(frame_sizes_[frame_index].content_bytes);
-      RS_RETURN_IF_ERROR(reader.read_records(content));
-      parts = frame.encode_frame(content);
-      if (++frame_index == frame_sizes_.size()) parts.push_back(seek_table);
-      return move_bytes(parts, space);
+      if (!encoder.needs_content() && frame_index < frame_sizes_.size()) {
+        encoder.start_frame(frame_sizes_[frame_index++].content_bytes);
+      }
+      // Only the last checksum precedes the table.
+      if (!encoder.needs_content()) parts = {seek_table};
+      return encoder.produce_bytes(space,
+                                   std::bind_front(&SegmentReader::read_some_records, &reader));
     };
     return append_segment({size_bytes + seek_table.size(), produce_bytes});
   }
@@ -219,6 +228,7 @@ class ZstdRangeWriter final : public RangeWriter {
   }
 
   const std::string url_;
+  const uint32_t record_size_;
   uint64_t total_bytes_;  // UINT64_MAX while it is unknown.
   const std::unique_ptr<storage::PendingFile> file_;
   const std::span<std::byte> content_;  // One block of records.

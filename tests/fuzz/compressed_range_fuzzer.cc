@@ -24,18 +24,30 @@ std::string encode_file(FuzzedDataProvider& input, std::span<const std::byte> co
   std::vector<std::byte> workspace(256 * 1024);
   std::vector<std::byte> output(compression::get_max_frame_bytes(block_bytes));
   compression::FrameEncoder encoder(workspace, block_bytes);
-  compression::UncompressedFrame uncompressed_frame;
+  compression::RawFrameEncoder raw_encoder(/*record_size=*/1);
   std::vector<compression::FrameSize> frame_sizes;
   std::string file;
   while (!content.empty()) {
     const auto block = content.first(std::min(content.size(), block_bytes));
     content = content.subspan(block.size());
     const size_t frame_offset = file.size();
-    const compression::ByteSpans parts =
-        input.ConsumeBool() ? uncompressed_frame.encode_frame(block)
-                            : compression::ByteSpans{encoder.encode_frame(block, output).value()};
-    for (const auto part : parts)
-      file.append(reinterpret_cast<const char*>(part.data()), part.size());
+    const auto append_bytes = [&](std::span<const std::byte> bytes) {
+      file.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    };
+    if (input.ConsumeBool()) {
+      std::span<const std::byte> unread = block;
+      const auto produce_content = [&](std::span<std::byte> space) {
+        std::ranges::copy(unread.first(space.size()), space.begin());
+        unread = unread.subspan(space.size());
+        return space.size();
+      };
+      raw_encoder.start_frame(block.size());
+      while (const size_t size_bytes = raw_encoder.produce_bytes(output, produce_content).value()) {
+        append_bytes(std::span(output).first(size_bytes));
+      }
+    } else {
+      append_bytes(encoder.encode_frame(block, output).value());
+    }
     frame_sizes.push_back(
         {static_cast<uint32_t>(file.size() - frame_offset), static_cast<uint32_t>(block.size())});
   }
