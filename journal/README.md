@@ -31,6 +31,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [read-cache](read-cache.md): the worker's own cache for runs on disk.
 - [holder-count](holder-count.md): fewer holders at 1,000 workers. Its timeouts are **replaced** by failure-policy.
 - [cluster-data-path](cluster-data-path.md): task and request sizes on VMs.
+- [idle-time](idle-time.md): where the main job waits on VMs, and dividing the last ranges among hosts.
 - [rebalancing](rebalancing.md): balanced ranges from any sample. Its counting from blocks is **replaced** by rebalancing-at-scale.
 - [rebalancing-at-scale](rebalancing-at-scale.md): counting from sparse key indexes.
 - [cuts](cuts.md): a range bound inside a block is made cheap, instead of making the sample better.
