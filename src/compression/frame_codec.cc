@@ -14,6 +14,8 @@ namespace {
 // Lower levels save little time on sorted records, and higher ones no space:
 // journal/compressed-output.md.
 constexpr int kLevel = 1;
+// A table of 16 KiB stays in the L1 cache, unlike the level's own 64 KiB.
+constexpr int kHashLog = 12;
 
 // RFC 8878, section 3.1.1.1.1: a content size of 4 bytes, a single segment, and a checksum.
 constexpr unsigned char kFrameDescriptor = 0b1010'0100;
@@ -33,6 +35,7 @@ FrameEncoder::FrameEncoder(std::span<std::byte> workspace, size_t max_content_by
   RS_CHECK(context_ != nullptr && ZSTD_estimateCCtxSize_usingCParams(ZSTD_getCParams(
                                       kLevel, max_content_bytes, 0)) <= workspace.size());
   RS_CHECK(ZSTD_isError(ZSTD_CCtx_setParameter(context_, ZSTD_c_compressionLevel, kLevel)) == 0);
+  RS_CHECK(ZSTD_isError(ZSTD_CCtx_setParameter(context_, ZSTD_c_hashLog, kHashLog)) == 0);
   RS_CHECK(ZSTD_isError(ZSTD_CCtx_setParameter(context_, ZSTD_c_contentSizeFlag, 1)) == 0);
   RS_CHECK(ZSTD_isError(ZSTD_CCtx_setParameter(context_, ZSTD_c_checksumFlag, 1)) == 0);
 }
