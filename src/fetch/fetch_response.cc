@@ -152,7 +152,8 @@ Result<FetchResponse::OpenSlice> FetchResponse::open_slice(uint32_t run_id, Open
     OpenSlice slice{reader, run::get_run_slice(lower, upper)};
     if (slice.extent.record_count == 0) return slice;
     slice.file_range = {lower.block_begin.file_offset, upper.block_end.file_offset};
-    RS_ASSIGN_OR_RETURN(const auto positions, reader->locate_slice_cuts(inner_cuts_, workspace));
+    RS_ASSIGN_OR_RETURN(const auto positions,
+                        reader->locate_cuts(inner_cuts_, workspace, run::CutDensity::kSparse));
     for (size_t index = 0; index < positions.size(); ++index) {
       slice.window_ends[index] = positions[index].ordinal - lower.ordinal;
     }

@@ -26,9 +26,8 @@ RunIndexCache::Key make_page_key(uint64_t cache_id, uint64_t page_index) {
 }
 
 RunIndexCache::Key make_cut_key(uint64_t cache_id, const sort::Cut& cut) {
-  const std::string bytes = fmt::format("{} {} {}", cut.run_id, cut.ordinal, cut.key);
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return {2 * cache_id + 1, hash.low64, hash.high64};
+  const XXH128_hash_t hash = XXH3_128bits_withSeed(cut.key.data(), cut.key.size(), cut.ordinal);
+  return {2 * cache_id + 1, hash.low64, hash.high64 + cut.run_id};
 }
 
 RunPosition make_position(const BlockBoundary& boundary) {
@@ -258,8 +257,12 @@ Result<std::optional<RunPosition>> RunReader::find_known_position(const sort::Cu
 Result<FileRange> RunReader::find_cut_blocks(const sort::Cut& cut,
                                              std::span<std::byte> workspace) const {
   RS_ASSIGN_OR_RETURN(const std::optional<RunPosition> position, find_known_position(cut));
-  if (position)
-    return FileRange{position->block_begin.file_offset, position->block_end.file_offset};
+  if (!position) return estimate_cut_blocks(cut, workspace);
+  return FileRange{position->block_begin.file_offset, position->block_end.file_offset};
+}
+
+Result<FileRange> RunReader::estimate_cut_blocks(const sort::Cut& cut,
+                                                 std::span<std::byte> workspace) const {
   RS_ASSIGN_OR_RETURN(const auto bounds, read_partition_bounds(find_partition(cut)));
   const auto& [begin, end] = bounds;
   if (begin.ordinal >= end.ordinal) return FileRange{begin.file_offset, begin.file_offset};
@@ -274,24 +277,13 @@ Result<FileRange> RunReader::find_cut_blocks(const sort::Cut& cut,
 
 Result<RunPosition> RunReader::locate_cut(const sort::Cut& cut,
                                           std::span<std::byte> workspace) const {
-  RS_ASSIGN_OR_RETURN(const auto positions, locate_slice_cuts({&cut, 1}, workspace));
+  RS_ASSIGN_OR_RETURN(const auto positions, locate_cuts({&cut, 1}, workspace, CutDensity::kSparse));
   return positions.front();
 }
 
-Result<std::vector<RunPosition>> RunReader::locate_slice_cuts(
-    std::span<const sort::Cut> cuts, std::span<std::byte> workspace) const {
-  for (const sort::Cut& cut : cuts) {
-    if (cached_file_->get_read_cache() == nullptr) break;
-    RS_ASSIGN_OR_RETURN(const std::optional<RunPosition> position, find_known_position(cut));
-    if (position) continue;
-    RS_ASSIGN_OR_RETURN(const FileRange blocks, find_cut_blocks(cut, workspace));
-    cached_file_->load_range(blocks);
-  }
-  return locate_cuts(cuts, workspace);
-}
-
 Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const sort::Cut> cuts,
-                                                        std::span<std::byte> workspace) const {
+                                                        std::span<std::byte> workspace,
+                                                        CutDensity density) const {
   if (!std::ranges::is_sorted(cuts)) {
     return make_error(StatusCode::kInvalidArgument, "cuts are not increasing: cut_count={}",
                       cuts.size());
@@ -303,8 +295,12 @@ Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const sort::Cu
     RS_ASSIGN_OR_RETURN(const std::optional<RunPosition> position, find_known_position(cut));
     if (position) {
       positions[index] = *position;
-    } else {
-      searches.push_back({&cut, find_partition(cut), &positions[index]});
+      continue;
+    }
+    searches.push_back({&cut, find_partition(cut), &positions[index]});
+    if (density == CutDensity::kSparse && cached_file_->get_read_cache() != nullptr) {
+      RS_ASSIGN_OR_RETURN(const FileRange blocks, estimate_cut_blocks(cut, workspace));
+      cached_file_->load_range(blocks);
     }
   }
   for (auto begin = searches.begin(); begin != searches.end();) {

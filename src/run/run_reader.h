@@ -54,6 +54,9 @@ struct RunSlice {
 // Returns the slice between two positions of one run; an empty one if `upper` precedes `lower`.
 RunSlice get_run_slice(const RunPosition& lower, const RunPosition& upper);
 
+// Searches for dense cuts share large disk reads. Those for sparse cuts read only their blocks.
+enum class CutDensity { kDense, kSparse };
+
 struct RunIdentity {
   uint64_t name = 0;
   uint32_t run_id = 0;  // Its rank in the seal, which only cuts and samples depend on.
@@ -98,11 +101,8 @@ class RunReader {
 
   // As locate_cut for each of the increasing `cuts`, at a total cost of about one pass at most.
   Result<std::vector<RunPosition>> locate_cuts(std::span<const sort::Cut> cuts,
-                                               std::span<std::byte> workspace) const;
-
-  // As locate_cuts for a few cuts, whose searches need no large disk read.
-  Result<std::vector<RunPosition>> locate_slice_cuts(std::span<const sort::Cut> cuts,
-                                                     std::span<std::byte> workspace) const;
+                                               std::span<std::byte> workspace,
+                                               CutDensity density = CutDensity::kDense) const;
 
   // Encodes the records of `edge` as one block in `output`, which holds kMaxBlockBytes, and returns
   // the size of that block.
@@ -150,6 +150,7 @@ class RunReader {
   Result<OpenBlock> read_block_with_record(uint64_t ordinal, std::span<std::byte> workspace) const;
   size_t find_partition(const sort::Cut& cut) const;
   Result<std::optional<RunPosition>> find_known_position(const sort::Cut& cut) const;
+  Result<FileRange> estimate_cut_blocks(const sort::Cut& cut, std::span<std::byte> workspace) const;
   Result<std::pair<BlockBoundary, BlockBoundary>> read_partition_bounds(size_t index) const;
   Status search_blocks(const BlockBoundary& begin, const BlockBoundary& end,
                        std::span<const CutSearch> searches, std::span<std::byte> workspace) const;
