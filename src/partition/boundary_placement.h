@@ -11,6 +11,9 @@ namespace rangesort::partition {
 struct ValueRanks {
   uint64_t start;
   uint64_t end;
+  uint64_t excess_size = 0;  // Counts toward no limit, if the ranks are known to overestimate it.
+
+  uint64_t get_size() const { return end - start - excess_size; }
 };
 
 // Returns as many boundaries as `boundaries`, of which none divides one of `values`. If that is

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -32,6 +33,9 @@ constexpr uint64_t kMinStridesPerSlack = 16;
 constexpr double kMaxUnindexedFraction = 0.005;
 // Each placement can reveal more large values, and costs about two rounds.
 constexpr int kMaxPlacementCount = 12;
+// An exact search reads a block of every run for each cut. More ranges than this have the slack to
+// keep values whole despite the error, unless hundreds of them take half a range each.
+constexpr uint32_t kMaxExactSearchRangeCount = 1000;
 constexpr uint64_t kNoHint = UINT64_MAX;
 
 uint64_t get_distance(uint64_t left, uint64_t right) {
@@ -72,10 +76,21 @@ Rebalancer::Rebalancer(const Parameters& parameters, std::vector<sort::Cut> hint
 
 bool Rebalancer::add_answer(const proto::TaskResult& answer) {
   if (std::cmp_not_equal(answer.counts_size(), counts_.size())) return false;
-  for (int index = 0; index < answer.counts_size(); ++index) counts_[index] += answer.counts(index);
-  if (round_kind_ != RoundKind::kSamples) return true;
-  sample_answers_.push_back({CutDecoder(answer.samples(), parameters_.key_size),
-                             {answer.counts().begin(), answer.counts().end()}});
+  const auto& counts = answer.counts();
+  const __uint128_t total_count = std::accumulate(counts.begin(), counts.end(), __uint128_t{0});
+  if (total_count > parameters_.record_count) return false;
+  if (round_kind_ != RoundKind::kSamples) {
+    std::ranges::transform(counts_, counts, counts_.begin(), std::plus());
+    return true;
+  }
+  for (int index = 0; index < counts.size(); ++index) {
+    if (counts[index] > 0 && query_.sample_strides(index) == 0) return false;
+  }
+  const CutDecoder decoder(answer.samples(), parameters_.key_size);
+  std::vector<sort::Cut> samples;
+  if (!CutDecoder(decoder).read_cuts(UINT64_MAX, samples) || samples.size() != total_count)
+    return false;
+  sample_answers_.push_back({decoder, {counts.begin(), counts.end()}});
   return true;
 }
 
@@ -104,8 +119,6 @@ bool Rebalancer::try_finish_round() {
       break;
     default:
       store_ranks(exact_ranks_);
-      confirm_divided_values();
-      return true;
   }
   if (proposed_cuts_.empty()) {
     plan_next_round();
@@ -228,6 +241,7 @@ void Rebalancer::plan_next_round() {
   for (const auto& entry : ranks_) cuts.push_back(&entry);
   std::vector<RankedCut> boundaries;
   std::vector<uint64_t> divided_sizes;
+  std::vector<ValueRanks> values;
   do {
     boundaries.clear();
     find_gaps(cuts, boundaries);
@@ -239,6 +253,8 @@ void Rebalancer::plan_next_round() {
       if (is_inside_value(boundary->first)) propose_value_edges(boundary->first);
     }
     if (!proposed_cuts_.empty()) return start_count_round(RoundKind::kCounts);
+    values = list_counted_values();
+    if (!proposed_cuts_.empty()) return start_count_round(RoundKind::kExactCounts);
     move_boundaries_to_value_edges(
         boundaries, [&](RankedCut previous, RankedCut edge, RankedCut next) {
           return are_sizes_valid(previous->second, edge->second, next->second, balance_limit_);
@@ -248,33 +264,60 @@ void Rebalancer::plan_next_round() {
       best_boundaries_ = boundaries;
       best_divided_sizes_ = divided_sizes;
     }
-  } while (divided_sizes.front() <= balance_limit_ && move_targets_out_of_values(boundaries));
-  confirm_divided_values();
+  } while (divided_sizes.front() <= balance_limit_ &&
+           move_targets_out_of_values(boundaries, values));
+  confirm_boundaries();
+}
+
+// Returns whether the interval is nonempty and within the balance limit. If that needs exact counts
+// that are missing, proposes their cuts and returns nothing.
+std::optional<bool> Rebalancer::check_range_size(RankedCut lower, RankedCut upper) {
+  const uint64_t limit = get_balance_limit(parameters_.record_count, parameters_.range_count);
+  const uint64_t size = upper->second - lower->second;
+  if (lower->first >= upper->first || size * record_stride_ > limit + max_count_error_)
+    return false;
+  if (size > 0 && size <= balance_limit_) return true;
+  if (exact_ranks_.contains(lower->first) && exact_ranks_.contains(upper->first)) {
+    const uint64_t exact_size = exact_ranks_.at(upper->first) - exact_ranks_.at(lower->first);
+    return exact_size > 0 && exact_size <= limit;
+  }
+  for (const RankedCut cut : {lower, upper}) {
+    if (cut->first.key.size() == parameters_.key_size) proposed_cuts_.push_back(cut->first);
+  }
+  return std::nullopt;
+}
+
+// The size is within balance_limit_ if the value fits in a range.
+ValueRanks Rebalancer::measure_value(RankedCut start, RankedCut end) {
+  const uint64_t size = end->second - start->second;
+  const bool is_overestimated = size > balance_limit_ && check_range_size(start, end) == true;
+  return {start->second, end->second, is_overestimated ? size - balance_limit_ : 0};
 }
 
 // Returns the sizes in increasing order, followed by UINT64_MAX, so that a greater list is better.
 std::vector<uint64_t> Rebalancer::list_divided_value_sizes(
-    const std::vector<RankedCut>& boundaries) const {
+    const std::vector<RankedCut>& boundaries) {
   std::vector<uint64_t> sizes{UINT64_MAX};
   for (const RankedCut boundary : boundaries) {
     const auto& [position, rank] = *boundary;
     if (!is_inside_value(position)) continue;
-    const uint64_t start = ranks_.at(get_value_start(position.key, parameters_.value_size));
-    const uint64_t end = ranks_.at(get_position_after_value(position));
-    if (start < rank && rank < end) sizes.push_back(end - start);
+    const ValueRanks value =
+        measure_value(&*ranks_.find(get_value_start(position.key, parameters_.value_size)),
+                      &*ranks_.find(get_position_after_value(position)));
+    if (value.start < rank && rank < value.end) sizes.push_back(value.get_size());
   }
   std::ranges::sort(sizes);
   return sizes;
 }
 
 // Returns the values whose start and end have both been counted.
-std::vector<ValueRanks> Rebalancer::list_counted_values() const {
+std::vector<ValueRanks> Rebalancer::list_counted_values() {
   std::vector<ValueRanks> values;
   RankedCut start = nullptr;
   for (const auto& cut : ranks_) {
     if (cut.first.key.empty() || is_inside_value(cut.first)) continue;
     if (start != nullptr && cut.first == get_position_after_value(start->first)) {
-      values.push_back({start->second, cut.second});
+      values.push_back(measure_value(start, &cut));
     }
     start = &cut;
   }
@@ -282,8 +325,8 @@ std::vector<ValueRanks> Rebalancer::list_counted_values() const {
 }
 
 // Returns false, and keeps the targets, if no further placement can improve on `boundaries`.
-bool Rebalancer::move_targets_out_of_values(const std::vector<RankedCut>& boundaries) {
-  const std::vector<ValueRanks> values = list_counted_values();
+bool Rebalancer::move_targets_out_of_values(const std::vector<RankedCut>& boundaries,
+                                            const std::vector<ValueRanks>& values) {
   if (std::exchange(placed_value_count_, values.size()) == values.size() ||
       ++placement_count_ > kMaxPlacementCount) {
     return false;
@@ -306,7 +349,8 @@ bool Rebalancer::move_targets_out_of_values(const std::vector<RankedCut>& bounda
 
 // Any cuts within this distance of the targets give nonempty ranges within the limit.
 uint64_t Rebalancer::get_tolerance(uint64_t min_range_size, uint64_t max_range_size) const {
-  return std::min(balance_limit_ - max_range_size, min_range_size - 1) / 2;
+  return std::min(balance_limit_ - std::min(balance_limit_, max_range_size), min_range_size - 1) /
+         2;
 }
 
 void Rebalancer::find_gaps(const std::vector<RankedCut>& cuts, std::vector<RankedCut>& boundaries) {
@@ -394,7 +438,6 @@ bool Rebalancer::try_propose_sampled_cuts() {
   for (uint64_t sample_count = 0; sampled_gap_count_ > 0; --sampled_gap_count_) {
     if (sample_count >= kMaxSamplesPerCall) return false;
     samples.clear();
-    // Any cut is a valid proposal, so the rest of a malformed answer is only left out.
     for (SampleAnswer& answer : sample_answers_) {
       answer.samples.read_cuts(answer.counts[gaps_.front().interval_index], samples);
     }
@@ -487,27 +530,36 @@ void Rebalancer::move_boundaries_to_value_edges(std::vector<RankedCut>& boundari
 }
 
 // Counts exactly wherever only the error may keep a boundary inside a value.
-void Rebalancer::confirm_divided_values() {
-  const uint64_t limit = get_balance_limit(parameters_.record_count, parameters_.range_count);
-  const auto can_move = [&](RankedCut previous, RankedCut edge, RankedCut next) {
-    if (edge->first <= previous->first || edge->first >= next->first ||
-        std::max(edge->second - previous->second, next->second - edge->second) * record_stride_ >
-            limit + max_count_error_) {
-      return false;
-    }
-    if (std::ranges::all_of(std::array{previous, edge, next},
-                            [&](RankedCut cut) { return exact_ranks_.contains(cut->first); })) {
-      return are_sizes_valid(exact_ranks_.at(previous->first), exact_ranks_.at(edge->first),
-                             exact_ranks_.at(next->first), limit);
-    }
-    for (const RankedCut cut : {previous, edge, next}) {
-      if (cut->first.key.size() == parameters_.key_size) proposed_cuts_.push_back(cut->first);
-    }
-    return false;
-  };
-  if (record_stride_ > 1) move_boundaries_to_value_edges(best_boundaries_, can_move);
+void Rebalancer::confirm_boundaries() {
+  if (record_stride_ == 1) return build_ranges();
+  std::vector<RankedCut>& boundaries = best_boundaries_;
+  move_boundaries_to_value_edges(
+      boundaries, [&](RankedCut previous, RankedCut edge, RankedCut next) {
+        const size_t proposed_count = proposed_cuts_.size();
+        const std::array fits = {check_range_size(previous, edge), check_range_size(edge, next)};
+        if (fits[0] == false || fits[1] == false) proposed_cuts_.resize(proposed_count);
+        return fits[0] == true && fits[1] == true;
+      });
+  // The range of an overestimated value can have further records, which the estimates do not show.
+  bool has_excess_range = false;
+  for (size_t index = 1; index < boundaries.size(); ++index) {
+    has_excess_range |= check_range_size(boundaries[index - 1], boundaries[index]) == false;
+  }
   if (!proposed_cuts_.empty()) return start_count_round(RoundKind::kExactCounts);
+  if (has_excess_range || (parameters_.range_count <= kMaxExactSearchRangeCount &&
+                           list_divided_value_sizes(boundaries).front() <= balance_limit_)) {
+    return restart_with_exact_counts();
+  }
   build_ranges();
+}
+
+void Rebalancer::restart_with_exact_counts() {
+  std::vector<sort::Cut> cuts;
+  for (const auto& [position, rank] : ranks_) {
+    if (position.key.size() == parameters_.key_size) cuts.push_back(position);
+  }
+  *this = Rebalancer(parameters_, std::move(cuts));
+  start_count_round(RoundKind::kHints);
 }
 
 void Rebalancer::build_ranges() {
@@ -515,8 +567,7 @@ void Rebalancer::build_ranges() {
   const std::vector<RankedCut>& boundaries = best_boundaries_;
   auto cut = ranks_.begin();
   for (size_t index = 1; index < boundaries.size(); ++index) {
-    const uint64_t size = boundaries[index]->second - boundaries[index - 1]->second;
-    RS_CHECK(!exact_ranks_.empty() || (size > 0 && size <= balance_limit_));
+    RS_CHECK(check_range_size(boundaries[index - 1], boundaries[index]) == true);
     proto::Range& range = ranges_.emplace_back();
     range.set_max_count_error(max_count_error_);
     while (&*cut != boundaries[index]) {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "partition/boundary_placement.h"
@@ -34,6 +35,7 @@ uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count);
 // capacity get evenly spaced target ranks. Each round samples the intervals in which a target has
 // no cut near enough, proposes cuts there, and counts them. A boundary inside a value moves to that
 // value's edge if the limit allows; if other boundaries must move for that, they get new targets.
+// Where the error may be what divides a value, records are counted exactly.
 // Measurements: journal/rebalancing.md and journal/rebalancing-at-scale.md.
 class Rebalancer {
  public:
@@ -98,9 +100,12 @@ class Rebalancer {
   void choose_boundary_targets();
   bool try_propose_sampled_cuts();
   void plan_next_round();
-  std::vector<uint64_t> list_divided_value_sizes(const std::vector<RankedCut>& boundaries) const;
-  std::vector<ValueRanks> list_counted_values() const;
-  bool move_targets_out_of_values(const std::vector<RankedCut>& boundaries);
+  std::optional<bool> check_range_size(RankedCut lower, RankedCut upper);
+  ValueRanks measure_value(RankedCut start, RankedCut end);
+  std::vector<uint64_t> list_divided_value_sizes(const std::vector<RankedCut>& boundaries);
+  std::vector<ValueRanks> list_counted_values();
+  bool move_targets_out_of_values(const std::vector<RankedCut>& boundaries,
+                                  const std::vector<ValueRanks>& values);
   uint64_t get_tolerance(uint64_t min_range_size, uint64_t max_range_size) const;
   void find_gaps(const std::vector<RankedCut>& cuts, std::vector<RankedCut>& boundaries);
   RankedCut find_nearest_cut(const std::vector<RankedCut>& cuts, const Target& target) const;
@@ -110,7 +115,8 @@ class Rebalancer {
   void start_count_round(RoundKind kind);
   void move_boundaries_to_value_edges(std::vector<RankedCut>& boundaries,
                                       const MoveCheck& can_move) const;
-  void confirm_divided_values();
+  void confirm_boundaries();
+  void restart_with_exact_counts();
   void build_ranges();
   bool is_inside_value(const sort::Cut& position) const;
   sort::Cut get_position_after_value(const sort::Cut& position) const;
@@ -125,8 +131,7 @@ class Rebalancer {
   uint64_t window_capacity_ = 0;
   sort::Cut end_position_;  // After every record; Cut{} is before every record.
   RankTable ranks_;
-  RankTable
-      exact_ranks_;  // Of all records, around the boundaries that may needlessly divide a value.
+  RankTable exact_ranks_;  // Of all records, for the intervals whose estimate decides nothing.
   absl::flat_hash_set<RankedCut> hints_;
   std::vector<Target> boundary_targets_;
   std::vector<RankedCut> best_boundaries_;

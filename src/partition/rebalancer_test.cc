@@ -58,6 +58,7 @@ constexpr Distribution kDistributions[] = {
 struct Outcome {
   std::vector<uint64_t> boundaries{0};
   int round_count = 0;
+  uint64_t first_record_stride = 0;  // Of the first query that has cuts.
   uint64_t record_stride = 0;
   int exact_round_count = 0;
 };
@@ -74,6 +75,8 @@ Outcome run_rebalancer(const ModelJob& job, std::vector<sort::Cut> hints,
   Outcome outcome;
   for (; !rebalancer.is_finished() && outcome.round_count < 1000; ++outcome.round_count) {
     outcome.exact_round_count += rebalancer.get_query().record_stride() == 1 ? 1 : 0;
+    if (outcome.round_count == 1)
+      outcome.first_record_stride = rebalancer.get_query().record_stride();
     job.run_query_round(rebalancer, index_stride, random);
   }
   outcome.record_stride = rebalancer.get_record_stride();
@@ -123,8 +126,7 @@ bool can_keep_values_whole(const KeySequence& sorted, uint64_t range_count, uint
   return rank + limit >= sorted.get_size() && max_range_count >= range_count;
 }
 
-void check_divided_values(const KeySequence& sorted, const Outcome& outcome) {
-  const std::vector<uint64_t>& boundaries = outcome.boundaries;
+void check_divided_values(const KeySequence& sorted, const std::vector<uint64_t>& boundaries) {
   const uint64_t range_count = boundaries.size() - 1;
   const uint64_t limit = partition::get_balance_limit(sorted.get_size(), range_count);
   for (size_t index = 1; index < range_count; ++index) {
@@ -138,7 +140,6 @@ void check_divided_values(const KeySequence& sorted, const Outcome& outcome) {
       ASSERT_FALSE(previous < edge && edge < next && edge - previous <= limit &&
                    next - edge <= limit);
     }
-    if (outcome.record_stride > 1) continue;  // Other boundaries move only by estimates.
     ASSERT_FALSE(can_keep_values_whole(sorted, range_count, limit, end - start));
   }
 }
@@ -166,8 +167,8 @@ class RebalancerPropertyTest : public testing::TestWithParam<Distribution> {
       const Outcome outcome =
           run_rebalancer(job, choose_hints(job, kind), parameters, index_stride, random);
       ASSERT_LE(outcome.round_count, max_round_count);
-      ASSERT_EQ(outcome.record_stride, outcome.round_count == 0 ? 1 : index_stride);
-      check_divided_values(job.get_sorted_input(), outcome);
+      ASSERT_EQ(outcome.first_record_stride, outcome.round_count == 0 ? 0 : index_stride);
+      check_divided_values(job.get_sorted_input(), outcome.boundaries);
     }
   }
 };
@@ -179,8 +180,7 @@ TEST_P(RebalancerPropertyTest, BalancesRangesAndKeepsValuesWhole) {
     const std::vector<partition::WorkerCapacity> workers(1 + random() % 8, {16 * kMiB, 1});
     const ModelJob job = create_job(random, 30'000, 20, 1 + random() % 60, workers);
     check_job(job, job.get_rebalancer_parameters(), 40, random);
-    if (seed % 2 == 0)
-      check_job(job, job.get_rebalancer_parameters(), 40, random, /*index_stride=*/32);
+    check_job(job, job.get_rebalancer_parameters(), 40, random, /*index_stride=*/32);
   }
 }
 
@@ -218,19 +218,45 @@ ModelJob create_uniform_job(Random& random) {
   return {std::move(input), 8, {4, {16 * kMiB, 1}}};
 }
 
-TEST(RebalancerTest, PlacesEveryBoundaryAtAHintOfRepresentativeSample) {
+TEST(RebalancerTest, KeepsPredictedBoundariesOfRepresentativeSample) {
   Random random(1);
   const ModelJob job = create_uniform_job(random);
   const std::vector<sort::Cut> hints = choose_hints(job, SampleKind::kReal);
-  std::vector<uint64_t> hint_ranks{0};
-  for (const sort::Cut& hint : hints)
-    hint_ranks.push_back(job.get_rank(sort::make_cut_message(hint)));
-  hint_ranks.push_back(800'000);
+  const size_t partition_count = job.get_record().plan().partitions_per_range();
+  ASSERT_GT(partition_count, 1U);
+  ASSERT_EQ(hints.size() + 1, 8 * partition_count);
+  std::vector<uint64_t> expected_boundaries{0};
+  for (size_t index = partition_count - 1; index < hints.size(); index += partition_count) {
+    expected_boundaries.push_back(job.get_rank(sort::make_cut_message(hints[index])));
+  }
+  expected_boundaries.push_back(800'000);
   for (const uint64_t index_stride : {1, 32}) {
     const Outcome outcome =
         run_rebalancer(job, hints, job.get_rebalancer_parameters(), index_stride, random);
-    EXPECT_TRUE(std::ranges::includes(hint_ranks, outcome.boundaries));
-    EXPECT_EQ(outcome.round_count, 2);
+    EXPECT_EQ(outcome.boundaries, expected_boundaries);
+    EXPECT_EQ(outcome.round_count, 2) << "one for the stride, which reads no key, and one count";
+  }
+}
+
+TEST(RebalancerTest, CountsOnlyTheEdgesOfAValueWhoseEstimateIsNearTheLimit) {
+  constexpr uint32_t kRangeCount = 1200;  // Too many for an exact search.
+  constexpr uint64_t kRecordCount = kRangeCount * 20'000;
+  const uint64_t limit = partition::get_balance_limit(kRecordCount, kRangeCount);
+  for (const uint64_t value_size : {limit - 100, limit, limit + 1}) {
+    SCOPED_TRACE(value_size);
+    Random random(value_size);
+    KeySequence input;
+    input.append_key(make_key(1 << 30), value_size);
+    while (input.get_size() < kRecordCount) {
+      input.append_key(make_key(random() >> 33),
+                       std::min<uint64_t>(200, kRecordCount - input.get_size()));
+    }
+    const ModelJob job(std::move(input), kRangeCount, {4, {kGiB, 1}});
+    const Outcome outcome = run_rebalancer(job, choose_hints(job, SampleKind::kReal),
+                                           job.get_rebalancer_parameters(), 32, random);
+    EXPECT_EQ(outcome.record_stride, 32U);
+    EXPECT_GT(outcome.exact_round_count, 0);
+    check_divided_values(job.get_sorted_input(), outcome.boundaries);
   }
 }
 
@@ -260,10 +286,27 @@ TEST(RebalancerTest, RejectsAnswersThatDoNotFitTheQuery) {
   const ModelJob job = create_uniform_job(random);
   partition::Rebalancer rebalancer(job.get_rebalancer_parameters(),
                                    choose_hints(job, SampleKind::kUseless));
+  int sample_round_count = 0;
   while (!rebalancer.is_finished()) {
-    EXPECT_FALSE(rebalancer.add_answer({})) << "too few counts";
+    const proto::TaskResult valid_answer = job.answer_query(rebalancer.get_query(), 0, 1);
+    proto::TaskResult answer = valid_answer;
+    answer.mutable_counts()->RemoveLast();
+    EXPECT_FALSE(rebalancer.add_answer(answer)) << "too few counts";
+    answer.add_counts(800'001);
+    EXPECT_FALSE(rebalancer.add_answer(answer)) << "more records than the job has";
+    answer.mutable_counts()->Set(answer.counts_size() - 1, UINT64_MAX);
+    EXPECT_FALSE(rebalancer.add_answer(answer)) << "a count that would make a rank decrease";
+    if (!valid_answer.samples().empty()) {
+      ++sample_round_count;
+      answer = valid_answer;
+      answer.mutable_samples()->pop_back();
+      EXPECT_FALSE(rebalancer.add_answer(answer)) << "a truncated sample";
+      answer.clear_samples();
+      EXPECT_FALSE(rebalancer.add_answer(answer)) << "no samples";
+    }
     job.run_query_round(rebalancer, /*index_stride=*/1, random);
   }
+  EXPECT_GT(sample_round_count, 0);
 }
 
 TEST(QueryEvaluatorTest, RefusesMalformedQueries) {

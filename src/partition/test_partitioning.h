@@ -197,20 +197,25 @@ class ModelJob {
             .max_samples_per_round = 20'000 * holder_count_};
   }
 
+  proto::TaskResult answer_query(const proto::Query& query, size_t holder,
+                                 uint64_t index_stride) const {
+    auto evaluator = partition::QueryEvaluator::create(query, kKeySize).value();
+    for (uint32_t run_id = holder; run_id < runs_.size(); run_id += holder_count_) {
+      ModelRun run(runs_[run_id], run_id, index_stride);
+      RS_CHECK(evaluator.add_run(run).ok());
+    }
+    proto::TaskResult answer;
+    evaluator.write_answer(answer);
+    return answer;
+  }
+
   // Adds every holder's answer to the current query, and finishes the round.
   void run_query_round(partition::Rebalancer& rebalancer, uint64_t index_stride,
                        std::mt19937_64& random) const {
     proto::Query query = rebalancer.get_query();
     for (size_t holder = 0; holder < holder_count_; ++holder) {
       query.set_seed(random());
-      auto evaluator = partition::QueryEvaluator::create(query, kKeySize).value();
-      for (uint32_t run_id = holder; run_id < runs_.size(); run_id += holder_count_) {
-        ModelRun run(runs_[run_id], run_id, index_stride);
-        RS_CHECK(evaluator.add_run(run).ok());
-      }
-      proto::TaskResult answer;
-      evaluator.write_answer(answer);
-      RS_CHECK(rebalancer.add_answer(answer));
+      RS_CHECK(rebalancer.add_answer(answer_query(query, holder, index_stride)));
     }
     while (!rebalancer.try_finish_round()) {
     }
