@@ -22,7 +22,7 @@ struct Placement {
   // Returns the nearest allowed ranks at or below `rank`, and at or above it.
   RankBounds round_rank(uint64_t rank) const {
     const auto value = std::ranges::upper_bound(values, rank, {}, &ValueRanks::end);
-    if (value == values.end() || value->start >= rank || value->get_size() > max_value_size) {
+    if (value == values.end() || value->start >= rank || value->size > max_value_size) {
       return {rank, rank};
     }
     return {value->start, value->end};
@@ -69,7 +69,7 @@ std::vector<uint64_t> move_boundaries_out_of_values(std::span<const uint64_t> bo
   Placement placement = {boundaries, values, 0, size_limits.back()};
   std::vector<uint64_t> value_sizes{0};
   for (const ValueRanks& value : values) {
-    if (value.get_size() <= size_limits.back()) value_sizes.push_back(value.get_size());
+    if (value.size <= size_limits.back()) value_sizes.push_back(value.size);
   }
   std::ranges::sort(value_sizes);
   value_sizes.erase(std::unique(value_sizes.begin(), value_sizes.end()), value_sizes.end());

@@ -11,9 +11,7 @@ namespace rangesort::partition {
 struct ValueRanks {
   uint64_t start;
   uint64_t end;
-  uint64_t excess_size = 0;  // Counts toward no limit, if the ranks are known to overestimate it.
-
-  uint64_t get_size() const { return end - start - excess_size; }
+  uint64_t size = end - start;  // What limits are compared with. Larger values are divided first.
 };
 
 // Returns as many boundaries as `boundaries`, of which none divides one of `values`. If that is

@@ -240,8 +240,8 @@ void Rebalancer::plan_next_round() {
   cuts.reserve(ranks_.size());
   for (const auto& entry : ranks_) cuts.push_back(&entry);
   std::vector<RankedCut> boundaries;
-  std::vector<uint64_t> divided_sizes;
   std::vector<ValueRanks> values;
+  bool needs_placement = false;
   do {
     boundaries.clear();
     find_gaps(cuts, boundaries);
@@ -259,13 +259,18 @@ void Rebalancer::plan_next_round() {
         boundaries, [&](RankedCut previous, RankedCut edge, RankedCut next) {
           return are_sizes_valid(previous->second, edge->second, next->second, balance_limit_);
         });
-    divided_sizes = list_divided_value_sizes(boundaries);
-    if (divided_sizes > best_divided_sizes_) {
+    const std::vector<uint64_t> divided_sizes = list_divided_value_sizes(boundaries);
+    if (divided_sizes >= best_divided_sizes_) {
       best_boundaries_ = boundaries;
       best_divided_sizes_ = divided_sizes;
     }
-  } while (divided_sizes.front() <= balance_limit_ &&
-           move_targets_out_of_values(boundaries, values));
+    // Without a newly counted value, another placement would divide the same ones.
+    needs_placement = divided_sizes.front() <= balance_limit_
+                          ? std::exchange(placed_value_count_, values.size()) != values.size()
+                          : add_doubtful_ends(boundaries, values);
+    needs_placement = needs_placement && ++placement_count_ <= kMaxPlacementCount;
+    if (needs_placement) move_targets_out_of_values(boundaries, values);
+  } while (needs_placement);
   confirm_boundaries();
 }
 
@@ -291,7 +296,7 @@ std::optional<bool> Rebalancer::check_range_size(RankedCut lower, RankedCut uppe
 ValueRanks Rebalancer::measure_value(RankedCut start, RankedCut end) {
   const uint64_t size = end->second - start->second;
   const bool is_overestimated = size > balance_limit_ && check_range_size(start, end) == true;
-  return {start->second, end->second, is_overestimated ? size - balance_limit_ : 0};
+  return {start->second, end->second, is_overestimated ? balance_limit_ : size};
 }
 
 // Returns the sizes in increasing order, followed by UINT64_MAX, so that a greater list is better.
@@ -304,7 +309,7 @@ std::vector<uint64_t> Rebalancer::list_divided_value_sizes(
     const ValueRanks value =
         measure_value(&*ranks_.find(get_value_start(position.key, parameters_.value_size)),
                       &*ranks_.find(get_position_after_value(position)));
-    if (value.start < rank && rank < value.end) sizes.push_back(value.get_size());
+    if (value.start < rank && rank < value.end) sizes.push_back(value.size);
   }
   std::ranges::sort(sizes);
   return sizes;
@@ -324,13 +329,41 @@ std::vector<ValueRanks> Rebalancer::list_counted_values() {
   return values;
 }
 
-// Returns false, and keeps the targets, if no further placement can improve on `boundaries`.
-bool Rebalancer::move_targets_out_of_values(const std::vector<RankedCut>& boundaries,
-                                            const std::vector<ValueRanks>& values) {
-  if (std::exchange(placed_value_count_, values.size()) == values.size() ||
-      ++placement_count_ > kMaxPlacementCount) {
-    return false;
+// A value that exceeds a range may have a boundary so near its edge that only exact counts can tell
+// whether it could move there. Moving boundaries until the estimates decide reads no block, so
+// `values` gets parts of such a value instead of the whole. Returns false if there is none.
+bool Rebalancer::add_doubtful_ends(const std::vector<RankedCut>& boundaries,
+                                   std::vector<ValueRanks>& values) const {
+  std::erase_if(values, [&](const ValueRanks& value) { return value.size > balance_limit_; });
+  const size_t value_count = values.size();
+  uint64_t free_rank = 0;
+  const uint64_t max_size = balance_limit_ + 2 * max_count_error_ / record_stride_ + 1;
+  for (size_t index = 1; record_stride_ > 1 && index + 1 < boundaries.size(); ++index) {
+    const auto& [position, rank] = *boundaries[index];
+    if (!is_inside_value(position)) continue;
+    const uint64_t previous = boundaries[index - 1]->second;
+    const uint64_t next = boundaries[index + 1]->second;
+    const uint64_t start = ranks_.at(get_value_start(position.key, parameters_.value_size));
+    const uint64_t end = ranks_.at(get_position_after_value(position));
+    // A placement moves this boundary to the nearer side of the interval, which is the start.
+    if (free_rank <= start && 3 * (rank - start) < end - rank &&
+        are_sizes_valid(previous, start, next, max_size)) {
+      values.push_back({start, free_rank = 2 * rank - start + 1, balance_limit_});
+    }
+    // It moves later boundaries more readily, so at the end the previous one has to give way, by
+    // more than its tolerance.
+    if (std::max(start, free_rank) + max_size + slack_ / 2 <= end &&
+        are_sizes_valid(previous, end, next, max_size)) {
+      values.push_back({end - max_size - slack_ / 2, free_rank = end - balance_limit_ + slack_ / 2,
+                        balance_limit_});
+    }
   }
+  std::ranges::sort(values, {}, &ValueRanks::start);
+  return values.size() > value_count;
+}
+
+void Rebalancer::move_targets_out_of_values(const std::vector<RankedCut>& boundaries,
+                                            const std::vector<ValueRanks>& values) {
   std::vector<uint64_t> old_ranks;
   old_ranks.reserve(boundaries.size());
   for (const RankedCut boundary : boundaries) old_ranks.push_back(boundary->second);
@@ -344,7 +377,6 @@ bool Rebalancer::move_targets_out_of_values(const std::vector<RankedCut>& bounda
     boundary_targets_[index] = {
         ranks[index], ranks[index] == old_ranks[index] ? 0 : get_tolerance(min_size, max_size)};
   }
-  return true;
 }
 
 // Any cuts within this distance of the targets give nonempty ranges within the limit.

@@ -104,7 +104,9 @@ class Rebalancer {
   ValueRanks measure_value(RankedCut start, RankedCut end);
   std::vector<uint64_t> list_divided_value_sizes(const std::vector<RankedCut>& boundaries);
   std::vector<ValueRanks> list_counted_values();
-  bool move_targets_out_of_values(const std::vector<RankedCut>& boundaries,
+  bool add_doubtful_ends(const std::vector<RankedCut>& boundaries,
+                         std::vector<ValueRanks>& values) const;
+  void move_targets_out_of_values(const std::vector<RankedCut>& boundaries,
                                   const std::vector<ValueRanks>& values);
   uint64_t get_tolerance(uint64_t min_range_size, uint64_t max_range_size) const;
   void find_gaps(const std::vector<RankedCut>& cuts, std::vector<RankedCut>& boundaries);

@@ -273,6 +273,21 @@ TEST(RebalancerTest, NeedsOnlyKeyIndexesWithoutHintsOrWithThoseOfAnotherRangeCou
   }
 }
 
+TEST(RebalancerTest, NeedsOnlyKeyIndexesWhereverTheEdgesOfALargeValueAre) {
+  for (uint64_t start = 100'000; start < 120'000; start += 400) {
+    Random random(start);
+    KeySequence input;
+    while (input.get_size() < 800'000) {
+      input.append_key(make_key(input.get_size()), input.get_size() == start ? 90'000 : 10);
+    }
+    const ModelJob job(std::move(input), 40, {4, {16 * kMiB, 1}});
+    const Outcome outcome = run_rebalancer(job, choose_hints(job, SampleKind::kReal),
+                                           job.get_rebalancer_parameters(), 32, random);
+    EXPECT_EQ(outcome.exact_round_count, 0) << "start=" << start;
+    check_divided_values(job.get_sorted_input(), outcome.boundaries);
+  }
+}
+
 TEST(RebalancerTest, CountsExactlyIfKeyIndexesAreTooSparse) {
   Random random(1);
   const ModelJob job = create_uniform_job(random);
