@@ -102,6 +102,11 @@ class LocalCluster(contextlib.ExitStack):
             "largest_range_over_mean": max(record_counts) * len(record_counts) / sum(record_counts),
         }
 
+    def count_read_bytes(self) -> int:
+        """Returns what the workers have read from disks."""
+        return sum(int(Path(f"/proc/{worker.pid}/io").read_text().split("read_bytes:")[1].split()[0])
+                   for worker in self._workers)
+
     def _start_coordinator(self, name: str, *options: object) -> None:
         self._coordinator = self._start_process(
             name, "coordinator", "--state", self._run.directory / "state",

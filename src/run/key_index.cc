@@ -25,6 +25,23 @@ constexpr uint64_t kSeedMarkerBit = uint64_t{1} << 62;
 // The index starts with the offset of each page, and that of its own end.
 using PageOffset = uint32_t;
 
+struct PackedIndexHeader {
+  KeyIndexShape shape;
+  uint64_t record_count = 0;
+};
+
+// The keys of readers start with a small number.
+RunIndexCache::Key make_packed_index_key(uint64_t run_set_id, uint64_t run_name) {
+  return {UINT64_MAX, run_set_id, run_name};
+}
+
+auto make_memory_reader(std::vector<std::byte> bytes) {
+  return [bytes = std::move(bytes)](uint64_t offset, std::span<std::byte> output) {
+    std::ranges::copy(std::span(bytes).subspan(offset, output.size()), output.begin());
+    return Status();
+  };
+}
+
 BlockAddress make_page_address(const OrdinalSequence& ordinals, uint64_t first_key_index) {
   return {.first_ordinal = ordinals.seed + ordinals.get_ordinal(first_key_index)};
 }
@@ -130,11 +147,7 @@ void KeyIndexWriter::double_stride() {
 Result<std::string> KeyIndexReader::read_keys(std::span<std::byte> workspace) const {
   std::vector<std::byte> bytes(shape.size_bytes);
   RS_RETURN_IF_ERROR(read_bytes(0, bytes));
-  KeyIndexReader copy = *this;
-  copy.read_bytes = [&](uint64_t offset, std::span<std::byte> output) {
-    std::ranges::copy(std::span(bytes).subspan(offset, output.size()), output.begin());
-    return Status();
-  };
+  const KeyIndexReader copy = {shape, record_count, key_size, make_memory_reader(std::move(bytes))};
   std::string keys;
   for (uint64_t page_index = 0; keys.size() / key_size < count_keys(*this); ++page_index) {
     RS_ASSIGN_OR_RETURN(const auto page, read_page(copy, page_index, workspace));
@@ -171,6 +184,30 @@ Result<uint64_t> KeyIndexReader::estimate_ordinal(const sort::Cut& cut, uint32_t
     }
   }
   return std::midpoint(begin_ordinal, end_ordinal - 1);
+}
+
+std::string pack_key_index(const KeyIndexShape& shape, uint64_t record_count,
+                           const std::string& bytes) {
+  const PackedIndexHeader header = {shape, record_count};
+  return std::string(reinterpret_cast<const char*>(&header), sizeof header) + bytes;
+}
+
+void cache_key_index(RunIndexCache& cache, uint64_t run_set_id, uint64_t run_name,
+                     const std::string& packed_index) {
+  if (packed_index.empty()) return;
+  cache.insert_value(make_packed_index_key(run_set_id, run_name),
+                     std::as_bytes(std::span(packed_index)));
+}
+
+std::optional<KeyIndexReader> find_cached_key_index(const RunIndexCache& cache, uint64_t run_set_id,
+                                                    uint64_t run_name, uint32_t key_size) {
+  std::vector<std::byte> bytes = cache.copy_value(make_packed_index_key(run_set_id, run_name));
+  if (bytes.empty()) return std::nullopt;
+  PackedIndexHeader header;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  bytes.erase(bytes.begin(), bytes.begin() + sizeof header);
+  return KeyIndexReader{header.shape, header.record_count, key_size,
+                        make_memory_reader(std::move(bytes))};
 }
 
 }  // namespace rangesort::run

@@ -5,9 +5,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 
+#include "base/sizes.h"
 #include "base/status.h"
 #include "run/run_index_cache.h"
 #include "sort/cut.h"
@@ -84,5 +86,25 @@ struct KeyIndexReader {
   // Offsets count from the start of the index.
   std::function<Status(uint64_t offset, std::span<std::byte> output)> read_bytes;
 };
+
+// Returns whether reading a run's trailer from a disk would take more than 1.5% of the file. The
+// footer, the cut index and the key index each start and end inside a page.
+constexpr bool is_trailer_costly(uint64_t trailer_bytes, uint64_t file_bytes) {
+  return trailer_bytes + 48 * kKiB > file_bytes / 64;
+}
+
+// The smallest workers write the smallest runs, whose indexes take 3 to 5% of them. This keeps
+// those of about 400 MB of records. Below 80 MiB of --memory, part of it is in the allowance above
+// that.
+inline constexpr uint64_t kMinIndexCacheBytes = 4 * kMiB;
+
+// A worker keeps the key index of such a run in its RunIndexCache from the time it writes the run,
+// so that queries need not open the file.
+std::string pack_key_index(const KeyIndexShape& shape, uint64_t record_count,
+                           const std::string& bytes);
+void cache_key_index(RunIndexCache& cache, uint64_t run_set_id, uint64_t run_name,
+                     const std::string& packed_index);
+std::optional<KeyIndexReader> find_cached_key_index(const RunIndexCache& cache, uint64_t run_set_id,
+                                                    uint64_t run_name, uint32_t key_size);
 
 }  // namespace rangesort::run

@@ -117,7 +117,7 @@ class RunFileTest : public testing::Test {
     RS_ASSIGN_OR_RETURN(const auto reader, open_run());
     std::vector<sort::Cut> samples;
     RS_RETURN_IF_ERROR(reader->locate_cuts(plan_->partition_cuts, workspace_).status());
-    RS_RETURN_IF_ERROR(reader->read_indexed_keys(workspace_).status());
+    RS_RETURN_IF_ERROR(reader->open_key_index(false).read_keys(workspace_).status());
     return reader->sample_records(0, get_record_count(), 1, samples, workspace_).status();
   }
 
@@ -226,7 +226,8 @@ TEST_F(RunFileTest, KeyIndexHasEveryStrideThKeyInOnePercentOfTheFile) {
           &records_[ordinals.get_ordinal(index) * get_record_size()]);
       ++total_key_count;
     }
-    EXPECT_EQ(reader->read_indexed_keys(workspace_).value(), expected_keys) << "seed=" << seed;
+    EXPECT_EQ(reader->open_key_index(false).read_keys(workspace_).value(), expected_keys)
+        << "seed=" << seed;
     run::RunFooter footer;
     std::ifstream(path_)
         .seekg(-std::streamoff{sizeof footer}, std::ios::end)

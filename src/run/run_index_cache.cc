@@ -23,6 +23,12 @@ bool RunIndexCache::read_value(const Key& key, size_t offset, std::span<std::byt
   return true;
 }
 
+std::vector<std::byte> RunIndexCache::copy_value(const Key& key) const {
+  const MutexLock lock(&mutex_);
+  const auto found = entries_by_key_.find(key);
+  return found == entries_by_key_.end() ? std::vector<std::byte>() : found->second->value;
+}
+
 void RunIndexCache::insert_value(const Key& key, std::span<const std::byte> value) {
   const MutexLock lock(&mutex_);
   const auto [position, is_new] = entries_by_key_.try_emplace(key);

@@ -24,6 +24,9 @@ class RunIndexCache {
   // Fills `output` from `offset` of the value of `key`. Returns false if `key` is absent.
   bool read_value(const Key& key, size_t offset, std::span<std::byte> output);
 
+  // Returns an empty vector if `key` is absent. Does not count as a use.
+  std::vector<std::byte> copy_value(const Key& key) const;
+
   // Does nothing if `key` is present.
   void insert_value(const Key& key, std::span<const std::byte> value);
 

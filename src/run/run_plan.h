@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "sort/cut.h"
@@ -22,8 +23,13 @@ struct RunSummary {
   uint64_t checksum = 0;      // compute_record_checksum of all records.
   uint64_t stored_bytes = 0;  // Size of the file.
   std::string annotation;     // RunWriteOptions::annotation.
+  std::string key_index;      // From write_run, if it belongs in memory; see pack_key_index.
 
-  bool operator==(const RunSummary&) const = default;
+  bool operator==(const RunSummary& other) const {
+    return std::tie(name, record_count, checksum, stored_bytes, annotation) ==
+           std::tie(other.name, other.record_count, other.checksum, other.stored_bytes,
+                    other.annotation);
+  }
 };
 
 }  // namespace rangesort::run

@@ -349,11 +349,6 @@ Result<uint64_t> RunReader::estimate_ordinal(const sort::Cut& cut, const BlockBo
   return *ordinal;
 }
 
-Result<std::string> RunReader::read_indexed_keys(std::span<std::byte> workspace) const {
-  Result<std::string> keys = open_key_index(/*loads_range=*/false).read_keys(workspace);
-  return keys.ok() ? std::move(keys) : annotate_error(keys.status());
-}
-
 // Divides the searches at the block where the key index expects the middle one, so that no block is
 // read twice.
 Status RunReader::search_blocks(const BlockBoundary& begin, const BlockBoundary& end,

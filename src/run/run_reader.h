@@ -118,8 +118,8 @@ class RunReader {
 
   const OrdinalSequence& get_indexed_ordinals() const { return footer_.key_index.ordinals; }
 
-  // Returns the concatenated keys of those ordinals. Reads only the key index.
-  Result<std::string> read_indexed_keys(std::span<std::byte> workspace) const;
+  // The result refers to this reader. `loads_range` sends its reads through the read cache.
+  KeyIndexReader open_key_index(bool loads_range) const;
 
   // Verifies every block that holds a record between the positions.
   Status verify_blocks(const RunPosition& lower, const RunPosition& upper,
@@ -154,7 +154,6 @@ class RunReader {
   Result<std::pair<BlockBoundary, BlockBoundary>> read_partition_bounds(size_t index) const;
   Status search_blocks(const BlockBoundary& begin, const BlockBoundary& end,
                        std::span<const CutSearch> searches, std::span<std::byte> workspace) const;
-  KeyIndexReader open_key_index(bool loads_range) const;
   Result<uint64_t> estimate_ordinal(const sort::Cut& cut, const BlockBoundary& begin,
                                     const BlockBoundary& end, std::span<std::byte> workspace) const;
   Status annotate_error(const Status& status) const;

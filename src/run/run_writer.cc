@@ -55,8 +55,16 @@ class RunWriter {
     RS_RETURN_IF_ERROR(write_trailer(key_index));
     const uint64_t stored_bytes = file_->get_stream().get_size_bytes();
     RS_RETURN_IF_ERROR(file_->close_file(/*make_durable=*/false));
-    return RunSummary{options_.name, end_.ordinal, record_checksum_, stored_bytes,
-                      options_.annotation};
+    // A file without an annotation is a chunk of a map, which no query reads.
+    const bool keeps_key_index = !options_.annotation.empty() &&
+                                 is_trailer_costly(stored_bytes - end_.file_offset, stored_bytes);
+    return RunSummary{
+        options_.name,
+        end_.ordinal,
+        record_checksum_,
+        stored_bytes,
+        options_.annotation,
+        keeps_key_index ? pack_key_index(key_index_->get_shape(), end_.ordinal, key_index) : ""};
   }
 
  private:

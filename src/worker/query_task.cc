@@ -11,34 +11,24 @@
 namespace rangesort::worker {
 namespace {
 
-// Answers from the run's key index if that has every record of `record_stride`, and otherwise from
-// its blocks. The answers are equal.
-class StoredRun final : public partition::QueriedRun {
- public:
-  StoredRun(const run::RunReader& reader, uint32_t run_id, uint32_t key_size,
-            uint64_t record_stride, std::span<std::byte> workspace)
-      : reader_(reader),
-        run_id_(run_id),
-        key_size_(key_size),
-        uses_key_index_(record_stride >= reader.get_indexed_ordinals().stride),
-        workspace_(workspace) {}
+// The blocks around this many cuts fit in the smallest read cache. More are read in large pieces.
+constexpr size_t kMaxSmallReadCutCount = 64;
 
-  uint64_t get_record_count() const override { return reader_.get_end_position().ordinal; }
-  run::OrdinalSequence get_indexed_ordinals() const override {
-    return reader_.get_indexed_ordinals();
-  }
+// Answers from a key index that has every record of the query's stride.
+class IndexedRun final : public partition::QueriedRun {
+ public:
+  IndexedRun(const run::KeyIndexReader& index, uint32_t run_id, std::span<std::byte> workspace)
+      : index_(index), run_id_(run_id), workspace_(workspace) {}
+
+  uint64_t get_record_count() const override { return index_.record_count; }
+  run::OrdinalSequence get_indexed_ordinals() const override { return index_.shape.ordinals; }
 
   Result<std::vector<uint64_t>> locate_cuts(std::span<const sort::Cut> cuts) override {
+    RS_ASSIGN_OR_RETURN(keys_, index_.read_keys(workspace_));
     std::vector<uint64_t> ordinals;
     ordinals.reserve(cuts.size() + 1);
-    if (!uses_key_index_) {
-      RS_ASSIGN_OR_RETURN(const auto positions, reader_.locate_cuts(cuts, workspace_));
-      for (const run::RunPosition& position : positions) ordinals.push_back(position.ordinal);
-      return ordinals;
-    }
-    RS_ASSIGN_OR_RETURN(keys_, reader_.read_indexed_keys(workspace_));
     const run::OrdinalSequence indexed = get_indexed_ordinals();
-    const uint64_t key_count = keys_.size() / key_size_;
+    const uint64_t key_count = keys_.size() / index_.key_size;
     uint64_t index = 0;
     for (const sort::Cut& cut : cuts) {
       const std::tuple<std::string_view, uint32_t, uint64_t> limit(cut.key, cut.run_id,
@@ -54,10 +44,6 @@ class StoredRun final : public partition::QueriedRun {
 
   Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
                         std::vector<sort::Cut>& samples) override {
-    if (!uses_key_index_) {
-      return reader_.sample_records(first_ordinal, end_ordinal, stride, samples, workspace_)
-          .status();
-    }
     for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
       samples.push_back(
           {std::string(get_key(ordinal / get_indexed_ordinals().stride)), run_id_, ordinal});
@@ -66,19 +52,50 @@ class StoredRun final : public partition::QueriedRun {
   }
 
  private:
-  std::string_view get_key(uint64_t index) const { return {&keys_[index * key_size_], key_size_}; }
+  std::string_view get_key(uint64_t index) const {
+    return {&keys_[index * index_.key_size], index_.key_size};
+  }
 
-  const run::RunReader& reader_;
+  const run::KeyIndexReader& index_;
   const uint32_t run_id_;
-  const uint32_t key_size_;
-  const bool uses_key_index_;
   const std::span<std::byte> workspace_;
   std::string keys_;  // From locate_cuts on.
 };
 
+// Gives the same answers from the blocks, for any stride.
+class StoredRun final : public partition::QueriedRun {
+ public:
+  StoredRun(const run::RunReader& reader, std::span<std::byte> workspace)
+      : reader_(reader), workspace_(workspace) {}
+
+  uint64_t get_record_count() const override { return reader_.get_end_position().ordinal; }
+  run::OrdinalSequence get_indexed_ordinals() const override {
+    return reader_.get_indexed_ordinals();
+  }
+
+  Result<std::vector<uint64_t>> locate_cuts(std::span<const sort::Cut> cuts) override {
+    RS_ASSIGN_OR_RETURN(const auto positions, cuts.size() <= kMaxSmallReadCutCount
+                                                  ? reader_.locate_slice_cuts(cuts, workspace_)
+                                                  : reader_.locate_cuts(cuts, workspace_));
+    std::vector<uint64_t> ordinals;
+    ordinals.reserve(cuts.size() + 1);
+    for (const run::RunPosition& position : positions) ordinals.push_back(position.ordinal);
+    return ordinals;
+  }
+
+  Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
+                        std::vector<sort::Cut>& samples) override {
+    return reader_.sample_records(first_ordinal, end_ordinal, stride, samples, workspace_).status();
+  }
+
+ private:
+  const run::RunReader& reader_;
+  const std::span<std::byte> workspace_;
+};
+
 }  // namespace
 
-Status execute_query(const proto::Query& query, const ActiveJob& job, fetch::RunSource& runs,
+Status execute_query(const proto::Query& query, const ActiveJob& job, RunStore& runs,
                      TaskContext& context, proto::TaskResult& result) {
   RS_RETURN_IF_ERROR(inject_fault("query.start"));
   const uint32_t key_size = job.plan->layout.get_key_size();
@@ -88,8 +105,19 @@ Status execute_query(const proto::Query& query, const ActiveJob& job, fetch::Run
   for (const uint32_t run_id : query.run_ids()) {
     std::shared_ptr<const run::RunReader> reader;
     const Status status = [&]() -> Status {
-      RS_ASSIGN_OR_RETURN(reader, runs.get_run_reader(job.ranks->seal_hash, run_id));
-      StoredRun run(*reader, run_id, key_size, query.record_stride(), workspace);
+      const auto suffices = [&](const run::KeyIndexReader& index) {
+        return query.record_stride() == 0 || query.record_stride() >= index.shape.ordinals.stride;
+      };
+      std::optional<run::KeyIndexReader> index = runs.find_key_index(job.ranks->seal_hash, run_id);
+      if (!index || !suffices(*index)) {
+        RS_ASSIGN_OR_RETURN(reader, runs.get_run_reader(job.ranks->seal_hash, run_id));
+        index = reader->open_key_index(/*loads_range=*/false);
+      }
+      if (suffices(*index)) {
+        IndexedRun run(*index, run_id, workspace);
+        return evaluator.add_run(run);
+      }
+      StoredRun run(*reader, workspace);
       return evaluator.add_run(run);
     }();
     if (!status.ok()) {

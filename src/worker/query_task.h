@@ -7,7 +7,7 @@
 
 namespace rangesort::worker {
 
-Status execute_query(const proto::Query& query, const ActiveJob& job, fetch::RunSource& runs,
+Status execute_query(const proto::Query& query, const ActiveJob& job, RunStore& runs,
                      TaskContext& context, proto::TaskResult& result);
 
 }  // namespace rangesort::worker

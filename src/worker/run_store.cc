@@ -107,6 +107,7 @@ std::vector<run::RunSummary> RunStore::read_inventory(
 
 Status RunStore::add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file) {
   RS_RETURN_IF_ERROR(file.rename_to_run(run_set_id, summary.name, summary.stored_bytes));
+  run::cache_key_index(index_cache_, run_set_id, summary.name, summary.key_index);
   FilesByName::node_type replaced_file;
   ReadersByName::node_type replaced_reader;
   const MutexLock lock(&mutex_);
@@ -119,6 +120,15 @@ Status RunStore::add_run(uint64_t run_set_id, const run::RunSummary& summary, Sc
   replaced_reader = open_readers_.extract(summary.name);
   set.files.emplace(summary.name, std::move(file));
   return absl::OkStatus();
+}
+
+std::optional<run::KeyIndexReader> RunStore::find_key_index(uint64_t seal_hash,
+                                                            uint32_t run_id) const {
+  const MutexLock lock(&mutex_);
+  const Result<uint64_t> name = get_run_name(seal_hash, run_id);
+  if (!name.ok() || find_file(active_.run_set_id, *name) == nullptr) return std::nullopt;
+  return run::find_cached_key_index(index_cache_, active_.run_set_id, *name,
+                                    active_.plan->layout.get_key_size());
 }
 
 std::vector<ScratchFile> RunStore::remove_runs(uint64_t run_set_id,

@@ -63,6 +63,9 @@ class RunStore final : public fetch::RunSource {
   // Stores `file`, replacing any copy of the run. Returns kCancelled unless the set is active.
   Status add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file);
 
+  // Returns the key index that add_run kept in memory, if it is still there.
+  std::optional<run::KeyIndexReader> find_key_index(uint64_t seal_hash, uint32_t run_id) const;
+
   // Neither waits for a disk. Destroying the result deletes the runs.
   std::vector<ScratchFile> remove_runs(uint64_t run_set_id, std::span<const uint64_t> run_names);
   std::vector<ScratchFile> remove_set(uint64_t run_set_id);

@@ -110,10 +110,11 @@ Status WorkerService::create_components() {
       scratch_, ScratchSpace::open(options_.scratch_directories, options_.scratch_limit_bytes));
   runs_ = std::make_unique<RunStore>(
       *scratch_,
-      RunStore::Options{.index_cache_bytes = layout.index_cache_bytes,
-                        .max_open_run_count = net::raise_open_file_limit() / 8,
-                        .on_run_lost = report_lost_run,
-                        .read_cache_limits = {get_read_cache_bytes, borrow_arena_bytes}});
+      RunStore::Options{
+          .index_cache_bytes = std::max(layout.index_cache_bytes, run::kMinIndexCacheBytes),
+          .max_open_run_count = net::raise_open_file_limit() / 8,
+          .on_run_lost = report_lost_run,
+          .read_cache_limits = {get_read_cache_bytes, borrow_arena_bytes}});
   RS_ASSIGN_OR_RETURN(arena_, TaskArena::create(layout.arena_bytes));
   server_options_.worker_id = scratch_->get_worker_id();
   server_options_.serving_bytes = layout.serving_bytes;

@@ -1,6 +1,7 @@
 """Reducers whose runs are not in the page cache."""
 
 import contextlib
+import json
 import os
 import re
 import subprocess
@@ -11,7 +12,7 @@ import pytest
 
 from support.checker import check_output
 from support.gated_job import GatedJob
-from support.records import create_job, make_records
+from support.records import Job, create_job, make_records, read_records
 
 
 def evict_runs(worker):
@@ -58,6 +59,32 @@ def test_runs_are_read_once_while_the_page_cache_keeps_nothing(cluster, range_co
                 evict_runs(worker)
     assert status.result()["maps"]["reruns"] == 0
     assert 0.9 < (count_read_bytes(workers) - initial_bytes) / stored_bytes < 1.5
+
+
+@pytest.mark.parametrize("useless_sample", [False, True])
+@pytest.mark.parametrize("distribution", ["scan-events", "uniform", "single-key", "counter-ids"])
+def test_rebalancing_reads_at_most_2_percent_of_evicted_runs(cluster, distribution, useless_sample):
+    storage = cluster.storage
+    summary = json.loads(cluster.run_command(
+        "generate", "--json", "--output", storage.get_url("input"), "--size", "60MB",
+        "--distribution", distribution).stdout)
+    paths = [path for path in storage.list_files("input") if "/_" not in path]
+    job = Job(storage, read_records(storage, paths, summary["record_size"]), key=summary["key"],
+              options=("--ranges", 12))
+    cluster.start_coordinator(faults="coordinator.sample=eio" if useless_sample else "")
+    gated = GatedJob(cluster, first_occurrence=1, job=job)
+    query_gate = cluster.create_gate()
+    [worker] = gated.add_workers(1, faults=query_gate.make_rule("query.start"))
+    gated.submit()
+    worker.wait_for_fault("query.start", "block")
+    evict_runs(worker)
+    stored_bytes = sum(path.stat().st_size for path in worker.list_run_files())
+    initial_bytes = count_read_bytes([worker])
+    query_gate.open()
+    worker.wait_for_fault("reduce.start", "block")
+    assert count_read_bytes([worker]) - initial_bytes <= 0.02 * stored_bytes
+    gated.run_to_success()
+    assert count_read_bytes([worker]) - initial_bytes > 0.9 * stored_bytes
 
 
 def test_runs_are_not_mapped(cluster):
