@@ -32,7 +32,7 @@ struct ClientState {
   const size_t fan_out_count;
   const size_t max_waiting_count;
   FetchConnectionPool pool;
-  std::counting_semaphore<> fan_out_permits;  // A batch needs one to use fan_out_count.
+  std::counting_semaphore<> fan_out_permits;  // Each allows fan_out_count requests.
 };
 
 uint64_t estimate_stored_bytes(const BatchRequest& request) {
@@ -66,7 +66,7 @@ class BatchFetch {
     schedule_.set_locations(request.locations->get_snapshot());
   }
 
-  ~BatchFetch() { release_fan_out(); }
+  ~BatchFetch() { release_fan_out(/*kept_count=*/0); }
 
   Result<FetchResult> fetch_slices() {
     while (!batch_.get_delivered_runs().is_complete()) {
@@ -94,12 +94,15 @@ class BatchFetch {
   };
 
   size_t acquire_fan_out_count() {
-    has_fan_out_ = has_fan_out_ || client_.fan_out_permits.try_acquire();
-    return has_fan_out_ ? client_.fan_out_count : 0;
+    if (transfers_.size() >= permit_count_ * client_.fan_out_count &&
+        client_.fan_out_permits.try_acquire()) {
+      ++permit_count_;
+    }
+    return permit_count_ * client_.fan_out_count;
   }
 
-  void release_fan_out() {
-    if (std::exchange(has_fan_out_, false)) client_.fan_out_permits.release();
+  void release_fan_out(size_t kept_count) {
+    for (; permit_count_ > kept_count; --permit_count_) client_.fan_out_permits.release();
   }
 
   void update_assignments() {
@@ -138,7 +141,9 @@ class BatchFetch {
     while (const std::optional<FetchSchedule::Request> scheduled = schedule_.start_request()) {
       transfers_.push_back({scheduled->holder_index, create_transfer(*scheduled)});
     }
-    if (transfers_.size() <= client_.max_transfer_count) release_fan_out();
+    release_fan_out(transfers_.size() <= client_.max_transfer_count
+                        ? 0
+                        : divide_rounding_up(transfers_.size(), client_.fan_out_count));
   }
 
   std::unique_ptr<FetchTransfer> create_transfer(const FetchSchedule::Request& scheduled) {
@@ -223,7 +228,7 @@ class BatchFetch {
   Clock::time_point next_check_time_;
   Clock::time_point next_log_time_;
   uint64_t reported_count_ = 0;
-  bool has_fan_out_ = false;
+  size_t permit_count_ = 0;
 };
 
 class PooledFetchClient final : public FetchClient {
@@ -237,7 +242,7 @@ class PooledFetchClient final : public FetchClient {
             limits.get_fan_out_count(),
             limits.get_persistent_connection_count(),
             {secret, limits.get_persistent_connection_count()},
-            std::counting_semaphore<>(static_cast<ptrdiff_t>(limits.get_fan_out_batch_count()))} {}
+            std::counting_semaphore<>(static_cast<ptrdiff_t>(limits.get_fan_out_permit_count()))} {}
 
   Result<FetchResult> fetch_batch(const BatchRequest& request) override {
     state_.pool.close_expired_streams();

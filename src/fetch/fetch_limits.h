@@ -61,14 +61,15 @@ class FetchLimits {
                                 64);
   }
 
-  // Returns the limit on concurrent requests of a reducer that may ask all holders at once.
+  // Returns the number of concurrent requests that one permit allows a reducer. A reducer takes
+  // permits until it waits at all holders, since a sweep reads only for the requests that it has.
   uint64_t get_fan_out_count() const {
     return std::min<uint64_t>(descriptor_count_ / 2, kMaxFanOutCount);
   }
 
-  // Returns how many reducers at a time may do so. The connections of the first take about 12 MiB
-  // of the allowance above --memory.
-  uint64_t get_fan_out_batch_count() const {
+  // Returns how many permits a worker's reducers share. The connections of the first take about 12
+  // MiB of the allowance above --memory.
+  uint64_t get_fan_out_permit_count() const {
     return 1 + std::min(get_fan_out_bytes() / (kMaxFanOutCount * kReceivingConnectionBytes),
                         descriptor_count_ / 8 / kMaxFanOutCount);
   }

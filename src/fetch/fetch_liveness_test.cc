@@ -91,15 +91,23 @@ TEST_F(FetchLivenessTest, ReducerYieldsOrMovesToAnotherCopyWhileHolderIsStalled)
   stalled.source->stalled_access_index = UINT64_MAX;
 }
 
-TEST_F(FetchLivenessTest, IsolatedReducerReportsEveryHolder) {
-  constexpr size_t kHolderCount = 250;
-  create_runs(kHolderCount, 8);
+// The parameters are the number of holders and the reducer's --memory.
+class FanOutTest : public FetchTest,
+                   public testing::WithParamInterface<std::pair<size_t, uint64_t>> {};
+INSTANTIATE_TEST_SUITE_P(Permits, FanOutTest,
+                         testing::Values(std::pair(250, kMinWorkerMemoryBytes),
+                                         std::pair(500, 2 * kGiB)));
+
+TEST_P(FanOutTest, IsolatedReducerReportsEveryHolder) {
+  const size_t holder_count = GetParam().first;
+  serving_bytes_ = compute_memory_layout(GetParam().second, 1).serving_bytes;
+  create_runs(holder_count, 8);
   const FileDescriptor listener =
       net::open_listening_socket(net::resolve_address({"127.0.0.1", 0})->front()).value();
   std::vector<fetch::RunHolder> holders;
   proto::RunLocations update;
   update.set_seal_hash(locations_->get_seal_hash());
-  for (uint32_t index = 0; index < kHolderCount; ++index) {
+  for (uint32_t index = 0; index < holder_count; ++index) {
     holders.push_back({std::to_string(index), net::get_socket_address(listener.get())});
     proto::RunLocations::Location& location = *update.add_locations();
     location.set_run_id(index);
@@ -107,7 +115,7 @@ TEST_F(FetchLivenessTest, IsolatedReducerReportsEveryHolder) {
   }
   set_holders(holders);
   ASSERT_EQ(locations_->apply_update(update), Status());
-  should_yield_ = [&] { return unreachable_ids_.size() == kHolderCount; };
+  should_yield_ = [&] { return unreachable_ids_.size() == holder_count; };
   EXPECT_EQ(fetch_window(), kYielded);
   EXPECT_LE(report_count_, 3);
 }

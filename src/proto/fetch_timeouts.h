@@ -37,7 +37,7 @@ struct FetchTimeouts {
   // time. A longer one means that the reducer was paused or had no CPU.
   Duration max_observed_interval{250};
 
-  // Returns the time in which a reducer that is cut off reports all holders, up to 256 of them.
+  // Returns the time in which a reducer that is cut off reports all holders that it can ask.
   constexpr Duration get_isolation_report_delay() const {
     return unreachable_timeout + report_interval;
   }
