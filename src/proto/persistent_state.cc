@@ -27,6 +27,7 @@ void clear_ranges(JobRecord& job) {
   job.clear_seal_hash();
   job.clear_ranges();
   job.clear_accepted_files();
+  job.clear_stored_output_bytes();
 }
 
 void set_plan(const Plan& plan, JobRecord& job) {
@@ -130,7 +131,17 @@ void apply_seal(const Seal& seal, JobRecord& job) {
   update_sealed_phase(job);
 }
 
+void apply_accepted_range(const AcceptedRange& range, JobRecord& job) {
+  const uint64_t previous_sum = sum_stored_output_bytes(job);
+  RangeFile& file = (*job.mutable_accepted_files())[range.range_index()];
+  job.set_stored_output_bytes(previous_sum - get_range_file_bytes(job.request(), file) +
+                              get_range_file_bytes(job.request(), range.file()));
+  file = range.file();
+  if (is_sealed(job)) update_sealed_phase(job);
+}
+
 void apply_revocation(const RangeRevocation& revocation, JobRecord& job) {
+  job.clear_stored_output_bytes();
   for (const uint32_t index : revocation.range_indexes()) {
     job.mutable_accepted_files()->erase(index);
   }
@@ -181,10 +192,7 @@ void apply_job_change(const LogRecord& record, JobRecord& job) {
     case LogRecord::kSeal:
       return apply_seal(record.seal(), job);
     case LogRecord::kAcceptedRange:
-      (*job.mutable_accepted_files())[record.accepted_range().range_index()] =
-          record.accepted_range().file();
-      if (is_sealed(job)) update_sealed_phase(job);
-      return;
+      return apply_accepted_range(record.accepted_range(), job);
     case LogRecord::kRejectedAttemptId:
       return job.add_rejected_attempt_ids(record.rejected_attempt_id());
     case LogRecord::kRevocation:
@@ -249,7 +257,7 @@ void release_job(JobRecord& job) {
   job.set_cleaned_up(false);
   job.mutable_maps()->set_completed(job.maps().completed() + job.mapped_splits_size());
   job.mutable_reduces()->set_completed(job.reduces().completed() + job.accepted_files_size());
-  job.set_stored_output_bytes(sum_stored_output_bytes(job));
+  const uint64_t stored_output_bytes = sum_stored_output_bytes(job);
   job.clear_packed_inputs();
   Provenance& provenance = *job.mutable_provenance();
   provenance.clear_inherited_sources();
@@ -261,6 +269,7 @@ void release_job(JobRecord& job) {
   job.clear_mapped_splits();
   job.clear_partitioning();
   clear_ranges(job);
+  job.set_stored_output_bytes(stored_output_bytes);
   if (job.has_phase()) job.set_phase(DONE);
   job = JobRecord(job);  // Cleared fields keep their memory; a copy does not.
 }
@@ -294,6 +303,7 @@ MappedSplit unpack_contents(const MappedSplit& split) {
 
 uint64_t sum_stored_output_bytes(const JobRecord& job) {
   uint64_t sum = job.stored_output_bytes();
+  if (sum > 0) return sum;
   for (const auto& [range_index, file] : job.accepted_files()) {
     sum += get_range_file_bytes(job.request(), file);
   }
