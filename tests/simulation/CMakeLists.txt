@@ -17,6 +17,8 @@ add_executable(projection
   cost_model_holder.cc cost_model_worker.cc event_loop.cc fiber.cc projection.cc
   projection_scenarios.cc)
 target_link_libraries(projection PRIVATE rangesort_scheduler rangesort_worker)
-foreach(name small-workers large-workers capped-cache)
+foreach(name calibration-small-workers calibration-large-workers calibration-capped-cache
+             calibration-raw calibration-gzip calibration-10tb
+             validation-raw validation-gzip validation-40tb)
   add_test(NAME projection/${name} COMMAND projection --measured ${name})
 endforeach()

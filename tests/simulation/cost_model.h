@@ -23,10 +23,14 @@ struct CostModel {
   uint64_t memory_bytes = 24 * kGiB;  // Of one worker.
   uint32_t thread_count = 16;         // Of one worker.
   uint32_t cpu_count = 16;
-  double host_speed_ratio = 1;    // The fastest host's speed, divided by the slowest's.
-  double page_cache_bytes = 5e9;  // What 32 GB leave after the worker and the kernel.
-  double link_rate = 1e9;         // In each direction.
-  double stored_fraction = 1;     // The size of runs, divided by that of their records.
+  double host_speed_ratio = 1;        // The fastest host's speed, divided by the slowest's.
+  double background_cpu_share = 0;    // What a host uses without a job.
+  uint64_t open_file_limit = 65'536;  // As in deploy/rangesort-worker.service.
+  double page_cache_bytes = 5e9;      // What 32 GB leave after the worker and the kernel.
+  double link_rate = 1e9;             // In each direction.
+  double stored_fraction = 1;         // The size of runs, divided by that of their records.
+  double input_fraction = 1;          // The same for the input files,
+  double output_fraction = 1;         // and for the output files.
   // Keys are uneven in a way that the sample misses: it sees only the lower half of the order.
   bool has_biased_sample = false;
 
@@ -39,6 +43,7 @@ struct CostModel {
   double put_rate = INFINITY;
   double store_request_bytes = 6e6;  // A request costs as much CPU and store time as this data.
   double store_latency_seconds = 0.03;
+  double store_stall_seconds = 0;  // After the loss of a host, if hosts also run the store.
   double list_seconds_per_file = 0.25e-3;
 
   // CPU seconds per byte. Sorting and merging each use one thread.
@@ -48,29 +53,22 @@ struct CostModel {
   double put_cpu_cost = 0.6e-9;
   double exchange_cpu_cost = 1.2e-9;  // Per stored byte, at both ends together.
   double fetch_request_cpu_seconds = 0.35e-3;
-  double slice_cpu_seconds = 10e-6;
-  double edge_cpu_seconds =
-      25e-6;  // For each end of a slice that is no hint, and so divides a block.
-  double query_step_cpu_seconds = 15e-9;  // For each cut and each indexed key of a run.
+  double slice_cpu_seconds = 25e-6;         // On the reducer's thread.
+  double served_slice_cpu_seconds = 15e-6;  // On the holder, as is the next.
+  double edge_cpu_seconds = 25e-6;          // For each cut that is no hint, and so divides a block.
+  double query_step_cpu_seconds = 15e-9;    // For each cut and each indexed key of a run.
 
   // Constants of src/fetch and src/run. They vary only to evaluate a change to those.
   uint64_t max_read_bytes = 2 * kMiB;
   std::optional<uint64_t> sweep_thread_count;
   uint64_t max_load_bytes = 8 * kMiB;
   uint32_t max_load_range_count = 128;
-  uint32_t max_waiting_request_count = 256;
 
   // Fetches are simulated in detail at the holders of this many hosts, which represent all.
   uint32_t sampled_host_count = 32;
 
   fetch::FetchLimits get_fetch_limits() const {
-    return {compute_memory_layout(memory_bytes, thread_count).serving_bytes,
-            /*open_file_limit=*/UINT32_MAX};
-  }
-
-  // A holder has a connection from each worker, and about one to each host.
-  uint64_t get_read_cache_bytes() const {
-    return get_fetch_limits().get_read_cache_bytes(uint64_t{host_count} * (workers_per_host + 1));
+    return {compute_memory_layout(memory_bytes, thread_count).serving_bytes, open_file_limit};
   }
 
   // Returns the mean number of busy servers in a closed network: each thread of the sweep reads

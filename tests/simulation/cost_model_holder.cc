@@ -9,10 +9,11 @@ bool StripeCache::touch_stripe(const Stripe& stripe) {
   return true;
 }
 
-void StripeCache::insert_stripe(const Stripe& stripe, double size_bytes) {
+void StripeCache::insert_stripe(const Stripe& stripe, double size_bytes, double capacity_bytes) {
   positions_[stripe] = entries_.emplace(entries_.begin(), stripe, size_bytes);
-  for (free_bytes_ -= size_bytes; free_bytes_ < 0 && !entries_.empty(); entries_.pop_back()) {
-    free_bytes_ += entries_.back().second;
+  for (used_bytes_ += size_bytes; used_bytes_ > capacity_bytes && !entries_.empty();
+       entries_.pop_back()) {
+    used_bytes_ -= entries_.back().second;
     positions_.erase(entries_.back().first);
   }
 }
@@ -32,12 +33,22 @@ void CostModelHolder::add_run(double stored_bytes) {
 }
 
 uint64_t CostModelHolder::get_read_bytes() const {
-  return std::clamp(run::ReadCache::compute_read_bytes(costs_.get_read_cache_bytes(), run_count_),
+  return std::clamp(run::ReadCache::compute_read_bytes(cache_bytes_, run_count_),
                     run::ReadCache::kPageBytes, costs_.max_read_bytes);
 }
 
 uint64_t CostModelHolder::get_stripe_index(double position) const {
   return static_cast<uint64_t>(position * stored_bytes_ / run_count_) / get_read_bytes();
+}
+
+// Serving threads have priority over reducers, so they wait only for each other.
+double CostModelHolder::reserve_response(int edge_count) {
+  const double seconds =
+      (costs_.fetch_request_cpu_seconds / 2 +
+       run_count_ * (costs_.served_slice_cpu_seconds + edge_count * costs_.edge_cpu_seconds)) /
+      host_.speed;
+  return std::max(SharedResource().reserve_time(loop_, seconds),
+                  host_.serving_threads.reserve_time(loop_, seconds / costs_.cpu_count));
 }
 
 void CostModelHolder::load_interval(KeyInterval interval, Action on_loaded) {
@@ -101,7 +112,8 @@ void CostModelHolder::advance_sweep() {
     return loop_.schedule_action(compute_delay_ms(loop_, end_time_ms),
                                  [this, request = std::move(request), stripes, stripe_bytes] {
                                    for (const Stripe& stripe : stripes)
-                                     read_cache_.insert_stripe(stripe, stripe_bytes);
+                                     read_cache_.insert_stripe(stripe, stripe_bytes,
+                                                               static_cast<double>(cache_bytes_));
                                    finish_group(request);
                                    advance_sweep();
                                  });

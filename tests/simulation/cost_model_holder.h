@@ -36,15 +36,13 @@ struct Stripe {
 // Evicts the least recently used stripe.
 class StripeCache {
  public:
-  explicit StripeCache(double capacity_bytes) : free_bytes_(capacity_bytes) {}
-
   // Returns whether `stripe` is cached, and if so marks it as used.
   bool touch_stripe(const Stripe& stripe);
-  void insert_stripe(const Stripe& stripe, double size_bytes);
+  void insert_stripe(const Stripe& stripe, double size_bytes, double capacity_bytes);
 
  private:
   using Entries = std::list<std::pair<Stripe, double>>;
-  double free_bytes_;
+  double used_bytes_ = 0;
   Entries entries_;  // The most recently used is first.
   std::map<Stripe, Entries::iterator> positions_;
 };
@@ -52,7 +50,7 @@ class StripeCache {
 struct CostModelHost {
   double speed;
   double run_bytes = 0;  // Runs are read from the disks if they exceed the page cache.
-  SharedResource processor, inbound_link, outbound_link, store, disks;
+  SharedResource processor, serving_threads, inbound_link, outbound_link, store, disks;
 };
 
 struct ReadTotals {
@@ -68,6 +66,12 @@ class CostModelHolder {
 
   void add_run(double stored_bytes);
   bool has_runs() const { return run_count_ > 0; }
+  // The open connections take their memory from the read cache.
+  void set_connection_count(uint64_t count) {
+    cache_bytes_ = costs_.get_fetch_limits().get_read_cache_bytes(count);
+  }
+  // Returns the time at which the serving threads have sent a slice of each run.
+  double reserve_response(int edge_count);
   // Calls `on_loaded` once a cache has had `interval` of every run, possibly at once.
   void load_interval(KeyInterval interval, Action on_loaded);
   // Returns the time at which a query has read the increasing `intervals` of one run after another.
@@ -103,7 +107,8 @@ class CostModelHolder {
   const double start_fraction_;
   uint32_t run_count_ = 0;
   double stored_bytes_ = 0;
-  StripeCache read_cache_{static_cast<double>(costs_.get_read_cache_bytes())};
+  uint64_t cache_bytes_ = costs_.get_fetch_limits().get_read_cache_bytes(0);
+  StripeCache read_cache_;
   std::deque<Request> pass_, next_pass_;
   bool is_sweeping_ = false;
   ReadTotals sweep_totals_;

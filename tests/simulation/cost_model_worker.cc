@@ -45,12 +45,13 @@ class UniformRun final : public partition::QueriedRun {
   uint64_t get_record_count() const override { return record_count_; }
   run::OrdinalSequence get_indexed_ordinals() const override { return indexed_ordinals_; }
 
+  uint64_t get_ordinal(uint64_t position) const {
+    return static_cast<uint64_t>(__uint128_t{position} * record_count_ >> 64);
+  }
+
   Result<std::vector<uint64_t>> locate_cuts(std::span<const sort::Cut> cuts) override {
     std::vector<uint64_t> ordinals;
-    for (const sort::Cut& cut : cuts) {
-      ordinals.push_back(
-          static_cast<uint64_t>(__uint128_t{get_position(cut.key)} * record_count_ >> 64));
-    }
+    for (const sort::Cut& cut : cuts) ordinals.push_back(get_ordinal(get_position(cut.key)));
     return ordinals;
   }
 
@@ -87,6 +88,11 @@ void CostModelWorker::start_process() {
   send_heartbeat();
 }
 
+void CostModelWorker::kill_process() {
+  process_->is_alive = false;
+  for (const auto& [name, record_count] : run_sizes_) cluster_.missing_runs.insert(name);
+}
+
 void CostModelWorker::send_heartbeat() {
   loop_.schedule_action(process_, 400, [this] { send_heartbeat(); });
   proto::WorkerMessage message;
@@ -106,10 +112,6 @@ void CostModelWorker::handle_message(const MessagePointer& message) {
   if (message->has_task()) start_task(message);
   if (message->has_abort_attempt_id())
     finish_task(message->abort_attempt_id(), /*is_aborted=*/true);
-  for (const auto& location : message->run_locations().locations()) {
-    cluster_.missing_runs.erase(location.run_id());
-    if (location.holder_indexes().empty()) cluster_.missing_runs.insert(location.run_id());
-  }
 }
 
 void CostModelWorker::RunningTask::add_steps(Step::Kind kind, double size_bytes,
@@ -135,7 +137,9 @@ void CostModelWorker::plan_read_steps(RunningTask& running) {
   for (const proto::Extent& extent :
        task.has_map() ? task.map().extents() : task.sample().extents()) {
     running.record_count += extent.size_bytes() / CostModel::kRecordSize;
-    request_count += divide_rounding_up(extent.size_bytes(), kMaxGetBytes);
+    request_count += divide_rounding_up(
+        std::llround(std::ceil(static_cast<double>(extent.size_bytes()) * costs_.input_fraction)),
+        kMaxGetBytes);
   }
   cluster_.get_request_count += request_count;
   const auto size_bytes = static_cast<double>(running.record_count * CostModel::kRecordSize);
@@ -159,10 +163,17 @@ void CostModelWorker::plan_reduce_steps(RunningTask& running) {
     sizes_bytes.push_back(window.record_count() * CostModel::kRecordSize);
   }
   const uint32_t run_count = ranks_message_->run_ranks().run_names_size();
+  const uint64_t memory_bytes =
+      CostModel::kRecordSize * get_window_capacity(task.memory_bytes(), CostModel::kRecordSize,
+                                                   CostModel::kKeySize, run_count);
+  // Each reducer of the cluster connects to a holder, and each of a worker's to all holders.
+  const uint64_t slot_count =
+      compute_memory_layout(costs_.memory_bytes, costs_.thread_count).arena_bytes /
+      (task.memory_bytes() + task.output_buffer_bytes());
+  holder_.set_connection_count(
+      slot_count * (costs_.host_count * costs_.workers_per_host + cluster_.holder_count));
   const std::vector<size_t> window_counts = worker::plan_batches(
-      sizes_bytes, {.memory_bytes = CostModel::kRecordSize *
-                                    get_window_capacity(task.memory_bytes(), CostModel::kRecordSize,
-                                                        CostModel::kKeySize, run_count),
+      sizes_bytes, {.memory_bytes = memory_bytes,
                     .run_count = run_count,
                     .max_window_count = fetch::get_max_window_count(CostModel::kKeySize),
                     .stored_fraction = task.reduce().stored_fraction()});
@@ -174,19 +185,51 @@ void CostModelWorker::plan_reduce_steps(RunningTask& running) {
     for (size_t count = 0; count < window_count; ++count, ++window_index) {
       fetch.size_bytes += static_cast<double>(sizes_bytes[window_index]);
       fetch.interval.upper = convert_interval(windows[window_index].interval()).upper;
+      fetch.edge_count += is_hint(fetch.interval.upper) ? 0 : 1;
     }
+    // Windows that fit in memory together are fetched as one.
+    if (fetch.size_bytes <= static_cast<double>(memory_bytes))
+      fetch.edge_count = is_hint(fetch.interval.upper) ? 0 : 1;
+    fetch.edge_count += is_hint(fetch.interval.lower) ? 0 : 1;
     running.steps.push_back(fetch);
     running.add_steps(Step::Kind::kPut, fetch.size_bytes, request_count);
     cluster_.put_request_count += request_count;
   }
 }
 
+const std::vector<uint64_t>& CostModelWorker::decode_cuts(const proto::Query& query) {
+  if (cluster_.encoded_cuts != query.cuts()) {
+    cluster_.encoded_cuts = query.cuts();
+    cluster_.cut_positions.clear();
+    const auto evaluator = partition::QueryEvaluator::create(query, CostModel::kKeySize).value();
+    for (const sort::Cut& cut : evaluator.get_cuts())
+      cluster_.cut_positions.push_back(get_position(cut.key));
+  }
+  return cluster_.cut_positions;
+}
+
+void CostModelWorker::fill_query_result(const proto::Query& query, proto::TaskResult& result) {
+  UniformRun run(loop_, count_records(query), {id_ * 0x9e3779b97f4a7c15, index_stride_});
+  if (query.record_stride() == 0 || !query.sample_strides().empty()) {
+    auto evaluator = partition::QueryEvaluator::create(query, CostModel::kKeySize).value();
+    RS_CHECK(evaluator.add_run(run).ok());
+    return evaluator.write_answer(result);
+  }
+  const run::OrdinalSequence ordinals = {run.get_indexed_ordinals().seed, query.record_stride()};
+  uint64_t rank = 0;
+  for (const uint64_t position : decode_cuts(query)) {
+    const uint64_t begin =
+        std::exchange(rank, ordinals.count_ordinals_below(run.get_ordinal(position)));
+    result.add_counts(rank - begin);
+  }
+  result.add_counts(ordinals.count_ordinals_below(run.get_record_count()) - rank);
+}
+
 // Returns the time at which the query has read the key indexes, or the records around each cut that
 // is no hint.
 double CostModelWorker::reserve_query(const proto::Query& query) {
   if (query.record_stride() == 0) return 0;
-  const std::vector<sort::Cut> cuts =
-      partition::QueryEvaluator::create(query, CostModel::kKeySize)->get_cuts();
+  const std::vector<uint64_t>& cuts = decode_cuts(query);
   const double key_count = static_cast<double>(count_records(query)) / index_stride_;
   const double cpu_end_time_ms =
       reserve_processor((key_count + static_cast<double>(cuts.size()) * query.run_ids_size()) *
@@ -196,8 +239,8 @@ double CostModelWorker::reserve_query(const proto::Query& query) {
     return std::max(cpu_end_time_ms, holder_.reserve_index_reads(key_count * CostModel::kKeySize));
   }
   std::vector<KeyInterval> intervals;
-  for (const sort::Cut& cut : cuts) {
-    const double fraction = get_key_fraction(cut.key);
+  for (const uint64_t position : cuts) {
+    const double fraction = std::ldexp(static_cast<double>(position), -64);
     if (!is_hint(fraction)) intervals.push_back({fraction, fraction});
   }
   if (!query.sample_strides().empty()) intervals = {{0, 1}};
@@ -233,6 +276,9 @@ void CostModelWorker::run_step(const std::shared_ptr<RunningTask>& running) {
       task.has_reduce() && running->steps[running->step_index - 1].kind == Step::Kind::kFetch;
   if (follows_fetch && !cluster_.missing_runs.empty())
     return schedule_step(running, static_cast<double>(loop_.get_time() + kMissingRunPollMs));
+  const bool uses_store = step.kind == Step::Kind::kGet || step.kind == Step::Kind::kPut;
+  if (uses_store && compute_delay_ms(loop_, cluster_.store_recovery_time_ms) > 0)
+    return schedule_step(running, cluster_.store_recovery_time_ms);
   ++running->step_index;
   running->finished_bytes += step.size_bytes;
   schedule_step(running, reserve_step(step, task.memory_bytes()));
@@ -240,20 +286,23 @@ void CostModelWorker::run_step(const std::shared_ptr<RunningTask>& running) {
 
 // `thread_seconds` are those of the task's thread. `transfer_seconds` can use all CPUs.
 double CostModelWorker::reserve_processor(double thread_seconds, double transfer_seconds) {
+  const double cpu_count = costs_.cpu_count * (1 - costs_.background_cpu_share);
   return std::max(SharedResource().reserve_time(loop_, thread_seconds / host_.speed),
                   host_.processor.reserve_time(
-                      loop_, (thread_seconds + transfer_seconds) / host_.speed / costs_.cpu_count));
+                      loop_, (thread_seconds + transfer_seconds) / host_.speed / cpu_count));
 }
 
 // Returns the time at which the step is complete. It uses its resources concurrently.
 double CostModelWorker::reserve_step(const Step& step, uint64_t memory_bytes) {
   if (step.kind == Step::Kind::kGet || step.kind == Step::Kind::kPut) {
     const bool is_get = step.kind == Step::Kind::kGet;
-    const double charged_bytes = step.size_bytes + step.request_count * costs_.store_request_bytes;
+    const double file_bytes =
+        step.size_bytes * (is_get ? costs_.input_fraction : costs_.output_fraction);
+    const double charged_bytes = file_bytes + step.request_count * costs_.store_request_bytes;
     SharedResource& link = is_get ? host_.inbound_link : host_.outbound_link;
     return std::max(
         {SharedResource().reserve_time(loop_, step.request_count * costs_.store_latency_seconds),
-         link.reserve_time(loop_, step.size_bytes / costs_.link_rate),
+         link.reserve_time(loop_, file_bytes / costs_.link_rate),
          host_.store.reserve_time(
              loop_, charged_bytes / (is_get ? costs_.get_rate : costs_.put_rate) / host_.speed),
          reserve_processor(is_get ? 0 : step.size_bytes * costs_.merge_cpu_cost,
@@ -281,44 +330,70 @@ void CostModelWorker::start_fetch(const std::shared_ptr<RunningTask>& running) {
   std::ranges::shuffle(holders, std::minstd_rand(loop_.draw_bits()));
   running->fetch_holder_count = running->undelivered_count = holders.size();
   cluster_.fetch_request_count += cluster_.holder_count;
-  const uint64_t max_request_count =
-      divide_rounding_up(costs_.max_waiting_request_count * holders.size(), cluster_.holder_count);
-  for (uint64_t count = 0; count < max_request_count; ++count) send_fetch_request(running);
+  send_fetch_requests(running);
 }
 
-void CostModelWorker::send_fetch_request(const std::shared_ptr<RunningTask>& running) {
+// Returns the fan-out permits that a task needs with `added_count` more requests to sampled
+// holders.
+uint64_t CostModelWorker::count_permits(const RunningTask& running, size_t added_count) const {
+  const size_t sampled_count =
+      running.undelivered_count - running.unrequested_holders.size() + added_count;
+  if (sampled_count <= 1) return 0;
+  // The last of them stands for at least one request.
+  const uint64_t request_count =
+      (sampled_count - 1) * cluster_.holder_count / running.fetch_holder_count + 1;
+  const fetch::FetchLimits limits = costs_.get_fetch_limits();
+  const uint32_t batch_count =
+      compute_memory_layout(costs_.memory_bytes, costs_.thread_count).slot_count;
+  return request_count <= limits.get_transfer_count(batch_count)
+             ? 0
+             : divide_rounding_up(request_count, limits.get_fan_out_count());
+}
+
+void CostModelWorker::send_fetch_requests(const std::shared_ptr<RunningTask>& running) {
   if (running->unrequested_holders.empty()) return;
-  CostModelHolder& holder = *running->unrequested_holders.back();
-  running->unrequested_holders.pop_back();
-  holder.load_interval(
-      running->steps[running->step_index].interval,
-      [this, reference = TaskReference(running)] { receive_fetch_response(reference); });
+  uint64_t permit_count = costs_.get_fetch_limits().get_fan_out_permit_count();
+  for (const auto& [attempt_id, other] : tasks_) {
+    if (other != running) permit_count -= std::min(permit_count, count_permits(*other, 0));
+  }
+  while (!running->unrequested_holders.empty() && count_permits(*running, 1) <= permit_count) {
+    CostModelHolder* holder = running->unrequested_holders.back();
+    running->unrequested_holders.pop_back();
+    holder->load_interval(running->steps[running->step_index].interval,
+                          [this, reference = TaskReference(running), holder] {
+                            receive_fetch_response(reference, *holder);
+                          });
+  }
 }
 
 // Charges for the responses of all the holders that one sampled holder represents.
-void CostModelWorker::receive_fetch_response(const TaskReference& reference) {
+void CostModelWorker::receive_fetch_response(const TaskReference& reference,
+                                             CostModelHolder& holder) {
   const std::shared_ptr<RunningTask> running = reference.lock();
   if (!running) return;
+  const Step& step = running->steps[running->step_index];
   const double share = 1.0 / static_cast<double>(running->fetch_holder_count);
-  const double size_bytes = share * running->steps[running->step_index].size_bytes;
+  const double size_bytes = share * step.size_bytes;
   const double stored_bytes = size_bytes * costs_.stored_fraction;
-  const KeyInterval& interval = running->steps[running->step_index].interval;
-  const int edge_count = (is_hint(interval.lower) ? 0 : 1) + (is_hint(interval.upper) ? 0 : 1);
+  const double slice_count = share * ranks_message_->run_ranks().run_names_size();
   const double cpu_seconds =
       stored_bytes * costs_.exchange_cpu_cost +
-      share * (cluster_.holder_count * costs_.fetch_request_cpu_seconds +
-               ranks_message_->run_ranks().run_names_size() *
-                   (costs_.slice_cpu_seconds + edge_count * costs_.edge_cpu_seconds));
+      share * cluster_.holder_count * costs_.fetch_request_cpu_seconds +
+      slice_count * (costs_.slice_cpu_seconds + costs_.served_slice_cpu_seconds +
+                     step.edge_count * costs_.edge_cpu_seconds);
+  running->thread_free_time_ms =
+      std::max(running->thread_free_time_ms, holder.reserve_response(step.edge_count)) +
+      1000 * slice_count * costs_.slice_cpu_seconds / host_.speed;
   const double end_time_ms =
       std::max({host_.inbound_link.reserve_time(loop_, stored_bytes / costs_.link_rate),
                 host_.outbound_link.reserve_time(loop_, stored_bytes / costs_.link_rate),
-                reserve_processor(0, cpu_seconds)});
+                reserve_processor(0, cpu_seconds), running->thread_free_time_ms});
   loop_.schedule_action(process_, compute_delay_ms(loop_, end_time_ms),
                         [this, reference, size_bytes] {
                           const std::shared_ptr<RunningTask> running = reference.lock();
                           if (!running) return;
                           running->finished_bytes += size_bytes;
-                          if (--running->undelivered_count > 0) return send_fetch_request(running);
+                          if (--running->undelivered_count > 0) return send_fetch_requests(running);
                           ++running->step_index;
                           run_step(running);
                         });
@@ -357,6 +432,7 @@ void CostModelWorker::add_run(uint64_t name, uint64_t record_count) {
     if (get_host_index() % stride == 0) cluster_.sampled_holders.push_back(&holder_);
   }
   run_sizes_[name] = record_count;
+  cluster_.missing_runs.erase(name);
   holder_.add_run(static_cast<double>(record_count * CostModel::kRecordSize) *
                   costs_.stored_fraction);
 }
@@ -408,10 +484,7 @@ void CostModelWorker::fill_result(const RunningTask& running, proto::TaskResult&
     file.set_first_key(create_key(task.attempt().index()));
     file.set_last_key(file.first_key());
   } else if (task.has_query()) {
-    auto evaluator = partition::QueryEvaluator::create(task.query(), CostModel::kKeySize).value();
-    UniformRun run(loop_, count_records(task.query()), {id_ * 0x9e3779b97f4a7c15, index_stride_});
-    RS_CHECK(evaluator.add_run(run).ok());
-    evaluator.write_answer(result);
+    fill_query_result(task.query(), result);
   }
 }
 

@@ -14,9 +14,13 @@ struct CostModelCluster {
   EventLoop& loop;
   const CostModel& costs;
   uint64_t record_count = 0;        // Of the input.
-  std::set<uint32_t> missing_runs;  // Those without a holder.
+  std::set<uint64_t> missing_runs;  // The names of lost runs. Every batch waits for them.
   uint32_t holder_count = 0;
   std::vector<CostModelHolder*> sampled_holders;
+  double store_recovery_time_ms = 0;  // Requests to the store wait until then.
+  // All holders get the same cuts, so they are decoded once in each round.
+  std::string encoded_cuts;
+  std::vector<uint64_t> cut_positions;
   uint64_t fetch_request_count = 0;
   uint64_t get_request_count = 0;
   uint64_t put_request_count = 0;
@@ -40,7 +44,7 @@ class CostModelWorker {
         holder_(loop_, costs_, host, id) {}
 
   void start_process();
-  void kill_process() { process_->is_alive = false; }
+  void kill_process();
   void handle_message(const MessagePointer& message);
   const CostModelHolder& get_holder() const { return holder_; }
 
@@ -51,6 +55,7 @@ class CostModelWorker {
     double size_bytes;         // Of the records.
     double request_count = 0;  // To the store.
     KeyInterval interval;      // Of a fetch.
+    int edge_count = 0;        // The cuts of a fetch that are no hints.
   };
   struct RunningTask {
     MessagePointer message;
@@ -63,6 +68,7 @@ class CostModelWorker {
     std::vector<CostModelHolder*> unrequested_holders;
     size_t undelivered_count = 0;
     size_t fetch_holder_count = 0;
+    double thread_free_time_ms = 0;  // The task's thread decodes one response at a time.
 
     // Adds several steps, so that tasks interleave and report progress.
     void add_steps(Step::Kind kind, double size_bytes, double request_count = 0);
@@ -75,6 +81,8 @@ class CostModelWorker {
   void start_task(const MessagePointer& message);
   void plan_read_steps(RunningTask& running);
   void plan_reduce_steps(RunningTask& running);
+  const std::vector<uint64_t>& decode_cuts(const proto::Query& query);
+  void fill_query_result(const proto::Query& query, proto::TaskResult& result);
   double reserve_query(const proto::Query& query);
   bool is_hint(double key_fraction) const;
   uint64_t count_records(const proto::Query& query) const;
@@ -83,8 +91,9 @@ class CostModelWorker {
   double reserve_step(const Step& step, uint64_t memory_bytes);
   double reserve_processor(double thread_seconds, double transfer_seconds);
   void start_fetch(const std::shared_ptr<RunningTask>& running);
-  void send_fetch_request(const std::shared_ptr<RunningTask>& running);
-  void receive_fetch_response(const TaskReference& reference);
+  uint64_t count_permits(const RunningTask& running, size_t added_count) const;
+  void send_fetch_requests(const std::shared_ptr<RunningTask>& running);
+  void receive_fetch_response(const TaskReference& reference, CostModelHolder& holder);
   void finish_task(const std::string& attempt_id, bool is_aborted);
   void add_run(uint64_t name, uint64_t record_count);
   uint64_t get_run_size(uint32_t run_id) const;

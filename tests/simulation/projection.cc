@@ -5,8 +5,8 @@
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
-#include <chrono>
 #include <cmath>
+#include <ctime>
 #include <deque>
 #include <nlohmann/json.hpp>
 
@@ -44,23 +44,37 @@ class Projection {
     deliver_event([&] { scheduler_.handle_submission(1, create_submission()); });
     proto::JobStatus status;
     size_t death_count = 0;
+    size_t holder_loss_count = 0;
+    const auto is_fault_due = [&](const std::vector<double>& progress, size_t& count) {
+      const bool is_due = count < progress.size() && status.progress() >= progress[count];
+      count += is_due ? 1 : 0;
+      return is_due;
+    };
     for (uint64_t tick = 1; status.state() < proto::SUCCEEDED; ++tick) {
       bool is_due = false;
       loop_.schedule_action(scheduler::kTickIntervalMs, [&] { is_due = true; });
       loop_.run_until(INT64_MAX, [&] { return is_due; });
       deliver_event([&] { scheduler_.handle_tick(); });
       if (tick % 20 == 0) deliver_event([&] { status = scheduler_.get_job_statuses().at(0); });
-      if (death_count < scenario_.death_progress.size() &&
-          status.progress() >= scenario_.death_progress[death_count]) {
-        const scheduler::SessionId id = 1 + ++death_count * scenario_.costs.workers_per_host;
-        workers_.at(id - 1).kill_process();
-        deliver_event([&] { scheduler_.handle_session_closed(id); });
+      if (is_fault_due(scenario_.holder_loss_progress, holder_loss_count)) kill_next_host();
+      if (is_fault_due(scenario_.death_progress, death_count)) {
+        kill_next_host();
+        cluster_.store_recovery_time_ms =
+            static_cast<double>(loop_.get_time()) + 1000 * scenario_.costs.store_stall_seconds;
       }
     }
     return create_report(status);
   }
 
  private:
+  // Takes hosts of about the mean speed.
+  void kill_next_host() {
+    const size_t worker_count = scenario_.costs.workers_per_host;
+    const size_t host_index = hosts_.size() / 2 + killed_host_count_++;
+    for (size_t index = 0; index < worker_count; ++index)
+      workers_.at(host_index * worker_count + index).kill_process();
+  }
+
   double get_list_seconds(uint64_t file_count) const {
     return scenario_.costs.list_seconds_per_file * static_cast<double>(file_count);
   }
@@ -77,6 +91,11 @@ class Projection {
     std::map<std::string, double> phase_seconds(status.phase_seconds().begin(),
                                                 status.phase_seconds().end());
     phase_seconds["list"] = get_list_seconds(scenario_.input_file_count);
+    double cpu_seconds = 0;
+    for (const CostModelHost& host : hosts_) {
+      cpu_seconds += host.processor.get_busy_seconds() * scenario_.costs.cpu_count *
+                     (1 - scenario_.costs.background_cpu_share);
+    }
     rusage usage{};
     getrusage(RUSAGE_SELF, &usage);
     return {{"state", proto::JobState_Name(status.state())},
@@ -97,6 +116,7 @@ class Projection {
             {"query_amplification",
              query_read_bytes / scenario_.input_bytes / scenario_.costs.stored_fraction},
             {"mean_sweep_read_bytes", sweep.read_bytes / std::max(sweep.read_count, 1.0)},
+            {"cpu_seconds_per_gb", cpu_seconds / scenario_.input_bytes * 1e9},
             {"scheduler_cpu_seconds", scheduler_seconds_},
             {"longest_event_seconds", longest_event_seconds_},
             {"log_bytes", log_bytes_},
@@ -126,13 +146,13 @@ class Projection {
   }
 
   void deliver_event(const Action& event) {
-    const auto start_time = std::chrono::steady_clock::now();
+    const std::clock_t start_time = std::clock();
     scheduler_.set_time(loop_.get_time());
     event();
     std::vector<scheduler::Effect> effects = scheduler_.take_effects();
-    const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start_time;
-    scheduler_seconds_ += duration.count();
-    longest_event_seconds_ = std::max(longest_event_seconds_, duration.count());
+    const double seconds = static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
+    scheduler_seconds_ += seconds;
+    longest_event_seconds_ = std::max(longest_event_seconds_, seconds);
     for (const scheduler::Effect& effect : effects) apply_effect(effect);
   }
 
@@ -174,6 +194,7 @@ class Projection {
   CostModelCluster cluster_{loop_, scenario_.costs};
   std::deque<CostModelHost> hosts_;
   std::deque<CostModelWorker> workers_;
+  size_t killed_host_count_ = 0;
   double scheduler_seconds_ = 0;
   double longest_event_seconds_ = 0;
   uint64_t log_bytes_ = 0;
@@ -198,6 +219,8 @@ int main(int argc, char** argv) {
   app.add_option("--input-files", scenario.input_file_count);
   app.add_option("--ranges", scenario.range_count);
   app.add_option("--death-at", scenario.death_progress, "Increasing fractions of the job");
+  app.add_option("--holder-loss-at", scenario.holder_loss_progress,
+                 "The same, without a store stall");
   app.add_option("--stored-fraction", costs.stored_fraction, "Size of the runs over the input's");
   app.add_option("--hosts", costs.host_count);
   app.add_option("--workers-per-host", costs.workers_per_host);
@@ -213,7 +236,8 @@ int main(int argc, char** argv) {
   app.add_option("--sweep-threads", costs.sweep_thread_count);
   app.add_option("--max-load-bytes", costs.max_load_bytes);
   app.add_option("--max-load-ranges", costs.max_load_range_count);
-  app.add_option("--max-waiting-requests", costs.max_waiting_request_count);
+  app.add_option("--open-files", costs.open_file_limit, "The hard limit of a worker");
+  app.add_option("--store-stall-seconds", costs.store_stall_seconds, "After each death");
   app.add_flag("--biased-sample", costs.has_biased_sample, "The sample misses half of the keys");
   app.add_option("--sampled-hosts", costs.sampled_host_count);
   CLI11_PARSE(app, argc, argv);

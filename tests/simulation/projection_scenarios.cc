@@ -4,88 +4,124 @@ namespace rangesort::simulation {
 namespace {
 
 // What cluster_floor measured for one VM, in bytes per second. Each kind of transfer ran alone.
-constexpr double kFloorGetRate = 158e6;
-constexpr double kFloorPutRate = 97e6;
-constexpr double kFloorExchangeRate = 167e6;
+struct FloorRates {
+  double get_rate;
+  double put_rate;
+  double exchange_rate;
+};
 constexpr double kFloorRequestBytes = 64 * kMiB;
 // The busy share of the CPUs at those rates. Fitted, within the observed 0.75 to 0.98.
 constexpr double kFloorCpuUtilization = 0.8;
 
-// 125 VMs that also run the store, and whose network tunnels use their CPUs.
-Scenario create_vm_scenario() {
-  Scenario scenario{.input_bytes = 500e9, .input_file_count = 3907};
-  CostModel& costs = scenario.costs;
-  costs.host_count = 125;
-  costs.workers_per_host = 8;
-  costs.memory_bytes = 256 * kMiB;
-  costs.thread_count = 1;
-  costs.cpu_count = 2;
-  costs.host_speed_ratio = 2;
-  costs.page_cache_bytes = 4e9;
-  costs.stored_fraction = 92e9 / scenario.input_bytes;
-  costs.disk_count = 1;
-  costs.disk_rate = 2e9;
-  costs.seek_seconds = 0;
+// VMs that also run the store, and whose network tunnels use their CPUs.
+CostModel create_vm_costs(uint32_t host_count, uint32_t cpu_count, const FloorRates& floor) {
+  CostModel costs = {.host_count = host_count,
+                     .cpu_count = cpu_count,
+                     .host_speed_ratio = 2,
+                     .background_cpu_share = 0.1,
+                     .page_cache_bytes = 4e9,
+                     .disk_count = 1,
+                     .disk_rate = 2e9,
+                     .seek_seconds = 0,
+                     .store_stall_seconds = 28,
+                     .fetch_request_cpu_seconds = 2e-3};
   const double request_overhead = 1 + costs.store_request_bytes / kFloorRequestBytes;
-  costs.get_rate = kFloorGetRate * request_overhead;
-  costs.put_rate = kFloorPutRate * request_overhead;
-  const double busy_cpu_count = kFloorCpuUtilization * costs.cpu_count;
+  costs.get_rate = floor.get_rate * request_overhead;
+  costs.put_rate = floor.put_rate * request_overhead;
+  const double busy_cpu_count = (kFloorCpuUtilization - costs.background_cpu_share) * cpu_count;
   costs.get_cpu_cost = busy_cpu_count / costs.get_rate;
   costs.put_cpu_cost = busy_cpu_count / costs.put_rate;
-  costs.exchange_cpu_cost = busy_cpu_count / kFloorExchangeRate;
-  costs.fetch_request_cpu_seconds = 2.8e-3;  // Includes the slices.
-  costs.slice_cpu_seconds = 0;
+  costs.exchange_cpu_cost = busy_cpu_count / floor.exchange_rate;
+  return costs;
+}
+
+// 4 GB of raw scan events for each VM of 2 cores and 8 workers.
+Scenario create_scan_event_job(uint32_t host_count, const FloorRates& floor, double seconds) {
+  Scenario scenario = {.input_bytes = host_count * 4e9,
+                       .input_file_count = host_count * 3907 / 125,
+                       .costs = create_vm_costs(host_count, 2, floor),
+                       .measured_seconds = seconds};
+  scenario.costs.workers_per_host = 8;
+  scenario.costs.memory_bytes = 256 * kMiB;
+  scenario.costs.thread_count = 1;
+  scenario.costs.stored_fraction = 0.184;
+  return scenario;
+}
+
+// From gzip to zstd. The CPU costs are those of the job on 32 VMs.
+Scenario compress_job(Scenario scenario, double seconds) {
+  scenario.costs.input_fraction = 0.235;
+  scenario.costs.output_fraction = 0.099;
+  scenario.costs.sort_cpu_cost += 4.3e-9;
+  scenario.costs.merge_cpu_cost += 2.8e-9;
+  scenario.costs.has_biased_sample = true;  // Only the heads of the files are sampled.
+  scenario.measured_seconds = seconds;
+  return scenario;
+}
+
+// 160 GB of counter-ids, from zstd to zstd, for each VM of 4 cores. One VM is destroyed. All costs,
+// and the size of a run, are those of the job on 64 VMs.
+Scenario create_counter_id_job(double input_bytes, uint32_t host_count, uint32_t range_count,
+                               double seconds) {
+  constexpr double kRunBytes = 1.817e9;
+  Scenario scenario = {.input_bytes = input_bytes,
+                       .input_file_count = static_cast<uint32_t>(input_bytes / kRunBytes),
+                       .range_count = range_count,
+                       .death_progress = {0.68},
+                       .costs = create_vm_costs(host_count, 4, {213e6, 154e6, 210e6}),
+                       .measured_seconds = seconds};
+  CostModel& costs = scenario.costs;
+  costs.memory_bytes = 12 * kGiB;
+  costs.thread_count = 4;
+  costs.page_cache_bytes = 0.8e9;
+  costs.stored_fraction = 0.0215;
+  costs.input_fraction = 0.02;
+  costs.output_fraction = 0.0193;
+  costs.has_biased_sample = true;
+  costs.sort_cpu_cost = 2.0e-9;
+  costs.merge_cpu_cost = 1.75e-9;
   return scenario;
 }
 
 }  // namespace
 
 std::map<std::string, Scenario> create_measured_scenarios() {
-  Scenario small_workers = create_vm_scenario();
-  small_workers.measured_seconds = 76;
+  const Scenario small_workers = create_scan_event_job(125, {158e6, 97e6, 167e6}, 76);
 
-  Scenario large_workers = create_vm_scenario();
+  Scenario large_workers = small_workers;
   large_workers.costs.workers_per_host = 1;
   large_workers.costs.memory_bytes = 2 * kGiB;
   large_workers.costs.thread_count = 2;
-  large_workers.costs.stored_fraction = 82e9 / large_workers.input_bytes;
+  large_workers.costs.stored_fraction = 0.164;
   large_workers.measured_seconds = 74.6;
 
-  Scenario capped_cache = create_vm_scenario();
+  Scenario capped_cache = small_workers;
   capped_cache.costs.page_cache_bytes = 128 * kMiB;
   capped_cache.costs.max_reads_per_second = 150;
   capped_cache.measured_seconds = 84.3;
 
-  // Compressible records, with zstd at both ends, so that the store and the links are idle. The CPU
-  // costs are from the task times of rangesort 1.1, whose plan and rebalancing differed.
-  Scenario full_size = create_vm_scenario();
-  full_size.input_bytes = 40e12;
-  full_size.input_file_count = 16'000;
-  full_size.death_progress = {0.7};
-  full_size.costs = {.host_count = 250,
-                     .memory_bytes = 12 * kGiB,
-                     .thread_count = 4,
-                     .cpu_count = 4,
-                     .host_speed_ratio = 2,
-                     .page_cache_bytes = 4e9,
-                     .link_rate = 50 * kFloorExchangeRate,
-                     .stored_fraction = 0.023,
-                     .disk_count = 1,
-                     .disk_rate = 2e9,
-                     .seek_seconds = 0,
-                     .store_request_bytes = 0,
-                     .sort_cpu_cost = 3.1e-9,
-                     .merge_cpu_cost = 2.2e-9,
-                     .get_cpu_cost = 0,
-                     .put_cpu_cost = 0,
-                     .exchange_cpu_cost = full_size.costs.exchange_cpu_cost,
-                     .fetch_request_cpu_seconds = full_size.costs.fetch_request_cpu_seconds,
-                     .slice_cpu_seconds = 30e-6};
+  // The rates of 32 VMs of the same kind, scaled to the floor of 93 s that was recorded.
+  const Scenario raw_depot_files = create_scan_event_job(125, {107e6, 77e6, 194e6}, 118.1);
 
-  return {{"full-size", full_size},
-          {"small-workers", small_workers},
-          {"large-workers", large_workers},
-          {"capped-cache", capped_cache}};
+  const Scenario few_hosts = create_scan_event_job(32, {119e6, 85e6, 215e6}, 94.5);
+
+  // The log of this job shows that the runs of nine more holders were recomputed, after verdicts
+  // that they were slow or unreachable. Like the destroyed VM, that is an input and not a
+  // prediction.
+  Scenario full_size = create_counter_id_job(40e12, 250, 17'000, 399.1);
+  full_size.holder_loss_progress = {0.5, 0.55, 0.6, 0.65, 0.75, 0.8, 0.85, 0.9, 0.95};
+
+  // Parameters have their values from the calibration jobs only. The time of 10 TB lacks the
+  // 65 s of listing, commit and cleanup that the next build no longer had.
+  return {{"calibration-small-workers", small_workers},
+          {"calibration-large-workers", large_workers},
+          {"calibration-capped-cache", capped_cache},
+          {"calibration-raw", few_hosts},
+          {"calibration-gzip", compress_job(few_hosts, 49.2)},
+          {"calibration-10tb", create_counter_id_job(10e12, 64, 4608, 277)},
+          {"validation-raw", raw_depot_files},
+          {"validation-gzip", compress_job(raw_depot_files, 67.3)},
+          {"validation-40tb", full_size}};
 }
 
 }  // namespace rangesort::simulation

@@ -12,13 +12,14 @@ namespace rangesort::simulation {
 struct Scenario {
   double input_bytes = 40e12;
   uint32_t input_file_count = 40'000;
-  uint32_t range_count = 0;            // 0: the planner chooses.
-  std::vector<double> death_progress;  // A worker dies with its disk at each of these fractions.
+  uint32_t range_count = 0;                  // 0: the planner chooses.
+  std::vector<double> death_progress;        // A host falls silent at each of these fractions.
+  std::vector<double> holder_loss_progress;  // Likewise, but its store server stays.
   CostModel costs;
   std::optional<double> measured_seconds;
 };
 
-// Returns the jobs of the cluster benchmark, by name. All have the same unit costs.
+// Returns jobs of the cluster benchmark, by name.
 std::map<std::string, Scenario> create_measured_scenarios();
 
 }  // namespace rangesort::simulation
