@@ -158,6 +158,8 @@ void CostModelWorker::plan_read_steps(RunningTask& running) {
 void CostModelWorker::plan_reduce_steps(RunningTask& running) {
   const proto::Task& task = running.message->task();
   const auto& windows = task.reduce().range().windows();
+  // A reducer that is told too few ranges logs its checksums, which take gigabytes at 40 TB.
+  RS_CHECK(task.attempt().index() < task.reduce().range_count());
   std::vector<uint64_t> sizes_bytes;
   for (const proto::Window& window : windows) {
     sizes_bytes.push_back(window.record_count() * CostModel::kRecordSize);

@@ -52,7 +52,7 @@ class Projection {
     };
     for (uint64_t tick = 1; status.state() < proto::SUCCEEDED; ++tick) {
       bool is_due = false;
-      loop_.schedule_action(scheduler::kTickIntervalMs, [&] { is_due = true; });
+      loop_.schedule_action(scenario_.tick_interval_ms, [&] { is_due = true; });
       loop_.run_until(INT64_MAX, [&] { return is_due; });
       deliver_event([&] { scheduler_.handle_tick(); });
       if (tick % 20 == 0) deliver_event([&] { status = scheduler_.get_job_statuses().at(0); });
@@ -239,6 +239,7 @@ int main(int argc, char** argv) {
   app.add_option("--open-files", costs.open_file_limit, "The hard limit of a worker");
   app.add_option("--store-stall-seconds", costs.store_stall_seconds, "After each death");
   app.add_flag("--biased-sample", costs.has_biased_sample, "The sample misses half of the keys");
+  app.add_option("--tick-ms", scenario.tick_interval_ms, "500 makes a large projection faster");
   app.add_option("--sampled-hosts", costs.sampled_host_count);
   CLI11_PARSE(app, argc, argv);
   const nlohmann::ordered_json result = Projection(scenario).run_job();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cost_model.h"
+#include "scheduler/scheduler.h"
 
 namespace rangesort::simulation {
 
@@ -15,6 +16,7 @@ struct Scenario {
   uint32_t range_count = 0;                  // 0: the planner chooses.
   std::vector<double> death_progress;        // A host falls silent at each of these fractions.
   std::vector<double> holder_loss_progress;  // Likewise, but its store server stays.
+  int64_t tick_interval_ms = scheduler::kTickIntervalMs;
   CostModel costs;
   std::optional<double> measured_seconds;
 };
