@@ -70,8 +70,11 @@ class FetchLimits {
   // Returns how many permits a worker's reducers share. The connections of the first take about 12
   // MiB of the allowance above --memory.
   uint64_t get_fan_out_permit_count() const {
-    return 1 + std::min(get_fan_out_bytes() / (kMaxFanOutCount * kReceivingConnectionBytes),
-                        descriptor_count_ / 8 / kMaxFanOutCount);
+    // They share a quarter of the descriptors with the transient connections.
+    const uint64_t free_count =
+        descriptor_count_ / 4 - std::min(descriptor_count_ / 4, get_transient_connection_count());
+    return 1 +
+           std::min(get_fan_out_bytes() / kReceivingConnectionBytes, free_count) / kMaxFanOutCount;
   }
 
  private:

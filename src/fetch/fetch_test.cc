@@ -298,6 +298,12 @@ TEST(FetchLimitsTest, DefaultMemoryKeepsConnectionsOfOneThousandWorkers) {
   EXPECT_GE(limits.get_persistent_connection_count(), 1000U);
 }
 
+TEST(FetchLimitsTest, FiveReducersOfALargeWorkerCanWaitAtOneThousandHolders) {
+  const fetch::FetchLimits limits(compute_memory_layout(24 * kGiB, 16).serving_bytes, 65'536);
+  EXPECT_GE(limits.get_fan_out_permit_count() / 5 * limits.get_fan_out_count(), 1000U);
+  EXPECT_GE(limits.get_persistent_connection_count(), 5 * 1000U);
+}
+
 using FetchDeathTest = FetchTest;
 
 // Runs in a child process, because a lowered hard limit cannot be raised again.

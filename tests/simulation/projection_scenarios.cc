@@ -11,7 +11,7 @@ struct FloorRates {
 };
 constexpr double kFloorRequestBytes = 64 * kMiB;
 // The busy share of the CPUs at those rates. Fitted, within the observed 0.75 to 0.98.
-constexpr double kFloorCpuUtilization = 0.8;
+constexpr double kFloorCpuUtilization = 0.83;
 
 // VMs that also run the store, and whose network tunnels use their CPUs.
 CostModel create_vm_costs(uint32_t host_count, uint32_t cpu_count, const FloorRates& floor) {
@@ -120,7 +120,7 @@ std::map<std::string, Scenario> create_measured_scenarios() {
           {"calibration-gzip", compress_job(few_hosts, 49.2)},
           {"calibration-10tb", create_counter_id_job(10e12, 64, 4608, 277)},
           {"validation-raw", raw_depot_files},
-          {"validation-gzip", compress_job(raw_depot_files, 67.3)},
+          {"validation-gzip", compress_job(raw_depot_files, 64.5)},
           {"validation-40tb", full_size}};
 }
 
