@@ -183,8 +183,12 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
   signed_request.headers["host"] = endpoint.host_header;
   const int64_t signing_unix_ms = get_unix_ms();
   sign_request(signed_request, target, credentials, settings_.region, signing_unix_ms);
+  signed_request.connect_timeout = timeout;
+  // MinIO may write an abandoned PUT to only half of its drives. Such an object can be neither read
+  // nor shown to be absent, so no retry could replace it. See journal/fault-costs.md.
   Result<HttpClientResponse> reply =
-      http_client_.send_request(endpoint.address, target, signed_request, timeout);
+      http_client_.send_request(endpoint.address, target, signed_request,
+                                request.requires_absence ? kMaxStallTimeout : timeout);
   if (!reply.ok()) return make_request_error(reply.status().code(), get_message(reply.status()));
   has_received_reply_ = true;
 

@@ -1,6 +1,7 @@
 """A store that leaves single requests unanswered, as MinIO does after the loss of a host."""
 
 import re
+import select
 
 import pytest
 
@@ -12,6 +13,7 @@ pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
 PUT_RANGE = r"^PUT .*/part-[^?\s]*\.dat\s"
 MAX_TIMEOUT_MS = 60_000
+STORE_STALL_SECONDS = 17  # Other requests are abandoned after 15 s.
 
 
 @pytest.fixture
@@ -42,3 +44,23 @@ def test_stalled_upload_is_sent_again(cluster, storage, proxy):
     [timeout_ms] = re.findall(r"retrying S3 request .*/part-.*no progress within timeout_ms=(\d+)",
                               cluster.read_logs())
     assert int(timeout_ms) < MAX_TIMEOUT_MS
+
+
+def test_stalled_log_write_is_not_abandoned(cluster, storage, proxy):
+    """MinIO may leave an abandoned object unreadable, which would block the log for good."""
+    was_abandoned = []
+
+    def forward_after_stall(request):
+        readable_sockets, _, _ = select.select([request.connection], [], [], STORE_STALL_SECONDS)
+        was_abandoned.append(bool(readable_sockets))
+        request.forward_request()
+
+    cluster.start(1)
+    rule = proxy.add_rule(
+        r"^PUT \S*\.segment",
+        iter(lambda: None if was_abandoned else forward_after_stall, None))
+    job = create_job(storage, make_records(1000))
+    cluster.run_job(job)
+    check_output(job)
+    assert rule.match_count >= 1
+    assert was_abandoned[0] is False
