@@ -74,9 +74,9 @@ class StoredRun final : public partition::QueriedRun {
   }
 
   Result<std::vector<uint64_t>> locate_cuts(std::span<const sort::Cut> cuts) override {
-    RS_ASSIGN_OR_RETURN(const auto positions, cuts.size() <= kMaxSmallReadCutCount
-                                                  ? reader_.locate_slice_cuts(cuts, workspace_)
-                                                  : reader_.locate_cuts(cuts, workspace_));
+    const run::CutDensity density =
+        cuts.size() <= kMaxSmallReadCutCount ? run::CutDensity::kSparse : run::CutDensity::kDense;
+    RS_ASSIGN_OR_RETURN(const auto positions, reader_.locate_cuts(cuts, workspace_, density));
     std::vector<uint64_t> ordinals;
     ordinals.reserve(cuts.size() + 1);
     for (const run::RunPosition& position : positions) ordinals.push_back(position.ordinal);
