@@ -7,6 +7,7 @@ import pytest
 
 from support.checker import check_no_output, check_output
 from support.depot_files import RECORDS_PER_FILE, DepotFiles
+from support.gated_job import run_to_full_output
 from support.inputs import read_input_list
 from support.records import Job, make_records
 
@@ -32,9 +33,8 @@ def get_excluding_job(files, **options):
 
 
 def fail_with_ranges(cluster, job):
-    [worker] = cluster.start(1, faults="output.create=enospc@3+")
-    assert cluster.run_job(job, expected_status=1)["reduces"]["completed"] == 2
-    worker.restart()
+    run_to_full_output(cluster, job)
+    cluster.workers[0].restart()
 
 
 def start_until_seal(cluster, job):
