@@ -74,6 +74,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [simulator](simulator.md): the real coordinator under modelled load.
 - [audit](audit.md): checking client histories against the guarantees.
 - [checks](checks.md): sanitizers and CI time.
+- [test-races](test-races.md): finding and removing races in the tests.
 - [baseline](baseline.md): the first complete version, for comparisons.
 - [cluster-benchmark](cluster-benchmark.md): one command for a measurement on VMs.
 - [depot-files-on-vms](depot-files-on-vms.md): 500 GB of depot files, 10 and 40 TB, and what they changed.

@@ -496,3 +496,30 @@ This fix has no second reviewer.
 Open: the four regression seeds have no replacement, and no planted bug shows that the simulator's check
 of failed optional work can fail. By reading, a new `--exclude-sorted` may leave a late file unnamed as
 `--exclude` did, and maps no longer prefer one worker of each host once scratch is in use.
+
+## Eighth audit: unit tests and small cleanups
+
+A model that wrote none of them read the changes since 1.1 to six unit test files, and the commits from
+9a04e10 to 93beebc.
+
+| Test or commit | Change | As strict? |
+|---|---|---|
+| `tmpfs_test.cc` | Deleted with huge pages. Its read test moved. | No: `FileWriter` still preallocates, and nothing tested that the space is returned. Restored, on a disk too. |
+| `LoadsTheAlignedRangesAroundEachSliceAndNothingElse` | Replaced by bounds on the bytes read | Specified. Only the local transport has a bound on bytes; the others have one on reads. |
+| `FinishesWhileTheCacheKeepsNothing` | A cache of size 0 instead of an evicting thread | Yes: direct reads leave nothing to evict. |
+| `CancelsRequestsWithoutWaitingForTheDisk` | Lost its checks of busy time | The sweep no longer has the meter. The queued request's test checks that busy time grows and stops, but not after a cancellation. |
+| `UncachedFetchTest::SetUp` | Waits for an eviction | It could fail, since `wait_until` evaluated its condition again. Fixed. |
+| `scratch_test.cc` | Runs have names; space is reserved as a file grows | Yes |
+| `task_test.cc` | Two tests moved, to `map_task_test.cc` and `input_reader_test.cc` | Yes |
+| `log_driver_test.cc`, `state_log_test.cc` | Three new tests | Yes |
+| b36b8e6 | One check of a compressed file's header | Maps and the listing still check it. `verify` no longer does, as for raw files. |
+| 9a04e10 | A restored bound and a new test | Stricter |
+| The other seven commits | Refactoring and comments | No change of behaviour, by reading |
+
+The chaos scenario `change_files` now checks all lists of the manifest. Each state of the input has
+times, and the commit lists the input after the last status that showed an earlier phase. A file that
+differed throughout that interval must be in `changed_files` or `late_files`. A file that a complete
+preparation read, and that is gone, must be in `removed_sources`. No list may name a file without a
+cause. 130 runs of this scenario alone passed. Emptying a list afterwards was detected for 19 of 36
+outputs with `changed_files`, 19 of 27 with `late_files` and 10 of 51 with `removed_sources`; in the
+others, the history does not prove that the job saw the change.
