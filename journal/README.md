@@ -44,7 +44,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [coordinator-memory](coordinator-memory.md): memory with many files and ranges.
 - [failure-policy](failure-policy.md): relative health, lost work and one budget.
 - [holder-liveness](holder-liveness.md): telling a busy holder from an unreachable one.
-- [fault-costs](fault-costs.md): where the time of a fault went in 1.0.
+- [fault-costs](fault-costs.md): what a lost worker or store host costs, and why.
 
 ## Storage
 
