@@ -17,6 +17,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 
 - [run-sort](run-sort.md): sorting keys with long common prefixes.
 - [merge](merge.md): merging thousands of slices.
+- [reduce-cost](reduce-cost.md): 16,000 slices, zstd's parameters, and the cost of a slice.
 - [block-compression](block-compression.md): the codecs of run blocks.
 - [worker-slots](worker-slots.md): sharing memory among tasks. Its equal slots are **replaced** by its arena.
 - [memory-traffic](memory-traffic.md): the limit with all cores busy. Its huge pages for tmpfs were **removed**.
@@ -29,6 +30,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [connections](connections.md): the cost of a fetch connection.
 - [batches-and-sweep](batches-and-sweep.md): fewer requests and larger disk reads. Its use of the page cache is **replaced** by read-cache.
 - [read-cache](read-cache.md): the worker's own cache for runs on disk.
+- [read-cache-size](read-cache-size.md): lending an idle arena to that cache.
 - [holder-count](holder-count.md): fewer holders at 1,000 workers. Its timeouts are **replaced** by failure-policy.
 - [cluster-data-path](cluster-data-path.md): task and request sizes on VMs.
 - [idle-time](idle-time.md): where the main job waits on VMs, and dividing the last ranges among hosts.

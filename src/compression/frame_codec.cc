@@ -14,7 +14,8 @@ namespace {
 // Lower levels save little time on sorted records, and higher ones no space:
 // journal/compressed-output.md.
 constexpr int kLevel = 1;
-// A table of 16 KiB stays in the L1 cache, unlike the level's own 64 KiB.
+// A table of 16 KiB stays in the L1 cache, unlike the level's own 64 KiB:
+// journal/reduce-cost.md.
 constexpr int kHashLog = 12;
 
 // RFC 8878, section 3.1.1.1.1: a content size of 4 bytes, a single segment, and a checksum.

@@ -32,7 +32,8 @@ class ReadCache {
   static constexpr uint64_t kPageBytes = 16 * kKiB;
   // A hard disk transfers this much in about twice the time of a seek.
   static constexpr uint64_t kMaxReadBytes = 128 * kPageBytes;
-  // Holds the parts of 20 runs that 500 reducers fetch at one time, if the runs take up to 1 GB.
+  // Holds the parts of 20 runs that 500 reducers fetch at one time, if the runs take up to 1 GB:
+  // journal/read-cache-size.md.
   static constexpr uint64_t kMaxBorrowedBytes = 256 * kMiB;
 
   // Both are called for each load, with a lock held.
