@@ -37,6 +37,9 @@ class LossMonitor {
   // Each run of a slow holder counts as lost, once.
   void record_relocatable_runs(Node node);
 
+  // Whether it is draining, or has been unreachable or stalled for the timeout.
+  bool has_lost_runs(Node node) const { return workers_[node].has_lost_runs; }
+
  private:
   struct Outage {
     void extend_outage(int64_t now_ms, int64_t duration_ms);

@@ -365,7 +365,7 @@ void ModelWorker::start_task(proto::Task task) {
     for (const proto::StoredRun& run : result.stored_runs()) {
       memory_.run_report_times_ms[run.split_id()][run.name()] = world_.loop.get_time();
     }
-    world_.waste.handle_result(result);
+    world_.waste.handle_result(node_, result);
     send_message(message);
   });
 }

@@ -200,16 +200,19 @@ void WasteChecker::handle_state_rollback() {
   optional_attempt_ids_.clear();
 }
 
-void WasteChecker::handle_result(const proto::TaskResult& result) {
+void WasteChecker::handle_result(Node node, const proto::TaskResult& result) {
   const proto::Attempt& attempt = result.attempt();
   if (result.has_failure() && result.failure().cause() != proto::TaskFailure::ABORTED) {
     record_loss(attempt);
   }
   if (attempt.kind() != proto::MAP_TASK || result.has_failure()) return;
   const proto::MappedSplit& split = result.split();
+  TaskHistory& task = jobs_[attempt.job_id()].tasks[{proto::MAP_TASK, split.split_id()}];
   if (split.runs().empty() || split.runs().rbegin()->stored_bytes() == 0) {
-    jobs_[attempt.job_id()].tasks[{proto::MAP_TASK, split.split_id()}].unstored_version_hash =
-        split.version_hash();
+    task.unstored_version_hash = split.version_hash();
+  } else if (world_.losses.has_lost_runs(node)) {
+    // What is lost is its run, which the map of a later version with equal content skips.
+    task.is_last_attempt_lost = false;
   }
 }
 

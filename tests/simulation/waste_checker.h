@@ -42,7 +42,7 @@ class WasteChecker {
   // The log has forgotten work and the spent budget, so the counts restart.
   void handle_state_rollback();
 
-  void handle_result(const proto::TaskResult& result);
+  void handle_result(Node node, const proto::TaskResult& result);
   void handle_stored_run(const proto::StoredRun& run);
   // Each loss justifies one more attempt of its task.
   void record_loss(const proto::Attempt& attempt);
