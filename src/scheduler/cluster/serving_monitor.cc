@@ -101,7 +101,10 @@ void ServingMonitor::report_delay(WorkerIndex index, Instant start_time, bool is
       is_stall ? policy.progress_timeout : policy.serving_window + policy.slow_confirmation_time;
   Holder& holder = holders_[index];
   // The network or a backlog of writes may also delay a query, but the disk then answers its probe.
-  if (stall_timer_.get_elapsed_time(start_time) <= timeout || !(is_stall || holder.is_probe_late) ||
+  const bool is_probe_late =
+      holder.is_probe_late &&
+      context_.get_now() - holder.samples.back().time < policy.recovery_period;
+  if (stall_timer_.get_elapsed_time(start_time) <= timeout || !(is_stall || is_probe_late) ||
       !try_attribute_stall(start_time)) {
     return;
   }

@@ -146,6 +146,10 @@ std::vector<TaskSet*> JobExecution::list_task_sets() {
 
 bool JobExecution::try_adopt_attempt(Attempt& attempt) {
   if (is_interrupted() || attempt.identity.job_id() != job_.job.job_id()) return false;
+  if (!maps_ && attempt.identity.kind() == proto::MAP_TASK) {
+    job_.cluster.attempts.add_to_group(inherited_group_id_, attempt);
+    return true;
+  }
   // The session that has just ended may have held the only copy of this attempt's run.
   if (maps_) maps_->update_needs();
   Stage* stage = find_stage(attempt.identity.kind());
