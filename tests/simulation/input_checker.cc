@@ -7,6 +7,7 @@
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
+#include "storage/url.h"
 
 namespace rangesort::simulation {
 namespace {
@@ -54,14 +55,20 @@ bool InputChecker::has_been_bad(const std::string& url, const std::string& messa
          });
 }
 
-// Whether the name was ever absent while no other file had one of its earlier versions.
-bool InputChecker::has_lost_content(const std::string& url) const {
+// Whether the name was ever absent while no other file had one of its earlier versions. A job does
+// not see the files that `options` exclude.
+bool InputChecker::has_lost_content(const std::string& url,
+                                    const proto::InputOptions& options) const {
   std::set<std::string> versions;
   return has_had_state([&](const Versions& files) {
     if (files.contains(url)) versions.insert(files.at(url));
     const auto is_present = [&](const std::string& version) {
       return !world_.input.get_content(version).is_truncated &&
-             std::ranges::count(files, version, &Versions::value_type::second) > 0;
+             std::ranges::any_of(files, [&](const Versions::value_type& file) {
+               return file.second == version &&
+                      std::ranges::count(options.exclude_patterns(),
+                                         storage::get_base_name(file.first)) == 0;
+             });
     };
     return !files.contains(url) && !std::ranges::all_of(versions, is_present);
   });
@@ -210,7 +217,8 @@ void InputChecker::check_dropped_runs(const proto::JobRecord& job) {
   }
 }
 
-bool InputChecker::explains_error(const proto::JobError& error) const {
+bool InputChecker::explains_error(const proto::JobError& error,
+                                  const proto::InputOptions& options) const {
   const std::string& message = error.message();
   if (!error.bad_files().empty()) {
     return std::ranges::all_of(error.bad_files(), [&](const proto::BadFile& file) {
@@ -222,7 +230,7 @@ bool InputChecker::explains_error(const proto::JobError& error) const {
     return world_.event_counts.contains("copy_file");
   if (!proto::has_code(error, proto::ErrorCode::kInputChanged)) return false;
   if (absl::StrContains(message, "was removed before it was read"))
-    return has_lost_content(error.path());
+    return has_lost_content(error.path(), options);
   if (absl::StrContains(message, ", and now: ")) return explains_refusal(message);
   // An injected failure may claim a change too.
   return world_.input.get_history().size() - 1 + world_.event_counts["input_modified_in_place"] +

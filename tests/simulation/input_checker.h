@@ -22,7 +22,7 @@ class InputChecker {
   void check_record(const proto::LogRecord& record, const proto::PersistentState& state);
 
   // Whether the input has given a documented reason for this.
-  bool explains_error(const proto::JobError& error) const;
+  bool explains_error(const proto::JobError& error, const proto::InputOptions& options) const;
   bool explains_refusal(const std::string& message) const;
 
  private:
@@ -30,7 +30,7 @@ class InputChecker {
                      size_t first_index = 0) const;
   bool has_been_absent(const std::string& url) const;
   bool has_been_bad(const std::string& url, const std::string& message) const;
-  bool has_lost_content(const std::string& url) const;
+  bool has_lost_content(const std::string& url, const proto::InputOptions& options) const;
   void check_duplicates(const output::InputList& inputs);
   void check_input_change(const proto::InputChange& change, const proto::JobRecord& job);
   void check_dropped_runs(const proto::JobRecord& job);

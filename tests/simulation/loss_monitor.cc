@@ -77,6 +77,7 @@ void LossMonitor::handle_task_received(Node node, const proto::Attempt& attempt)
 }
 
 void LossMonitor::handle_worker_lost(Node node) {
+  world_.waste.handle_session_end(node);
   record_attempt_losses(node);
   record_run_losses(node);
   workers_[node].undelivered_attempts.clear();

@@ -91,11 +91,12 @@ void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
   }
   if (status.state() != proto::FAILED) return;
   const proto::JobError& error = status.error();
-  world_.checker.check_condition(absl::StrContains(error.message(), kInjectedFailure) ||
-                                     world_.input_checker.explains_error(error) ||
-                                     (proto::has_code(error, proto::ErrorCode::kScratchExhausted) &&
-                                      world_.event_counts.contains("fill_scratch")),
-                                 "I8: a recoverable fault failed a job:", error.message());
+  world_.checker.check_condition(
+      absl::StrContains(error.message(), kInjectedFailure) ||
+          world_.input_checker.explains_error(error, *options_.input_options) ||
+          (proto::has_code(error, proto::ErrorCode::kScratchExhausted) &&
+           world_.event_counts.contains("fill_scratch")),
+      "I8: a recoverable fault failed a job:", error.message());
   if (!error.bad_files().empty()) exclude_named_files(error.message());
 }
 

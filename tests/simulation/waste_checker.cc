@@ -59,12 +59,14 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
   job_ids_[record.run_set_id()] = attempt.job_id();
   attempts_[attempt.attempt_id()] = {attempt.job_id(), key};
   JobHistory& job = jobs_[attempt.job_id()];
-  if (task.has_map()) handle_map(task.map(), record, job);
+  if (task.has_map()) handle_map(task, record, job);
   TaskHistory& history = job.tasks[key];
   if (history.attempt_count > history.loss_count) world_.losses.handle_repeated_assignment();
   if (task.has_reduce()) history.attempt_bytes.push_back(get_range_bytes(task.reduce().range()));
   job.input_bytes = std::max(job.input_bytes, record.input_bytes());
   ++history.attempt_count;
+  history.node = node;
+  history.session_end_count = session_end_counts_[node];
   history.last_attempt_id = attempt.attempt_id();
   history.is_last_attempt_lost = false;
   if (history.get_optional_bytes() > 0) {
@@ -77,8 +79,9 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
   }
 }
 
-void WasteChecker::handle_map(const proto::MapTask& map, const proto::JobRecord& record,
+void WasteChecker::handle_map(const proto::Task& task, const proto::JobRecord& record,
                               JobHistory& job) {
+  const proto::MapTask& map = task.map();
   TaskHistory& history = job.tasks[{proto::MAP_TASK, map.split_id()}];
   std::vector<std::string> versions;
   uint32_t modification_count = 0;
@@ -96,12 +99,13 @@ void WasteChecker::handle_map(const proto::MapTask& map, const proto::JobRecord&
                                             : std::min(size_bytes, sum_bytes(map.extents())));
   if (has_result) ++history.rerun_count;
   if (has_result && !is_mapped && !proto::is_sealed(record)) ++history.explained_rerun_count;
-  // The previous leader did not log that result.
-  const uint64_t election_count = world_.event_counts["became leader"];
-  const bool has_new_leader =
-      std::exchange(history.election_count, election_count) != election_count;
+  const std::string& attempt_id = task.attempt().attempt_id();  // Starts with the leader's id.
+  const bool has_other_session =
+      session_end_counts_[history.node] != history.session_end_count ||
+      !history.last_attempt_id.starts_with(attempt_id.substr(0, attempt_id.find('-')));
+  // That result ended with its session, before it was logged.
   if (std::exchange(history.unstored_version_hash, std::nullopt) == map.version_hash() &&
-      !is_mapped && has_new_leader) {
+      !is_mapped && has_other_session) {
     ++history.loss_count;
   }
   if (map.ignores_versions()) history.unstored_version_hash = map.version_hash();

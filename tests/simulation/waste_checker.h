@@ -43,6 +43,7 @@ class WasteChecker {
   void handle_state_rollback();
 
   void handle_result(Node node, const proto::TaskResult& result);
+  void handle_session_end(Node node) { ++session_end_counts_[node]; }
   void handle_stored_run(const proto::StoredRun& run);
   // Each loss justifies one more attempt of its task.
   void record_loss(const proto::Attempt& attempt);
@@ -69,7 +70,9 @@ class WasteChecker {
     // Of a result that no stored run holds, because the map skipped its last run or ignored
     // versions.
     std::optional<uint64_t> unstored_version_hash;
-    uint64_t election_count = 0;  // At its last assignment.
+    // At its last assignment.
+    Node node = 0;
+    uint64_t session_end_count = 0;
     std::set<RunPointer> slow_copies;
     std::string last_attempt_id;
     bool is_last_attempt_lost = false;
@@ -89,7 +92,7 @@ class WasteChecker {
     TaskKey key;
   };
 
-  void handle_map(const proto::MapTask& map, const proto::JobRecord& record, JobHistory& job);
+  void handle_map(const proto::Task& task, const proto::JobRecord& record, JobHistory& job);
   static void handle_seal(const proto::Seal& seal, const proto::JobRecord& record, JobHistory& job);
   void check_failure(const proto::JobError& error);
   void check_budget(const JobHistory& job, const proto::Attempt& attempt);
@@ -100,6 +103,7 @@ class WasteChecker {
   std::map<uint64_t, uint64_t> split_ids_;               // By run name.
   std::map<std::string, AttemptHistory> attempts_;       // By attempt id.
   std::map<std::string, uint32_t> modification_counts_;  // By URL.
+  std::map<Node, uint64_t> session_end_counts_;
   std::set<std::string> optional_attempt_ids_;
 };
 
