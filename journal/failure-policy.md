@@ -118,3 +118,51 @@ it stayed.
 seeds passed. But each false suspicion spends budget, and the simulator cannot tell how often a real,
 busy host is 1.2 s late. To try it on a cluster, set `min_suspicion_timeout`, and compute the loss
 timeout as the larger of `work_loss_timeout` and three suspicion timeouts.
+
+## 657 reruns for 64 lost maps
+
+At 40 TB on 250 VMs, one lost host and 12 verdicts of a slow worker gave 657 reruns. The counter leaves
+out backups of unmapped splits, so about nine holders' runs had been recomputed. The events were not
+kept, so the cause comes from the code and the simulator. Three rules could do it:
+
+1. **A verdict outlived its evidence.** It lasted 2 s, but the holder's runs stayed at risk for 60 s.
+   Once the rate was unknown, every run became optional work, even if the holder had recovered or the
+   comparison had just said that waiting was faster. The budget of 800 maps covered them all.
+2. **Busy is not limiting.** A holder that reads its disk is saturated and far below the median when
+   most others answer from memory, whether or not reducers wait for it.
+3. **The first wave was extrapolated.** All reducers fetch at once, so for a few seconds the slowest
+   holder is the bottleneck. It was compared with the map phase, which took 102 s against 279 s.
+
+The scenario `unequal-hosts` has 250 workers whose processors differ twofold, and loses one. Unequal
+processors alone moved nothing. With 12 disks slower by a factor, seed 1 gave these seconds and reruns;
+2 or 3 maps are lost:
+
+| Factor | Before | Rules 1 and 2 fixed | All three (chosen) | Never moving |
+|---|---|---|---|---|
+| 14 | 51.1, 2 | | | |
+| 18 | 54.8, 23 | 55.1, 6 | 54.1, 2 | 54.1, 2 |
+| 20 | 55.6, 27 | 55.7, 26 | 54.0, 2 | 54.0, 2 |
+| 26 | 57.0, 27 | 57.1, 26 | 56.4, 2 | 56.4, 2 |
+| 40 | | 58.5, 27 | 62.1, 26 | 73.1, 2 |
+
+- A holder that is no longer slow is only avoided.
+- Heartbeats count the reduces that fetch and those that merge. No holder is slow unless the first are
+  more, over the last 2 s. A holder that costs less than about half of the reducers' time thus stays.
+- Runs move once the holder is 4 s behind the pace: the time that it was slow, times the share by which
+  it missed the pace. That bounds its cost whatever the factor, and a stalled disk moves as early as before.
+
+A wrong guess: that the reducers' waits would suffice. In the first wave they really do wait. The
+length of the holder's queue was not tried: a holder without CPU has its requests in socket buffers,
+where it cannot count them. None of this has run on VMs.
+
+**Late queries.** Five seeds with equally slow disks reran a holder's maps because its query waited
+behind its own writes. A late query now counts only with a late disk probe, and then moves all runs
+instead of 5%. `slow-disks-with-stream` went from 7 reruns to none, and `stalled-disk-in-query` from
+47.6 s to 23.3 s.
+
+**The two missed aims did not move.** Ten seeds each: a death takes 17.7 to 18.7 s, a slow disk 22.5 to
+23.6 s, and a starved worker 23.3 to 24.3 s. The combined faults take 111.5 to 113.6 s in four seeds.
+
+**Slowness on most workers** is still never escaped. In seed 406557, three of four disks stayed 20 times
+slower, and moving everything to the fourth would have been faster. Comparing with the fastest holder
+would make the second cause above far more common.
