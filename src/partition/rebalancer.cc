@@ -117,15 +117,18 @@ bool Rebalancer::try_finish_round() {
     case RoundKind::kCounts:
       store_ranks(ranks_);
       break;
-    default:
+    case RoundKind::kExactCounts:
       store_ranks(exact_ranks_);
+      break;
+    default:
+      break;
   }
   if (proposed_cuts_.empty()) {
     plan_next_round();
   } else {
     start_count_round(RoundKind::kCounts);
   }
-  return true;
+  return round_kind_ != RoundKind::kPlacement;
 }
 
 // Takes the smallest stride that nearly all indexes have, or else the largest whose error is
@@ -240,38 +243,34 @@ void Rebalancer::plan_next_round() {
   cuts.reserve(ranks_.size());
   for (const auto& entry : ranks_) cuts.push_back(&entry);
   std::vector<RankedCut> boundaries;
-  std::vector<ValueRanks> values;
-  bool needs_placement = false;
-  do {
-    boundaries.clear();
-    find_gaps(cuts, boundaries);
-    if (!gaps_.empty()) return start_sample_round();
+  find_gaps(cuts, boundaries);
+  if (!gaps_.empty()) return start_sample_round();
 
-    boundaries.front() = cuts.front();
-    boundaries.back() = cuts.back();
-    for (const RankedCut boundary : boundaries) {
-      if (is_inside_value(boundary->first)) propose_value_edges(boundary->first);
-    }
-    if (!proposed_cuts_.empty()) return start_count_round(RoundKind::kCounts);
-    values = list_counted_values();
-    if (!proposed_cuts_.empty()) return start_count_round(RoundKind::kExactCounts);
-    move_boundaries_to_value_edges(
-        boundaries, [&](RankedCut previous, RankedCut edge, RankedCut next) {
-          return are_sizes_valid(previous->second, edge->second, next->second, balance_limit_);
-        });
-    const std::vector<uint64_t> divided_sizes = list_divided_value_sizes(boundaries);
-    if (divided_sizes >= best_divided_sizes_) {
-      best_boundaries_ = boundaries;
-      best_divided_sizes_ = divided_sizes;
-    }
-    // Without a newly counted value, another placement would divide the same ones.
-    needs_placement = divided_sizes.front() <= balance_limit_
-                          ? std::exchange(placed_value_count_, values.size()) != values.size()
-                          : add_doubtful_ends(boundaries, values);
-    needs_placement = needs_placement && ++placement_count_ <= kMaxPlacementCount;
-    if (needs_placement) move_targets_out_of_values(boundaries, values);
-  } while (needs_placement);
-  confirm_boundaries();
+  boundaries.front() = cuts.front();
+  boundaries.back() = cuts.back();
+  for (const RankedCut boundary : boundaries) {
+    if (is_inside_value(boundary->first)) propose_value_edges(boundary->first);
+  }
+  if (!proposed_cuts_.empty()) return start_count_round(RoundKind::kCounts);
+  std::vector<ValueRanks> values = list_counted_values();
+  if (!proposed_cuts_.empty()) return start_count_round(RoundKind::kExactCounts);
+  move_boundaries_to_value_edges(
+      boundaries, [&](RankedCut previous, RankedCut edge, RankedCut next) {
+        return are_sizes_valid(previous->second, edge->second, next->second, balance_limit_);
+      });
+  const std::vector<uint64_t> divided_sizes = list_divided_value_sizes(boundaries);
+  if (divided_sizes >= best_divided_sizes_) {
+    best_boundaries_ = boundaries;
+    best_divided_sizes_ = divided_sizes;
+  }
+  // Without a newly counted value, another placement would divide the same ones.
+  const bool needs_placement =
+      divided_sizes.front() <= balance_limit_
+          ? std::exchange(placed_value_count_, values.size()) != values.size()
+          : add_doubtful_ends(boundaries, values);
+  if (!needs_placement || ++placement_count_ > kMaxPlacementCount) return confirm_boundaries();
+  move_targets_out_of_values(boundaries, values);
+  round_kind_ = RoundKind::kPlacement;
 }
 
 // Returns whether the interval is nonempty and within the balance limit. If that needs exact counts

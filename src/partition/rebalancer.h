@@ -68,7 +68,8 @@ class Rebalancer {
   bool try_finish_round();
 
  private:
-  enum class RoundKind { kStrides, kHints, kSamples, kCounts, kExactCounts, kNone };
+  // kPlacement has no query. It ends a call, since a placement of 100,000 ranges takes 0.5 s.
+  enum class RoundKind { kStrides, kHints, kSamples, kCounts, kExactCounts, kPlacement, kNone };
 
   using RankTable = std::map<sort::Cut, uint64_t>;
   using RankedCut = const RankTable::value_type*;
