@@ -104,8 +104,8 @@ class LocalCluster(contextlib.ExitStack):
 
     def count_read_bytes(self) -> int:
         """Returns what the workers have read from disks."""
-        return sum(int(Path(f"/proc/{worker.pid}/io").read_text().split("read_bytes:")[1].split()[0])
-                   for worker in self._workers)
+        texts = [Path(f"/proc/{worker.pid}/io").read_text() for worker in self._workers]
+        return sum(int(text.split("read_bytes:")[1].split()[0]) for text in texts)
 
     def _start_coordinator(self, name: str, *options: object) -> None:
         self._coordinator = self._start_process(

@@ -48,3 +48,27 @@ The gain in CPU time is within this machine's noise, and the growth is still 14 
 expected the snapshots to be most of it, but in 1.1 a slow snapshot also made the segments larger.
 What remains superlinear: ranges of 10 records are smaller than a parcel, which costs the
 rebalancer 12 placements (about 10 s), and each status adds up all accepted files (2 to 8%).
+
+The same jobs at a load average near 100, with a status request every 0.5 s. Two runs, side by side:
+
+| Coordinator's CPU s | 10,000 ranges of 100 records | 10,000 of 10 | 100,000 of 10 |
+|---|---|---|---|
+| Before; 16% of a profile added up the accepted files | | | 69.4, 60.3 |
+| With a running sum | 4.1, 3.5 | 5.5, 4.5 | 58.9, 52.5 |
+
+At equal range size the growth is 10.8 and 11.6-fold, and the profile is flat. On the same input it is
+14 to 15-fold, because of the rebalancer's placements. It now returns after each, and a status then took at
+most 0.55 s. I had blamed them for the slowest status, of 3.6 s, but that stayed. It comes at the job's end, when
+100,000 accepted files are freed. The commit's two copies of the job take 0.7 and 1.6 s.
+
+The bound for each range and run can fail: an output path of 3,000 characters gives 3,459 bytes of log
+and 17,765 of memory, against limits of 1,000 and 8,000. It cannot see the fault of 1.1, which needs 500 GB of
+checksums, and 1.1 passes it. The projection now checks the range count in each task.
+
+## The status of 4.6 s
+
+I expected a long computation. But the scheduler's longest event at 22,000 runs, 17,000 ranges and 250
+workers takes 0.3 CPU s in the projection. And on 32 VMs, a job of 768 ranges had a status of 8.6 s
+with raw files, and of 1.5 to 2 s with gzip. A session's first request waits for a log write, to confirm the
+leader, so it takes up to two PUTs on a saturated store. That is the likely cause. It is unchanged: without
+that write, a replaced leader would answer as if it still led.

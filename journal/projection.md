@@ -123,3 +123,59 @@ waits at 256 holders, and 39 minutes with `--max-waiting-requests 1024`.
 
 `--measured full-size` is the 40 TB job on VMs, with CPU costs from 1.1's task times. It gives 5.3
 minutes: 138 s of maps, 4 of rebalancing and 162 of reduces. No run of this design has checked it.
+
+## Predicting the full size
+
+The model gave 318 s for the run that took 399 s: maps 138 against 102, and reduces 162 against 279.
+Its CPU costs came from task times of 1.1, and a lost host cost it almost nothing.
+
+| Added cause | Value | Source |
+|---|---|---|
+| Compressed files cost the store only their stored bytes | `cluster_floor` of each cluster | Measured |
+| A host's own CPU use | 10% | Idle phases at 10 TB |
+| A slice: reducer's thread, holder, each cut that is no hint | 25, 15, 25 us | rebalancing-at-scale.md. Local processes took about 60 us in all with 64 runs, and 130 with 224 on a loaded machine. |
+| A request, without its slices | 2 ms | holder-count.md |
+| Each holder's serving threads are a queue, at its host's speed | Speeds 1 to 2 | Hosts mapped 2.5 to 4.5 GB at 10 TB |
+| Sort and merge of `counter-ids`; gzip and zstd | 2.0, 1.75; +4.3, +2.8 s/GB | **Fitted** to the hosts' CPU time at 10 TB, and on 32 VMs |
+| A lost host is silent, and every batch waits for its runs | | |
+| Its store server stalls the store | 28 s | **Fitted** to the reduce phase at 10 TB |
+| Busy CPUs at the floor's rates | 0.83, was 0.8 | **Fitted** to the six calibration jobs |
+
+| Job | Role | Measured s | Model s |
+|---|---|---|---|
+| 500 GB: small workers, large workers, capped cache | Calibration | 76, 74.6, 84.3 | 81.7, 79.9, 81.4 |
+| 128 GB on 32 VMs (125 measured): raw, gzip | Calibration | 94.5, 49.2 | 86.9, 47.3 |
+| 10 TB, less 65 s that the next build removed | Calibration | 277 | 269 |
+| 500 GB of depot files: raw, gzip | Validation | 118.1, 64.5 | 102.8, 57.0 |
+| 40 TB with the destroyed VM only | | 399 | **326** |
+| 40 TB, also with nine lost holders | Validation | 399: map 102, reduce 279 | 400: 105, 273 |
+
+The validation was not blind. Its first attempt gave -12% (raw), -20% (gzip) and -17% (40 TB).
+
+- **gzip:** I had fitted the codecs to the workers' CPU time instead of the hosts'. I had also compared with
+  the mean of two runs, of which one had a floor of 101 s and not 93.
+- **40 TB:** the model's CPU time was right at once, 5.8 s/GB on both sides, so the rest is idle time.
+  Queues at the holders explain none of it. But the run had 657 reruns, about ten holders' maps, and 13 verdicts
+  against holders. Each such loss stops every reducer for 8 s in the model. So **the model does not
+  predict those losses, and without them it is 18% short**. Their times are assumed, their number is
+  inferred from the reruns, and why the holders were slow is unknown.
+- The number of runs at 40 TB was not recorded. The model takes the run size of the 10 TB job, which gives 22,000.
+- The holder still models 1.1's aligned reads, not the joined reads or the borrowed arena. The
+  keepalives of waiting requests cost nothing.
+
+## Waiting at 1,000 holders
+
+A permit for 256 requests served one reducer. Raising it to 1,024 would have left a worker five
+permits, too few for 11 reducers at 250 holders. A reducer now takes further permits as it needs
+them, so their memory (80 KiB a request) and descriptors are accounted as before.
+
+| 400 TB, `--hosts 1000 --input-files 400000 --sampled-hosts 16 --tick-ms 500` | Read / stored | Minutes |
+|---|---|---|
+| One permit a reducer (the earlier model) | 3.6 | 132 |
+| 17 permits a worker, from an eighth of the fetch descriptors | 1.88 | 55 |
+| 29 permits, with those that transient connections cannot use | 1.06 | 40 |
+
+Five reducers need 20, and so a limit of about 48,000 files. A few missing permits cost a whole pass,
+because late requests miss the sweep. With 400 real workers of 2 GiB whose reads were blocked, a reducer had 409
+descriptors instead of 273, at a peak RSS of 33 MiB both times. Those were Unix sockets; TLS was not measured.
+25 hosts take 242 minutes for 40 TB, and 26 take 226.

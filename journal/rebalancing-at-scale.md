@@ -99,3 +99,40 @@ Queries had their own retry and lag rules, and one EIO lost every run of the hol
 `TaskSet`, pinned to the holder. A backup costs maps, so a late query must also exceed a map's
 duration. At first, the holders that replaced a late one were blamed too: with all disks stalled, 6
 maps reran instead of 2. Now a second holder is blamed only after some holder has delivered.
+
+## Parcels under estimates
+
+The property test had been relaxed for estimates to the rule for one boundary. With 1.1's rule again
+(no valid partition keeps all values of that size whole), three of its eleven distributions failed.
+
+| Option | Verdict |
+|---|---|
+| Test against the limit less the error | Rejected: weaker than 1.1 |
+| Search again exactly whenever a value that may fit is divided | By calculation, Zipf at 16,000 ranges always has about 12 values within the error of the limit, so it would always read the runs |
+| An exact search in a window of ranges that doubles | Not built: a second search |
+| Count the two edges of values near the limit; search exactly if one that fits is still divided, up to 1,000 ranges | Chosen. 100 further seeds of each distribution pass. |
+
+Above 1,000 ranges, only hundreds of large values can exhaust the slack, which is the documented exception.
+
+## Reads of at most 2%
+
+`bench/rebalance_reads.py`: 2 GB, a cgroup of 32 MiB above each `--memory`, and runs evicted before
+the first query. One run each; the figure is the part of the runs that was read.
+
+| Change | 256 MiB, worst | 16 MiB: `scan-events`, `long-prefix`, `zipf`, `uniform` |
+|---|---|---|
+| Before, on five distributions | 4.4% | 8.5%, not run, 56%, not run |
+| A run whose trailer exceeds 1.5% leaves its key index in the index cache; few exact cuts load only their blocks | 0.95% | 4.1, 8.4, 10.3, 1.45% |
+| That cache has at least 4 MiB | 0.95% | 4.1, 8.1, 9.6, 0% |
+| Boundaries near the edge of a large value move until the estimates decide | 0.95% | 0, 0, 0, 0% |
+
+- **A wrong guess:** that the cache was too small for `scan-events`. Its 4% were one exact round, for a
+  boundary near the edge of a parcel of two ranges. That opens every run of 1.1 MB.
+- The last change costs 3 to 11 more rounds at 16 MiB. At a value's end, moving the boundary itself
+  failed, because a placement moves only later boundaries readily. Its predecessor moves instead.
+- The worst case is `uniform`, whose index of 1% is read from disk. With the read cache's later
+  changes it read 1.57%, and every other case at most 0.35%. Seven distributions with useless hints gave the same.
+- The cut index is now read by the first fetch of such a run, which needed it anyway.
+- Limits: beyond about 400 MB on a worker of 16 MiB, indexes of 3 to 5% are read from disk. So are
+  those of a restarted worker. A value within the error of the limit still costs an exact round.
+  Large indexes are read in each round, so they need page cache: 0.1% of the runs at 40 TB.
