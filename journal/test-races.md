@@ -14,6 +14,7 @@ suite finds such a race slowly, since a round takes 4 to 12 minutes and most rac
 | The same with delays in worker messages and background threads | Nothing |
 | Random sleeps in the test process, which model a fast machine | Nothing |
 | The chaos scenario `change_files` alone | A forgotten submission, in 9 of about 135 runs |
+| The six chaos tests of CI, 25 times each | A second sample, twice |
 | Reading every process test | A late PUT, two unlocked reads, a repeated condition; none was seen to fail |
 
 ## Causes
@@ -26,6 +27,7 @@ suite finds such a race slowly, since a round takes 4 to 12 minutes and most rac
 | Order of the first maps | A gate counts threads, and the third map could overtake the first. | A second gate |
 | Two ranges before a full output | The job failed in 300 ms, and aborted a range that was still syncing. | The failure waits at a gate. |
 | Forgotten submission | A restored backup predated the last submission. The client exits with status 1, and the runbook says to repeat it. | The scenario repeats it. Each failure needs its own rollback. |
+| A second sample | Maps use the cuts before they are logged. After a crash, the successor adopts their runs while it samples again, which the chaos check took for a restart. | A return to `sample` is a violation once the cuts are known to be logged. Delaying the cuts would cost a log write, and a restored state shows the same status. |
 | Late PUT | A killed coordinator's PUT could complete inside a replaced state directory. | That coordinator is stopped with SIGTERM. |
 
 One test's teardown deleted 40,000 files from the disk, which took 52 to 150 s under load. They are now in memory.

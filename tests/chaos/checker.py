@@ -71,8 +71,18 @@ class IndexedHistory:
         for reports in self.reports_by_job.values():
             yield from [report for report in reports if predicate(report[1])][:1]
 
-    def find_regressions(self, was_reached, is_regressed):
-        for earlier, first in self.find_first_reports(was_reached):
+    def find_first_logged_reports(self, predicate):
+        """Likewise, for a status that its leader has repeated, which it does after a log write."""
+        for first_command, first in self.find_first_reports(predicate):
+            reports = self.reports_by_job[first["job_id"]]
+            yield from [(command, status) for command, status in reports
+                        if predicate(status) and self.must_remember(first_command, command)
+                        and status["coordinator_restarts"] == first["coordinator_restarts"]][:1]
+
+    def find_regressions(self, was_reached, is_regressed, may_be_unlogged=False):
+        find_reports = (self.find_first_logged_reports if may_be_unlogged
+                        else self.find_first_reports)
+        for earlier, first in find_reports(was_reached):
             for later, status in self.reports_by_job[first["job_id"]]:
                 if is_regressed(status) and self.must_remember(earlier, later):
                     yield (f"job_id={first['job_id']} went from {first['state']}/{first['phase']} "
@@ -204,10 +214,16 @@ def check_unsuccessful_job_publishes_nothing(history):
 def check_job_never_restarts(history):
     """Only changed input returns a job to an earlier phase, and it keeps its other maps."""
     replanned_outputs = history.find_outputs("delete_input", "send_input_again", "change_files")
-    for tasks, earlier_phases in (("maps", ("plan", "sample")), ("reduces", ("map", "rebalance"))):
+    for tasks, earlier_phases in (("maps", ("plan",)),
+                                  ("reduces", ("sample", "map", "rebalance"))):
         yield from history.find_regressions(
             lambda job: job[tasks]["completed"] > 0 and get_output(job) not in replanned_outputs,
             lambda job: job["phase"] in earlier_phases)
+    # Maps may finish before the cuts are logged, and a successor then samples again.
+    yield from history.find_regressions(
+        lambda job: job["phase"] not in ("plan", "sample") and job["maps"]["completed"] > 0
+        and get_output(job) not in replanned_outputs,
+        lambda job: job["phase"] == "sample", may_be_unlogged=True)
     # The job's own file is in one map.
     yield from history.find_regressions(
         lambda job: job["phase"] == "reduce" and get_output(job) not in history.changing_outputs,

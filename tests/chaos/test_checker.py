@@ -16,8 +16,8 @@ ERROR = {"code": "input_changed", "message": "the file is gone", "path": "/input
 def make_status(state, job_id="a", phase="reduce", error=None, reduce_rerun_count=0,
                 map_count=1):
     return {"job_id": job_id, "output": f"/load/{OUTPUT}", "state": state, "phase": phase,
-            "error": error, "maps": {"completed": map_count, "total": 1},
-            "reduces": {"completed": 1, "reruns": reduce_rerun_count}}
+            "error": error, "maps": {"completed": map_count, "total": 1}, "coordinator_restarts": 0,
+            "reduces": {"completed": int(phase == "reduce"), "reruns": reduce_rerun_count}}
 
 
 def make_command(reply, command="submit", exit_status=0, key="first", scenario="submit_and_wait"):
@@ -47,6 +47,7 @@ def find_failed_checks(*events):
 
 
 RUNNING = make_listing(make_status("running"))
+SAMPLING, MAPPING = (make_listing(make_status("running", phase=name)) for name in ("sample", "map"))
 SUCCESS = make_command(make_status("succeeded"))
 CANCELLATION = make_command(make_status("cancelled"), "cancel")
 INPUT_FAILURE = make_command(make_status("failed", error=ERROR), exit_status=1,
@@ -126,8 +127,10 @@ VIOLATIONS = [
     (checker.check_outcome_is_final, [CANCELLATION, RUNNING]),
     (checker.check_unsuccessful_job_publishes_nothing, [CANCELLATION, make_read()]),
     (checker.check_unsuccessful_job_publishes_nothing, [make_read(), INPUT_FAILURE]),
+    (checker.check_job_never_restarts, [RUNNING, SAMPLING]),
+    (checker.check_job_never_restarts, [MAPPING, MAPPING, SAMPLING]),
     (checker.check_job_never_restarts,
-     [RUNNING, make_listing(make_status("running", phase="sample"))]),
+     [SAMPLING, make_listing(make_status("running", phase="plan"))]),
     (checker.check_accepted_range_is_kept,
      [make_listing(make_status("running", reduce_rerun_count=1))]),
     (checker.check_faults_only_delay, [make_listing(make_status("failed", error=ERROR))]),
@@ -164,9 +167,10 @@ def test_every_check_has_a_violation():
     make_changing_history(TWO_FILES, ONE_FILE, removed_sources=["/b.dat"]),
     make_changing_history({"b.dat": 1}, ONE_FILE),
     [ROLLBACK, CHANGING_SUCCESS, make_read(), make_input_states(ONE_FILE, failure_count=1)],
+    [MAPPING, SAMPLING, SAMPLING, SAMPLING],
 ], ids=["resumed_job", "concurrent_requests", "job_accepted_after_the_backup",
         "change_that_may_follow_the_commit", "late_file", "changed_file", "removed_file",
-        "renamed_file", "submission_lost_in_a_rollback"])
+        "renamed_file", "submission_lost_in_a_rollback", "unlogged_cuts"])
 def test_valid_history_passes(events):
     assert find_failed_checks(*events) == set()
 
