@@ -66,6 +66,10 @@ def test_memory_is_bounded_for_each_input_file(cluster, storage):
                   output=f"output-{file_count}")
         assert cluster.run_job(job)["job_id"] == cluster.run_job(job)["job_id"]
         peak_rss_bytes.append(coordinator.get_peak_rss_bytes())
+        coordinator.kill()
+        storage.delete_directory("state")
+        coordinator.start()
+        cluster.wait_for_workers()
     check_output(job)
     bytes_per_file = (peak_rss_bytes[1] - peak_rss_bytes[0]) / (file_counts[1] - file_counts[0])
     assert bytes_per_file <= MAX_RSS_BYTES_PER_FILE
