@@ -52,7 +52,7 @@ void inherit_columns(const std::set<std::string>& columns, const sort::RecordLay
 
 void inspect_input(const sort::RecordLayout& layout, scheduler::Submission& submission,
                    const std::stop_token& stop_token) {
-  Result<input::InputListing> listing = input::inspect_inputs(submission.request, stop_token);
+  Result<input::InputListing> listing = input::inspect_inputs(submission.request, {stop_token});
   if (!listing.ok()) {
     submission.inputs = listing.status();
     return;

@@ -56,7 +56,7 @@ Result<InheritedLateFiles> find_inherited_late_files(
   }
   RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
                       match_files(find_source_files(listed_files), {&sources, 1}, record_size,
-                                  ReadDepth::kCopies, {}));
+                                  ReadDepth::kCopies));
   size_t begin_index = 0;
   for (const size_t end_index : origin_ends) {
     const bool has_source = std::ranges::any_of(
@@ -82,7 +82,7 @@ Result<std::optional<std::vector<proto::InputFile>>> find_corrected_input(
   for (const proto::InputFile& file : files) candidates.push_back(&file);
   RS_ASSIGN_OR_RETURN(
       const std::vector<FileMatch> matches,
-      match_files(candidates, {&sources, 1}, manifest.record_size, ReadDepth::kCopies, {}));
+      match_files(candidates, {&sources, 1}, manifest.record_size, ReadDepth::kCopies));
   std::vector<proto::InputFile> held_files;
   absl::flat_hash_set<const proto::SourceFile*> found_sources;
   for (size_t index = 0; index < files.size(); ++index) {

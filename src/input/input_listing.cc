@@ -35,11 +35,11 @@ constexpr std::array<std::string_view, 6> kSkipReasons = {
 // Refuses at once what the heads of the files show. The job compares whole files after its maps.
 Status refuse_held_files(const proto::JobRequest& request,
                          std::span<const output::OutputSources> outputs, InputSelection& selection,
-                         const std::stop_token& stop_token) {
+                         const ListingContext& context) {
   const std::vector<const proto::InputFile*> files = find_source_files(selection.files);
   RS_ASSIGN_OR_RETURN(
       const std::vector<FileMatch> matches,
-      match_files(files, outputs, request.record_size(), ReadDepth::kHeads, stop_token));
+      match_files(files, outputs, request.record_size(), ReadDepth::kHeads, context));
   const bool may_skip = request.input_options().duplicate_files() == proto::DUPLICATES_SKIP;
   for (size_t index = 0; index < files.size(); ++index) {
     const FileMatch& match = matches[index];
@@ -54,14 +54,16 @@ Status refuse_held_files(const proto::JobRequest& request,
 
 // Refuses a source that the job would hold twice, and records those of its earlier outputs.
 Status inherit_sources(const proto::JobRequest& request, InputSelection& selection,
-                       InputListing& listing, const std::stop_token& stop_token) {
+                       InputListing& listing, const ListingContext& context) {
   if (selection.outputs.empty()) return absl::OkStatus();
-  RS_ASSIGN_OR_RETURN(
-      std::vector<output::OutputSources> all_sources,
+  std::vector<output::OutputSources> all_sources = std::move(selection.output_sources);
+  if (all_sources.empty()) {
+    RS_ASSIGN_OR_RETURN(all_sources,
       read_all_sources(selection.outputs, request.record_size(), selection.refusals));
+  }
   if (request.input_options().duplicate_files() != proto::DUPLICATES_KEEP) {
     output::find_repeated_sources(all_sources, request.record_size(), selection.refusals);
-    RS_RETURN_IF_ERROR(refuse_held_files(request, all_sources, selection, stop_token));
+    RS_RETURN_IF_ERROR(refuse_held_files(request, all_sources, selection, context));
   }
   std::ranges::move(output::format_unknown_sources(all_sources),
                     std::back_inserter(listing.notices));
@@ -146,6 +148,9 @@ void record_skipped_files(InputSelection& selection, InputListing& listing) {
     source.clear_digest();
     *listing.provenance.add_removed_sources() = std::move(source);
   }
+  for (proto::SourceFile& file : selection.compared_files) {
+    *listing.provenance.add_compared_files() = std::move(file);
+  }
   std::array<size_t, kSkipReasons.size()> counts{};
   for (proto::SkippedFile& file : selection.skipped_files) {
     if (++counts.at(file.reason()) <= RefusalList::kMaxShownCount) {
@@ -207,7 +212,7 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
 }  // namespace
 
 Result<InputListing> inspect_inputs(const proto::JobRequest& request,
-                                    const std::stop_token& stop_token) {
+                                    const ListingContext& context) {
   const proto::RecordTerminator terminator = request.input_options().record_terminator();
   if (request.input_urls().empty() || request.record_size() == 0 ||
       !proto::RecordTerminator_IsValid(terminator)) {
@@ -217,12 +222,12 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
                       request.input_urls_size(), request.record_size(),
                       static_cast<int>(terminator));
   }
-  RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request, stop_token));
+  RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request, context));
   InputListing listing{.notices = std::move(selection.notices),
                        .is_complete = selection.omissions.get_count() == 0};
   check_distinct_files(selection.files, selection.refusals);
   check_files(request, selection);
-  RS_RETURN_IF_ERROR(convert_to_refusal(inherit_sources(request, selection, listing, stop_token)));
+  RS_RETURN_IF_ERROR(convert_to_refusal(inherit_sources(request, selection, listing, context)));
   settle_bad_files(request, selection, listing);
   report_unused_patterns(request.input_options(), selection, listing);
   record_skipped_files(selection, listing);
@@ -253,7 +258,7 @@ Result<InputListing> list_inputs(const proto::JobRequest& request) {
 }
 
 Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
-  RS_ASSIGN_OR_RETURN(const InputSelection selection, select_inputs(job.request()));
+  RS_ASSIGN_OR_RETURN(const InputSelection selection, select_inputs(job.request(), {.job = &job}));
   RS_RETURN_IF_ERROR(selection.omissions.get_status());
   std::vector<const proto::InputFile*> files;
   files.reserve(selection.files.size());

@@ -3,11 +3,11 @@
 
 #include <cstdint>
 #include <set>
-#include <stop_token>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "input/listing_context.h"
 #include "proto/state.pb.h"
 
 namespace rangesort::input {
@@ -30,7 +30,7 @@ struct InputListing {
 // expected_record_count, allow_empty and, unless it is empty, output_url. An error means that there
 // is no listing: kUnavailable if storage could not be reached, and otherwise kInvalidArgument.
 Result<InputListing> inspect_inputs(const proto::JobRequest& request,
-                                    const std::stop_token& stop_token = {});
+                                    const ListingContext& context = {});
 
 // As inspect_inputs, but returns a refusal as the error.
 Result<InputListing> list_inputs(const proto::JobRequest& request);

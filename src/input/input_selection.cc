@@ -75,7 +75,7 @@ void check_not_empty(const proto::JobRequest& request, const std::string& url,
 // Expands a repeated URL only once.
 Result<std::vector<UrlExpansion>> expand_urls(const proto::JobRequest& request,
                                               InputSelection& selection,
-                                              const std::stop_token& stop_token) {
+                                              const ListingContext& context) {
   RefusalList& refusals = selection.refusals;
   absl::flat_hash_set<std::string_view> urls;
   std::vector<const std::string*> distinct_urls;
@@ -88,7 +88,7 @@ Result<std::vector<UrlExpansion>> expand_urls(const proto::JobRequest& request,
   }
   const absl::flat_hash_set<std::string_view> prefix_urls(request.prefix_urls().begin(),
                                                           request.prefix_urls().end());
-  ListingBudget budget(stop_token);
+  ListingBudget budget(context.stop_token);
   std::vector<UrlExpansion> expansions(distinct_urls.size());
   RS_RETURN_IF_ERROR(
       run_in_parallel(expansions.size(), kListingConcurrency, [&](size_t index, size_t) -> Status {
@@ -107,7 +107,7 @@ Result<std::vector<UrlExpansion>> expand_urls(const proto::JobRequest& request,
 
 // The range files of an output have no header, and an empty file needs none.
 Status skip_headers(const proto::InputOptions& options, InputSelection& selection,
-                    const std::stop_token& stop_token) {
+                    const ListingContext& context) {
   if (options.header_bytes() == 0) return {};
   absl::flat_hash_set<std::string_view> output_urls;
   for (const ListedOutput& output : selection.outputs) output_urls.insert(output.url);
@@ -128,7 +128,7 @@ Status skip_headers(const proto::InputOptions& options, InputSelection& selectio
   std::vector<Status> errors(selection.files.size());
   const size_t thread_count = prefix.empty() ? 1 : kListingConcurrency;
   RS_RETURN_IF_ERROR(run_in_parallel(errors.size(), thread_count, [&](size_t index, size_t) {
-    if (stop_token.stop_requested()) return absl::CancelledError("the client has left");
+    if (context.stop_token.stop_requested()) return absl::CancelledError("the client has left");
     errors[index] = skip_header(selection.files[index].file);
     return keep_outage(errors[index]);
   }));
@@ -178,13 +178,13 @@ void append_elements(std::vector<Element> source, std::vector<Element>& target) 
 }
 
 Result<InputSelection> select_files(const proto::JobRequest& request,
-                                    const std::stop_token& stop_token) {
+                                    const ListingContext& context) {
   InputSelection selection;
   // The input lists come first, so that their text is freed before the listing takes memory.
   RS_ASSIGN_OR_RETURN(const auto excluded_outputs, read_excluded_sources(request, selection));
   if (!excluded_outputs.empty()) release_free_memory();
   RS_ASSIGN_OR_RETURN(std::vector<UrlExpansion> expansions,
-                      expand_urls(request, selection, stop_token));
+                      expand_urls(request, selection, context));
   absl::flat_hash_set<std::string> read_directory_urls;
   std::vector<storage::FileInfo> possible_prefixes;
   for (UrlExpansion& expansion : expansions) {
@@ -197,21 +197,21 @@ Result<InputSelection> select_files(const proto::JobRequest& request,
   }
   refuse_possible_prefixes(possible_prefixes, selection);
   RS_RETURN_IF_ERROR(identify_outputs(request.input_options(), read_directory_urls, selection));
-  RS_RETURN_IF_ERROR(skip_headers(request.input_options(), selection, stop_token));
-  RS_RETURN_IF_ERROR(exclude_sorted_files(request, excluded_outputs, selection, stop_token));
+  RS_RETURN_IF_ERROR(skip_headers(request.input_options(), selection, context));
+  RS_RETURN_IF_ERROR(exclude_sorted_files(request, excluded_outputs, selection, context));
   return selection;
 }
 
 }  // namespace
 
 Result<InputSelection> select_inputs(const proto::JobRequest& request,
-                                     const std::stop_token& stop_token) {
+                                     const ListingContext& context) {
   // A file that is replaced or renamed between its listing and the read of its head is not bad.
   const auto has_changed = [](const auto& entry) {
     return absl::IsFailedPrecondition(entry.second) || absl::IsNotFound(entry.second);
   };
   for (int attempt_count = 1;; ++attempt_count) {
-    Result<InputSelection> selection = select_files(request, stop_token);
+    Result<InputSelection> selection = select_files(request, context);
     if (!selection.ok()) return convert_to_refusal(selection.status());
     if (attempt_count == kMaxListingAttemptCount ||
         std::ranges::none_of(selection->bad_files, has_changed)) {

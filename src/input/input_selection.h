@@ -5,12 +5,12 @@
 
 #include <cstdint>
 #include <span>
-#include <stop_token>
 #include <string>
 #include <vector>
 
 #include "base/refusal_list.h"
 #include "base/status.h"
+#include "input/listing_context.h"
 #include "input/url_expansion.h"
 #include "output/sources.h"
 #include "proto/job.pb.h"
@@ -20,6 +20,8 @@ namespace rangesort::input {
 struct InputSelection {
   std::vector<ListedFile> files;      // In input order.
   std::vector<ListedOutput> outputs;  // Those whose range files are in `files`.
+  std::vector<output::OutputSources> output_sources;  // Of `outputs`, if they have been read.
+  std::vector<proto::SourceFile> compared_files;      // See proto::Provenance.
   std::vector<proto::SkippedFile> skipped_files;
   std::vector<proto::SourceFile> removed_sources;
   std::vector<std::string> notices;
@@ -31,7 +33,7 @@ struct InputSelection {
 
 // Errors are kUnavailable for an outage, and otherwise kInvalidArgument.
 Result<InputSelection> select_inputs(const proto::JobRequest& request,
-                                     const std::stop_token& stop_token = {});
+                                     const ListingContext& context = {});
 
 // Returns the sources of each of `outputs`. Adds a refusal for one whose list is unreadable, or
 // that has another record size.

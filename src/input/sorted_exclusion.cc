@@ -56,12 +56,12 @@ class SortedExclusion {
         selection_(selection),
         keeps_duplicates_(request.input_options().duplicate_files() == proto::DUPLICATES_KEEP) {}
 
-  Status exclude_files(const std::stop_token& stop_token) {
+  Status exclude_files(const ListingContext& context) {
     RS_RETURN_IF_ERROR(find_held_outputs());
     const std::vector<const proto::InputFile*> files = find_source_files(selection_.files);
     RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
                         match_files(files, excluded_outputs_, request_.record_size(),
-                                    ReadDepth::kCopies, stop_token));
+                                    ReadDepth::kCopies, context, &selection_.compared_files));
     absl::flat_hash_set<const proto::InputFile*> held_files;
     for (size_t index = 0; index < files.size(); ++index) {
       if (is_held(*files[index], matches[index])) held_files.insert(files[index]);
@@ -82,6 +82,9 @@ class SortedExclusion {
     std::erase_if(selection_.outputs, [&](const ListedOutput& output) {
       return held_output_urls_.contains(output.url);
     });
+    std::erase_if(selection_.output_sources, [&](const output::OutputSources& sources) {
+      return held_output_urls_.contains(sources.output_url);
+    });
     return absl::OkStatus();
   }
 
@@ -94,8 +97,9 @@ class SortedExclusion {
 
   // Finds the outputs in the input of which the excluded outputs hold all sources.
   Status find_held_outputs() {
+    std::vector<output::OutputSources>& all_sources = selection_.output_sources;
     RS_ASSIGN_OR_RETURN(
-        const std::vector<output::OutputSources> all_sources,
+        all_sources,
         read_all_sources(selection_.outputs, request_.record_size(), selection_.refusals));
     if (all_sources.empty()) return absl::OkStatus();
     std::vector<sort::Source> sources;
@@ -237,9 +241,9 @@ Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::Jo
 }
 
 Status exclude_sorted_files(const proto::JobRequest& request, Outputs excluded_outputs,
-                            InputSelection& selection, const std::stop_token& stop_token) {
+                            InputSelection& selection, const ListingContext& context) {
   if (request.input_options().excluded_output_urls().empty()) return absl::OkStatus();
-  return SortedExclusion(request, excluded_outputs, selection).exclude_files(stop_token);
+  return SortedExclusion(request, excluded_outputs, selection).exclude_files(context);
 }
 
 }  // namespace rangesort::input

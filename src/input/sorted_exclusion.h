@@ -1,8 +1,6 @@
 // --exclude-sorted: removes from a job's input what earlier outputs already hold.
 #pragma once
 
-#include <stop_token>
-
 #include "base/status.h"
 #include "input/input_selection.h"
 #include "proto/job.pb.h"
@@ -18,6 +16,6 @@ Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::Jo
 // finds the removed sources.
 Status exclude_sorted_files(const proto::JobRequest& request,
                             std::span<const output::OutputSources> excluded_outputs,
-                            InputSelection& selection, const std::stop_token& stop_token);
+                            InputSelection& selection, const ListingContext& context);
 
 }  // namespace rangesort::input

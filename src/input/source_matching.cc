@@ -10,10 +10,10 @@
 
 #include "base/compressed_name.h"
 #include "base/file_version.h"
-#include "base/mutex.h"
 #include "base/s3_url.h"
 #include "input/file_digest.h"
 #include "proto/input_file.h"
+#include "proto/pinned_inputs.h"
 #include "sort/extent_digester.h"
 #include "storage/extents.h"
 
@@ -22,34 +22,23 @@ namespace {
 
 using sort::Relation;
 
+// The digests of this many files take 10 MB. A batch is at least as large as the sources, which are
+// indexed again for each.
+constexpr size_t kMinBatchFileCount = 16384;
+
 size_t hash_head(const proto::ContentDigest& digest) {
   return absl::HashOf(digest.first_record_checksum(), absl::MakeSpan(digest.head_hashes()));
-}
-
-// As digest_files. A job lists its input three times, and long reads would make the listing of its
-// commit time out, so the last result is kept.
-Result<std::vector<Result<proto::SourceFile>>> digest_cached_files(
-    std::span<const proto::InputFile* const> files, uint32_t record_size, uint64_t max_bytes,
-    const std::stop_token& stop_token) {
-  static Mutex mutex;
-  static std::pair<std::string, std::vector<Result<proto::SourceFile>>> last_result;
-  std::string key = fmt::format("{} {} ", record_size, max_bytes);
-  for (const proto::InputFile* const file : files) file->AppendToString(&key);
-  if (const MutexLock lock(&mutex); last_result.first == key) return last_result.second;
-  RS_ASSIGN_OR_RETURN(auto sources, digest_files(files, record_size, max_bytes, stop_token));
-  const MutexLock lock(&mutex);
-  if (std::ranges::all_of(sources, &Result<proto::SourceFile>::ok)) last_result = {key, sources};
-  return sources;
 }
 
 class FileMatcher {
  public:
   FileMatcher(std::span<const proto::InputFile* const> files,
               std::span<const output::OutputSources> outputs, uint32_t record_size,
-              std::stop_token stop_token)
+              const ListingContext& context)
       : files_(files),
         record_size_(record_size),
-        stop_token_(std::move(stop_token)),
+        stop_token_(context.stop_token),
+        mapped_files_(*context.job),
         matches_(files.size()),
         has_known_head_(files.size()) {
     for (const output::OutputSources& output : outputs) {
@@ -61,14 +50,25 @@ class FileMatcher {
         sources_.push_back({.file = &file, .output_url = output.output_url});
       }
     }
+    for (const proto::SourceFile& file : context.job->provenance().compared_files()) {
+      compared_files_[file.url()] = &file;
+    }
+    for (uint32_t index = 0; index < mapped_files_.get_count(); ++index) {
+      mapped_indexes_[absl::HashOf(mapped_files_.get_file(index).url())] = index;
+    }
   }
 
-  Result<std::vector<FileMatch>> match_files(ReadDepth depth) && {
+  Result<std::vector<FileMatch>> match_files(ReadDepth depth,
+                                             std::vector<proto::SourceFile>* compared_files) && {
     std::vector<size_t> indexes;
     for (size_t index = 0; index < files_.size(); ++index) {
       if (!match_unchanged_file(index)) indexes.push_back(index);
     }
-    RS_RETURN_IF_ERROR(match_contents(indexes, sort::kHeadRecordCount * record_size_));
+    const size_t batch_size = std::max(kMinBatchFileCount, sources_.size());
+    for (size_t offset = 0; offset < indexes.size(); offset += batch_size) {
+      RS_RETURN_IF_ERROR(match_contents(absl::MakeSpan(indexes).subspan(offset, batch_size),
+                                        sort::kHeadRecordCount * record_size_, nullptr));
+    }
     std::vector<size_t> copy_indexes;
     for (const size_t index : indexes) {
       const proto::InputFile& file = *files_[index];
@@ -82,7 +82,7 @@ class FileMatcher {
       }
     }
     RS_RETURN_IF_ERROR(
-        match_contents(copy_indexes, (max_source_bytes_ / record_size_ + 1) * record_size_));
+        match_contents(copy_indexes, (max_source_bytes_ / record_size_ + 1) * record_size_, compared_files));
     return std::move(matches_);
   }
 
@@ -144,16 +144,43 @@ class FileMatcher {
     return keep_outage(status);
   }
 
+  std::optional<proto::SourceFile> find_known_digest(const proto::InputFile& file) const {
+    std::optional<proto::SourceFile> known;
+    if (const auto entry = compared_files_.find(file.url()); entry != compared_files_.end()) {
+      known = *entry->second;
+    }
+    if (const auto entry = mapped_indexes_.find(absl::HashOf(file.url()));
+        entry != mapped_indexes_.end()) {
+      known = proto::make_source_file(mapped_files_.get_file(entry->second));
+    }
+    const bool is_current = known && known->has_digest() && known->url() == file.url() &&
+                            proto::get_stored_bytes(*known) == proto::get_stored_bytes(file) &&
+                            is_same_version(known->version(), file.version());
+    return is_current ? known : std::nullopt;
+  }
+
   // Compares up to `max_bytes` of each of these files with the sources.
-  Status match_contents(std::span<const size_t> indexes, uint64_t max_bytes) {
+  Status match_contents(std::span<const size_t> indexes, uint64_t max_bytes,
+                        std::vector<proto::SourceFile>* whole_files) {
     if (indexes.empty()) return {};
-    std::vector<const proto::InputFile*> files;
-    files.reserve(indexes.size());
-    for (const size_t index : indexes) files.push_back(files_[index]);
-    RS_ASSIGN_OR_RETURN(
-        std::vector<Result<proto::SourceFile>> contents,
-        (max_bytes > sort::kHeadRecordCount * record_size_ ? digest_cached_files : digest_files)(
-            files, record_size_, max_bytes, stop_token_));
+    std::vector<Result<proto::SourceFile>> contents(indexes.size());
+    std::vector<const proto::InputFile*> unknown_files;
+    for (size_t index = 0; index < indexes.size(); ++index) {
+      if (auto known = find_known_digest(*files_[indexes[index]])) {
+        contents[index] = *std::move(known);
+      } else {
+        unknown_files.push_back(files_[indexes[index]]);
+      }
+    }
+    RS_ASSIGN_OR_RETURN(auto digests,
+                        digest_files(unknown_files, record_size_, max_bytes, stop_token_));
+    auto digest = digests.begin();
+    for (Result<proto::SourceFile>& content : contents) {
+      if (!content.ok()) content = std::move(*digest++);
+      if (whole_files != nullptr && content.ok() && content->size_bytes() != max_bytes) {
+        whole_files->push_back(*content);
+      }
+    }
     std::vector<sort::Source> sources = sources_;
     for (size_t index = 0; index < indexes.size(); ++index) {
       Result<proto::SourceFile>& content = contents[index];
@@ -179,6 +206,9 @@ class FileMatcher {
   const std::span<const proto::InputFile* const> files_;
   const uint32_t record_size_;
   const std::stop_token stop_token_;
+  const proto::PinnedInputs mapped_files_;
+  absl::flat_hash_map<size_t, uint32_t> mapped_indexes_;  // By the hash of the URL.
+  absl::flat_hash_map<std::string_view, const proto::SourceFile*> compared_files_;
   std::vector<sort::Source> sources_;
   SourceIndex<std::string_view> by_name_;  // By URL without .gz or .zst.
   SourceIndex<uint64_t> by_size_;
@@ -193,8 +223,8 @@ class FileMatcher {
 Result<std::vector<FileMatch>> match_files(std::span<const proto::InputFile* const> files,
                                            std::span<const output::OutputSources> outputs,
                                            uint32_t record_size, ReadDepth depth,
-                                           const std::stop_token& stop_token) {
-  return FileMatcher(files, outputs, record_size, stop_token).match_files(depth);
+                                           const ListingContext& context, std::vector<proto::SourceFile>* compared_files) {
+  return FileMatcher(files, outputs, record_size, context).match_files(depth, compared_files);
 }
 
 }  // namespace rangesort::input

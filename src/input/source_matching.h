@@ -3,10 +3,10 @@
 
 #include <cstdint>
 #include <span>
-#include <stop_token>
 #include <vector>
 
 #include "base/status.h"
+#include "input/listing_context.h"
 #include "output/sources.h"
 #include "proto/job.pb.h"
 #include "sort/duplicate_files.h"
@@ -24,10 +24,11 @@ struct FileMatch {
 enum class ReadDepth : uint8_t { kHeads, kCopies };
 
 // Returns one match for each of `files`, among the sources of `outputs`. Reads nothing of a file
-// that still has a source's URL and version. Fails only for an outage or a stop request.
-Result<std::vector<FileMatch>> match_files(std::span<const proto::InputFile* const> files,
-                                           std::span<const output::OutputSources> outputs,
-                                           uint32_t record_size, ReadDepth depth,
-                                           const std::stop_token& stop_token);
+// that still has a source's URL and version. Adds the possible copies that it has compared whole to
+// `compared_files`, unless that is null. Fails only for an outage or a stop request.
+Result<std::vector<FileMatch>> match_files(
+    std::span<const proto::InputFile* const> files, std::span<const output::OutputSources> outputs,
+    uint32_t record_size, ReadDepth depth, const ListingContext& context = {},
+    std::vector<proto::SourceFile>* compared_files = nullptr);
 
 }  // namespace rangesort::input

@@ -126,9 +126,13 @@ std::optional<OutputResult> Context::poll_output_operation(
   }
   if (kind == OutputOperation::Kind::kListInput) {
     *operation.job.mutable_packed_inputs() = job.packed_inputs();
+    *operation.job.mutable_provenance()->mutable_compared_files() = job.provenance().compared_files();
   }
+  const bool compares_files =
+      (kind == OutputOperation::Kind::kListInput || kind == OutputOperation::Kind::kCheck) &&
+      !job.request().input_options().excluded_output_urls().empty();
   // A job that was migrated in its commit has no splits, and its digests in its list of files.
-  if (kind == OutputOperation::Kind::kPublish && job.has_plan()) {
+  if ((kind == OutputOperation::Kind::kPublish || compares_files) && job.has_plan()) {
     proto::InputPacker packer;
     partition::visit_mapped_files(
         job, [&](uint32_t, proto::InputFile file) { packer.add_file(std::move(file)); });

@@ -111,3 +111,18 @@ def test_added_exclusion_that_refuses_a_file_of_the_job_is_refused(cluster, file
                                  *get_excluding_job(files).get_options(), expected_status=2)
     assert ("has changed since output=" if state == "failed" else "other exclusions") in (
         json.loads(result.stdout)["error"]["message"])
+
+
+def test_only_the_submission_reads_files_for_the_comparison(cluster, files):
+    """The listings of the seal and the commit know the digests, also after a restart."""
+    files.write_file(9, SORTED_RECORDS)
+    job = get_excluding_job(files, without=[9])
+    coordinator = cluster.start_coordinator(faults="input.read=sleep:0")
+    job_id = cluster.submit_job(job)
+    submission_read_count = coordinator.count_faults("input.read")
+    coordinator.restart("input.read=sleep:0")
+    cluster.start(1)
+    assert cluster.wait_for_job(job_id)["late_files"] == []
+    check_output(job)
+    # The seal's listing checks the framing of up to 16 files.
+    assert coordinator.count_faults("input.read") - submission_read_count == len(files.records) - 1
