@@ -88,12 +88,8 @@ has_elements() {
   has_member "$1" '[' && ! has_member "$1" '[]'
 }
 
-is_all_sorted() {
-  [[ $reply == *"has no records that the outputs in --exclude-sorted lack"* ]]
-}
-
-is_input_absent() {
-  [[ $reply == *"matches no file"* ]]
+has_reason() {
+  has_member reason "\"$1\""
 }
 
 # Usage: get_output_url DAY_OFFSET LATE_INDEX. Index 0 is the night's first output.
@@ -110,7 +106,7 @@ count_outputs() {
     url=$(get_output_url "$1" "$count")
     exit_status=0
     run_with_retries ranges --json "$url" 2>/dev/null || exit_status=$?
-    [[ $reply != *"it has no rangesort manifest"* ]] || break
+    ! has_reason no_manifest || break
     # An output that lacks a range file still has its sources, and must not prevent tonight's job.
     [[ $exit_status == 0 || $reply =~ /part-[0-9]+\.dat ]] ||
       exit_with_error "$exit_status" "output=$url cannot be inspected: $reply"
@@ -169,14 +165,10 @@ sort_late_files() {
     echo "checking input=${options[1]} for late files" >&2
     if ! submit_job "$1" "$index" "${options[@]}" --allow-empty=false; then
       # The input of an earlier night may have been archived.
-      if (($1 < 0)) && is_input_absent; then
+      if (($1 < 0)) && has_reason no_files; then
         echo "input=${options[1]} no longer exists" >&2
-      elif [[ $reply == *"in removed_sources were withdrawn"* ]]; then
-        report_incomplete "input=${options[1]} has lost files that were sorted: see removed_sources"
-      elif is_all_sorted; then
-        echo "input=${options[1]} has no late files" >&2
-      else
-        report_incomplete "input=${options[1]} has files that are not sorted: see the error above"
+      elif ! has_reason all_sorted; then
+        report_incomplete "input=${options[1]} differs from its outputs: see the error above"
       fi
       return
     fi
@@ -198,11 +190,11 @@ printf '%s\n' "$reply"
 
 if $is_preparing; then
   # Early in the day there is nothing to prepare.
-  if is_input_absent || is_all_sorted; then exit 0; fi
+  if has_reason no_files || has_reason all_sorted; then exit 0; fi
   exit "$exit_status"
 fi
 
-if ((was_published && exit_status == EXIT_USAGE)) && [[ $reply == *"whose input changed"* ]]; then
+if has_reason input_changed; then
   report_incomplete "output=$output_url holds files that have since been changed or removed"
 elif ((exit_status != 0)); then
   exit "$exit_status"

@@ -1,5 +1,7 @@
 #include "base/refusal_list.h"
 
+#include "base/refusal_reason.h"
+
 namespace rangesort {
 
 void RefusalList::add_error(Status error) {
@@ -24,7 +26,9 @@ Status RefusalList::get_status() const {
   if (count_ > shown_errors_.size()) {
     message += fmt::format(" And {} more.", count_ - shown_errors_.size());
   }
-  return attach_path(absl::InvalidArgumentError(message), get_attached_path(shown_errors_[0]));
+  return attach_reason(
+      attach_path(absl::InvalidArgumentError(message), get_attached_path(shown_errors_[0])),
+      count_ == 1 ? get_attached_reason(shown_errors_[0]) : "");
 }
 
 }  // namespace rangesort

@@ -29,6 +29,7 @@ class RefusalList {
   size_t get_count() const { return count_; }
 
   // Returns OK if the list is empty, and otherwise kInvalidArgument with the first path attached.
+  // A sole refusal keeps its reason.
   Status get_status() const;
 
  private:

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/refusal_reason.h"
 #include "base/backoff.h"
 #include "proto/worker_state.h"
 
@@ -24,8 +25,8 @@ constexpr milliseconds kSlowListingWarningDelay{5000};
 
 Status extract_error(const proto::ClientReply& reply) {
   if (reply.error_code() == 0) return {};
-  return attach_path({static_cast<StatusCode>(reply.error_code()), reply.error_message()},
-                     reply.error_path());
+  const Status error(static_cast<StatusCode>(reply.error_code()), reply.error_message());
+  return attach_reason(attach_path(error, reply.error_path()), reply.error_reason());
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "base/refusal_reason.h"
 #include "monitoring/status_json.h"
 
 namespace rangesort::console {
@@ -123,11 +124,17 @@ nlohmann::ordered_json convert_error_to_json(const Status& status) {
   error.set_message(get_message(status));
   error.set_path(get_attached_path(status));
   error.set_retryable(get_exit_status(status) == ExitStatus::kUnknown);
-  return monitoring::convert_to_json(error);
+  nlohmann::ordered_json object = monitoring::convert_to_json(error);
+  if (const std::string reason = get_attached_reason(status); !reason.empty()) {
+    object["reason"] = reason;
+  }
+  return object;
 }
 
 ExitStatus report_error(const Status& status, bool json) {
-  print_diagnostic_line("rangesort: " + get_message(status));
+  // That is the usual answer to a search for late files.
+  const bool is_notice = get_attached_reason(status) == kReasonAllSorted;
+  print_diagnostic_line((is_notice ? "notice: " : "rangesort: ") + get_message(status));
   if (json) print_json({{"error", convert_error_to_json(status)}});
   return get_exit_status(status);
 }

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/file_version.h"
+#include "base/refusal_reason.h"
 #include "input/file_checks.h"
 #include "input/file_names.h"
 #include "input/inherited_input.h"
@@ -194,12 +195,19 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
                          "record_count={} in file_count={} differs from --expect-records={}",
                          record_count, listing.files.size(), request.expected_record_count());
   } else if (record_count == 0 && !request.allow_empty()) {
-    std::string_view exception;
-    if (!request.input_options().exclude_patterns().empty()) exception = " outside --exclude";
-    if (!listing.sorted_urls.empty()) exception = " that the outputs in --exclude-sorted lack";
-    if (!listing.provenance.bad_files().empty()) exception = " outside its bad files";
-    refusals.add_refusal(inputs, "has no records{}; pass --allow-empty to accept an empty dataset",
-                         exception);
+    const bool has_bad_files = !listing.provenance.bad_files().empty();
+    if (!listing.sorted_urls.empty() && !has_bad_files) {
+      refusals.add_error(attach_reason(
+          make_path_error(StatusCode::kInvalidArgument, inputs,
+                          "input={}: has no records that the outputs in --exclude-sorted lack", inputs),
+          kReasonAllSorted));
+    } else {
+      std::string_view exception;
+      if (!request.input_options().exclude_patterns().empty()) exception = " outside --exclude";
+      if (has_bad_files) exception = " outside its bad files";
+      refusals.add_refusal(inputs, "has no records{}; pass --allow-empty to accept an empty dataset",
+                           exception);
+    }
     for (const proto::BadFile& file : listing.provenance.bad_files()) {
       refusals.add_error(absl::InvalidArgumentError(file.message()));
     }

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/parallel.h"
+#include "base/refusal_reason.h"
 #include "base/runtime.h"
 #include "input/content_stream.h"
 #include "input/file_names.h"
@@ -45,7 +46,6 @@ void check_output_outside(const std::string& output_url, const std::string& inpu
 
 void check_not_empty(const proto::JobRequest& request, const std::string& url,
                      const UrlExpansion& expansion, InputSelection& selection) {
-  RefusalList& refusals = selection.refusals;
   const auto& skipped = expansion.skipped_files;
   if (!expansion.files.empty() || !expansion.outputs.empty() ||
       expansion.omissions.get_count() > 0 || !expansion.possible_prefixes.empty() ||
@@ -61,15 +61,17 @@ void check_not_empty(const proto::JobRequest& request, const std::string& url,
       std::ranges::count(expansion.directory_urls, url) > 0) {
     return;
   }
-  if (skipped.empty() && std::ranges::count(expansion.directory_urls, url) > 0 && is_s3_url(url)) {
-    return refusals.add_refusal(url,
-                                "matches no file: the store lists no key with this prefix. MinIO "
-                                "hides them while an object has the prefix's name");
+  std::string hint;
+  if (!skipped.empty()) {
+    hint = "; names starting with '.' or '_' are skipped, such as " + skipped.front().url();
+  } else if (is_s3_url(url) && std::ranges::count(expansion.directory_urls, url) > 0) {
+    hint =
+        ": the store lists no key with this prefix. MinIO hides them while an object has the "
+        "prefix's name";
   }
-  if (skipped.empty()) return refusals.add_refusal(url, "matches no file");
-  refusals.add_refusal(url,
-                       "matches no file; names starting with '.' or '_' are skipped, such as {}",
-                       skipped.front().url());
+  selection.refusals.add_error(attach_reason(
+      make_path_error(StatusCode::kInvalidArgument, url, "input={}: matches no file{}", url, hint),
+      kReasonNoFiles));
 }
 
 // Expands a repeated URL only once.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/refusal_reason.h"
 #include "base/parallel.h"
 #include "output/block_checksums.h"
 #include "output/columns.h"
@@ -224,10 +225,11 @@ Result<Manifest> read_manifest(const std::string& output_url) {
 Result<Manifest> read_required_manifest(const std::string& output_url) {
   Result<Manifest> manifest = read_manifest(output_url);
   if (!absl::IsNotFound(manifest.status())) return manifest;
-  return make_path_error(
+  const Status error = make_path_error(
       StatusCode::kInvalidArgument, output_url,
       "output={} is not the output of a finished job: it has no rangesort manifest ({})",
       output_url, kManifestName);
+  return attach_reason(error, kReasonNoManifest);
 }
 
 }  // namespace rangesort::output

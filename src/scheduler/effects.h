@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/refusal_reason.h"
 #include "base/runtime.h"
 #include "base/status.h"
 #include "input/input_listing.h"
@@ -42,6 +43,7 @@ inline proto::ClientReply make_error_reply(const Status& status) {
   reply.set_error_code(static_cast<int32_t>(status.code()));
   reply.set_error_message(get_message(status));
   reply.set_error_path(get_attached_path(status));
+  reply.set_error_reason(get_attached_reason(status));
   return reply;
 }
 

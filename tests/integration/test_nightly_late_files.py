@@ -22,7 +22,7 @@ def test_each_round_of_late_files_gets_the_next_output_and_a_retry_succeeds(nigh
     for name in ("a.dat", "b.dat.gz", "c.dat"):
         nights.deliver_file(DAYS[0], name)
         nights.sort_day(DAYS[0])
-        nights.sort_day(DAYS[0])
+        assert "rangesort: " not in nights.sort_day(DAYS[0]).stderr
     assert nights.list_outputs() == [DAYS[0], f"{DAYS[0]}-late-1", f"{DAYS[0]}-late-2"]
     nights.check_outputs()
 
@@ -160,7 +160,15 @@ def test_unrepaired_gzip_file_is_reported_as_bad_and_not_as_removed(nights):
     messages = nights.sort_day(DAYS[0], expected_status=4).stderr
     late_job_messages = messages.partition("for late files")[2]
     assert "input_malformed" in late_job_messages and "cut.dat.gz" in late_job_messages
-    assert "lost files" not in messages and "--allow-empty" not in messages
+    assert "removed_sources" not in messages and "--allow-empty" not in messages
+
+
+def test_file_name_that_quotes_a_message_does_not_hide_its_refusal(nights):
+    nights.deliver_file(DAYS[0], "a.dat")
+    nights.sort_day(DAYS[0])
+    nights.storage.write_file(f"scans/{DAYS[0]}/matches no file.dat", bytes(99))
+    nights.deliver_file(DAYS[1], "a.dat")
+    nights.sort_day(DAYS[1], expected_status=4)
 
 
 def test_output_of_another_job_gets_no_late_output(cluster, nights):

@@ -1,0 +1,29 @@
+// The refusals that a script must tell from others, as `error.reason` in docs/commands.md.
+#pragma once
+
+#include <absl/strings/cord.h>
+
+#include <string>
+
+#include "base/status.h"
+
+namespace rangesort {
+
+inline constexpr char kReasonAllSorted[] = "all_sorted";
+inline constexpr char kReasonInputChanged[] = "input_changed";
+inline constexpr char kReasonNoFiles[] = "no_files";
+inline constexpr char kReasonNoManifest[] = "no_manifest";
+
+inline constexpr char kReasonPayload[] = "rangesort/reason";
+
+inline Status attach_reason(Status status, const std::string& reason) {
+  if (!reason.empty()) status.SetPayload(kReasonPayload, absl::Cord(reason));
+  return status;
+}
+
+// Returns the reason given to attach_reason, or an empty string.
+inline std::string get_attached_reason(const Status& status) {
+  return std::string(status.GetPayload(kReasonPayload).value_or(absl::Cord()));
+}
+
+}  // namespace rangesort
