@@ -23,7 +23,7 @@ bool has_data_name(const proto::InputFile& file) {
   return file.is_included() || classify_name(file.url()) == NameKind::kData;
 }
 
-// For --prepare, an unfinished upload is left for later.
+// An unfinished upload is a bad file, since it may never be finished. --prepare leaves it for later.
 void check_names(const proto::JobRequest& request, InputSelection& selection) {
   std::erase_if(selection.files, [&](const ListedFile& listed) {
     const std::string& url = listed.file.url();
@@ -33,8 +33,12 @@ void check_names(const proto::JobRequest& request, InputSelection& selection) {
       add_skipped_file(url, proto::SkippedFile::UNFINISHED, selection.skipped_files);
       return true;
     }
-    selection.refusals.add_error(make_name_error(url, kind));
-    selection.bad_files.erase(url);
+    if (kind == NameKind::kUpload) {
+      selection.bad_files[url] = make_malformed_error(listed.file, describe_reserved_name(kind));
+    } else {
+      selection.refusals.add_refusal(url, "{}", describe_reserved_name(kind));
+      selection.bad_files.erase(url);
+    }
     return false;
   });
 }

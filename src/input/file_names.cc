@@ -162,15 +162,12 @@ NameKind classify_name(std::string_view url) {
                                                            : NameKind::kData;
 }
 
-Status make_name_error(const std::string& url, NameKind kind) {
+std::string describe_reserved_name(NameKind kind) {
   std::string_view cause = "an unfinished upload; wait for it";
   if (kind == NameKind::kBackup) cause = "a backup copy; remove it";
   if (kind == NameKind::kOtherFormat)
     cause = "a compressed format other than *.gz and *.zst; decompress it";
-  return make_path_error(
-      StatusCode::kInvalidArgument, url,
-      "input={}: its name indicates {}, skip it with --exclude, or accept it with --include", url,
-      cause);
+  return fmt::format("its name indicates {}, skip it with --exclude, or accept it with --include", cause);
 }
 
 std::optional<std::string> parse_staging_name(std::string_view name) {

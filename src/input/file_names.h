@@ -51,7 +51,7 @@ enum class NameKind : uint8_t { kData, kUpload, kBackup, kOtherFormat };
 NameKind classify_name(std::string_view url);
 
 // Returns the refusal of a name of another kind than kData.
-Status make_name_error(const std::string& url, NameKind kind);
+std::string describe_reserved_name(NameKind kind);
 
 // Returns OUTPUT if `name` is that of a POSIX staging directory, .OUTPUT.rangesort-JOB_ID.
 std::optional<std::string> parse_staging_name(std::string_view name);

@@ -135,6 +135,11 @@ class SortedExclusion {
 
   // Returns whether `file` needs no sorting.
   bool is_held(const proto::InputFile& file, const FileMatch& match) {
+    // A leftover upload is the start of the file that was sorted. check_files reports it.
+    if (match.relation != Relation::kEqual && !file.is_included() &&
+        classify_name(file.url()) == NameKind::kUpload) {
+      return false;
+    }
     if (!match.error.ok()) {
       selection_.bad_files.try_emplace(file.url(), match.error);
       refused_urls_.insert(file.url());

@@ -162,7 +162,7 @@ class UrlExpander {
     if (is_preparing_ && kind == NameKind::kUpload) {
       add_skipped_file(entry.file.url, proto::SkippedFile::UNFINISHED, expansion_.skipped_files);
     } else {
-      expansion_.omissions.add_error(make_name_error(entry.file.url, kind));
+      expansion_.omissions.add_refusal(entry.file.url, "{}", describe_reserved_name(kind));
     }
     return Selection::kOther;
   }

@@ -49,11 +49,11 @@ def test_bad_files_are_omitted_reported_and_sorted_after_their_repair(tree, recw
     assert not [item for item in recwarn if item.category is rangesort.OutputWarning]
 
 
-def test_unfinished_upload_or_damaged_output_is_no_bad_file(tree):
+def test_backup_or_damaged_output_is_no_bad_file(tree):
     options = ["--max-bad-files", 10]
     job = tree.sort(["in/a.dat"], "day", ["in/a.dat"])
     path = f"day/{read_manifest(job)['ranges'][0]['path']}"
     tree.storage.write_file(path, bytes(150))
     tree.check_refusal(["day"], path, options=options)
-    tree.storage.write_file("in/b.dat.tmp", bytes(150))
-    tree.check_refusal(["in"], "unfinished upload", options=options)
+    tree.storage.write_file("in/b.dat.bak", bytes(150))
+    tree.check_refusal(["in"], "backup copy", options=options)

@@ -150,6 +150,19 @@ def test_repaired_file_is_sorted_on_the_next_night(nights):
     nights.check_outputs()
 
 
+def test_leftover_upload_is_a_bad_file_that_delays_no_other(nights):
+    path = f"scans/{DAYS[0]}/a.dat.part"
+    nights.storage.write_file(path, nights.deliver_file(DAYS[0], "a.dat")[:100].tobytes())
+    assert "unfinished upload" in nights.sort_day(DAYS[0], expected_status=2).stderr
+    nights.options = ("--max-bad-files", 1)
+    for name in ("b.dat", "late.dat"):
+        nights.deliver_file(DAYS[0], name)
+        assert path in nights.sort_day(DAYS[0], expected_status=4).stderr
+        nights.check_outputs()
+    nights.storage.delete_file(path)
+    nights.sort_day(DAYS[0])
+
+
 def test_unrepaired_gzip_file_is_reported_as_bad_and_not_as_removed(nights):
     nights.options = ("--max-bad-files", 1)
     nights.deliver_file(DAYS[0], "a.dat.gz")
