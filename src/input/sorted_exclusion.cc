@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/compressed_name.h"
+#include "base/late_output.h"
 #include "input/file_names.h"
 #include "input/source_matching.h"
 #include "proto/input_file.h"
@@ -21,7 +22,7 @@ using Outputs = std::span<const output::OutputSources>;
 // would put a late file into a second output.
 Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
                                                     InputSelection& selection) {
-  const std::string prefix = storage::get_base_name(output_url) + "-late-";
+  const std::string prefix = storage::get_base_name(output_url).append(kLateOutputInfix);
   const std::string parent_url = storage::get_parent_url(output_url);
   std::vector<ListedOutput> outputs;
   if (parent_url == output_url) return outputs;
@@ -32,8 +33,8 @@ Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_ur
                    /*is_shallow=*/true});
   if (absl::IsPermissionDenied(entries.status())) {
     selection.notices.push_back(fmt::format(
-        "outputs named {}-late-* cannot be listed, so --exclude-sorted must name each: {}",
-        output_url, get_message(entries.status())));
+        "outputs named {}* cannot be listed, so --exclude-sorted must name each: {}",
+        storage::join_url(parent_url, prefix), get_message(entries.status())));
     return outputs;
   }
   RS_RETURN_IF_ERROR(entries.status());

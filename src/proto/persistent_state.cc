@@ -200,7 +200,10 @@ void apply_job_change(const LogRecord& record, JobRecord& job) {
     case LogRecord::kLateFiles:
       *job.mutable_late_files() = record.late_files().late_files();
       *job.mutable_changed_files() = record.late_files().changed_files();
+      job.clear_late_output_url();
       return job.set_input_warning(record.late_files().input_warning());
+    case LogRecord::kLateOutputUrl:
+      return job.set_late_output_url(record.late_output_url());
     case LogRecord::kCommitDecision:
       return apply_commit_decision(record.commit_decision(), job);
     case LogRecord::kCommitWithdrawal:

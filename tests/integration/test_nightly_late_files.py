@@ -1,5 +1,7 @@
 """How rangesort-nightly sorts late files, and files that depots send twice."""
 
+import json
+
 import pytest
 
 from support.checker import check_output
@@ -146,7 +148,8 @@ def test_repaired_file_is_sorted_on_the_next_night(nights):
 
     nights.storage.write_file(f"scans/{DAYS[0]}/cut.dat", content)
     nights.sort_day(DAYS[1])
-    nights.sort_day(DAYS[0])
+    [step] = json.loads(nights.sort_day(DAYS[0]).stdout)["next_steps"]
+    assert step.startswith("read this output") and step.endswith(f"{DAYS[0]}-late-1")
     nights.check_outputs()
 
 

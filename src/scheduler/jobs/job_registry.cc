@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/late_output.h"
 #include "partition/mapped_input.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
@@ -109,7 +110,22 @@ void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
     context_.record_event(job, event, fmt::format("output={}", job.request().output_url()));
   }
   set_job_state(job, std::move(change));
+  if (state == proto::SUCCEEDED) record_late_output(job.request());
   if (job.released()) release_job(job);
+}
+
+void JobRegistry::record_late_output(const proto::JobRequest& request) {
+  const auto& excluded_urls = request.input_options().excluded_output_urls();
+  for (const proto::JobRecord& job : context_.get_state().jobs()) {
+    const std::string& url = job.request().output_url();
+    if (job.state() == proto::SUCCEEDED && url != request.output_url() &&
+        std::ranges::count(excluded_urls, get_first_output_url(url)) > 0 &&
+        std::ranges::equal(job.request().input_urls(), request.input_urls())) {
+      proto::LogRecord record;
+      record.set_late_output_url(request.output_url());
+      context_.update_job(job, std::move(record));
+    }
+  }
 }
 
 void JobRegistry::release_job(const proto::JobRecord& job) {

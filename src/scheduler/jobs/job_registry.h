@@ -46,6 +46,8 @@ class JobRegistry {
 
  private:
   void record_durable_state(const proto::JobRecord& job);
+  // Tells the jobs whose late files a job with `request` has sorted.
+  void record_late_output(const proto::JobRequest& request);
 
   Context& context_;
   Cluster& cluster_;

@@ -1,0 +1,17 @@
+// The late files of the output OUTPUT are sorted into OUTPUT-late-N. deploy/nightly.sh and the
+// status page use these names too.
+#pragma once
+
+#include <string_view>
+
+namespace rangesort {
+
+inline constexpr std::string_view kLateOutputInfix = "-late-";
+
+// Returns OUTPUT for OUTPUT-late-N, and any other URL as it is.
+inline std::string_view get_first_output_url(std::string_view url) {
+  const std::string_view stem = url.substr(0, url.find_last_not_of("0123456789") + 1);
+  return stem.ends_with(kLateOutputInfix) ? stem.substr(0, stem.rfind(kLateOutputInfix)) : url;
+}
+
+}  // namespace rangesort
