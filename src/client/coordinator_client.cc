@@ -4,8 +4,8 @@
 #include <cstdlib>
 #include <utility>
 
-#include "base/refusal_reason.h"
 #include "base/backoff.h"
+#include "base/refusal_reason.h"
 #include "proto/worker_state.h"
 
 namespace rangesort::client {

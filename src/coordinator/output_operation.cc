@@ -40,7 +40,8 @@ Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
 scheduler::OutputResult list_input(const proto::JobRecord& job) {
   const auto inspect_input = [&]() -> Result<input::InputListing> {
     RS_RETURN_IF_ERROR(inject_fault("coordinator.seal_listing"));
-    RS_ASSIGN_OR_RETURN(input::InputListing listing, input::inspect_inputs(job.request(), {.job = &job}));
+    RS_ASSIGN_OR_RETURN(input::InputListing listing,
+                        input::inspect_inputs(job.request(), {.job = &job}));
     // Only a changed input is planned again, and the seek tables of 4,000 files take 13 s to read.
     if (!scheduler::InputDifference(job, listing.files).is_empty()) {
       RS_RETURN_IF_ERROR(input::estimate_sizes(job.request(), listing.files));

@@ -134,19 +134,20 @@ Status inspect_output(scheduler::Submission& submission) {
 
 // A corrected output answers both its own command and that of the output which it corrects.
 Status inspect_corrected_output(scheduler::Submission& submission,
-                                std::vector<proto::InputFile>& files) {
+                                std::vector<proto::InputFile>& files,
+                                const std::stop_token& stop_token) {
   const proto::JobRequest& request = submission.request;
   proto::JobRecord& published = *submission.published_job;
   if (std::ranges::equal(published.request().input_urls(), request.input_urls())) {
-    RS_ASSIGN_OR_RETURN(
-        input::InheritedLateFiles late,
-        input::find_inherited_late_files(submission.provenance, files, request.record_size()));
+    RS_ASSIGN_OR_RETURN(input::InheritedLateFiles late,
+                        input::find_inherited_late_files(submission.provenance, files,
+                                                         request.record_size(), {stop_token}));
     std::ranges::move(late.files, std::back_inserter(files));
     if (!late.warning.empty()) submission.input_warning = std::move(late.warning);
     return {};
   }
   RS_ASSIGN_OR_RETURN(const auto held_files,
-                      input::find_corrected_input(request.output_url(), files));
+                      input::find_corrected_input(request.output_url(), files, {stop_token}));
   if (!held_files) return {};
   const uint64_t input_bytes = published.input_bytes();
   proto::set_pinned_inputs(published, *held_files);
@@ -192,7 +193,7 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
         submission.refused_inputs ? *submission.refused_inputs : *submission.inputs;
     RS_RETURN_IF_ERROR(
         repin_equal_files(*submission.published_job, files, submission.input_warning, stop_token));
-    RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission, files)));
+    RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission, files, stop_token)));
   }
   RS_RETURN_IF_ERROR(inject_fault("coordinator.after_inspection", request.output_url()));
   return submission;

@@ -23,7 +23,8 @@ bool has_data_name(const proto::InputFile& file) {
   return file.is_included() || classify_name(file.url()) == NameKind::kData;
 }
 
-// An unfinished upload is a bad file, since it may never be finished. --prepare leaves it for later.
+// An unfinished upload is a bad file, since it may never be finished. --prepare leaves it for
+// later.
 void check_names(const proto::JobRequest& request, InputSelection& selection) {
   std::erase_if(selection.files, [&](const ListedFile& listed) {
     const std::string& url = listed.file.url();

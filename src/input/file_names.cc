@@ -167,7 +167,8 @@ std::string describe_reserved_name(NameKind kind) {
   if (kind == NameKind::kBackup) cause = "a backup copy; remove it";
   if (kind == NameKind::kOtherFormat)
     cause = "a compressed format other than *.gz and *.zst; decompress it";
-  return fmt::format("its name indicates {}, skip it with --exclude, or accept it with --include", cause);
+  return fmt::format("its name indicates {}, skip it with --exclude, or accept it with --include",
+                     cause);
 }
 
 std::optional<std::string> parse_staging_name(std::string_view name) {

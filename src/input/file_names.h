@@ -50,7 +50,7 @@ enum class NameKind : uint8_t { kData, kUpload, kBackup, kOtherFormat };
 // Decides by the last extension before any .gz or .zst.
 NameKind classify_name(std::string_view url);
 
-// Returns the refusal of a name of another kind than kData.
+// Returns why a name of another kind than kData is not accepted.
 std::string describe_reserved_name(NameKind kind);
 
 // Returns OUTPUT if `name` is that of a POSIX staging directory, .OUTPUT.rangesort-JOB_ID.

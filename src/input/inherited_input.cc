@@ -18,7 +18,7 @@ bool is_identical(const FileMatch& match) { return match.relation == sort::Relat
 
 Result<InheritedLateFiles> find_inherited_late_files(
     const proto::Provenance& provenance, const std::vector<proto::InputFile>& pinned_files,
-    uint32_t record_size) {
+    uint32_t record_size, const ListingContext& context) {
   InheritedLateFiles late;
   // Any file could be one of the unknown sources.
   if (provenance.origins().empty() || !provenance.unknown_source_urls().empty()) return late;
@@ -36,7 +36,7 @@ Result<InheritedLateFiles> find_inherited_late_files(
     options.add_include_patterns("*");  // An unfinished upload may be a late file too.
     options.set_header_bytes(origin.header_bytes());
     options.set_header_prefix(origin.header_prefix());
-    Result<InputSelection> selection = select_inputs(request);
+    Result<InputSelection> selection = select_inputs(request, context);
     const Status status = selection.ok() ? selection->omissions.get_status() : selection.status();
     if (absl::IsUnavailable(status)) return status;
     // The job itself needs no access to that URL.
@@ -56,7 +56,7 @@ Result<InheritedLateFiles> find_inherited_late_files(
   }
   RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
                       match_files(find_source_files(listed_files), {&sources, 1}, record_size,
-                                  ReadDepth::kCopies));
+                                  ReadDepth::kCopies, context));
   size_t begin_index = 0;
   for (const size_t end_index : origin_ends) {
     const bool has_source = std::ranges::any_of(
@@ -72,7 +72,8 @@ Result<InheritedLateFiles> find_inherited_late_files(
 }
 
 Result<std::optional<std::vector<proto::InputFile>>> find_corrected_input(
-    const std::string& output_url, const std::vector<proto::InputFile>& files) {
+    const std::string& output_url, const std::vector<proto::InputFile>& files,
+    const ListingContext& context) {
   RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_manifest(output_url));
   RS_ASSIGN_OR_RETURN(const output::OutputSources sources,
                       output::read_sources(output_url, manifest));
@@ -82,7 +83,7 @@ Result<std::optional<std::vector<proto::InputFile>>> find_corrected_input(
   for (const proto::InputFile& file : files) candidates.push_back(&file);
   RS_ASSIGN_OR_RETURN(
       const std::vector<FileMatch> matches,
-      match_files(candidates, {&sources, 1}, manifest.record_size, ReadDepth::kCopies));
+      match_files(candidates, {&sources, 1}, manifest.record_size, ReadDepth::kCopies, context));
   std::vector<proto::InputFile> held_files;
   absl::flat_hash_set<const proto::SourceFile*> found_sources;
   for (size_t index = 0; index < files.size(); ++index) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "input/listing_context.h"
 #include "proto/job.pb.h"
 
 namespace rangesort::input {
@@ -20,11 +21,12 @@ struct InheritedLateFiles {
 // inherited source is ignored, since it now serves other data.
 Result<InheritedLateFiles> find_inherited_late_files(
     const proto::Provenance& provenance, const std::vector<proto::InputFile>& pinned_files,
-    uint32_t record_size);
+    uint32_t record_size, const ListingContext& context);
 
 // Returns those of `files` that the corrected output at `output_url` holds. Returns nullopt if it
 // has no earlier output in its input, or holds any other source.
 Result<std::optional<std::vector<proto::InputFile>>> find_corrected_input(
-    const std::string& output_url, const std::vector<proto::InputFile>& files);
+    const std::string& output_url, const std::vector<proto::InputFile>& files,
+    const ListingContext& context);
 
 }  // namespace rangesort::input

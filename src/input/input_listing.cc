@@ -59,8 +59,8 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
   if (selection.outputs.empty()) return absl::OkStatus();
   std::vector<output::OutputSources> all_sources = std::move(selection.output_sources);
   if (all_sources.empty()) {
-    RS_ASSIGN_OR_RETURN(all_sources,
-      read_all_sources(selection.outputs, request.record_size(), selection.refusals));
+    RS_ASSIGN_OR_RETURN(all_sources, read_all_sources(selection.outputs, request.record_size(),
+                                                      selection.refusals));
   }
   if (request.input_options().duplicate_files() != proto::DUPLICATES_KEEP) {
     output::find_repeated_sources(all_sources, request.record_size(), selection.refusals);
@@ -199,14 +199,15 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
     if (!listing.sorted_urls.empty() && !has_bad_files) {
       refusals.add_error(attach_reason(
           make_path_error(StatusCode::kInvalidArgument, inputs,
-                          "input={}: has no records that the outputs in --exclude-sorted lack", inputs),
+                          "input={}: has no records that the outputs in --exclude-sorted lack",
+                          inputs),
           kReasonAllSorted));
     } else {
       std::string_view exception;
       if (!request.input_options().exclude_patterns().empty()) exception = " outside --exclude";
       if (has_bad_files) exception = " outside its bad files";
-      refusals.add_refusal(inputs, "has no records{}; pass --allow-empty to accept an empty dataset",
-                           exception);
+      refusals.add_refusal(
+          inputs, "has no records{}; pass --allow-empty to accept an empty dataset", exception);
     }
     for (const proto::BadFile& file : listing.provenance.bad_files()) {
       refusals.add_error(absl::InvalidArgumentError(file.message()));
@@ -292,7 +293,7 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
   for (const proto::InputFile* const file : files) known_files.emplace_back().set_url(file->url());
   RS_ASSIGN_OR_RETURN(
       InheritedLateFiles late,
-      find_inherited_late_files(job.provenance(), known_files, job.request().record_size()));
+      find_inherited_late_files(job.provenance(), known_files, job.request().record_size(), {}));
   for (const proto::InputFile& file : late.files) changes.late_urls.push_back(file.url());
   changes.warning = std::move(late.warning);
   return changes;

@@ -131,7 +131,7 @@ TEST_F(InputListingTest, EndsAtAStopRequest) {
   write_files({"in/a"});
   const std::stop_source stop_source;
   stop_source.request_stop();
-  EXPECT_FALSE(inspect_inputs(make_request({"in"}), stop_source.get_token()).ok());
+  EXPECT_FALSE(inspect_inputs(make_request({"in"}), {stop_source.get_token()}).ok());
 }
 
 TEST_F(InputListingTest, FindsLateFiles) {

@@ -18,8 +18,8 @@
 namespace rangesort::input {
 
 struct InputSelection {
-  std::vector<ListedFile> files;      // In input order.
-  std::vector<ListedOutput> outputs;  // Those whose range files are in `files`.
+  std::vector<ListedFile> files;                      // In input order.
+  std::vector<ListedOutput> outputs;                  // Those whose range files are in `files`.
   std::vector<output::OutputSources> output_sources;  // Of `outputs`, if they have been read.
   std::vector<proto::SourceFile> compared_files;      // See proto::Provenance.
   std::vector<proto::SkippedFile> skipped_files;

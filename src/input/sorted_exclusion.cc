@@ -32,9 +32,9 @@ Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_ur
       parent_url, {prefix, [&](const std::string& name) { return name.starts_with(prefix); },
                    /*is_shallow=*/true});
   if (absl::IsPermissionDenied(entries.status())) {
-    selection.notices.push_back(fmt::format(
-        "outputs named {}* cannot be listed, so --exclude-sorted must name each: {}",
-        storage::join_url(parent_url, prefix), get_message(entries.status())));
+    selection.notices.push_back(
+        fmt::format("outputs named {}* cannot be listed, so --exclude-sorted must name each: {}",
+                    storage::join_url(parent_url, prefix), get_message(entries.status())));
     return outputs;
   }
   RS_RETURN_IF_ERROR(entries.status());
@@ -99,9 +99,8 @@ class SortedExclusion {
   // Finds the outputs in the input of which the excluded outputs hold all sources.
   Status find_held_outputs() {
     std::vector<output::OutputSources>& all_sources = selection_.output_sources;
-    RS_ASSIGN_OR_RETURN(
-        all_sources,
-        read_all_sources(selection_.outputs, request_.record_size(), selection_.refusals));
+    RS_ASSIGN_OR_RETURN(all_sources, read_all_sources(selection_.outputs, request_.record_size(),
+                                                      selection_.refusals));
     if (all_sources.empty()) return absl::OkStatus();
     std::vector<sort::Source> sources;
     for (const output::OutputSources& output : excluded_outputs_) {

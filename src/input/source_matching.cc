@@ -81,8 +81,8 @@ class FileMatcher {
         copy_indexes.push_back(index);
       }
     }
-    RS_RETURN_IF_ERROR(
-        match_contents(copy_indexes, (max_source_bytes_ / record_size_ + 1) * record_size_, compared_files));
+    RS_RETURN_IF_ERROR(match_contents(
+        copy_indexes, (max_source_bytes_ / record_size_ + 1) * record_size_, compared_files));
     return std::move(matches_);
   }
 
@@ -223,7 +223,8 @@ class FileMatcher {
 Result<std::vector<FileMatch>> match_files(std::span<const proto::InputFile* const> files,
                                            std::span<const output::OutputSources> outputs,
                                            uint32_t record_size, ReadDepth depth,
-                                           const ListingContext& context, std::vector<proto::SourceFile>* compared_files) {
+                                           const ListingContext& context,
+                                           std::vector<proto::SourceFile>* compared_files) {
   return FileMatcher(files, outputs, record_size, context).match_files(depth, compared_files);
 }
 

@@ -28,7 +28,7 @@ enum class ReadDepth : uint8_t { kHeads, kCopies };
 // `compared_files`, unless that is null. Fails only for an outage or a stop request.
 Result<std::vector<FileMatch>> match_files(
     std::span<const proto::InputFile* const> files, std::span<const output::OutputSources> outputs,
-    uint32_t record_size, ReadDepth depth, const ListingContext& context = {},
+    uint32_t record_size, ReadDepth depth, const ListingContext& context,
     std::vector<proto::SourceFile>* compared_files = nullptr);
 
 }  // namespace rangesort::input

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "base/refusal_reason.h"
 #include "base/parallel.h"
+#include "base/refusal_reason.h"
 #include "output/block_checksums.h"
 #include "output/columns.h"
 #include "output/json_document.h"

@@ -39,18 +39,20 @@ def test_further_submissions_wait_and_an_abandoned_one_starts_no_job(cluster):
 
 
 @measures_memory
-def test_files_with_long_zstd_windows_are_compared_one_at_a_time(cluster):
+def test_files_with_long_zstd_windows_are_read_one_at_a_time(cluster):
     window_bytes, file_count = 2**25, 8
     coordinator = cluster.start_coordinator()
-    cluster.start_worker(memory="512MiB")
+    cluster.start(1, memory="512MiB")
     tree = InputTree(cluster)
     contents = {f"in/{index}.dat.zst": compress_zstd(
         make_records(20, seed=2 * index).tobytes() + bytes(window_bytes // 100 * 100), "--long=25")
         for index in range(file_count)}
     for path, content in contents.items():
         tree.storage.write_file(path, content)
-    tree.submit(tree.create_job(["in"], "day", options=["--compression", "zstd"]), 0)
     initial_bytes = coordinator.get_peak_rss_bytes()
+    tree.submit(tree.create_job(["in"], "day", options=["--dry-run"]), 0)
+    assert coordinator.get_peak_rss_bytes() - initial_bytes < 2 * window_bytes
+    tree.submit(tree.create_job(["in"], "day", options=["--compression", "zstd"]), 0)
     for path, content in contents.items():
         tree.storage.write_file(path, content)
     tree.check_refusal(["in"], "no records", options=["--exclude-sorted", tree.get_url("day")])

@@ -279,10 +279,11 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
   if (const std::string change = compare_input(published, submission);
       is_compared && !change.empty()) {
     RS_RETURN_IF_ERROR(submission.inputs.status());
-    const Status error = make_error(StatusCode::kInvalidArgument,
-                      "output={} holds the result of job_id={}, whose input changed: {}; nothing "
-                      "is overwritten, so choose another output",
-                      output_url, published.job_id(), change);
+    const Status error =
+        make_error(StatusCode::kInvalidArgument,
+                   "output={} holds the result of job_id={}, whose input changed: {}; nothing "
+                   "is overwritten, so choose another output",
+                   output_url, published.job_id(), change);
     return attach_reason(error, kReasonInputChanged);
   }
   const proto::JobRecord* job = proto::find_job(context_.get_state(), published.job_id());
