@@ -107,7 +107,7 @@ def test_origin_that_cannot_be_listed_gives_a_warning(tree):
 
 def test_only_late_files_are_sorted(tree):
     first = exclude_outputs(tree, "sorted/first")
-    tree.check_refusal(["in"], "--allow-empty", options=first)
+    tree.check_refusal(["in"], "has no records that", options=first)
     tree.write_files("in/c.dat")
     late = tree.sort(["in"], "sorted/late-1", ["in/c.dat"], first)
     assert read_manifest(late)["late_files"] == []
