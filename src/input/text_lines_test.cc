@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <utility>
 
 namespace rangesort::input {
 namespace {
@@ -46,6 +47,20 @@ TEST(TextLinesTest, FindsTheFirstMisframedRecord) {
   EXPECT_EQ(find_offset("abc\na\nc\n", proto::TERMINATOR_LF), std::nullopt);
   EXPECT_EQ(find_offset("abc\nabcd", proto::TERMINATOR_LF), 4);
   EXPECT_EQ(find_offset("ab\r\nabc\n", proto::TERMINATOR_CRLF), 4);
+}
+
+TEST(TextLinesTest, FindsEachMisplacedLineFeedOfALongBlock) {
+  // Every 64th byte is then a line feed, more often than one byte can count.
+  constexpr uint32_t kRecordSize = 32;
+  std::string records;
+  for (int index = 0; index < 601; ++index) records += std::string(kRecordSize - 1, 'x') + '\n';
+  EXPECT_EQ(find_misframed_record(records, kRecordSize, proto::TERMINATOR_AUTO), std::nullopt);
+  for (size_t offset = 0; offset < records.size(); ++offset) {
+    const char original = std::exchange(records[offset], records[offset] == 'x' ? '\n' : 'x');
+    ASSERT_EQ(find_misframed_record(records, kRecordSize, proto::TERMINATOR_AUTO),
+              offset / kRecordSize * kRecordSize);
+    records[offset] = original;
+  }
 }
 
 }  // namespace
