@@ -237,3 +237,71 @@ fixed. The causes of the others were not investigated; all concern the cost of f
 | 9007229, 9027898, 9047588, 9049282, 9050536 | More than 1% of the maps reran without a loss |
 | 9038379 | A map reran although a healthy worker held its run |
 | 9020670, 9026619 | Not finished within the time limit |
+
+## Narrowing the credits
+
+The fifth and seventh audits found credits that were looser than those of 1.1.
+
+| Check | Was | Now |
+|---|---|---|
+| Slow disk | Slower by any factor for 3 s | At most a fifth of another disk's work over 4.4 s, with reads waiting; once for each copy and job. Measuring work also ends the reset by a brief stall of the other disk. |
+| Intermittent silence | Sampled, so that a punctual heartbeat could continue it | From exact message times: a gap of 2 s, under 0.8 s of messages, and a heartbeat that is 0.6 s late |
+| Drain | Once for each request | Once, as in 1.1 |
+| Leader pause | Sampled during short pauses | Never sampled, as in 1.1; also evaluated when a task is repeated |
+| A result without a run | Lost whenever the log lacked it | Only if its session or its leader has ended |
+| Input change, unsealing | Lost every running attempt | Loses no map. A suspension still does, like a failure. |
+| Empty run set | No leak | A leak, as in 1.1 |
+| Changing input | No 1% limit, and one client for each output | Both. Reruns for a new version or a deleted run, and their lost attempts, are not counted. |
+
+The narrower credit for input changes failed 8 of the 2,000 default seeds: each change aborted all running
+maps. The next execution now adopts them, and so does a new leader that has no plan yet. Restoring
+`SecondReporterMoves...` showed that a finished reduce erased reports that had just moved a fault to the
+holder. Such reports now stay.
+
+Four checks were wrong, and now accept more. None has had a second reviewer.
+
+| Seeds | Check | Correction |
+|---|---|---|
+| 403161, 406557, 9020670, 9026619 | 900 s for any workload | 900 s for every 225,000 slices, which is what the slowest disk needs for their seeks |
+| 9038379 | A healthy worker held a run of the split | Not if the split's result has replaced that run. Its deletion was waiting for the log. |
+| 9005212, 11011756 | One credit for a map on an unreachable holder | Its run is lost in addition to a version that changes later |
+| 12038901, 12041964 | A renamed file is never removed | It is, if its new name is excluded |
+
+### The earlier failures
+
+Diagnosed on bfa6256, or on 7c86b17 where they no longer failed.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 9007229, 9027898, 9047588, 9049282, 9050536 | A query waited behind its holder's writes, on equally slow disks | Fixed (`failure-policy.md`); `slow-disks-with-stream` |
+| 411965 | A general stall began during the confirmation of a slow holder, before the probes were late | The whole 5 s must follow the last general stall |
+| 9018527, 9023041, 9038420 | A holder was found slow from old samples: reads of a cancelled job, or a peer's earlier rate | Partly fixed: most reduces must be waiting. See 12021528. |
+| 418391 | A stall of 111 ms on the other disk reset the credit | The credit measures work |
+| 401005 | At the onset of CPU saturation, one of two workers was 2 s late before the other was late at all | Stays: 2 reruns, within the budget |
+| 413785 | A takeover aborted the move of a slow holder's run, and the successor began it again | Stays |
+| 403161, 406557, 9020670, 9026619 | Hundreds of runs times up to 5,350 ranges, on disks that stay slow or on the one holder of a stream | The scaled limit. In 406557, moving the runs would have been faster. |
+| 7202407 | No longer reproducible; its description matches 406557 | |
+
+The four regression seeds became the scenarios `broken-link`, `ending-partition`, `links-broken-in-turn`
+and `revocation-during-drain`, which assert their faults. Removing the rule of the first or the third fails
+it. The fourth reran one map more without its rule, and now asserts the exact count. No removal of a rule
+was found that fails the second. Seed 9042405 has a process test.
+
+`broken-link` found a defect with its second seed. Two isolated reducers of three counted as a general
+stall, and the job took 307 s instead of 37 s.
+
+### 50,000 new seeds
+
+Seeds 12000000 to 12049999 had no wrong output and no hang, and 13 failures. In the seeds with only
+uniform overloads, 5 of 213,127 maps reran.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 12003239 | A new leader without a plan aborted a running map | Fixed |
+| 12006131 | A delayed heartbeat still showed a late probe | Fixed |
+| 12016172, 12018176, 12030640 | The first narrowing allowed a lost result only after an election | The check includes a closed session and a replaced leader |
+| 12038901, 12041964 | See above | The check |
+| 12000026, 12029064 | A map that only digests was repeated across an input change, probably because its result arrived before the next plan was durable | Stays: one more read of a split |
+| 12014628 | A slow submission probably pinned an old version, whose results replaced the current ones | Stays: the file is read once more |
+| 12021528 | All disks slowed down fivefold, and the idle holders kept their earlier rates | Stays: 5 reruns of 303 maps |
+| 12044056, 12049960 | As 413785; in the second, the first move had failed on a resent file | Stays |
