@@ -23,7 +23,7 @@ Result<std::unique_ptr<TaskArena>> TaskArena::create(size_t size_bytes) {
 
 TaskArena::TaskArena(AlignedBuffer buffer)
     : buffer_(std::move(buffer)),
-      free_ranges_{{buffer_.data(), buffer_.size()}},
+      free_ranges_(Range(0, buffer_.size())),
       free_bytes_(buffer_.size()) {}
 
 Status TaskArena::check_size(size_t size_bytes) const {
@@ -52,7 +52,7 @@ Result<TaskArena::Lease> TaskArena::acquire_memory(size_t size_bytes, Priority p
     if (stop_token.stop_requested()) return make_abort_error(size_bytes);
     lease = allocate_pages(size_bytes, End::kBottom);
   }
-  return make_contiguous(std::move(lease), size_bytes);
+  return prepare_lease(std::move(lease), size_bytes);
 }
 
 Result<TaskArena::Lease> TaskArena::try_acquire_memory(size_t size_bytes) {
@@ -63,7 +63,7 @@ Result<TaskArena::Lease> TaskArena::try_acquire_memory(size_t size_bytes) {
     if (!high_priority_sizes_.empty() || free_bytes_ < size_bytes) return lease;
     lease = allocate_pages(size_bytes, End::kBottom);
   }
-  return make_contiguous(std::move(lease), size_bytes);
+  return prepare_lease(std::move(lease), size_bytes);
 }
 
 Result<TaskArena::Lease> TaskArena::acquire_output_buffer(const TaskMemory& task,
@@ -85,7 +85,7 @@ Result<TaskArena::Lease> TaskArena::acquire_output_buffer(const TaskMemory& task
     output_bytes_ += size_bytes;
     admitted_bytes_ += task_bytes;
   }
-  return make_contiguous(std::move(lease), size_bytes);
+  return prepare_lease(std::move(lease), size_bytes);
 }
 
 // A caller that needs output buffers to be released has no claim, since their holders need memory
@@ -119,28 +119,26 @@ size_t TaskArena::lend_idle_memory(size_t max_bytes, std::chrono::nanoseconds id
 
 // Takes one range if any is large enough, and otherwise several.
 TaskArena::Lease TaskArena::allocate_pages(size_t size_bytes, End end) {
-  std::vector<std::pair<std::byte*, size_t>> ranges(free_ranges_.begin(), free_ranges_.end());
+  std::vector<Range> ranges(free_ranges_.begin(), free_ranges_.end());
   if (end == End::kTop) std::ranges::reverse(ranges);
-  auto range =
-      std::ranges::find_if(ranges, [&](const auto& entry) { return entry.second >= size_bytes; });
+  auto range = std::ranges::find_if(
+      ranges, [&](Range free_range) { return length(free_range) >= size_bytes; });
   if (range == ranges.end()) range = ranges.begin();
   Lease lease(new Allocation, {this});
-  lease->on_reclaim_ = std::exchange(on_reclaim_, nullptr);
+  lease->on_reclaim_ = on_reclaim_;
   free_bytes_ -= size_bytes;
   for (; size_bytes > 0; ++range) {
-    const std::span<std::byte> whole(range->first, range->second);
-    const size_t taken_bytes = std::min(size_bytes, whole.size());
-    const size_t kept_bytes = whole.size() - taken_bytes;
-    lease->ranges_.push_back(end == End::kTop ? whole.last(taken_bytes) : whole.first(taken_bytes));
-    free_ranges_.erase(whole.data());
-    if (kept_bytes > 0)
-      free_ranges_[whole.data() + (end == End::kTop ? 0 : taken_bytes)] = kept_bytes;
+    const size_t taken_bytes = std::min(size_bytes, length(*range));
+    const size_t offset = end == End::kTop ? range->upper() - taken_bytes : range->lower();
+    lease->ranges_.push_back(buffer_.get_span().subspan(offset, taken_bytes));
+    free_ranges_ -= Range(offset, offset + taken_bytes);
     size_bytes -= taken_bytes;
   }
   return lease;
 }
 
-Result<TaskArena::Lease> TaskArena::make_contiguous(Lease lease, size_t size_bytes) {
+// Reclaims any loan, and maps a lease of several ranges separately.
+Result<TaskArena::Lease> TaskArena::prepare_lease(Lease lease, size_t size_bytes) {
   if (lease->on_reclaim_) lease->on_reclaim_();
   if (lease->ranges_.size() == 1) return lease;
   for (const std::span<std::byte> range : lease->ranges_) {
@@ -154,18 +152,11 @@ void TaskArena::release_allocation(std::unique_ptr<Allocation> allocation) {
   allocation->separate_mapping_ = AlignedBuffer();
   const MutexLock lock(&mutex_);
   for (const std::span<std::byte> range : allocation->ranges_) {
-    size_t size_bytes = range.size();
-    if (const auto next = free_ranges_.extract(range.data() + range.size())) {
-      size_bytes += next.mapped();
-    }
-    const auto entry = free_ranges_.emplace(range.data(), size_bytes).first;
+    const size_t offset = range.data() - buffer_.data();
+    free_ranges_ += Range(offset, offset + range.size());
     free_bytes_ += range.size();
-    if (entry == free_ranges_.begin()) continue;
-    if (auto& [start, previous_bytes] = *std::prev(entry); start + previous_bytes == range.data()) {
-      previous_bytes += size_bytes;
-      free_ranges_.erase(entry);
-    }
   }
+  on_reclaim_ = nullptr;
   release_time_ = std::chrono::steady_clock::now();
   output_bytes_ -= allocation->output_bytes_;
   admitted_bytes_ -= allocation->admitted_bytes_;

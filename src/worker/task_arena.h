@@ -1,10 +1,10 @@
 #pragma once
 
+#include <boost/icl/interval_set.hpp>
 #include <chrono>
 #include <condition_variable>
 #include <cstddef>
 #include <functional>
-#include <map>
 #include <memory>
 #include <set>
 #include <span>
@@ -40,7 +40,7 @@ class TaskArena {
     AlignedBuffer separate_mapping_;            // Stands in for several ranges.
     size_t output_bytes_ = 0;
     size_t admitted_bytes_ = 0;
-    std::function<void()> on_reclaim_;  // Of the loan that it ended.
+    std::function<void()> on_reclaim_;  // Of a loan that may not be reclaimed yet.
   };
   struct LeaseDeleter {
     TaskArena* arena;
@@ -74,32 +74,34 @@ class TaskArena {
 
   // Returns how much memory the caller may use in place of the arena's: up to `max_bytes` once no
   // lease has existed for `idle_duration`, and otherwise 0. `on_reclaim` must free that memory. It
-  // is called, without a lock, before the next lease is returned.
+  // is called, without a lock and possibly by several threads, before any later lease is returned.
   size_t lend_idle_memory(size_t max_bytes, std::chrono::nanoseconds idle_duration,
                           std::function<void()> on_reclaim);
 
  private:
   enum class End { kBottom, kTop };
+  using Range = boost::icl::right_open_interval<size_t>;  // Of offsets in buffer_.
 
   explicit TaskArena(AlignedBuffer buffer);
 
   Status check_size(size_t size_bytes) const;
   size_t get_claimed_bytes() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Lease allocate_pages(size_t size_bytes, End end) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  static Result<Lease> make_contiguous(Lease lease, size_t size_bytes);
+  static Result<Lease> prepare_lease(Lease lease, size_t size_bytes);
   void release_allocation(std::unique_ptr<Allocation> allocation);
 
   const AlignedBuffer buffer_;
   mutable Mutex mutex_;
   std::condition_variable_any state_changed_;
-  std::map<std::byte*, size_t> free_ranges_ ABSL_GUARDED_BY(mutex_);  // No two are adjacent.
+  boost::icl::interval_set<size_t, std::less, Range> free_ranges_ ABSL_GUARDED_BY(mutex_);
   size_t free_bytes_ ABSL_GUARDED_BY(mutex_);
   // Of the holders of output buffers: those buffers alone, and together with their task memory.
   size_t output_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t admitted_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   std::multiset<size_t> high_priority_sizes_ ABSL_GUARDED_BY(mutex_);  // Of the waiting callers.
   std::chrono::steady_clock::time_point release_time_ ABSL_GUARDED_BY(mutex_);
-  std::function<void()> on_reclaim_ ABSL_GUARDED_BY(mutex_);  // Set during a loan.
+  // Set from the start of a loan until a lease ends, whose holder has called it by then.
+  std::function<void()> on_reclaim_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::worker

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <future>
+#include <latch>
 #include <random>
 #include <thread>
 
@@ -61,6 +62,25 @@ TEST_F(TaskArenaTest, LendsMemoryOnlyWhileIdleAndReclaimsItBeforeTheNextLease) {
   lease = acquire_memory(1);
   EXPECT_EQ(reclaim_count, 1);
   EXPECT_EQ(lease->get_span()[0], std::byte{0}) << "the loan did not discard the page";
+}
+
+TEST_F(TaskArenaTest, ReturnsNoLeaseWhileAnotherThreadHasYetToReclaimTheLoan) {
+  std::latch reclaim_started(1);
+  std::latch second_lease_returned(1);
+  std::atomic<bool> is_reclaimed = false;
+  const auto reclaim_memory = [&, test_thread_id = std::this_thread::get_id()] {
+    if (std::this_thread::get_id() != test_thread_id) {
+      reclaim_started.count_down();
+      second_lease_returned.wait();
+    }
+    is_reclaimed = true;
+  };
+  ASSERT_EQ(arena_->lend_idle_memory(kPageBytes, 0h, reclaim_memory), kPageBytes);
+  const std::jthread first_task([&] { acquire_memory(1); });
+  reclaim_started.wait();
+  const Lease second_lease = acquire_memory(1);
+  EXPECT_TRUE(is_reclaimed);
+  second_lease_returned.count_down();
 }
 
 TEST_F(TaskArenaTest, LeasesMemoryFromTheBottomAndOutputBuffersFromTheTop) {
