@@ -9,7 +9,7 @@
 #include "base/sizes.h"
 #include "partition/query_evaluator.h"
 #include "partition/rebalancer.h"
-#include "run/block_hash.h"
+#include "sort/byte_hash.h"
 #include "sort/cut_message.h"
 
 namespace rangesort {
@@ -62,7 +62,7 @@ class FormulaRun final : public partition::QueriedRun {
 
   uint64_t get_record_count() const override { return kRunSize; }
   run::OrdinalSequence get_indexed_ordinals() const override {
-    return {run::hash_with_context({}, {run_id_}), kIndexStride};
+    return {sort::hash_with_context({}, {run_id_}), kIndexStride};
   }
 
   Result<std::vector<uint64_t>> locate_cuts(std::span<const sort::Cut> cuts) override {

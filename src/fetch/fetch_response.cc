@@ -84,7 +84,7 @@ struct FetchResponse::ChunkBuilder {
       is_full = true;
       return {};
     }
-    return source.reader->read_stored_bytes(file_offset, reserve_space(size_bytes));
+    return source.reader->get_cached_file().read_range(file_offset, reserve_space(size_bytes));
   }
 
   Status append_edge_block(const run::RunReader& reader, const run::EdgeBlock& edge,

@@ -15,7 +15,7 @@
 #include "partition/query_evaluator.h"
 #include "partition/rebalancer.h"
 #include "proto/persistent_state.h"
-#include "run/block_hash.h"
+#include "sort/byte_hash.h"
 #include "sort/cut_message.h"
 
 namespace rangesort::test_partitioning {
@@ -116,7 +116,7 @@ class ModelRun final : public partition::QueriedRun {
 
   uint64_t get_record_count() const override { return keys_.get_size(); }
   run::OrdinalSequence get_indexed_ordinals() const override {
-    return {run::hash_with_context({}, {run_id_, keys_.get_key(0)}), index_stride_};
+    return {sort::hash_with_context({}, {run_id_, keys_.get_key(0)}), index_stride_};
   }
 
   uint64_t locate_cut(const sort::Cut& cut) const {

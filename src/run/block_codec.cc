@@ -6,8 +6,8 @@
 
 #include "base/aligned_buffer.h"
 #include "base/memory_copy.h"
-#include "run/block_hash.h"
 #include "run/column_codec.h"
+#include "sort/byte_hash.h"
 
 namespace rangesort::run {
 namespace {
@@ -21,8 +21,8 @@ struct StoredHeader {
 static_assert(sizeof(StoredHeader) == kBlockHeaderBytes);
 
 uint64_t compute_block_checksum(std::span<const std::byte> block, const BlockAddress& address) {
-  return hash_with_context(block.subspan(sizeof(uint64_t)),
-                           {address.run_name, address.first_ordinal});
+  return sort::hash_with_context(block.subspan(sizeof(uint64_t)),
+                                 {address.run_name, address.first_ordinal});
 }
 
 // Completes the block whose payload is in `output`.
@@ -184,16 +184,6 @@ const std::byte* BlockReader::read_record(uint64_t ordinal) {
   if (header_.codec != BlockCodec::kFast) return &payload_[row * record_size_];
   decompress_record(payload_, header_.record_count, row, record_buffer_.first(record_size_));
   return record_buffer_.data();
-}
-
-std::span<const std::byte> BlockReader::read_records(std::span<std::byte> output) const {
-  output = output.first(size_t{header_.record_count} * record_size_);
-  if (header_.codec == BlockCodec::kFast) {
-    decompress_columns(payload_, record_size_, header_.record_count, 0, output, workspace_);
-  } else {
-    std::memcpy(output.data(), payload_.data(), output.size());
-  }
-  return output;
 }
 
 BlockHeader BlockReader::write_slice(uint64_t begin_ordinal, uint64_t end_ordinal,

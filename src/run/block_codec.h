@@ -86,9 +86,6 @@ class BlockReader {
   // The record is valid until the next call of any method.
   const std::byte* read_record(uint64_t ordinal);
 
-  // Decodes all records into `output`, which holds them, and returns them.
-  std::span<const std::byte> read_records(std::span<std::byte> output) const;
-
   // Writes a block with the records [begin_ordinal, end_ordinal) to `output`, as encode_block does.
   BlockHeader write_slice(uint64_t begin_ordinal, uint64_t end_ordinal,
                           std::span<std::byte> output);

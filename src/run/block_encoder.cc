@@ -6,6 +6,7 @@
 namespace rangesort::run {
 namespace {
 
+// At most one in 64 full blocks is then encoded with every codec.
 constexpr uint64_t kMaxProbeIntervalBytes = 4 * kMiB;
 
 // Nanoseconds to encode and decode one byte of records, indexed by BlockCodec.

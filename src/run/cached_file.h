@@ -31,14 +31,14 @@ class CachedFile {
   // As read_fully. Reads exactly the given bytes from the disk if they are not cached.
   Status read_range(uint64_t offset, std::span<std::byte> output) const;
 
-  // These four do nothing if their first argument is cached. This one loads nothing else.
+  // Loads only the pages of `range`. No load method reads the disk if its range is cached.
   void load_range(FileRange range);
-  // For searches, which read one run at a time.
+  // Extends `range` to whole reads of the cache, for searches that read one run at a time.
   void load_aligned_range(FileRange range);
   // Loads up to `end_offset`. Reads further ahead and behind only where no earlier slice has, so at
   // most once for each byte.
   void load_slice(FileRange slice, uint64_t end_offset);
-  // The same for a part of the indexes, which start at `index_offset`.
+  // As load_slice, for a part of the indexes, which start at `index_offset`.
   void load_index_range(FileRange range, uint64_t index_offset);
 
   // Lets the cache evict a range that has been served.

@@ -30,11 +30,6 @@ struct PackedIndexHeader {
   uint64_t record_count = 0;
 };
 
-// The keys of readers start with a small number.
-RunIndexCache::Key make_packed_index_key(uint64_t run_set_id, uint64_t run_name) {
-  return {UINT64_MAX, run_set_id, run_name};
-}
-
 auto make_memory_reader(std::vector<std::byte> bytes) {
   return [bytes = std::move(bytes)](uint64_t offset, std::span<std::byte> output) {
     std::ranges::copy(std::span(bytes).subspan(offset, output.size()), output.begin());
@@ -167,7 +162,8 @@ Result<uint64_t> KeyIndexReader::estimate_ordinal(const sort::Cut& cut, uint32_t
   uint64_t high = shape.ordinals.count_ordinals_below(end_ordinal);
   while (low < high) {
     const uint64_t middle = std::midpoint(low, high - 1);
-    const RunIndexCache::Key page_key = {cache_id, middle / keys_per_page, 1};
+    const RunIndexCache::Key page_key = {RunIndexCache::Kind::kKeyPage, cache_id,
+                                         middle / keys_per_page, 0};
     const size_t key_offset = middle % keys_per_page * key_size;
     if (!cache.read_value(page_key, key_offset, key)) {
       RS_ASSIGN_OR_RETURN(const auto page, read_page(*this, middle / keys_per_page, workspace));
@@ -192,22 +188,11 @@ std::string pack_key_index(const KeyIndexShape& shape, uint64_t record_count,
   return std::string(reinterpret_cast<const char*>(&header), sizeof header) + bytes;
 }
 
-void cache_key_index(RunIndexCache& cache, uint64_t run_set_id, uint64_t run_name,
-                     const std::string& packed_index) {
-  if (packed_index.empty()) return;
-  cache.insert_value(make_packed_index_key(run_set_id, run_name),
-                     std::as_bytes(std::span(packed_index)));
-}
-
-std::optional<KeyIndexReader> find_cached_key_index(const RunIndexCache& cache, uint64_t run_set_id,
-                                                    uint64_t run_name, uint32_t key_size) {
-  std::vector<std::byte> bytes = cache.copy_value(make_packed_index_key(run_set_id, run_name));
-  if (bytes.empty()) return std::nullopt;
+KeyIndexReader unpack_key_index(std::span<const std::byte> packed_index, uint32_t key_size) {
   PackedIndexHeader header;
-  std::memcpy(&header, bytes.data(), sizeof header);
-  bytes.erase(bytes.begin(), bytes.begin() + sizeof header);
-  return KeyIndexReader{header.shape, header.record_count, key_size,
-                        make_memory_reader(std::move(bytes))};
+  std::memcpy(&header, packed_index.data(), sizeof header);
+  return {header.shape, header.record_count, key_size,
+          make_memory_reader({packed_index.begin() + sizeof header, packed_index.end()})};
 }
 
 }  // namespace rangesort::run

@@ -5,9 +5,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/sizes.h"
 #include "base/status.h"
@@ -75,7 +75,7 @@ struct KeyIndexReader {
   Result<std::string> read_keys(std::span<std::byte> workspace) const;
 
   // Returns an ordinal in [begin_ordinal, end_ordinal) near the position of `cut` in run `run_id`.
-  // Keeps the pages that it reads in `cache`, under keys that start with `cache_id`.
+  // Keeps the pages that it reads in `cache`, under `cache_id`.
   Result<uint64_t> estimate_ordinal(const sort::Cut& cut, uint32_t run_id, uint64_t begin_ordinal,
                                     uint64_t end_ordinal, RunIndexCache& cache, uint64_t cache_id,
                                     std::span<std::byte> workspace) const;
@@ -87,24 +87,9 @@ struct KeyIndexReader {
   std::function<Status(uint64_t offset, std::span<std::byte> output)> read_bytes;
 };
 
-// Returns whether reading a run's trailer from a disk would take more than 1.5% of the file. The
-// footer, the cut index and the key index each start and end inside a page.
-constexpr bool is_trailer_costly(uint64_t trailer_bytes, uint64_t file_bytes) {
-  return trailer_bytes + 48 * kKiB > file_bytes / 64;
-}
-
-// The smallest workers write the smallest runs, whose indexes take 3 to 5% of them. This keeps
-// those of about 400 MB of records. Below 80 MiB of --memory, part of it is in the allowance above
-// that.
-inline constexpr uint64_t kMinIndexCacheBytes = 4 * kMiB;
-
-// A worker keeps the key index of such a run in its RunIndexCache from the time it writes the run,
-// so that queries need not open the file.
+// A packed index is self-contained, so that a query can use it without opening the run's file.
 std::string pack_key_index(const KeyIndexShape& shape, uint64_t record_count,
                            const std::string& bytes);
-void cache_key_index(RunIndexCache& cache, uint64_t run_set_id, uint64_t run_name,
-                     const std::string& packed_index);
-std::optional<KeyIndexReader> find_cached_key_index(const RunIndexCache& cache, uint64_t run_set_id,
-                                                    uint64_t run_name, uint32_t key_size);
+KeyIndexReader unpack_key_index(std::span<const std::byte> packed_index, uint32_t key_size);
 
 }  // namespace rangesort::run

@@ -56,9 +56,8 @@ uint64_t ReadCache::get_capacity_bytes() const {
 }
 
 uint64_t ReadCache::get_read_bytes(uint64_t stream_count) const {
-  const uint64_t capacity_bytes = get_capacity_bytes();
   const MutexLock lock(&mutex_);
-  return compute_read_bytes(capacity_bytes, file_count_ * stream_count);
+  return compute_read_bytes(compute_capacity_bytes(), file_count_ * stream_count);
 }
 
 bool ReadCache::has_spare_capacity() const {

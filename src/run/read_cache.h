@@ -38,9 +38,9 @@ class ReadCache {
 
   // Both are called for each load, with a lock held.
   struct Limits {
-    // While the cache has memory, it uses the smallest result.
+    // The cache uses the smallest result since its first load.
     std::function<uint64_t()> get_own_bytes;
-    // Memory of others, up to kMaxBorrowedBytes. It is freed by the first call that sees less.
+    // At most kMaxBorrowedBytes. After a decrease, the next load or apply_limits frees the excess.
     std::function<uint64_t()> get_borrowed_bytes = [] { return 0; };
   };
 

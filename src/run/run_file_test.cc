@@ -118,7 +118,7 @@ class RunFileTest : public testing::Test {
     std::vector<sort::Cut> samples;
     RS_RETURN_IF_ERROR(reader->locate_cuts(plan_->partition_cuts, workspace_).status());
     RS_RETURN_IF_ERROR(reader->open_key_index(false).read_keys(workspace_).status());
-    return reader->sample_records(0, get_record_count(), 1, samples, workspace_).status();
+    return reader->sample_records(0, get_record_count(), 1, samples, workspace_);
   }
 
   void flip_bit(size_t offset) {
@@ -163,7 +163,7 @@ TEST_F(RunFileTest, ScanAndSamplesMatchWrittenRecords) {
     const uint64_t end_ordinal = random_() % (get_record_count() + 1);
     uint64_t ordinal = random_() % (get_record_count() + 1);
     std::vector<sort::Cut> samples;
-    const auto distance = reader->sample_records(ordinal, end_ordinal, stride, samples, workspace_);
+    EXPECT_EQ(reader->sample_records(ordinal, end_ordinal, stride, samples, workspace_), Status());
     std::vector<sort::Cut> expected_samples;
     for (; ordinal < end_ordinal; ordinal += stride) {
       expected_samples.push_back(
@@ -171,7 +171,6 @@ TEST_F(RunFileTest, ScanAndSamplesMatchWrittenRecords) {
            ordinal});
     }
     EXPECT_EQ(samples, expected_samples);
-    EXPECT_EQ(distance.value(), ordinal - end_ordinal);
   }
 }
 

@@ -17,8 +17,8 @@
 #include <span>
 
 #include "base/sizes.h"
-#include "run/block_hash.h"
 #include "run/key_index.h"
+#include "sort/byte_hash.h"
 
 namespace rangesort::run {
 
@@ -59,7 +59,7 @@ struct RunFooter {
 static_assert(sizeof(IndexPage) == 1032 && sizeof(RunFooter) == 104);
 
 inline uint64_t compute_footer_checksum(const RunFooter& footer) {
-  return hash_with_context(
+  return sort::hash_with_context(
       std::as_bytes(std::span(&footer, 1)).first(offsetof(RunFooter, checksum)),
       {kRunFormatVersion});
 }
@@ -67,18 +67,17 @@ inline uint64_t compute_footer_checksum(const RunFooter& footer) {
 // The footer's checksum binds a page to its file.
 inline uint64_t compute_page_checksum(const IndexPage& page, uint64_t page_index,
                                       const RunFooter& footer) {
-  return hash_with_context(std::as_bytes(std::span(page.entries)), {footer.checksum, page_index});
+  return sort::hash_with_context(std::as_bytes(std::span(page.entries)),
+                                 {footer.checksum, page_index});
 }
 
 inline uint64_t compute_annotation_checksum(std::span<const std::byte> annotation,
                                             const RunFooter& footer) {
-  return hash_with_context(annotation, {footer.checksum});
+  return sort::hash_with_context(annotation, {footer.checksum});
 }
 
-// Returns the size of the index and the footer.
-constexpr uint64_t get_trailer_bytes(uint64_t index_entry_count) {
-  return divide_rounding_up(index_entry_count, kEntriesPerIndexPage) * sizeof(IndexPage) +
-         sizeof(RunFooter);
+constexpr uint64_t get_index_bytes(uint64_t entry_count) {
+  return divide_rounding_up(entry_count, kEntriesPerIndexPage) * sizeof(IndexPage);
 }
 
 }  // namespace rangesort::run

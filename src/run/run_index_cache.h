@@ -2,11 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <list>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "base/mutex.h"
@@ -16,7 +16,9 @@ namespace rangesort::run {
 // Index pages and located cuts of a worker's runs, with least-recently-used eviction. Thread-safe.
 class RunIndexCache {
  public:
-  using Key = std::array<uint64_t, 3>;
+  enum class Kind { kIndexPage, kKeyPage, kCutPosition, kPackedKeyIndex };
+  // The kind of the value, the id of its reader or run set, and two numbers that identify it there.
+  using Key = std::tuple<Kind, uint64_t, uint64_t, uint64_t>;
 
   // `limit_bytes` bounds the heap memory of the cache, bookkeeping included.
   explicit RunIndexCache(size_t limit_bytes) : limit_bytes_(limit_bytes) {}

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "sort/cut.h"
@@ -25,11 +24,7 @@ struct RunSummary {
   std::string annotation;     // RunWriteOptions::annotation.
   std::string key_index;      // From write_run, if it belongs in memory; see pack_key_index.
 
-  bool operator==(const RunSummary& other) const {
-    return std::tie(name, record_count, checksum, stored_bytes, annotation) ==
-           std::tie(other.name, other.record_count, other.checksum, other.stored_bytes,
-                    other.annotation);
-  }
+  bool operator==(const RunSummary&) const = default;
 };
 
 }  // namespace rangesort::run

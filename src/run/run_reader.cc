@@ -10,6 +10,7 @@
 #include <cerrno>
 
 #include "base/aligned_buffer.h"
+#include "base/file_io.h"
 
 namespace rangesort::run {
 namespace {
@@ -21,13 +22,9 @@ std::span<std::byte> get_object_bytes(T& object) {
   return std::as_writable_bytes(std::span(&object, 1));
 }
 
-RunIndexCache::Key make_page_key(uint64_t cache_id, uint64_t page_index) {
-  return {2 * cache_id, page_index, 0};
-}
-
 RunIndexCache::Key make_cut_key(uint64_t cache_id, const sort::Cut& cut) {
   const XXH128_hash_t hash = XXH3_128bits_withSeed(cut.key.data(), cut.key.size(), cut.ordinal);
-  return {2 * cache_id + 1, hash.low64, hash.high64 + cut.run_id};
+  return {RunIndexCache::Kind::kCutPosition, cache_id, hash.low64, hash.high64 + cut.run_id};
 }
 
 RunPosition make_position(const BlockBoundary& boundary) {
@@ -65,23 +62,28 @@ RunSlice get_run_slice(const RunPosition& lower, const RunPosition& upper) {
   return slice;
 }
 
-RunReader::RunReader(std::string path, FileDescriptor file, std::shared_ptr<const RunPlan> plan,
-                     RunIndexCache& cache)
+RunReader::RunReader(std::string path, FileDescriptor file, uint64_t file_bytes,
+                     std::shared_ptr<const RunPlan> plan, RunIdentity identity,
+                     RunIndexCache& cache, ReadCache* read_cache)
     : path_(std::move(path)),
       file_(std::move(file)),
       plan_(std::move(plan)),
       cache_(cache),
-      cache_id_(next_cache_id++) {}
+      cache_id_(next_cache_id++),
+      run_id_(identity.run_id),
+      cached_file_(path_, file_.get(), file_bytes, read_cache),
+      summary_{.name = identity.name, .stored_bytes = file_bytes} {}
 
 Result<std::unique_ptr<RunReader>> RunReader::open(const std::string& path,
                                                    std::shared_ptr<const RunPlan> plan,
                                                    RunIdentity identity, RunIndexCache& cache,
                                                    ReadCache* read_cache) {
-  FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open()) return make_errno_error(errno, "open", path);
-  std::unique_ptr<RunReader> reader(new RunReader(path, std::move(file), std::move(plan), cache));
-  reader->run_id_ = identity.run_id;
-  RS_RETURN_IF_ERROR(reader->read_footer(identity.name, read_cache));
+  RS_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_RDONLY));
+  struct stat attributes {};
+  if (::fstat(file.get(), &attributes) != 0) return make_errno_error(errno, "fstat", path);
+  std::unique_ptr<RunReader> reader(new RunReader(path, std::move(file), attributes.st_size,
+                                                  std::move(plan), identity, cache, read_cache));
+  RS_RETURN_IF_ERROR(reader->read_footer());
   return reader;
 }
 
@@ -89,17 +91,15 @@ Status RunReader::annotate_error(const Status& status) const {
   return make_path_error(status.code(), path_, "path={}: {}", path_, get_message(status));
 }
 
-Status RunReader::read_footer(uint64_t name, ReadCache* read_cache) {
-  struct stat file_status {};
-  if (fstat(file_.get(), &file_status) != 0) return make_errno_error(errno, "fstat", path_);
-  const uint64_t file_bytes = file_status.st_size;
+Status RunReader::read_footer() {
+  const uint64_t file_bytes = summary_.stored_bytes;
   const auto make_footer_error = [&](const std::string& reason) {
     return annotate_error(
         make_error(StatusCode::kDataLoss, "size_bytes={}: {}", file_bytes, reason));
   };
   if (file_bytes < sizeof footer_) return make_footer_error("run file has no footer");
-  cached_file_ = std::make_unique<CachedFile>(path_, file_.get(), file_bytes, read_cache);
-  RS_RETURN_IF_ERROR(read_stored_bytes(file_bytes - sizeof footer_, get_object_bytes(footer_)));
+  RS_RETURN_IF_ERROR(
+      cached_file_.read_range(file_bytes - sizeof footer_, get_object_bytes(footer_)));
   if (footer_.magic != kRunMagic) return make_footer_error("run file has no footer");
   if (footer_.format_version != kRunFormatVersion) {
     return make_footer_error(fmt::format("format_version={} differs from supported version {}",
@@ -108,15 +108,16 @@ Status RunReader::read_footer(uint64_t name, ReadCache* read_cache) {
   if (footer_.checksum != compute_footer_checksum(footer_)) {
     return make_footer_error("footer checksum mismatch");
   }
-  if (footer_.name != name || footer_.record_size != plan_->layout.get_record_size()) {
+  if (footer_.name != summary_.name || footer_.record_size != plan_->layout.get_record_size()) {
     return make_footer_error(
         fmt::format("file has run_name={:016x} record_size={}, expected {:016x} {}", footer_.name,
-                    footer_.record_size, name, plan_->layout.get_record_size()));
+                    footer_.record_size, summary_.name, plan_->layout.get_record_size()));
   }
   if (footer_.cuts_hash == plan_->cuts_hash && footer_.cut_count == plan_->partition_cuts.size()) {
     partition_cuts_ = plan_->partition_cuts;
   }
-  const uint64_t trailer_bytes = get_trailer_bytes(footer_.cut_count + footer_.block_count);
+  const uint64_t trailer_bytes =
+      get_index_bytes(footer_.cut_count + footer_.block_count) + sizeof footer_;
   if (footer_.index_offset > file_bytes || footer_.block_count > footer_.index_offset ||
       footer_.cut_count > file_bytes || file_bytes - footer_.index_offset < trailer_bytes ||
       file_bytes - footer_.index_offset - trailer_bytes < footer_.key_index.size_bytes ||
@@ -124,7 +125,8 @@ Status RunReader::read_footer(uint64_t name, ReadCache* read_cache) {
     return make_footer_error(fmt::format("size does not match index_offset={} and block_count={}",
                                          footer_.index_offset, footer_.block_count));
   }
-  summary_ = {name, footer_.record_count, footer_.record_checksum, file_bytes};
+  summary_.record_count = footer_.record_count;
+  summary_.checksum = footer_.record_checksum;
   end_ = {footer_.record_count, footer_.index_offset};
   return read_annotation(file_bytes - footer_.index_offset - trailer_bytes -
                          footer_.key_index.size_bytes);
@@ -137,17 +139,18 @@ Status RunReader::read_annotation(uint64_t size_bytes) {
     const uint64_t end_offset = summary_.stored_bytes - sizeof footer_;
     summary_.annotation.resize(size_bytes - sizeof checksum);
     const auto annotation = std::as_writable_bytes(std::span(summary_.annotation));
-    RS_RETURN_IF_ERROR(read_stored_bytes(end_offset - size_bytes, annotation));
-    RS_RETURN_IF_ERROR(read_stored_bytes(end_offset - sizeof checksum, get_object_bytes(checksum)));
+    RS_RETURN_IF_ERROR(cached_file_.read_range(end_offset - size_bytes, annotation));
+    RS_RETURN_IF_ERROR(
+        cached_file_.read_range(end_offset - sizeof checksum, get_object_bytes(checksum)));
     if (checksum == compute_annotation_checksum(annotation, footer_)) return absl::OkStatus();
   }
   return annotate_error(make_error(StatusCode::kDataLoss, "annotation checksum mismatch"));
 }
 
 Status RunReader::load_cut_index() const {
-  const uint64_t size_bytes = get_trailer_bytes(partition_cuts_.size()) - sizeof footer_;
-  cached_file_->load_index_range({footer_.index_offset, footer_.index_offset + size_bytes},
-                                 footer_.index_offset);
+  const uint64_t size_bytes = get_index_bytes(partition_cuts_.size());
+  cached_file_.load_index_range({footer_.index_offset, footer_.index_offset + size_bytes},
+                                footer_.index_offset);
   for (size_t index = 0; index < partition_cuts_.size(); index += kEntriesPerIndexPage) {
     RS_RETURN_IF_ERROR(read_index_entry(index).status());
   }
@@ -157,21 +160,17 @@ Status RunReader::load_cut_index() const {
 Status RunReader::read_bytes(uint64_t file_offset, std::span<std::byte> output) const {
   const FileRange range = {file_offset, file_offset + output.size()};
   if (file_offset < footer_.index_offset) {
-    cached_file_->load_aligned_range(range);
+    cached_file_.load_aligned_range(range);
   } else {
-    cached_file_->load_index_range(range, footer_.index_offset);
+    cached_file_.load_index_range(range, footer_.index_offset);
   }
-  return read_stored_bytes(file_offset, output);
-}
-
-Status RunReader::read_stored_bytes(uint64_t file_offset, std::span<std::byte> output) const {
-  return cached_file_->read_range(file_offset, output);
+  return cached_file_.read_range(file_offset, output);
 }
 
 Result<BlockBoundary> RunReader::read_index_entry(uint64_t entry_index) const {
   const uint64_t page_index = entry_index / kEntriesPerIndexPage;
   const size_t index_in_page = entry_index % kEntriesPerIndexPage;
-  const RunIndexCache::Key key = make_page_key(cache_id_, page_index);
+  const RunIndexCache::Key key = {RunIndexCache::Kind::kIndexPage, cache_id_, page_index, 0};
   BlockBoundary entry;
   if (cache_.read_value(key, index_in_page * sizeof entry, get_object_bytes(entry))) return entry;
 
@@ -232,12 +231,6 @@ Result<RunReader::OpenBlock> RunReader::read_block_with_record(
   return block;
 }
 
-Result<RunPosition> RunReader::locate_partition_cut(size_t cut_index) const {
-  RS_CHECK(cut_index < partition_cuts_.size());
-  RS_ASSIGN_OR_RETURN(const BlockBoundary boundary, read_index_entry(cut_index));
-  return make_position(boundary);
-}
-
 size_t RunReader::find_partition(const sort::Cut& cut) const {
   return std::ranges::lower_bound(partition_cuts_, cut) - partition_cuts_.begin();
 }
@@ -246,7 +239,8 @@ size_t RunReader::find_partition(const sort::Cut& cut) const {
 Result<std::optional<RunPosition>> RunReader::find_known_position(const sort::Cut& cut) const {
   const size_t index = find_partition(cut);
   if (index < partition_cuts_.size() && partition_cuts_[index] == cut) {
-    return locate_partition_cut(index);
+    RS_ASSIGN_OR_RETURN(const BlockBoundary boundary, read_index_entry(index));
+    return make_position(boundary);
   }
   RunPosition position;
   if (cache_.read_value(make_cut_key(cache_id_, cut), 0, get_object_bytes(position)))
@@ -298,9 +292,9 @@ Result<std::vector<RunPosition>> RunReader::locate_cuts(std::span<const sort::Cu
       continue;
     }
     searches.push_back({&cut, find_partition(cut), &positions[index]});
-    if (density == CutDensity::kSparse && cached_file_->get_read_cache() != nullptr) {
+    if (density == CutDensity::kSparse && cached_file_.get_read_cache() != nullptr) {
       RS_ASSIGN_OR_RETURN(const FileRange blocks, estimate_cut_blocks(cut, workspace));
-      cached_file_->load_range(blocks);
+      cached_file_.load_range(blocks);
     }
   }
   for (auto begin = searches.begin(); begin != searches.end();) {
@@ -329,13 +323,12 @@ Result<std::pair<BlockBoundary, BlockBoundary>> RunReader::read_partition_bounds
 }
 
 KeyIndexReader RunReader::open_key_index(bool loads_range) const {
-  const uint64_t start = footer_.index_offset +
-                         get_trailer_bytes(footer_.cut_count + footer_.block_count) -
-                         sizeof footer_;
+  const uint64_t start =
+      footer_.index_offset + get_index_bytes(footer_.cut_count + footer_.block_count);
   return {footer_.key_index, end_.ordinal, plan_->layout.get_key_size(),
           [this, start, loads_range](uint64_t offset, std::span<std::byte> output) {
             return loads_range ? read_bytes(start + offset, output)
-                               : read_stored_bytes(start + offset, output);
+                               : cached_file_.read_range(start + offset, output);
           }};
 }
 
@@ -344,7 +337,7 @@ Result<uint64_t> RunReader::estimate_ordinal(const sort::Cut& cut, const BlockBo
                                              std::span<std::byte> workspace) const {
   const KeyIndexReader index = open_key_index(/*loads_range=*/true);
   const Result<uint64_t> ordinal = index.estimate_ordinal(cut, run_id_, begin.ordinal, end.ordinal,
-                                                          cache_, 2 * cache_id_, workspace);
+                                                          cache_, cache_id_, workspace);
   if (!ordinal.ok()) return annotate_error(ordinal.status());
   return *ordinal;
 }
@@ -388,9 +381,9 @@ Result<size_t> RunReader::read_edge_block(const EdgeBlock& edge, std::span<std::
   return block.reader.write_slice(edge.begin_ordinal, edge.end_ordinal, output).block_bytes;
 }
 
-Result<uint64_t> RunReader::sample_records(uint64_t first_ordinal, uint64_t end_ordinal,
-                                           uint64_t stride, std::vector<sort::Cut>& samples,
-                                           std::span<std::byte> workspace) const {
+Status RunReader::sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
+                                 std::vector<sort::Cut>& samples,
+                                 std::span<std::byte> workspace) const {
   RS_CHECK(stride >= 1 && end_ordinal <= end_.ordinal);
   OpenBlock block{};
   for (uint64_t ordinal = first_ordinal; ordinal < end_ordinal; ordinal += stride) {
@@ -399,9 +392,9 @@ Result<uint64_t> RunReader::sample_records(uint64_t first_ordinal, uint64_t end_
     }
     samples.push_back(
         {plan_->layout.get_normalized_key(block.reader.read_record(ordinal)), run_id_, ordinal});
-    if (stride >= end_ordinal - ordinal) return stride - (end_ordinal - ordinal);
+    if (stride >= end_ordinal - ordinal) break;  // The sum could overflow.
   }
-  return first_ordinal - end_ordinal;
+  return {};
 }
 
 Status RunReader::verify_blocks(const RunPosition& lower, const RunPosition& upper,
@@ -419,9 +412,15 @@ Result<std::span<const std::byte>> RunReader::read_next_block(
     BlockBoundary& cursor, std::span<std::byte> output, std::span<std::byte> workspace) const {
   RS_CHECK(output.size() >= kMaxBlockRecordBytes);
   if (cursor == end_) return std::span<const std::byte>();
-  RS_ASSIGN_OR_RETURN(const OpenBlock block, read_block(cursor, end_.file_offset, workspace));
-  cursor = block.end;
-  return block.reader.read_records(output);
+  const std::span<std::byte> codec_workspace = take_prefix(workspace, kCodecWorkspaceBytes);
+  const auto bytes =
+      workspace.first(std::min(end_.file_offset - cursor.file_offset, kMaxBlockBytes));
+  RS_RETURN_IF_ERROR(read_bytes(cursor.file_offset, bytes));
+  const Result<BlockHeader> header = decode_block(
+      bytes, footer_.record_size, {footer_.name, cursor.ordinal}, output, codec_workspace);
+  if (!header.ok()) return annotate_error(header.status());
+  cursor = {cursor.ordinal + header->record_count, cursor.file_offset + header->block_bytes};
+  return output.first(size_t{header->record_count} * footer_.record_size);
 }
 
 }  // namespace rangesort::run

@@ -80,10 +80,8 @@ class RunReader {
   const std::string& get_path() const { return path_; }
   int get_file_descriptor() const { return file_.get(); }
 
-  // Reads bytes of the file, such as the byte range of a RunSlice, without verifying them.
-  Status read_stored_bytes(uint64_t file_offset, std::span<std::byte> output) const;
-
-  CachedFile& get_cached_file() const { return *cached_file_; }
+  // Gives unverified bytes of the file, such as the byte range of a RunSlice.
+  CachedFile& get_cached_file() const { return cached_file_; }
 
   // Fills the index cache with the positions of all partition cuts, while they share one disk read.
   Status load_cut_index() const;
@@ -110,11 +108,9 @@ class RunReader {
                                  std::span<std::byte> workspace) const;
 
   // Appends to `samples` the records with ordinals first_ordinal, first_ordinal + stride, ... below
-  // `end_ordinal`. Returns the distance from `end_ordinal` to the next ordinal of that sequence,
-  // which is the offset of the first sample in the next run's slice. Requires: stride >= 1.
-  Result<uint64_t> sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
-                                  std::vector<sort::Cut>& samples,
-                                  std::span<std::byte> workspace) const;
+  // `end_ordinal`. Requires: stride >= 1.
+  Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
+                        std::vector<sort::Cut>& samples, std::span<std::byte> workspace) const;
 
   const OrdinalSequence& get_indexed_ordinals() const { return footer_.key_index.ordinals; }
 
@@ -136,14 +132,14 @@ class RunReader {
   struct OpenBlock;
   struct CutSearch;
 
-  RunReader(std::string path, FileDescriptor file, std::shared_ptr<const RunPlan> plan,
-            RunIndexCache& cache);
+  RunReader(std::string path, FileDescriptor file, uint64_t file_bytes,
+            std::shared_ptr<const RunPlan> plan, RunIdentity identity, RunIndexCache& cache,
+            ReadCache* read_cache);
 
-  Status read_footer(uint64_t name, ReadCache* read_cache);
+  Status read_footer();
   Status read_annotation(uint64_t size_bytes);
   Status read_bytes(uint64_t file_offset, std::span<std::byte> output) const;
   Result<BlockBoundary> read_index_entry(uint64_t entry_index) const;
-  Result<RunPosition> locate_partition_cut(size_t cut_index) const;
   Result<RunPosition> find_block(uint64_t ordinal) const;
   Result<OpenBlock> read_block(const BlockBoundary& begin, uint64_t end_offset,
                                std::span<std::byte> workspace) const;
@@ -163,8 +159,8 @@ class RunReader {
   const std::shared_ptr<const RunPlan> plan_;
   RunIndexCache& cache_;
   const uint64_t cache_id_;
-  std::unique_ptr<CachedFile> cached_file_;
-  uint32_t run_id_ = 0;
+  const uint32_t run_id_;
+  mutable CachedFile cached_file_;
   std::span<const sort::Cut> partition_cuts_;  // Those of the plan, or none.
   RunSummary summary_;
   BlockBoundary end_;

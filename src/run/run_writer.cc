@@ -7,11 +7,18 @@
 
 #include "base/aligned_buffer.h"
 #include "base/file_writer.h"
+#include "base/memory_layout.h"
 #include "run/run_format.h"
 #include "sort/checksum.h"
 
 namespace rangesort::run {
 namespace {
+
+// Returns whether reading the trailer from a disk would take more than 1.5% of the file. The
+// footer, the cut index and the key index each start and end inside a page.
+bool is_trailer_costly(uint64_t trailer_bytes, uint64_t file_bytes) {
+  return trailer_bytes + 48 * kKiB > file_bytes / 64;
+}
 
 uint64_t get_max_block_count(const RunPlan& plan, uint64_t record_count) {
   const uint64_t records_per_block = kMaxBlockRecordBytes / plan.layout.get_record_size();
@@ -34,8 +41,8 @@ class RunWriter {
     std::span<std::byte> staging = options_.staging.subspan(kCodecWorkspaceBytes);
     const std::span<std::byte> record_buffer = take_prefix(staging, kMaxBlockRecordBytes);
     key_index_.emplace(
-        plan_.layout, options_.record_count, hash_with_context({}, {options_.name}),
-        take_prefix(staging, staging.size() / kKeyIndexStagingDivisor / 4096 * 4096));
+        plan_.layout, options_.record_count, sort::hash_with_context({}, {options_.name}),
+        take_prefix(staging, staging.size() / kKeyIndexStagingDivisor / kPageBytes * kPageBytes));
     allocate_index(staging);
     const FileWriterOptions file_options = {
         .use_direct_io = options_.use_direct_io,
@@ -49,9 +56,9 @@ class RunWriter {
         key_index_->encode_index(end_.file_offset, options_.staging.first(kCodecWorkspaceBytes));
     const size_t annotation_bytes =
         options_.annotation.empty() ? 0 : options_.annotation.size() + sizeof(uint64_t);
-    RS_RETURN_IF_ERROR(
-        report_growth(end_.file_offset + key_index.size() + annotation_bytes +
-                      get_trailer_bytes(plan_.partition_cuts.size() + block_count_)));
+    RS_RETURN_IF_ERROR(report_growth(end_.file_offset + key_index.size() + annotation_bytes +
+                                     sizeof(RunFooter) +
+                                     get_index_bytes(plan_.partition_cuts.size() + block_count_)));
     RS_RETURN_IF_ERROR(write_trailer(key_index));
     const uint64_t stored_bytes = file_->get_stream().get_size_bytes();
     RS_RETURN_IF_ERROR(file_->close_file(/*make_durable=*/false));
@@ -75,7 +82,7 @@ class RunWriter {
   // An index that would take more than half of `staging` goes on the heap.
   void allocate_index(std::span<std::byte>& staging) {
     const size_t entry_count = get_max_index_entry_count(plan_, options_.record_count);
-    const size_t index_bytes = round_up(entry_count * sizeof(BlockBoundary), 4096);
+    const size_t index_bytes = round_up(entry_count * sizeof(BlockBoundary), kPageBytes);
     if (index_bytes <= staging.size() / 2) {
       index_ = {reinterpret_cast<BlockBoundary*>(take_prefix(staging, index_bytes).data()),
                 entry_count};
@@ -190,8 +197,8 @@ class RunWriter {
 uint64_t get_max_run_file_bytes(const RunPlan& plan, uint64_t record_count) {
   const uint64_t block_bytes = record_count * plan.layout.get_record_size() +
                                get_max_block_count(plan, record_count) * kBlockHeaderBytes;
-  return block_bytes + block_bytes / kKeyIndexSizeDivisor +
-         get_trailer_bytes(get_max_index_entry_count(plan, record_count));
+  return block_bytes + block_bytes / kKeyIndexSizeDivisor + sizeof(RunFooter) +
+         get_index_bytes(get_max_index_entry_count(plan, record_count));
 }
 
 Result<RunSummary> write_run(const RunPlan& plan, const RunWriteOptions& options,

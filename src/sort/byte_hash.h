@@ -5,11 +5,16 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <initializer_list>
 #include <span>
 
 namespace rangesort::sort {
 
 uint64_t hash_bytes(std::span<const std::byte> bytes, uint64_t seed = 0);
+
+// Returns hash_bytes, seeded with XXH3-64 of the little-endian `context` values.
+uint64_t hash_with_context(std::span<const std::byte> bytes,
+                           std::initializer_list<uint64_t> context);
 
 // Computes hash_bytes, with seed 0, of a sequence that arrives in parts. Copyable.
 class ByteHasher {

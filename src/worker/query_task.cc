@@ -85,7 +85,7 @@ class StoredRun final : public partition::QueriedRun {
 
   Status sample_records(uint64_t first_ordinal, uint64_t end_ordinal, uint64_t stride,
                         std::vector<sort::Cut>& samples) override {
-    return reader_.sample_records(first_ordinal, end_ordinal, stride, samples, workspace_).status();
+    return reader_.sample_records(first_ordinal, end_ordinal, stride, samples, workspace_);
   }
 
  private:

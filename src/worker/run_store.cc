@@ -17,6 +17,10 @@ namespace {
 
 using Clock = std::chrono::system_clock;
 
+run::RunIndexCache::Key make_packed_index_key(uint64_t run_set_id, uint64_t run_name) {
+  return {run::RunIndexCache::Kind::kPackedKeyIndex, run_set_id, run_name, 0};
+}
+
 Status check_file_unchanged(const run::RunReader& reader) {
   struct stat attributes {};
   if (::fstat(reader.get_file_descriptor(), &attributes) != 0) {
@@ -107,7 +111,10 @@ std::vector<run::RunSummary> RunStore::read_inventory(
 
 Status RunStore::add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file) {
   RS_RETURN_IF_ERROR(file.rename_to_run(run_set_id, summary.name, summary.stored_bytes));
-  run::cache_key_index(index_cache_, run_set_id, summary.name, summary.key_index);
+  if (!summary.key_index.empty()) {
+    index_cache_.insert_value(make_packed_index_key(run_set_id, summary.name),
+                              std::as_bytes(std::span(summary.key_index)));
+  }
   FilesByName::node_type replaced_file;
   ReadersByName::node_type replaced_reader;
   const MutexLock lock(&mutex_);
@@ -127,8 +134,9 @@ std::optional<run::KeyIndexReader> RunStore::find_key_index(uint64_t seal_hash,
   const MutexLock lock(&mutex_);
   const Result<uint64_t> name = get_run_name(seal_hash, run_id);
   if (!name.ok() || find_file(active_.run_set_id, *name) == nullptr) return std::nullopt;
-  return run::find_cached_key_index(index_cache_, active_.run_set_id, *name,
-                                    active_.plan->layout.get_key_size());
+  const auto bytes = index_cache_.copy_value(make_packed_index_key(active_.run_set_id, *name));
+  if (bytes.empty()) return std::nullopt;
+  return run::unpack_key_index(bytes, active_.plan->layout.get_key_size());
 }
 
 std::vector<ScratchFile> RunStore::remove_runs(uint64_t run_set_id,

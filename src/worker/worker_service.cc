@@ -25,7 +25,11 @@ constexpr std::chrono::seconds kMaintenancePeriod(1);
 // Before the read cache borrows the arena. Exceeds the wait for a next task, since each loan costs
 // the page faults of the whole arena.
 constexpr std::chrono::milliseconds kMinIdleDuration(500);
+// An hour is short beside the default retention of three days.
 constexpr uint64_t kPeriodsPerDirectoryScan = 3600;
+// Holds the key indexes of about 400 MB of the smallest runs. Below 80 MiB of --memory, part of it
+// is in the allowance above that.
+constexpr uint64_t kMinIndexCacheBytes = 4 * kMiB;
 
 Status check_options(const WorkerOptions& options) {
   if (options.memory_bytes < kMinWorkerMemoryBytes) {
@@ -109,12 +113,11 @@ Status WorkerService::create_components() {
   RS_ASSIGN_OR_RETURN(
       scratch_, ScratchSpace::open(options_.scratch_directories, options_.scratch_limit_bytes));
   runs_ = std::make_unique<RunStore>(
-      *scratch_,
-      RunStore::Options{
-          .index_cache_bytes = std::max(layout.index_cache_bytes, run::kMinIndexCacheBytes),
-          .max_open_run_count = net::raise_open_file_limit() / 8,
-          .on_run_lost = report_lost_run,
-          .read_cache_limits = {get_read_cache_bytes, borrow_arena_bytes}});
+      *scratch_, RunStore::Options{
+                     .index_cache_bytes = std::max(layout.index_cache_bytes, kMinIndexCacheBytes),
+                     .max_open_run_count = net::raise_open_file_limit() / 8,
+                     .on_run_lost = report_lost_run,
+                     .read_cache_limits = {get_read_cache_bytes, borrow_arena_bytes}});
   RS_ASSIGN_OR_RETURN(arena_, TaskArena::create(layout.arena_bytes));
   server_options_.worker_id = scratch_->get_worker_id();
   server_options_.serving_bytes = layout.serving_bytes;

@@ -2,7 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "run/block_codec.h"
-#include "run/block_hash.h"
+#include "sort/byte_hash.h"
 
 using namespace rangesort;
 
@@ -41,7 +41,7 @@ void decode_with_valid_checksum(std::span<const std::byte> bytes, uint32_t recor
   if (!header.ok()) return;
   Bytes block(bytes.data(), bytes.data() + std::min<size_t>(bytes.size(), header->block_bytes));
   const uint64_t checksum =
-      run::hash_with_context(std::span(block).subspan(sizeof(uint64_t)), {0, 0});
+      sort::hash_with_context(std::span(block).subspan(sizeof(uint64_t)), {0, 0});
   std::memcpy(block.data(), &checksum, sizeof checksum);
   RS_CHECK(block.size() < header->block_bytes || run::verify_block(block, record_size, {}).ok());
   Bytes records(size_t{header->record_count} * record_size);
