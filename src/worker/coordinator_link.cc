@@ -17,11 +17,14 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
+// A coordinator that starts with its workers listens within milliseconds, and the longest delay is
+// small beside a takeover.
 constexpr milliseconds kMinRetryDelay(4);
 constexpr milliseconds kMaxRetryDelay(200);
 // As the silence timeout of a session. A successor waits no longer for this worker.
 constexpr milliseconds kWelcomeTimeout(4000);
-constexpr milliseconds kInitialHeartbeatInterval(250);
+constexpr milliseconds kInitialHeartbeatInterval(250);  // Until the first Welcome.
+// Half the silence timeout, since the session reads no message during a query.
 constexpr milliseconds kLeaderQueryTimeout(2000);
 constexpr milliseconds kLeaderQueryInterval(500);
 
@@ -127,7 +130,7 @@ class CoordinatorLink {
     }
   }
 
-  // A leader that is cut off from storage cannot learn of its successor. The session stays open
+  // A leader that is partitioned from storage cannot learn of its successor. The session stays open
   // meanwhile, so a storage outage of all coordinators costs no work.
   bool has_successor(const net::Address& address) {
     if (Clock::now() < next_leader_query_time_) return false;

@@ -1,7 +1,8 @@
 #include "worker/failure_cause.h"
-#include "input/input_errors.h"
 
 #include <absl/strings/cord.h>
+
+#include "input/input_errors.h"
 
 namespace rangesort::worker {
 namespace {

@@ -114,7 +114,8 @@ class SplitMapper {
                                 : RunSorter::count_passes(own_memory_.size(), record_size_,
                                                           task_.run_record_count())),
         sort_options_{state.run_set, state.resources.scratch, task_.needs_compression(),
-                      std::bind_front(&MapProgress::add_written_records, &progress_)},
+                      std::bind_front(&MapProgress::add_written_records, &progress_),
+                      std::bind_front(&SplitMapper::set_sorter_activity, this)},
         format_{record_size_, task_.record_terminator()},
         scanner_(task_.split_id(), state.extents.size(), format_),
         reader_(state.extents, {format_, memory.decompression, /*checks_headers=*/true},
@@ -143,6 +144,11 @@ class SplitMapper {
 
   bool has_bad_file() const { return !first_file_error_.ok(); }
   bool is_sorting() const { return !task_.writes_no_runs() && !has_bad_file(); }
+
+  // The time of background runs overlaps the task's own, and is not reported.
+  void set_sorter_activity(Activity activity) {
+    if (std::this_thread::get_id() == task_thread_id_) context_.set_activity(activity);
+  }
 
   Status add_records(const input::RecordBlock& block) {
     context_.set_activity(Activity::kSort);
@@ -184,7 +190,6 @@ class SplitMapper {
       return progress_.skip_records(run.record_count());
     }
     if (!state_.try_update_plan()) {
-      context_.set_activity(Activity::kSort);
       sorter->start_sort();
       RS_RETURN_IF_ERROR(state_.wait_for_plan());
     }
@@ -196,13 +201,11 @@ class SplitMapper {
     }
     run::RunSummary expected = {run.name(), run.record_count(), run.checksum(), 0,
                                 annotation.SerializeAsString()};
-    if (reader_.has_ended())
-      return record_run(store_run(*sorter, *state_.plan, expected, context_));
+    if (reader_.has_ended()) return record_run(store_run(*sorter, *state_.plan, expected));
     const bool uses_own_memory = borrowed_memory == nullptr;
     auto store = [this, sorter = std::move(sorter), memory = std::move(borrowed_memory),
                   plan = state_.plan, expected = std::move(expected)]() mutable {
-      TaskContext unreported_context({});
-      Result<run::RunSummary> summary = store_run(*sorter, *plan, expected, unreported_context);
+      Result<run::RunSummary> summary = store_run(*sorter, *plan, expected);
       sorter.reset();
       memory.reset();
       return summary;
@@ -233,8 +236,7 @@ class SplitMapper {
       if (has_bad_file()) sorter_->discard_records();
       RS_ASSIGN_OR_RETURN(
           const std::span<std::byte> buffer,
-          sorter_->start_load(is_sorting() ? count : std::min(count, max_digested_count),
-                              context_));
+          sorter_->start_load(is_sorting() ? count : std::min(count, max_digested_count)));
       context_.set_activity(Activity::kInputRead);
       RS_ASSIGN_OR_RETURN(const size_t size_bytes,
                           attach_failure_cause(reader_.read_records(buffer), ErrorSource::kInput));
@@ -245,8 +247,8 @@ class SplitMapper {
 
   // Thread-safe.
   Result<run::RunSummary> store_run(RunSorter& sorter, const run::RunPlan& plan,
-                                    const run::RunSummary& expected, TaskContext& context) const {
-    RS_ASSIGN_OR_RETURN(SortedFile run, sorter.write_run(plan, expected, context));
+                                    const run::RunSummary& expected) const {
+    RS_ASSIGN_OR_RETURN(SortedFile run, sorter.write_run(plan, expected));
     RS_RETURN_IF_ERROR(attach_failure_cause(
         state_.resources.runs.add_run(state_.run_set.get_id(), run.summary, std::move(run.file)),
         ErrorSource::kScratch));
@@ -263,8 +265,8 @@ class SplitMapper {
   Status record_run(const Result<run::RunSummary>& summary) {
     RS_RETURN_IF_ERROR(summary.status());
     state_.finished_runs[summary->name] = summary->stored_bytes;
-    *state_.result.add_stored_runs() = describe_run(summary->name);
-    state_.result.mutable_stored_runs()->rbegin()->set_stored_bytes(summary->stored_bytes);
+    proto::StoredRun& run = *state_.result.add_stored_runs() = describe_run(summary->name);
+    run.set_stored_bytes(summary->stored_bytes);
     return {};
   }
 
@@ -286,6 +288,7 @@ class SplitMapper {
   MapState& state_;
   const proto::MapTask& task_;
   TaskContext& context_;
+  const std::thread::id task_thread_id_ = std::this_thread::get_id();
   const uint32_t record_size_;
   const std::span<std::byte> own_memory_;
   MapProgress progress_;

@@ -63,9 +63,9 @@ class IndexedRun final : public partition::QueriedRun {
 };
 
 // Gives the same answers from the blocks, for any stride.
-class StoredRun final : public partition::QueriedRun {
+class DecodedRun final : public partition::QueriedRun {
  public:
-  StoredRun(const run::RunReader& reader, std::span<std::byte> workspace)
+  DecodedRun(const run::RunReader& reader, std::span<std::byte> workspace)
       : reader_(reader), workspace_(workspace) {}
 
   uint64_t get_record_count() const override { return reader_.get_end_position().ordinal; }
@@ -95,29 +95,29 @@ class StoredRun final : public partition::QueriedRun {
 
 }  // namespace
 
-Status execute_query(const proto::Query& query, const ActiveJob& job, RunStore& runs,
-                     TaskContext& context, proto::TaskResult& result) {
+Status execute_query_task(const proto::Query& query, const ActiveJob& job, RunStore& runs,
+                          TaskContext& context, proto::TaskResult& result) {
   RS_RETURN_IF_ERROR(inject_fault("query.start"));
-  const uint32_t key_size = job.plan->layout.get_key_size();
+  const uint32_t key_size = job.layout.get_key_size();
   RS_ASSIGN_OR_RETURN(auto evaluator, partition::QueryEvaluator::create(query, key_size));
   std::vector<std::byte> workspace(run::kRunWorkspaceBytes);
   context.set_activity(Activity::kScratchRead);
   for (const uint32_t run_id : query.run_ids()) {
     std::shared_ptr<const run::RunReader> reader;
     const Status status = [&]() -> Status {
-      const auto suffices = [&](const run::KeyIndexReader& index) {
+      const auto has_queried_keys = [&](const run::KeyIndexReader& index) {
         return query.record_stride() == 0 || query.record_stride() >= index.shape.ordinals.stride;
       };
       std::optional<run::KeyIndexReader> index = runs.find_key_index(job.ranks->seal_hash, run_id);
-      if (!index || !suffices(*index)) {
+      if (!index || !has_queried_keys(*index)) {
         RS_ASSIGN_OR_RETURN(reader, runs.get_run_reader(job.ranks->seal_hash, run_id));
         index = reader->open_key_index(/*loads_range=*/false);
       }
-      if (suffices(*index)) {
+      if (has_queried_keys(*index)) {
         IndexedRun run(*index, run_id, workspace);
         return evaluator.add_run(run);
       }
-      StoredRun run(*reader, workspace);
+      DecodedRun run(*reader, workspace);
       return evaluator.add_run(run);
     }();
     if (!status.ok()) {

@@ -7,7 +7,7 @@
 
 namespace rangesort::worker {
 
-Status execute_query(const proto::Query& query, const ActiveJob& job, RunStore& runs,
-                     TaskContext& context, proto::TaskResult& result);
+Status execute_query_task(const proto::Query& query, const ActiveJob& job, RunStore& runs,
+                          TaskContext& context, proto::TaskResult& result);
 
 }  // namespace rangesort::worker

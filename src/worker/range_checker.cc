@@ -36,8 +36,9 @@ Status RangeChecker::add_records(std::span<const std::byte> records) {
   return absl::OkStatus();
 }
 
-Result<proto::RangeFile> RangeChecker::finish(storage::Storage& storage, const std::string& url,
-                                              uint32_t range_count) const {
+Result<proto::RangeFile> RangeChecker::describe_file(storage::Storage& storage,
+                                                     const std::string& url,
+                                                     uint32_t range_count) const {
   proto::RangeFile file = state_.summary;
   file.set_url(url);
   RS_RETURN_IF_ERROR(

@@ -38,8 +38,8 @@ class RangeChecker {
 
   // Returns the description of the finished file at `url`, one of the job's `range_count`. May
   // stage its block checksums beside it.
-  Result<proto::RangeFile> finish(storage::Storage& storage, const std::string& url,
-                                  uint32_t range_count) const;
+  Result<proto::RangeFile> describe_file(storage::Storage& storage, const std::string& url,
+                                         uint32_t range_count) const;
 
  private:
   const sort::RecordLayout& layout_;

@@ -29,9 +29,9 @@ class RangeMerger {
         resources_(resources),
         context_(context),
         writer_(writer),
-        record_size_(job.plan->layout.get_record_size()),
-        checker_(job.plan->layout) {
-    const uint32_t key_size = job.plan->layout.get_key_size();
+        record_size_(job.layout.get_record_size()),
+        checker_(job.layout) {
+    const uint32_t key_size = job.layout.get_key_size();
     const uint32_t run_count = job.locations->get_run_count();
     memory_bytes_ = record_size_ * get_window_capacity(context.get_memory().memory_bytes,
                                                        record_size_, key_size, run_count);
@@ -160,7 +160,7 @@ class RangeMerger {
         merger.reset();
         RS_ASSIGN_OR_RETURN(const fetch::SliceList slices,
                             batch.read_window(window_index, workspace));
-        merger = sort::make_record_merger(job_.plan->layout, slices, workspace);
+        merger = sort::make_record_merger(job_.layout, slices, workspace);
         window_end_bytes += batch.count_records(window_index) * record_size_;
       }
       RS_ASSIGN_OR_RETURN(
@@ -216,11 +216,10 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
                       attach_failure_cause(storage::get_storage(url), ErrorSource::kOutput));
   RS_ASSIGN_OR_RETURN(
       const std::unique_ptr<output::RangeWriter> writer,
-      attach_failure_cause(
-          output::RangeWriter::create(*storage,
-                                      {url, task.compression(), job.plan->layout.get_record_size()},
-                                      output_buffer->get_span()),
-          ErrorSource::kOutput));
+      attach_failure_cause(output::RangeWriter::create(
+                               *storage, {url, task.compression(), job.layout.get_record_size()},
+                               output_buffer->get_span()),
+                           ErrorSource::kOutput));
 
   RangeMerger merger(task, job, resources, context, *writer);
   RS_RETURN_IF_ERROR(merger.write_windows(result.attempt().index()));
@@ -228,7 +227,7 @@ Status execute_reduce_task(const proto::ReduceTask& task, const ActiveJob& job,
   RS_RETURN_IF_ERROR(attach_failure_cause(writer->finish(), ErrorSource::kOutput));
   RS_ASSIGN_OR_RETURN(
       *result.mutable_range_file(),
-      attach_failure_cause(merger.get_checker().finish(*storage, url, task.range_count()),
+      attach_failure_cause(merger.get_checker().describe_file(*storage, url, task.range_count()),
                            ErrorSource::kOutput));
   result.mutable_range_file()->set_version(writer->get_version());
   result.mutable_range_file()->set_stored_bytes(writer->get_stored_bytes());

@@ -15,24 +15,22 @@ namespace {
 // Accounts for the time and the progress of the source of a file that is being written.
 class MonitoredSource final : public sort::RecordSource {
  public:
-  MonitoredSource(sort::RecordSource& source, TaskContext& context,
-                  const std::function<Status(uint64_t)>& on_written)
-      : source_(source), context_(context), on_written_(on_written) {}
+  MonitoredSource(sort::RecordSource& source, const RunSorter::Options& options)
+      : source_(source), options_(options) {}
 
   Result<size_t> read_records(std::span<std::byte> output) override {
-    context_.set_activity(Activity::kSort);
+    options_.set_activity(Activity::kSort);
     RS_ASSIGN_OR_RETURN(
         const size_t record_count,
         attach_failure_cause(source_.read_records(output), ErrorSource::kComputation));
-    context_.set_activity(Activity::kScratchWrite);
-    RS_RETURN_IF_ERROR(on_written_(record_count));
+    options_.set_activity(Activity::kScratchWrite);
+    RS_RETURN_IF_ERROR(options_.on_written(record_count));
     return record_count;
   }
 
  private:
   sort::RecordSource& source_;
-  TaskContext& context_;
-  const std::function<Status(uint64_t)>& on_written_;
+  const RunSorter::Options& options_;
 };
 
 }  // namespace
@@ -54,9 +52,8 @@ RunSorter::RunSorter(const Options& options, std::span<std::byte> memory)
       staging_(memory.first(get_staging_bytes(memory.size()))),
       chunk_plan_(std::make_shared<run::RunPlan>(run::RunPlan{options.run_set.get_layout()})) {}
 
-Result<std::span<std::byte>> RunSorter::start_load(uint64_t max_record_count,
-                                                   TaskContext& context) {
-  if (load_record_count_ > 0) RS_RETURN_IF_ERROR(spill_load(context));
+Result<std::span<std::byte>> RunSorter::start_load(uint64_t max_record_count) {
+  if (load_record_count_ > 0) RS_RETURN_IF_ERROR(spill_load());
   const uint64_t record_count =
       std::min(max_record_count, get_chunk_capacity(memory_.size(), record_size_));
   std::span<std::byte> memory = memory_.subspan(staging_.size());
@@ -73,37 +70,41 @@ void RunSorter::add_records(uint64_t record_count) {
   sorter_->index_records(load_record_count_);
 }
 
-Status RunSorter::spill_load(TaskContext& context) {
-  context.set_activity(Activity::kSort);
+void RunSorter::start_sort() {
+  options_.set_activity(Activity::kSort);
+  sorter_->start_sort(load_record_count_);
+}
+
+Status RunSorter::spill_load() {
   start_sort();
   const run::RunSummary summary = {chunks_.size(), std::exchange(load_record_count_, 0)};
-  RS_ASSIGN_OR_RETURN(SortedFile chunk, write_file(*chunk_plan_, summary, *sorter_, context));
+  RS_ASSIGN_OR_RETURN(SortedFile chunk, write_file(*chunk_plan_, summary, *sorter_));
   chunks_.push_back(std::move(chunk));
   return {};
 }
 
-Result<SortedFile> RunSorter::write_run(const run::RunPlan& plan, const run::RunSummary& expected,
-                                        TaskContext& context) {
-  const auto write_unchecked_run = [&]() -> Result<SortedFile> {
-    if (chunks_.empty()) {
-      context.set_activity(Activity::kSort);
-      start_sort();
-      return write_file(plan, expected, *sorter_, context);
+Result<SortedFile> RunSorter::write_unchecked_run(const run::RunPlan& plan,
+                                                  const run::RunSummary& summary) {
+  if (chunks_.empty()) {
+    start_sort();
+    return write_file(plan, summary, *sorter_);
+  }
+  RS_RETURN_IF_ERROR(spill_load());
+  const size_t fan_in = get_max_merge_fan_in(memory_.size());
+  while (chunks_.size() > fan_in) {
+    std::vector<SortedFile> chunks = std::exchange(chunks_, {});
+    for (size_t begin = 0; begin < chunks.size(); begin += fan_in) {
+      const auto first = std::make_move_iterator(chunks.begin()) + begin;
+      const std::vector<SortedFile> group(first, first + std::min(fan_in, chunks.size() - begin));
+      RS_ASSIGN_OR_RETURN(SortedFile merged, merge_chunks(group, *chunk_plan_, {begin}));
+      chunks_.push_back(std::move(merged));
     }
-    RS_RETURN_IF_ERROR(spill_load(context));
-    const size_t fan_in = get_max_merge_fan_in(memory_.size());
-    while (chunks_.size() > fan_in) {
-      std::vector<SortedFile> chunks = std::exchange(chunks_, {});
-      for (size_t begin = 0; begin < chunks.size(); begin += fan_in) {
-        const auto first = std::make_move_iterator(chunks.begin()) + begin;
-        const std::vector<SortedFile> group(first, first + std::min(fan_in, chunks.size() - begin));
-        RS_ASSIGN_OR_RETURN(SortedFile merged, merge_chunks(group, *chunk_plan_, {begin}, context));
-        chunks_.push_back(std::move(merged));
-      }
-    }
-    return merge_chunks(std::exchange(chunks_, {}), plan, expected, context);
-  };
-  RS_ASSIGN_OR_RETURN(SortedFile run, write_unchecked_run());
+  }
+  return merge_chunks(std::exchange(chunks_, {}), plan, summary);
+}
+
+Result<SortedFile> RunSorter::write_run(const run::RunPlan& plan, const run::RunSummary& expected) {
+  RS_ASSIGN_OR_RETURN(SortedFile run, write_unchecked_run(plan, expected));
   if (run.summary.record_count == expected.record_count &&
       run.summary.checksum == expected.checksum) {
     return run;
@@ -116,8 +117,7 @@ Result<SortedFile> RunSorter::write_run(const run::RunPlan& plan, const run::Run
 }
 
 Result<SortedFile> RunSorter::merge_chunks(std::span<const SortedFile> chunks,
-                                           const run::RunPlan& plan, run::RunSummary summary,
-                                           TaskContext& context) {
+                                           const run::RunPlan& plan, run::RunSummary summary) {
   struct ChunkScan {
     std::unique_ptr<run::RunReader> reader;
     std::span<std::byte> buffer;
@@ -139,20 +139,20 @@ Result<SortedFile> RunSorter::merge_chunks(std::span<const SortedFile> chunks,
   }
   const auto read_block = [&](size_t index) {
     ChunkScan& scan = scans[index];
-    context.set_activity(Activity::kScratchRead);
+    options_.set_activity(Activity::kScratchRead);
     auto records = scan.reader->read_next_block(scan.cursor, scan.buffer, workspace);
-    context.set_activity(Activity::kSort);
+    options_.set_activity(Activity::kSort);
     return attach_failure_cause(std::move(records), ErrorSource::kScratch);
   };
   const std::unique_ptr<sort::RecordSource> merger =
       sort::make_record_merger(chunk_plan_->layout, scans.size(), read_block);
-  return write_file(plan, summary, *merger, context);
+  return write_file(plan, summary, *merger);
 }
 
 // Takes the name, the record count and the annotation from `summary`.
 Result<SortedFile> RunSorter::write_file(const run::RunPlan& plan, const run::RunSummary& summary,
-                                         sort::RecordSource& source, TaskContext& context) {
-  context.set_activity(Activity::kScratchWrite);
+                                         sort::RecordSource& source) {
+  options_.set_activity(Activity::kScratchWrite);
   ScratchSpace& scratch = options_.scratch;
   const uint64_t max_bytes = run::get_max_run_file_bytes(plan, summary.record_count) +
                              summary.annotation.size() + sizeof(uint64_t);
@@ -175,7 +175,7 @@ Result<SortedFile> RunSorter::write_file(const run::RunPlan& plan, const run::Ru
   if (is_scarce) {
     options.on_growth = [&](uint64_t file_bytes) { return scratch.extend_file(file, file_bytes); };
   }
-  MonitoredSource monitored_source(source, context, options_.on_written);
+  MonitoredSource monitored_source(source, options_);
   RS_ASSIGN_OR_RETURN(
       run::RunSummary written,
       attach_failure_cause(run::write_run(plan, options, monitored_source), ErrorSource::kScratch));

@@ -20,8 +20,7 @@ struct SortedFile {
 };
 
 // Sorts one run, whose records arrive in loads of memory. If there are several loads, each is
-// spilled as a sorted chunk, and the chunks are merged. Errors have a failure cause. A `context`
-// argument gets only the activities.
+// spilled as a sorted chunk, and the chunks are merged. Errors have a failure cause.
 class RunSorter {
  public:
   struct Options {
@@ -30,6 +29,7 @@ class RunSorter {
     bool needs_compression;  // As in MapTask.
     // Gets the number of records after each part of each pass. Its error ends the pass.
     std::function<Status(uint64_t record_count)> on_written;
+    std::function<void(Activity)> set_activity;
   };
 
   // Returns how many times a sorter with `memory_bytes` writes each of `record_count` records.
@@ -38,10 +38,10 @@ class RunSorter {
   // `options` and `memory` must outlive the sorter.
   RunSorter(const Options& options, std::span<std::byte> memory);
 
-  // Spills any records, and returns room for 1 to `max_record_count` more.
-  Result<std::span<std::byte>> start_load(uint64_t max_record_count, TaskContext& context);
+  // Spills any records, and returns a buffer for 1 to `max_record_count` more.
+  Result<std::span<std::byte>> start_load(uint64_t max_record_count);
 
-  // Takes the next records of that room, which should still be in the processor's cache.
+  // Takes the next records of that buffer, which should still be in the processor's cache.
   void add_records(uint64_t record_count);
 
   // Drops all records so far.
@@ -51,19 +51,19 @@ class RunSorter {
   }
 
   // Optional. Does a part of the work of write_run, for which no cuts are needed.
-  void start_sort() { sorter_->start_sort(load_record_count_); }
+  void start_sort();
 
   // Returns a file with the name and the annotation of `expected`, or an error if its records do
   // not have that count and checksum. Requires: the last load has records.
-  Result<SortedFile> write_run(const run::RunPlan& plan, const run::RunSummary& expected,
-                               TaskContext& context);
+  Result<SortedFile> write_run(const run::RunPlan& plan, const run::RunSummary& expected);
 
  private:
-  Status spill_load(TaskContext& context);
+  Status spill_load();
+  Result<SortedFile> write_unchecked_run(const run::RunPlan& plan, const run::RunSummary& summary);
   Result<SortedFile> merge_chunks(std::span<const SortedFile> chunks, const run::RunPlan& plan,
-                                  run::RunSummary summary, TaskContext& context);
+                                  run::RunSummary summary);
   Result<SortedFile> write_file(const run::RunPlan& plan, const run::RunSummary& summary,
-                                sort::RecordSource& source, TaskContext& context);
+                                sort::RecordSource& source);
 
   const Options& options_;
   const uint32_t record_size_;

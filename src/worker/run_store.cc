@@ -73,6 +73,19 @@ const ScratchFile* RunStore::find_file(uint64_t run_set_id, uint64_t run_name) c
   return file == set->second.files.end() ? nullptr : &file->second;
 }
 
+void RunStore::extract_run(uint64_t run_set_id, uint64_t run_name, RemovedRuns& removed) {
+  if (find_file(run_set_id, run_name) == nullptr) return;
+  removed.push_back({std::move(sets_.at(run_set_id).files.extract(run_name).mapped())});
+  if (is_active(run_set_id) && open_readers_.contains(run_name)) {
+    removed.back().reader = std::move(open_readers_.extract(run_name).mapped());
+  }
+}
+
+void RunStore::extract_all_runs(uint64_t run_set_id, RemovedRuns& removed) {
+  const auto& files = sets_[run_set_id].files;
+  while (!files.empty()) extract_run(run_set_id, files.begin()->first, removed);
+}
+
 void RunStore::activate_set(ActiveSet set) {
   ReadersByName closed_readers;
   const MutexLock lock(&mutex_);
@@ -115,16 +128,14 @@ Status RunStore::add_run(uint64_t run_set_id, const run::RunSummary& summary, Sc
     index_cache_.insert_value(make_packed_index_key(run_set_id, summary.name),
                               std::as_bytes(std::span(summary.key_index)));
   }
-  FilesByName::node_type replaced_file;
-  ReadersByName::node_type replaced_reader;
+  RemovedRuns replaced;
   const MutexLock lock(&mutex_);
   if (!is_active(run_set_id)) {
     return make_error(StatusCode::kCancelled, "run_set_id={:016x} is no longer active", run_set_id);
   }
   StoredSet& set = sets_.at(run_set_id);
   set.last_use_time = Clock::now();
-  replaced_file = set.files.extract(summary.name);
-  replaced_reader = open_readers_.extract(summary.name);
+  extract_run(run_set_id, summary.name, replaced);
   set.files.emplace(summary.name, std::move(file));
   return absl::OkStatus();
 }
@@ -139,41 +150,28 @@ std::optional<run::KeyIndexReader> RunStore::find_key_index(uint64_t seal_hash,
   return run::unpack_key_index(bytes, active_.plan->layout.get_key_size());
 }
 
-std::vector<ScratchFile> RunStore::remove_runs(uint64_t run_set_id,
-                                               std::span<const uint64_t> run_names) {
-  std::vector<ScratchFile> files;
-  ReadersByName closed_readers;
+RunStore::RemovedRuns RunStore::remove_runs(uint64_t run_set_id,
+                                            std::span<const uint64_t> run_names) {
+  RemovedRuns removed;
   const MutexLock lock(&mutex_);
-  for (const uint64_t name : run_names) {
-    if (find_file(run_set_id, name) == nullptr) continue;
-    files.push_back(std::move(sets_.at(run_set_id).files.extract(name).mapped()));
-    if (is_active(run_set_id)) closed_readers.insert(open_readers_.extract(name));
-  }
-  return files;
+  for (const uint64_t name : run_names) extract_run(run_set_id, name, removed);
+  return removed;
 }
 
-std::vector<ScratchFile> RunStore::remove_set(uint64_t run_set_id) {
-  std::vector<ScratchFile> files;
-  ReadersByName closed_readers;
+RunStore::RemovedRuns RunStore::remove_set(uint64_t run_set_id) {
+  RemovedRuns removed;
   const MutexLock lock(&mutex_);
-  if (is_active(run_set_id)) {
-    active_ = {};
-    closed_readers.swap(open_readers_);
-  }
-  if (auto set = sets_.extract(run_set_id)) {
-    for (auto& [name, file] : set.mapped().files) files.push_back(std::move(file));
-  }
-  return files;
+  extract_all_runs(run_set_id, removed);
+  sets_.erase(run_set_id);
+  if (is_active(run_set_id)) active_ = {};
+  return removed;
 }
 
 void RunStore::delete_unused_runs(ScratchSpace::TimePoint cutoff) {
-  std::vector<FilesByName> expired_files;
-  ReadersByName closed_readers;
+  RemovedRuns expired;
   const MutexLock lock(&mutex_);
-  for (auto& [run_set_id, set] : sets_) {
-    if (set.last_use_time >= cutoff) continue;
-    expired_files.emplace_back().swap(set.files);
-    if (is_active(run_set_id)) closed_readers.swap(open_readers_);
+  for (const auto& [run_set_id, set] : sets_) {
+    if (set.last_use_time < cutoff) extract_all_runs(run_set_id, expired);
   }
   std::erase_if(sets_, [&](const auto& entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return entry.second.files.empty() && !is_active(entry.first);
@@ -252,18 +250,15 @@ void RunStore::report_lost_run(uint64_t seal_hash, uint32_t run_id, const run::R
 
 void RunStore::discard_copy(uint64_t run_set_id, uint64_t run_name, const std::string& path,
                             const Status& reason) {
-  FilesByName::node_type lost_file;
-  ReadersByName::node_type lost_reader;
+  RemovedRuns lost;
   {
     const MutexLock lock(&mutex_);
-    if (const ScratchFile* file = find_file(run_set_id, run_name)) {
-      if (file->get_path() != path) return;
-      lost_file = sets_.at(run_set_id).files.extract(run_name);
-      if (is_active(run_set_id)) lost_reader = open_readers_.extract(run_name);
-    }
+    const ScratchFile* file = find_file(run_set_id, run_name);
+    if (file != nullptr && file->get_path() != path) return;
+    extract_run(run_set_id, run_name, lost);
     options_.on_run_lost(run_set_id, run_name, reason);
   }
-  if (lost_file) log_warning("run_lost run_name={:016x}: {}", run_name, get_message(reason));
+  if (!lost.empty()) log_warning("run_lost run_name={:016x}: {}", run_name, get_message(reason));
 }
 
 }  // namespace rangesort::worker

@@ -43,6 +43,13 @@ class RunStore final : public fetch::RunSource {
     std::shared_ptr<const RankedRuns> ranks;  // Null before the seal.
   };
 
+  // Destruction closes and deletes the run, and so may wait for a disk.
+  struct RemovedRun {
+    ScratchFile file;
+    std::shared_ptr<const run::RunReader> reader;  // Null unless the run was open.
+  };
+  using RemovedRuns = std::vector<RemovedRun>;
+
   // Adopts the runs that earlier processes left in `scratch`, which must outlive the store.
   RunStore(ScratchSpace& scratch, Options options);
   ~RunStore() override;
@@ -66,9 +73,9 @@ class RunStore final : public fetch::RunSource {
   // Returns the key index that add_run kept in memory, if it is still there.
   std::optional<run::KeyIndexReader> find_key_index(uint64_t seal_hash, uint32_t run_id) const;
 
-  // Neither waits for a disk. Destroying the result deletes the runs.
-  std::vector<ScratchFile> remove_runs(uint64_t run_set_id, std::span<const uint64_t> run_names);
-  std::vector<ScratchFile> remove_set(uint64_t run_set_id);
+  // Neither waits for a disk.
+  RemovedRuns remove_runs(uint64_t run_set_id, std::span<const uint64_t> run_names);
+  RemovedRuns remove_set(uint64_t run_set_id);
 
   // Deletes the runs of the sets that were last activated, read or written before `cutoff`.
   void delete_unused_runs(ScratchSpace::TimePoint cutoff);
@@ -79,12 +86,11 @@ class RunStore final : public fetch::RunSource {
                        const Status& reason) override;
 
  private:
-  using FilesByName = std::map<uint64_t, ScratchFile>;
   using ReadersByName = std::map<uint64_t, std::shared_ptr<const run::RunReader>>;
 
   struct StoredSet {
     ScratchSpace::TimePoint last_use_time;
-    FilesByName files;
+    std::map<uint64_t, ScratchFile> files;  // By run name.
   };
 
   bool is_active(uint64_t run_set_id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -92,6 +98,11 @@ class RunStore final : public fetch::RunSource {
   Result<uint64_t> get_run_name(uint64_t seal_hash, uint32_t run_id) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   const ScratchFile* find_file(uint64_t run_set_id, uint64_t run_name) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Both move runs to `removed`. An absent run is ignored.
+  void extract_run(uint64_t run_set_id, uint64_t run_name, RemovedRuns& removed)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void extract_all_runs(uint64_t run_set_id, RemovedRuns& removed)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Result<std::shared_ptr<const run::RunReader>> open_run(const ActiveSet& set,

@@ -16,6 +16,7 @@
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
+#include "base/page_cache.h"
 #include "base/random_id.h"
 #include "storage/posix_files.h"
 #include "storage/url.h"
@@ -260,8 +261,7 @@ void ScratchSpace::measure_capacity() {
 // A file system without O_DIRECT is not probed: only the duration matters.
 void ScratchSpace::probe_disk() const {
   std::ignore = inject_fault("scratch.probe");
-  constexpr size_t kBlockBytes = 4096;
-  alignas(kBlockBytes) char block[kBlockBytes];
+  alignas(kDirectIoAlignmentBytes) char block[kDirectIoAlignmentBytes];
   const FileDescriptor file(::open(probe_path_.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
   std::ignore = ::read(file.get(), block, sizeof(block));
 }

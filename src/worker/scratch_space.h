@@ -70,11 +70,12 @@ class ScratchSpace {
   // Call it once, before create_file.
   std::vector<RecoveredRun> recover_files();
 
-  // Returns an unused temporary path for at most `max_bytes`, and reserves nothing. The directories
-  // with room for that take turns. If none has it, the file may still compress into the largest.
+  // Returns an unused temporary path for at most `max_bytes`, and reserves nothing. Chooses
+  // round-robin among the directories with that much space. If none has it, the file may still
+  // compress into the largest.
   Result<ScratchFile> create_file(uint64_t max_bytes);
 
-  // Reserves `size_bytes` for `file` if both its file system and the limit have room for them.
+  // Reserves `size_bytes` for `file` if both its file system and the limit have space for them.
   bool try_reserve_bytes(ScratchFile& file, uint64_t size_bytes);
 
   // Raises the reservation of `file` to at least `size_bytes`. Returns kResourceExhausted if that

@@ -89,7 +89,7 @@ Status TaskExecutor::execute_task(RunningTask& running, proto::TaskResult& resul
   }
   const ActiveJob& job = *running.job;
   if (task.has_query()) {
-    return execute_query(task.query(), job, resources_.runs, context, result);
+    return execute_query_task(task.query(), job, resources_.runs, context, result);
   }
   // Reducers on all hosts wait for this host's serving threads, so those get the CPU first. On
   // Linux, nice(2) applies to the calling thread.

@@ -63,7 +63,7 @@ class TaskTest : public testing::Test {
     RankedRuns ranks{job_ ? job_->ranks->seal_hash + 1 : 1};
     for (const proto::RunSummary& run : split.runs()) ranks.names.push_back(run.name());
     job_ = std::make_shared<ActiveJob>(
-        ActiveJob{plan_, std::make_shared<RankedRuns>(ranks),
+        ActiveJob{layout_, std::make_shared<RankedRuns>(ranks),
                   std::make_shared<fetch::RunLocationTable>(ranks.seal_hash, ranks.names.size())});
     runs_->activate_set({kRunSetId, plan_, job_->ranks});
   }

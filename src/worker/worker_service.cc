@@ -21,6 +21,7 @@
 namespace rangesort::worker {
 namespace {
 
+// Also that of the disk probe, so a stall is known before reducers report the holder.
 constexpr std::chrono::seconds kMaintenancePeriod(1);
 // Before the read cache borrows the arena. Exceeds the wait for a next task, since each loan costs
 // the page faults of the whole arena.
@@ -250,8 +251,6 @@ Status WorkerService::apply_context(const proto::JobContext& context) {
   if (!plan_ || plan_->cuts_hash != cuts_hash) {
     plan_ = std::make_shared<const run::RunPlan>(run::RunPlan{
         run_set_->get_layout(), cuts_hash, sort::read_cut_messages(context.partitioning().cuts())});
-    if (job_)
-      job_ = std::make_shared<const ActiveJob>(ActiveJob{plan_, job_->ranks, job_->locations});
   }
   runs_->activate_set({run_set_->get_id(), plan_, job_ ? job_->ranks : nullptr});
   run_set_->set_plan(context.has_partitioning() ? plan_ : nullptr);
@@ -267,7 +266,7 @@ Status WorkerService::apply_ranks(const proto::RunRanks& ranks) {
   if (job_ && job_->ranks->seal_hash == seal_hash) return absl::OkStatus();
   executor_->abort_reduces_and_queries();
   job_ = std::make_shared<const ActiveJob>(
-      ActiveJob{plan_,
+      ActiveJob{run_set_->get_layout(),
                 std::make_shared<const RankedRuns>(
                     RankedRuns{seal_hash, {ranks.run_names().begin(), ranks.run_names().end()}}),
                 std::make_shared<fetch::RunLocationTable>(seal_hash, ranks.run_names_size())});
@@ -305,10 +304,10 @@ void WorkerService::delete_runs(const proto::RunDeletion& deletion) {
   const uint64_t run_set_id = deletion.run_set_id();
   const std::span names(deletion.run_names().data(), deletion.run_names().size());
   if (names.empty() && run_set_ && run_set_->get_id() == run_set_id) deactivate_run_set();
-  const auto files = std::make_shared<std::vector<ScratchFile>>(
+  const auto removed = std::make_shared<RunStore::RemovedRuns>(
       names.empty() ? runs_->remove_set(run_set_id) : runs_->remove_runs(run_set_id, names));
-  maintenance_thread_->post_work([this, files] {
-    files->clear();
+  maintenance_thread_->post_work([this, removed] {
+    removed->clear();
     scratch_->measure_capacity();
     outbox_.add_message(create_heartbeat());  // The next job's maps are assigned by free space.
   });
