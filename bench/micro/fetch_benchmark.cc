@@ -46,8 +46,9 @@ void measure_strategy(const TestRuns& runs, size_t slice_record_count, const Str
   RS_CHECK(locations.apply_update(update).ok());
 
   const auto create_client = [&] {
-    return fetch::FetchClient::create({"reducer", layout.serving_bytes, 1, [](const auto&) {}},
-                                      secret, source.get_sweep());
+    return std::make_unique<fetch::FetchClient>(
+        fetch::FetchClientOptions{"reducer", layout.serving_bytes, 1, [](const auto&) {}}, secret,
+        source.get_sweep());
   };
   std::unique_ptr<fetch::FetchClient> client = create_client();
   const proto::Interval interval = runs.make_interval(slice_record_count, 2 * slice_record_count);

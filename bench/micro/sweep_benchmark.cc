@@ -72,8 +72,9 @@ void measure_workload(const Workload& workload) {
   const auto start_time = std::chrono::steady_clock::now();
   std::atomic<size_t> next_range_index = 0;
   const auto reduce_ranges = [&] {
-    const auto client = fetch::FetchClient::create(
-        {"reducer", serving_bytes, 1, [](const auto&) {}}, secret, source.get_sweep());
+    const auto client = std::make_unique<fetch::FetchClient>(
+        fetch::FetchClientOptions{"reducer", serving_bytes, 1, [](const auto&) {}}, secret,
+        source.get_sweep());
     for (size_t index = 0; (index = next_range_index++) < workload.range_count;) {
       Random random(index);
       std::uniform_real_distribution fraction;

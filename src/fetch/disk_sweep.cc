@@ -19,7 +19,7 @@ struct DiskSweep::Entry {
   size_t taken_count = 0;  // Of the ranges.
   size_t loaded_count = 0;
   bool is_cancelled = false;
-  // Stands for the handle. A thread that is loading a range has another reference.
+  // The reference of the handle. A thread that is loading a range has another reference.
   std::shared_ptr<Entry> self;
 
   bool is_loaded() const { return loaded_count == request.ranges.size(); }

@@ -1,11 +1,7 @@
 #include "fetch/fetch_client.h"
 
-#include <atomic>
-#include <semaphore>
-
 #include "base/aligned_buffer.h"
 #include "base/logging.h"
-#include "fetch/fetch_limits.h"
 #include "fetch/fetch_schedule.h"
 #include "fetch/fetch_transfer.h"
 #include "net/socket.h"
@@ -22,18 +18,8 @@ constexpr auto kPollInterval = 100ms;
 // While a run has no holder that sends data, so that a new location is used promptly.
 constexpr auto kBlockedPollInterval = 20ms;
 constexpr auto kLogInterval = 1s;
+// What the least staging memory leaves beside the workspace and one block buffer.
 constexpr size_t kReceiveBufferBytes = 248 * kKiB;
-
-// What the reducers of one worker share.
-struct ClientState {
-  const FetchClientOptions options;
-  DiskSweep& local_sweep;
-  const size_t max_transfer_count;
-  const size_t fan_out_count;
-  const size_t max_waiting_count;
-  FetchConnectionPool pool;
-  std::counting_semaphore<> fan_out_permits;  // Each allows fan_out_count requests.
-};
 
 uint64_t estimate_stored_bytes(const BatchRequest& request) {
   const uint64_t record_bytes =
@@ -41,18 +27,20 @@ uint64_t estimate_stored_bytes(const BatchRequest& request) {
   return static_cast<uint64_t>(request.stored_fraction * static_cast<double>(record_bytes));
 }
 
+}  // namespace
+
 // Runs the transfers of one batch, as its FetchSchedule directs.
-class BatchFetch {
+class FetchClient::BatchFetch {
  public:
-  BatchFetch(ClientState& client, const BatchRequest& request, uint32_t seed)
+  BatchFetch(FetchClient& client, const BatchRequest& request, uint32_t seed)
       : client_(client),
         request_(request),
         batch_(*request.batch),
         schedule_(batch_.get_delivered_runs(),
                   {.seed = seed,
-                   .max_request_count = client.max_transfer_count,
+                   .max_request_count = client.max_transfer_count_,
                    .batch_bytes = estimate_stored_bytes(request),
-                   .max_waiting_count = client.max_waiting_count,
+                   .max_waiting_count = client.limits_.get_persistent_connection_count(),
                    .get_fan_out_count = [this] { return acquire_fan_out_count(); }},
                   Clock::now()) {
     std::span<std::byte> staging = request.staging;
@@ -62,7 +50,7 @@ class BatchFetch {
       buffers_.free_blocks.push_back(take_prefix(staging, run::kMaxBlockBytes));
     } while (staging.size() >= run::kMaxBlockBytes &&
              buffers_.free_blocks.size() <
-                 std::max(client.max_transfer_count, client.fan_out_count));
+                 std::max(client.max_transfer_count_, client.fan_out_count_));
     schedule_.set_locations(request.locations->get_snapshot());
   }
 
@@ -94,15 +82,15 @@ class BatchFetch {
   };
 
   size_t acquire_fan_out_count() {
-    if (transfers_.size() >= permit_count_ * client_.fan_out_count &&
-        client_.fan_out_permits.try_acquire()) {
+    if (transfers_.size() >= permit_count_ * client_.fan_out_count_ &&
+        client_.fan_out_permits_.try_acquire()) {
       ++permit_count_;
     }
-    return permit_count_ * client_.fan_out_count;
+    return permit_count_ * client_.fan_out_count_;
   }
 
   void release_fan_out(size_t kept_count) {
-    for (; permit_count_ > kept_count; --permit_count_) client_.fan_out_permits.release();
+    for (; permit_count_ > kept_count; --permit_count_) client_.fan_out_permits_.release();
   }
 
   void update_assignments() {
@@ -127,7 +115,7 @@ class BatchFetch {
     const bool is_blocked = schedule_.is_blocked();
     poll_interval_ = is_blocked ? kBlockedPollInterval : kPollInterval;
     next_check_time_ = now + poll_interval_;
-    if (const auto problem = schedule_.take_report()) client_.options.report_problem(*problem);
+    if (const auto problem = schedule_.take_report()) client_.options_.report_problem(*problem);
     return is_blocked;
   }
 
@@ -141,9 +129,9 @@ class BatchFetch {
     while (const std::optional<FetchSchedule::Request> scheduled = schedule_.start_request()) {
       transfers_.push_back({scheduled->holder_index, create_transfer(*scheduled)});
     }
-    release_fan_out(transfers_.size() <= client_.max_transfer_count
+    release_fan_out(transfers_.size() <= client_.max_transfer_count_
                         ? 0
-                        : divide_rounding_up(transfers_.size(), client_.fan_out_count));
+                        : divide_rounding_up(transfers_.size(), client_.fan_out_count_));
   }
 
   std::unique_ptr<FetchTransfer> create_transfer(const FetchSchedule::Request& scheduled) {
@@ -153,10 +141,10 @@ class BatchFetch {
     request.set_seal_hash(batch_.get_shape().seal_hash);
     request.mutable_run_ids()->Add(scheduled.run_ids.begin(), scheduled.run_ids.end());
     request.set_verify_blocks(scheduled.verify_blocks);
-    auto transfer =
-        std::make_unique<FetchTransfer>(std::move(request), holder, batch_, client_.pool, buffers_);
-    if (holder.worker_id == client_.options.worker_id)
-      transfer->use_local_runs(client_.local_sweep);
+    auto transfer = std::make_unique<FetchTransfer>(std::move(request), holder, batch_,
+                                                    client_.pool_, buffers_);
+    if (holder.worker_id == client_.options_.worker_id)
+      transfer->use_local_runs(client_.local_sweep_);
     return transfer;
   }
 
@@ -217,7 +205,7 @@ class BatchFetch {
                 holder.worker_id, net::format_address(holder.address), reason);
   }
 
-  ClientState& client_;
+  FetchClient& client_;
   const BatchRequest& request_;
   Batch& batch_;
   FetchSchedule schedule_;
@@ -231,39 +219,19 @@ class BatchFetch {
   size_t permit_count_ = 0;
 };
 
-class PooledFetchClient final : public FetchClient {
- public:
-  PooledFetchClient(const FetchClientOptions& options, const net::ClusterSecret& secret,
-                    DiskSweep& local_sweep, const FetchLimits& limits)
-      : state_{
-            options,
-            local_sweep,
-            limits.get_transfer_count(options.max_batch_count),
-            limits.get_fan_out_count(),
-            limits.get_persistent_connection_count(),
-            {secret, limits.get_persistent_connection_count()},
-            std::counting_semaphore<>(static_cast<ptrdiff_t>(limits.get_fan_out_permit_count()))} {}
+FetchClient::FetchClient(FetchClientOptions options, const net::ClusterSecret& secret,
+                         DiskSweep& local_sweep)
+    : options_(std::move(options)),
+      local_sweep_(local_sweep),
+      limits_(options_.serving_bytes, net::raise_open_file_limit()),
+      pool_(secret, limits_.get_persistent_connection_count()),
+      fan_out_permits_(static_cast<ptrdiff_t>(limits_.get_fan_out_permit_count())) {}
 
-  Result<FetchResult> fetch_batch(const BatchRequest& request) override {
-    state_.pool.close_expired_streams();
-    const size_t seed =
-        std::hash<std::string>()(fmt::format("{}/{}", state_.options.worker_id, batch_count_++));
-    return BatchFetch(state_, request, seed).fetch_slices();
-  }
-
- private:
-  ClientState state_;
-  std::atomic<uint64_t> batch_count_ = 0;
-};
-
-}  // namespace
-
-std::unique_ptr<FetchClient> FetchClient::create(const FetchClientOptions& options,
-                                                 const net::ClusterSecret& secret,
-                                                 DiskSweep& local_sweep) {
-  return std::make_unique<PooledFetchClient>(
-      options, secret, local_sweep,
-      FetchLimits(options.serving_bytes, net::raise_open_file_limit()));
+Result<FetchResult> FetchClient::fetch_batch(const BatchRequest& request) {
+  pool_.close_expired_streams();
+  const size_t seed =
+      std::hash<std::string>()(fmt::format("{}/{}", options_.worker_id, batch_count_++));
+  return BatchFetch(*this, request, seed).fetch_slices();
 }
 
 }  // namespace rangesort::fetch

@@ -1,22 +1,22 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <memory>
+#include <semaphore>
 #include <span>
 #include <string>
 
 #include "base/status.h"
 #include "fetch/batch.h"
 #include "fetch/disk_sweep.h"
+#include "fetch/fetch_connection_pool.h"
+#include "fetch/fetch_limits.h"
 #include "fetch/run_location_table.h"
 #include "net/cluster_secret.h"
-
-namespace rangesort::proto {
-class FetchProblem;
-class FetchRequest;
-}  // namespace rangesort::proto
+#include "proto/fetch.pb.h"
+#include "proto/worker.pb.h"
 
 namespace rangesort::fetch {
 
@@ -53,17 +53,25 @@ enum class FetchResult {
 class FetchClient {
  public:
   // `local_sweep` has the runs of this worker, and must outlive the client.
-  static std::unique_ptr<FetchClient> create(const FetchClientOptions& options,
-                                             const net::ClusterSecret& secret,
-                                             DiskSweep& local_sweep);
-
-  virtual ~FetchClient() = default;
+  FetchClient(FetchClientOptions options, const net::ClusterSecret& secret, DiskSweep& local_sweep);
 
   // Fills `request.batch` with the checksum-verified slices of all runs. Works on the calling
   // thread. Retries every fetch failure for as long as it takes, so the only errors are:
   //   kCancelled  is_cancelled returned true
   //   kDataLoss   the slices do not add up to the record counts of the windows
-  virtual Result<FetchResult> fetch_batch(const BatchRequest& request) = 0;
+  Result<FetchResult> fetch_batch(const BatchRequest& request);
+
+ private:
+  class BatchFetch;
+
+  const FetchClientOptions options_;
+  DiskSweep& local_sweep_;
+  const FetchLimits limits_;
+  const size_t max_transfer_count_ = limits_.get_transfer_count(options_.max_batch_count);
+  const size_t fan_out_count_ = limits_.get_fan_out_count();
+  FetchConnectionPool pool_;
+  std::counting_semaphore<> fan_out_permits_;  // Each allows fan_out_count_ requests.
+  std::atomic<uint64_t> batch_count_ = 0;
 };
 
 }  // namespace rangesort::fetch

@@ -30,7 +30,7 @@ constexpr size_t get_max_window_count(uint32_t key_size) {
 
 using FrameHeader = uint32_t;
 inline constexpr FrameHeader kConfirmationFrame = 0;
-// Takes the place of the response; the holder then closes the connection.
+// Replaces the response; the holder then closes the connection.
 inline constexpr FrameHeader kOverloadedFrame = UINT32_MAX;
 
 enum class SliceState : uint16_t {

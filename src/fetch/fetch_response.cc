@@ -16,6 +16,7 @@ using run::FileRange;
 constexpr uint64_t kUnknownBlockBytes = run::kMaxBlockBytes + 1;
 // Shorter ranges are copied, so that several slices share one write.
 constexpr uint64_t kMinFileRangeBytes = 64 * kKiB;
+// Slices of 4 KiB, the smallest that the planner aims at, then fill the send buffer.
 constexpr size_t kMaxSlicesPerChunk = 64;
 // These bound what one request has loaded at a time. Each is at least what one chunk can need.
 constexpr uint64_t kMinLoadBytes = 2 * kSendBufferBytes;

@@ -7,6 +7,8 @@
 namespace rangesort::fetch {
 namespace {
 
+using proto::kFetchTimeouts;
+
 // These bound the bytes in flight, which a reducer's link receives in one burst. A request that
 // waits at its holder, or has had no data for activity_timeout, does not count, so that stalled
 // holders do not delay those to others.
@@ -42,9 +44,9 @@ void FetchSchedule::set_locations(std::shared_ptr<const RunLocationSnapshot> loc
 
 void FetchSchedule::advance_time(Time now) {
   const Duration elapsed = now - std::exchange(clock_time_, now);
-  const Duration observed = std::min<Duration>(elapsed, timeouts_.max_observed_interval);
+  const Duration observed = std::min<Duration>(elapsed, kFetchTimeouts.max_observed_interval);
   now_ += observed;
-  if (elapsed >= timeouts_.failover_timeout) {
+  if (elapsed >= kFetchTimeouts.failover_timeout) {
     pause_time_ = now_;
     return;
   }
@@ -57,10 +59,10 @@ void FetchSchedule::advance_time(Time now) {
 
 void FetchSchedule::check_request(uint32_t holder_index) {
   Holder& holder = holders_[holder_index];
-  if (now_ - holder.signal_time < timeouts_.failover_timeout) {
+  if (now_ - holder.signal_time < kFetchTimeouts.failover_timeout) {
     // The wait doubles each time, so that a slow holder gets to finish if the others keep failing.
     if ((now_ - holder.data_time) / (int64_t{1} << holder.return_count) >=
-        timeouts_.failover_timeout) {
+        kFetchTimeouts.failover_timeout) {
       retry_preferred_holders(holder_index);
     }
   } else if (holder.failure_time == Time()) {
@@ -129,13 +131,13 @@ bool FetchSchedule::is_request_current(uint32_t holder_index,
 }
 
 bool FetchSchedule::has_request_capacity() const {
-  if (silence_ < timeouts_.fan_out_timeout) {
+  if (silence_ < kFetchTimeouts.fan_out_timeout) {
     size_t unconfirmed_count = 0;
     size_t active_count = 0;
     for (const uint32_t index : requested_) {
       if (holders_[index].is_waiting) continue;
       ++unconfirmed_count;
-      active_count += now_ - holders_[index].data_time < timeouts_.activity_timeout;
+      active_count += now_ - holders_[index].data_time < kFetchTimeouts.activity_timeout;
     }
     if (unconfirmed_count >= options_.max_request_count || active_count >= max_active_count_ ||
         requested_.size() >= std::max(options_.max_request_count, options_.max_waiting_count)) {
@@ -175,8 +177,8 @@ void FetchSchedule::record_signal(uint32_t holder_index, Signal signal) {
 
 bool FetchSchedule::has_timed_out(uint32_t holder_index) const {
   const Holder& holder = holders_[holder_index];
-  return holder.has_request &&
-         now_ - holder.signal_time >= timeouts_.connection_timeout * (1 + holder.timeout_count);
+  return holder.has_request && now_ - holder.signal_time >=
+                                   kFetchTimeouts.connection_timeout * (1 + holder.timeout_count);
 }
 
 void FetchSchedule::finish_request(uint32_t holder_index, Outcome outcome) {
@@ -198,8 +200,8 @@ void FetchSchedule::finish_request(uint32_t holder_index, Outcome outcome) {
   if (outcome == Outcome::kTimedOut) ++holder.timeout_count;
   if (outcome == Outcome::kCorrupt) holder.sent_corrupt_block = true;
   holder.failure_time = now_;
-  holder.retry_delay = std::clamp<Duration>(2 * holder.retry_delay, timeouts_.min_retry_delay,
-                                            timeouts_.max_retry_delay);
+  holder.retry_delay = std::clamp<Duration>(2 * holder.retry_delay, kFetchTimeouts.min_retry_delay,
+                                            kFetchTimeouts.max_retry_delay);
   holder.retry_time = now_ + holder.retry_delay;
   needs_assignment_ = true;
 }
@@ -208,13 +210,14 @@ bool FetchSchedule::is_blocked() const {
   return has_unassigned_run_ || std::ranges::any_of(holders_, [&](const Holder& holder) {
            return !holder.run_ids.empty() &&
                   (holder.retry_delay > Duration::zero() ||
-                   (holder.has_request && now_ - holder.data_time >= timeouts_.failover_timeout));
+                   (holder.has_request &&
+                    now_ - holder.data_time >= kFetchTimeouts.failover_timeout));
          });
 }
 
 bool FetchSchedule::is_unreachable(const Holder& holder) const {
-  return holder.silence >= timeouts_.unreachable_timeout ||
-         (holder.error_count >= timeouts_.unreachable_error_count && !holder.has_answered);
+  return holder.silence >= kFetchTimeouts.unreachable_timeout ||
+         (holder.error_count >= kFetchTimeouts.unreachable_error_count && !holder.has_answered);
 }
 
 std::optional<proto::FetchProblem> FetchSchedule::take_report() {
@@ -226,7 +229,7 @@ std::optional<proto::FetchProblem> FetchSchedule::take_report() {
     }
   }
   if (problem.unreachable_worker_ids().empty()) return std::nullopt;
-  next_report_time_ = now_ + timeouts_.report_interval;
+  next_report_time_ = now_ + kFetchTimeouts.report_interval;
   return problem;
 }
 

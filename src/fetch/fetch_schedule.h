@@ -39,7 +39,6 @@ class FetchSchedule {
     // Returns a limit on all requests. Asked before max_request_count is exceeded, which also
     // happens while no holder gives a keepalive.
     std::function<size_t()> get_fan_out_count = [] { return SIZE_MAX; };
-    proto::FetchTimeouts timeouts;
   };
 
   enum class Signal {
@@ -116,7 +115,6 @@ class FetchSchedule {
 
   const DeliveredRuns& delivered_runs_;
   const Options options_;
-  const proto::FetchTimeouts& timeouts_ = options_.timeouts;
   std::mt19937 random_;
   Time clock_time_;  // The last argument of advance_time.
   // Advances with the clock, except during the reducer's own pauses. Always later than Time().

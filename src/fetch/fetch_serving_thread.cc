@@ -18,8 +18,8 @@ constexpr auto kMaintenanceInterval = 500ms;
 // Applies to transient connections, and only while another peer waits.
 constexpr auto kSendTimeout = 2s;
 // Bounds what one connection gets before the others are served.
-constexpr int kMaxChunksPerTurn = 4;
-// With shorter rounds, even 1,000 ready connections each get a turn in every confirmation interval.
+constexpr int kMaxChunksPerEvent = 4;
+// With shorter rounds, even 1,000 ready connections are each served in every confirmation interval.
 constexpr auto kLongRoundDuration = 60ms;
 // Fills whole TLS records, and leaves space for a frame header before it.
 constexpr size_t kChunkBytes =
@@ -140,7 +140,7 @@ void FetchServingThread::serve_connection(uint64_t token, bool is_loaded) {
   }
   leave_sweep(connection);
   if (!connection.response && !read_request(connection).ok()) return close_connection(token);
-  for (int count = 0; connection.response && count < kMaxChunksPerTurn; ++count) {
+  for (int count = 0; connection.response && count < kMaxChunksPerEvent; ++count) {
     const Result<bool> is_writable = write_chunk(token, connection, is_loaded && count == 0);
     if (!is_writable.ok()) return close_connection(token);
     if (connection.response->is_complete()) {

@@ -11,7 +11,8 @@ namespace {
 using Signal = FetchSchedule::Signal;
 using Outcome = FetchSchedule::Outcome;
 
-constexpr int kMaxReadsPerTurn = 16;
+// Up to 4 MiB, so that the other transfers and the timeouts wait only milliseconds.
+constexpr int kMaxReadsPerCall = 16;
 
 }  // namespace
 
@@ -156,7 +157,7 @@ Status FetchTransfer::receive_response() {
   }
   const std::span<std::byte> buffer = buffers_.receive;
   std::memcpy(buffer.data(), block_buffer_.data(), partial_block_bytes_);
-  for (int count = 0; count < kMaxReadsPerTurn && !decoder_.is_complete(); ++count) {
+  for (int count = 0; count < kMaxReadsPerCall && !decoder_.is_complete(); ++count) {
     RS_ASSIGN_OR_RETURN(const size_t size, read_bytes(buffer.subspan(partial_block_bytes_)));
     if (size == 0) {
       awaited_events_ = POLLIN;

@@ -7,6 +7,7 @@
 namespace rangesort::fetch {
 namespace {
 
+// Far above any cluster. It bounds the table that one invalid index can allocate.
 constexpr uint32_t kMaxHolderCount = 1 << 20;
 
 }  // namespace

@@ -32,13 +32,13 @@ struct RunLocationSnapshot {
   std::vector<std::vector<uint32_t>> run_holders;
 };
 
-// Which workers hold each run of one plan. Thread-safe.
+// Which workers hold each run of one seal. Thread-safe.
 class RunLocationTable {
  public:
   // Starts with no holder for any run.
   RunLocationTable(uint64_t seal_hash, uint32_t run_count);
 
-  // Ignores an update for another plan. Returns kDataLoss, and changes nothing, if the update has
+  // Ignores an update for another seal. Returns kDataLoss, and changes nothing, if the update has
   // a malformed address, a run id out of range or an undefined holder index.
   Status apply_update(const proto::RunLocations& update);
 

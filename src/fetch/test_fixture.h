@@ -60,8 +60,9 @@ class FetchTest : public testing::Test {
       unreachable_ids_.insert(problem.unreachable_worker_ids().begin(),
                               problem.unreachable_worker_ids().end());
     };
-    client_ = fetch::FetchClient::create({"reducer", serving_bytes_, 4, record_problem}, secret,
-                                         local_source_->get_sweep());
+    client_ = std::make_unique<fetch::FetchClient>(
+        fetch::FetchClientOptions{"reducer", serving_bytes_, 4, record_problem}, secret,
+        local_source_->get_sweep());
   }
 
   Server& start_server(const std::string& worker_id, uint16_t port = 0) {

@@ -37,7 +37,7 @@ class TaskArena {
    private:
     friend class TaskArena;
     std::vector<std::span<std::byte>> ranges_;  // Of the arena.
-    AlignedBuffer separate_mapping_;            // Stands in for several ranges.
+    AlignedBuffer separate_mapping_;            // Replaces ranges_ if there are several.
     size_t output_bytes_ = 0;
     size_t admitted_bytes_ = 0;
     std::function<void()> on_reclaim_;  // Of a loan that may not be reclaimed yet.

@@ -26,8 +26,9 @@ class TaskTest : public testing::Test {
     runs_->activate_set({kRunSetId, plan_});
     run_set_->set_plan(plan_);
     sweep_ = std::make_unique<fetch::DiskSweep>(*runs_, 0, 1);
-    client_ = fetch::FetchClient::create({"worker", kLayout.serving_bytes, 1, [](const auto&) {}},
-                                         *net::ClusterSecret::create("0123456789abcdef"), *sweep_);
+    client_ = std::make_unique<fetch::FetchClient>(
+        fetch::FetchClientOptions{"worker", kLayout.serving_bytes, 1, [](const auto&) {}},
+        *net::ClusterSecret::create("0123456789abcdef"), *sweep_);
     const WorkerResources resources{
         *scratch_, *runs_, *arena_, {kLayout.slot_bytes, kLayout.output_buffer_bytes}, *client_};
     executor_ = std::make_unique<TaskExecutor>(resources, [this](const proto::TaskResult& result) {

@@ -125,11 +125,12 @@ Status WorkerService::create_components() {
   server_options_.thread_count = options_.thread_count;
   sweep_ = fetch::create_disk_sweep(server_options_, *runs_);
   if (listen_address_) RS_RETURN_IF_ERROR(start_fetch_server(*listen_address_));
-  fetch_client_ = fetch::FetchClient::create({.worker_id = scratch_->get_worker_id(),
-                                              .serving_bytes = layout.serving_bytes,
-                                              .max_batch_count = layout.slot_count,
-                                              .report_problem = report_fetch_problem},
-                                             secret_, *sweep_);
+  fetch_client_ = std::make_unique<fetch::FetchClient>(
+      fetch::FetchClientOptions{.worker_id = scratch_->get_worker_id(),
+                                .serving_bytes = layout.serving_bytes,
+                                .max_batch_count = layout.slot_count,
+                                .report_problem = report_fetch_problem},
+      secret_, *sweep_);
   executor_ = std::make_unique<TaskExecutor>(
       WorkerResources{*scratch_,
                       *runs_,
