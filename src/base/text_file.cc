@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <cstdlib>
 
-#include "base/file_descriptor.h"
+#include "base/file_io.h"
 #include "base/sizes.h"
 
 namespace rangesort {
@@ -17,8 +17,7 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 Result<std::string> read_text(const std::string& path, uint64_t max_size_bytes) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open()) return make_errno_error(errno, "open", path);
+  RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
   std::string text;
   std::array<char, 64 * kKiB> buffer;
   while (true) {

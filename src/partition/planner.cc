@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "base/memory_layout.h"
 #include "base/s3_limits.h"
@@ -15,8 +16,9 @@
 namespace rangesort::partition {
 namespace {
 
-// A slice is the part of one run in one window.
+// Input is not divided into smaller tasks only to occupy more slots.
 constexpr uint64_t kMinTaskBytes = kMiB;
+// A slice is the part of one run in one window.
 constexpr uint64_t kPreferredSliceBytes = 16 * kKiB;
 constexpr uint64_t kMinSliceBytes = 4 * kKiB;  // Smaller slices cost more than a third pass.
 constexpr uint64_t kMaxRangeCount = 1'000'000;
@@ -80,15 +82,17 @@ struct ClusterCapacity {
   Parallelism reduces;
 };
 
+uint64_t find_median(std::vector<WorkerCapacity> workers,
+                     const std::function<uint64_t(const WorkerCapacity&)>& get_value) {
+  const auto middle = workers.begin() + std::ssize(workers) / 2;
+  std::ranges::nth_element(workers, middle, {}, get_value);
+  return get_value(*middle);
+}
+
 ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
                              proto::Compression output_compression, uint64_t input_bytes) {
   const uint64_t encoder_bytes =
       output_compression == proto::COMPRESSION_NONE ? 0 : kEncoderWorkspaceBytes;
-  const auto compute_share = [&](uint64_t arena_bytes, uint32_t task_count) {
-    const TaskMemory share = compute_equal_share(arena_bytes, task_count);
-    return TaskMemory{share.memory_bytes - encoder_bytes,
-                      share.output_buffer_bytes + encoder_bytes};
-  };
   // If hosts have more workers than CPUs, one worker's I/O overlaps another's computation, and each
   // needs only one slot for each thread. Fewer, larger tasks make fewer requests.
   const bool has_spare_workers =
@@ -105,18 +109,18 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
     return has_spare_workers ? std::min(count, worker.thread_count) : count;
   };
   const auto compute_slot = [&](const WorkerCapacity& worker) {
-    return compute_share(compute_memory_layout(worker.memory_bytes, 1).arena_bytes,
-                         count_slots(worker));
+    const TaskMemory share = compute_equal_share(
+        compute_memory_layout(worker.memory_bytes, 1).arena_bytes, count_slots(worker));
+    return TaskMemory{share.memory_bytes - encoder_bytes,
+                      share.output_buffer_bytes + encoder_bytes};
   };
-  std::vector<uint64_t> slot_sizes;
-  slot_sizes.reserve(workers.size());
-  for (const WorkerCapacity& worker : workers)
-    slot_sizes.push_back(compute_slot(worker).memory_bytes);
-  std::ranges::sort(slot_sizes);
-  ClusterCapacity total;
+  const uint64_t median_slot_bytes =
+      find_median(workers, [&](const auto& worker) { return compute_slot(worker).memory_bytes; });
+  ClusterCapacity total = {.scratch_bytes = find_median(workers, &WorkerCapacity::scratch_bytes),
+                           .worker_count = workers.size()};
   for (const WorkerCapacity& worker : workers) {
     const TaskMemory slot = compute_slot(worker);
-    if (slot.memory_bytes < slot_sizes[slot_sizes.size() / 2] / 2) continue;
+    if (slot.memory_bytes < median_slot_bytes / 2) continue;
     total.slot_bytes = std::min(total.slot_bytes, slot.memory_bytes);
     total.output_buffer_bytes = std::min(total.output_buffer_bytes, slot.output_buffer_bytes);
     total.min_memory_bytes = std::min(total.min_memory_bytes, worker.memory_bytes);
@@ -128,12 +132,6 @@ ClusterCapacity sum_capacity(const std::vector<WorkerCapacity>& workers,
       parallelism->thread_count += std::min(worker.thread_count, count_slots(worker));
     }
   }
-  std::vector<uint64_t> scratch_sizes;
-  scratch_sizes.reserve(workers.size());
-  for (const WorkerCapacity& worker : workers) scratch_sizes.push_back(worker.scratch_bytes);
-  std::ranges::sort(scratch_sizes);
-  total.scratch_bytes = scratch_sizes[scratch_sizes.size() / 2];
-  total.worker_count = workers.size();
   return total;
 }
 
@@ -195,8 +193,8 @@ SplitSizes choose_split_sizes(const proto::JobRecord& job, const sort::RecordLay
   const uint64_t fan_in =
       choose_merge_fan_in(record_count, layout, cluster.slot_bytes, sort_bytes, force_map_merge);
   const uint64_t max_run_bytes =
-      std::max({std::max(cluster.scratch_bytes, kMinTaskBytes) / kMinRunsPerScratch,
-                job.input_bytes() / cluster.worker_count / kMaxRunsPerScratch});
+      std::max(std::max(cluster.scratch_bytes, kMinTaskBytes) / kMinRunsPerScratch,
+               job.input_bytes() / cluster.worker_count / kMaxRunsPerScratch);
   const auto get_run_record_count = [&](uint64_t memory_bytes) {
     return std::min(fan_in * get_chunk_capacity(memory_bytes, record_size),
                     max_run_bytes / record_size);

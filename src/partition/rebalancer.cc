@@ -63,6 +63,7 @@ uint64_t get_balance_limit(uint64_t record_count, uint64_t range_count) {
 
 Rebalancer::Rebalancer(const Parameters& parameters, std::vector<sort::Cut> hints)
     : parameters_(parameters),
+      max_range_record_count_(get_balance_limit(parameters.record_count, parameters.range_count)),
       end_position_{std::string(parameters.key_size + 1, '\xff')},
       proposed_cuts_(std::move(hints)),
       counts_(kStrideClassCount) {
@@ -136,8 +137,7 @@ bool Rebalancer::try_finish_round() {
 void Rebalancer::choose_record_stride() {
   const auto [record_count, range_count, run_count] =
       std::tuple(parameters_.record_count, parameters_.range_count, parameters_.run_count);
-  const uint64_t slack =
-      get_balance_limit(record_count, range_count) - divide_rounding_up(record_count, range_count);
+  const uint64_t slack = max_range_record_count_ - divide_rounding_up(record_count, range_count);
   const double max_error = kMaxErrorFraction * std::min(slack, parameters_.window_capacity / 10);
   const auto error_stride_count =
       std::min<uint64_t>(run_count, std::ceil(kCountErrorFactor * std::sqrt(run_count)));
@@ -166,8 +166,7 @@ void Rebalancer::store_ranks(RankTable& ranks) {
 void Rebalancer::set_limits() {
   end_rank_ = ranks_.at(end_position_);
   const uint64_t mean = divide_rounding_up(end_rank_, parameters_.range_count);
-  const uint64_t limit = get_balance_limit(parameters_.record_count, parameters_.range_count);
-  balance_limit_ = std::max((limit - max_count_error_) / record_stride_, mean);
+  balance_limit_ = std::max((max_range_record_count_ - max_count_error_) / record_stride_, mean);
   slack_ = balance_limit_ - mean;
   window_capacity_ = (parameters_.window_capacity - max_count_error_) / record_stride_;
 }
@@ -267,7 +266,7 @@ void Rebalancer::plan_next_round() {
   const bool needs_placement =
       divided_sizes.front() <= balance_limit_
           ? std::exchange(placed_value_count_, values.size()) != values.size()
-          : add_doubtful_ends(boundaries, values);
+          : add_undecided_edges(boundaries, values);
   if (!needs_placement || ++placement_count_ > kMaxPlacementCount) return confirm_boundaries();
   move_targets_out_of_values(boundaries, values);
   round_kind_ = RoundKind::kPlacement;
@@ -276,14 +275,14 @@ void Rebalancer::plan_next_round() {
 // Returns whether the interval is nonempty and within the balance limit. If that needs exact counts
 // that are missing, proposes their cuts and returns nothing.
 std::optional<bool> Rebalancer::check_range_size(RankedCut lower, RankedCut upper) {
-  const uint64_t limit = get_balance_limit(parameters_.record_count, parameters_.range_count);
   const uint64_t size = upper->second - lower->second;
-  if (lower->first >= upper->first || size * record_stride_ > limit + max_count_error_)
+  if (lower->first >= upper->first ||
+      size * record_stride_ > max_range_record_count_ + max_count_error_)
     return false;
   if (size > 0 && size <= balance_limit_) return true;
   if (exact_ranks_.contains(lower->first) && exact_ranks_.contains(upper->first)) {
     const uint64_t exact_size = exact_ranks_.at(upper->first) - exact_ranks_.at(lower->first);
-    return exact_size > 0 && exact_size <= limit;
+    return exact_size > 0 && exact_size <= max_range_record_count_;
   }
   for (const RankedCut cut : {lower, upper}) {
     if (cut->first.key.size() == parameters_.key_size) proposed_cuts_.push_back(cut->first);
@@ -305,9 +304,8 @@ std::vector<uint64_t> Rebalancer::list_divided_value_sizes(
   for (const RankedCut boundary : boundaries) {
     const auto& [position, rank] = *boundary;
     if (!is_inside_value(position)) continue;
-    const ValueRanks value =
-        measure_value(&*ranks_.find(get_value_start(position.key, parameters_.value_size)),
-                      &*ranks_.find(get_position_after_value(position)));
+    const auto [start, end] = get_value_edges(position);
+    const ValueRanks value = measure_value(start, end);
     if (value.start < rank && rank < value.end) sizes.push_back(value.size);
   }
   std::ranges::sort(sizes);
@@ -331,8 +329,8 @@ std::vector<ValueRanks> Rebalancer::list_counted_values() {
 // A value that exceeds a range may have a boundary so near its edge that only exact counts can tell
 // whether it could move there. Moving boundaries until the estimates decide reads no block, so
 // `values` gets parts of such a value instead of the whole. Returns false if there is none.
-bool Rebalancer::add_doubtful_ends(const std::vector<RankedCut>& boundaries,
-                                   std::vector<ValueRanks>& values) const {
+bool Rebalancer::add_undecided_edges(const std::vector<RankedCut>& boundaries,
+                                     std::vector<ValueRanks>& values) const {
   std::erase_if(values, [&](const ValueRanks& value) { return value.size > balance_limit_; });
   const size_t value_count = values.size();
   uint64_t free_rank = 0;
@@ -342,14 +340,15 @@ bool Rebalancer::add_doubtful_ends(const std::vector<RankedCut>& boundaries,
     if (!is_inside_value(position)) continue;
     const uint64_t previous = boundaries[index - 1]->second;
     const uint64_t next = boundaries[index + 1]->second;
-    const uint64_t start = ranks_.at(get_value_start(position.key, parameters_.value_size));
-    const uint64_t end = ranks_.at(get_position_after_value(position));
+    const auto edges = get_value_edges(position);
+    const uint64_t start = edges[0]->second;
+    const uint64_t end = edges[1]->second;
     // A placement moves this boundary to the nearer side of the interval, which is the start.
     if (free_rank <= start && 3 * (rank - start) < end - rank &&
         are_sizes_valid(previous, start, next, max_size)) {
       values.push_back({start, free_rank = 2 * rank - start + 1, balance_limit_});
     }
-    // It moves later boundaries more readily, so at the end the previous one has to give way, by
+    // It moves later boundaries more readily, so at the end the previous one has to move, by
     // more than its tolerance.
     if (std::max(start, free_rank) + max_size + slack_ / 2 <= end &&
         are_sizes_valid(previous, end, next, max_size)) {
@@ -547,13 +546,12 @@ void Rebalancer::move_boundaries_to_value_edges(std::vector<RankedCut>& boundari
     for (size_t index = 1; index + 1 < boundaries.size(); ++index) {
       const auto& [position, rank] = *boundaries[index];
       if (!is_inside_value(position)) continue;
-      RankedCut edges[] = {&*ranks_.find(get_value_start(position.key, parameters_.value_size)),
-                           &*ranks_.find(get_position_after_value(position))};
+      auto edges = get_value_edges(position);
       if (edges[1]->second - rank < rank - edges[0]->second) std::swap(edges[0], edges[1]);
       const auto* edge = std::ranges::find_if(edges, [&](RankedCut cut) {
         return can_move(boundaries[index - 1], cut, boundaries[index + 1]);
       });
-      if (edge == std::end(edges)) continue;
+      if (edge == edges.end()) continue;
       boundaries[index] = *edge;
       moved = true;
     }
@@ -622,6 +620,14 @@ bool Rebalancer::is_inside_value(const sort::Cut& position) const {
 
 sort::Cut Rebalancer::get_position_after_value(const sort::Cut& position) const {
   return get_value_end(position.key, parameters_.value_size).value_or(end_position_);
+}
+
+// Requires: the start and the end of the value have been counted.
+std::array<Rebalancer::RankedCut, 2> Rebalancer::get_value_edges(const sort::Cut& position) const {
+  const auto start = ranks_.find(get_value_start(position.key, parameters_.value_size));
+  const auto end = ranks_.find(get_position_after_value(position));
+  RS_CHECK(start != ranks_.end() && end != ranks_.end());
+  return {&*start, &*end};
 }
 
 proto::Interval Rebalancer::create_interval(RankedCut lower, RankedCut upper) const {

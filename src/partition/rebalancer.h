@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -105,8 +106,8 @@ class Rebalancer {
   ValueRanks measure_value(RankedCut start, RankedCut end);
   std::vector<uint64_t> list_divided_value_sizes(const std::vector<RankedCut>& boundaries);
   std::vector<ValueRanks> list_counted_values();
-  bool add_doubtful_ends(const std::vector<RankedCut>& boundaries,
-                         std::vector<ValueRanks>& values) const;
+  bool add_undecided_edges(const std::vector<RankedCut>& boundaries,
+                           std::vector<ValueRanks>& values) const;
   void move_targets_out_of_values(const std::vector<RankedCut>& boundaries,
                                   const std::vector<ValueRanks>& values);
   uint64_t get_tolerance(uint64_t min_range_size, uint64_t max_range_size) const;
@@ -123,9 +124,11 @@ class Rebalancer {
   void build_ranges();
   bool is_inside_value(const sort::Cut& position) const;
   sort::Cut get_position_after_value(const sort::Cut& position) const;
+  std::array<RankedCut, 2> get_value_edges(const sort::Cut& position) const;
   proto::Interval create_interval(RankedCut lower, RankedCut upper) const;
 
   Parameters parameters_;
+  uint64_t max_range_record_count_;  // The balance limit in records, not in ranks.
   uint64_t record_stride_ = 1;
   uint64_t max_count_error_ = 0;  // In records: of a difference of ranks times the stride.
   uint64_t end_rank_ = 0;

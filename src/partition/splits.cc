@@ -43,7 +43,7 @@ class SplitPlanner {
         std::min({std::max(divide_rounding_up(record_count, run_record_count),
                            (size_bytes + sizes_.target_bytes / 2) / sizes_.target_bytes),
                   record_count, is_compressed ? uint64_t{file.frame_count()} : UINT64_MAX});
-    if (part_count > 1) return add_parts(index, is_compressed, record_count, part_count);
+    if (part_count > 1) return add_parts(index, run_record_count, record_count, part_count);
     if (!can_extend_group(index, size_bytes, run_record_count)) {
       proto::Split& split = splits_.emplace_back();
       split.set_first_file_index(index);
@@ -82,7 +82,8 @@ class SplitPlanner {
                std::min(group.run_record_count(), run_record_count) * record_size_;
   }
 
-  void add_parts(uint32_t index, bool is_compressed, uint64_t record_count, uint64_t part_count) {
+  void add_parts(uint32_t index, uint64_t run_record_count, uint64_t record_count,
+                 uint64_t part_count) {
     end_group();
     uint64_t offset_bytes = 0;
     for (uint64_t part = 0; part < part_count; ++part) {
@@ -90,8 +91,7 @@ class SplitPlanner {
       split.set_first_file_index(index);
       split.set_file_count(1);
       split.set_offset_bytes(offset_bytes);
-      split.set_run_record_count(is_compressed ? sizes_.compressed_run_record_count
-                                               : sizes_.raw_run_record_count);
+      split.set_run_record_count(run_record_count);
       // The last part reads to the end of the file, whatever was estimated.
       if (part + 1 < part_count) {
         split.set_size_bytes((record_count + part) / part_count * record_size_);
@@ -169,7 +169,7 @@ std::vector<proto::Split> find_retained_splits(const proto::JobRecord& job,
   absl::flat_hash_map<std::string_view, uint32_t> indexes(files.size());
   for (uint32_t index = 0; index < files.size(); ++index) indexes[files[index].url()] = index;
   const proto::PinnedInputs inputs(job);
-  const auto is_at = [&](uint32_t pinned_index, uint32_t index) {
+  const auto is_same_file = [&](uint32_t pinned_index, uint32_t index) {
     const proto::InputFile& pinned = inputs.get_file(pinned_index);
     return index < files.size() && files[index].url() == pinned.url() &&
            proto::get_stored_bytes(files[index]) == proto::get_stored_bytes(pinned) &&
@@ -181,7 +181,7 @@ std::vector<proto::Split> find_retained_splits(const proto::JobRecord& job,
     if (first == indexes.end()) continue;
     uint32_t count = 0;
     while (count < split.file_count() &&
-           is_at(split.first_file_index() + count, first->second + count)) {
+           is_same_file(split.first_file_index() + count, first->second + count)) {
       ++count;
     }
     if (count == split.file_count())

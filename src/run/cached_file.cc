@@ -67,7 +67,7 @@ void CachedFile::load_aligned_range(FileRange range) {
   read_disk(align_range(range, std::max(cache_->get_read_bytes(), ReadCache::kPageBytes)));
 }
 
-// Each of `intervals` stands for a sequential reader.
+// Each of `intervals` represents one sequential reader.
 uint64_t CachedFile::choose_read_ahead_bytes(const IntervalSet& intervals, uint64_t offset) const {
   const IntervalSet preceding = intervals & Interval(0, offset);
   if (preceding.empty()) return 0;

@@ -7,6 +7,7 @@
 namespace rangesort::sort {
 namespace {
 
+// The bucket offsets take 8 KiB, and stay in the L1 cache.
 constexpr int kMaxDigitBits = 11;
 constexpr uint32_t kMaxInsertionSortCount = 24;
 
