@@ -1,9 +1,11 @@
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
 #include <fstream>
 
 #include "base/aligned_buffer.h"
+#include "base/file_io.h"
 #include "base/random_id.h"
 #include "run/run_reader.h"
 #include "run/run_writer.h"
@@ -246,6 +248,23 @@ TEST_F(RunFileTest, DetectsCorruptionOfKeyIndex) {
     flip_bit(offset);
     ASSERT_EQ(read_whole_file().code(), StatusCode::kDataLoss) << "offset=" << offset;
     flip_bit(offset);
+  }
+}
+
+TEST_F(RunFileTest, RefusesIndexEntryBeyondTheBlocksDespiteAValidChecksum) {
+  for (const auto field : {&run::BlockBoundary::ordinal, &run::BlockBoundary::file_offset}) {
+    create_run(small_layout_, 4000, 1, run::BlockCodec::kNone);
+    const FileDescriptor file = open_file(path_, O_RDWR).value();
+    run::RunFooter footer;
+    run::IndexPage page;
+    ASSERT_GT(pread(file.get(), &footer, sizeof footer, summary_.stored_bytes - sizeof footer), 0);
+    ASSERT_GT(pread(file.get(), &page, sizeof page, footer.index_offset), 0);
+    page.entries[0] = {footer.record_count, footer.index_offset};
+    ++(page.entries[0].*field);
+    page.checksum = run::compute_page_checksum(page, 0, footer);
+    ASSERT_GT(pwrite(file.get(), &page, sizeof page, footer.index_offset), 0);
+    EXPECT_EQ(open_run().value()->locate_cut(plan_->partition_cuts[0], workspace_).status().code(),
+              StatusCode::kDataLoss);
   }
 }
 

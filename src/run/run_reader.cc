@@ -177,9 +177,13 @@ Result<BlockBoundary> RunReader::read_index_entry(uint64_t entry_index) const {
   IndexPage page;
   RS_RETURN_IF_ERROR(
       read_bytes(footer_.index_offset + page_index * sizeof page, get_object_bytes(page)));
-  if (page.checksum != compute_page_checksum(page, page_index, footer_)) {
+  const auto is_beyond_end = [&](const BlockBoundary& boundary) {
+    return boundary.ordinal > end_.ordinal || boundary.file_offset > end_.file_offset;
+  };
+  if (page.checksum != compute_page_checksum(page, page_index, footer_) ||
+      std::ranges::any_of(page.entries, is_beyond_end)) {
     return annotate_error(
-        make_error(StatusCode::kDataLoss, "index checksum mismatch: page_index={}", page_index));
+        make_error(StatusCode::kDataLoss, "the index is corrupt: page_index={}", page_index));
   }
   cache_.insert_value(key, get_object_bytes(page.entries));
   return page.entries[index_in_page];
