@@ -1,11 +1,26 @@
-// Input: a key specification, a newline and the text of a key.
+// Input: a key specification, a newline and the text of a key. It also serves as a list of cuts.
 #include <absl/strings/str_split.h>
 
+#include "partition/cut_list.h"
 #include "sort/key_text.h"
 
 using namespace rangesort;
 
+namespace {
+
+void check_cut_list(std::string bytes) {
+  constexpr uint32_t kKeySize = 10;
+  std::vector<sort::Cut> cuts;
+  if (!partition::CutDecoder(std::move(bytes), kKeySize).read_cuts(UINT64_MAX, cuts)) return;
+  std::vector<sort::Cut> decoded_cuts;
+  partition::CutDecoder decoder(partition::encode_cuts(cuts), kKeySize);
+  RS_CHECK(decoder.read_cuts(UINT64_MAX, decoded_cuts) && decoded_cuts == cuts);
+}
+
+}  // namespace
+
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  check_cut_list(std::string(data, data + size));
   const std::pair<std::string, std::string> lines =
       absl::StrSplit(std::string(data, data + size), absl::MaxSplits('\n', 1));
   for (const uint32_t record_size : {1U, 100U, sort::kMaxRecordSize}) {

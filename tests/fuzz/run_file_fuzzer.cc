@@ -1,5 +1,6 @@
 // Input: changes to the bytes of a valid run file, and whether to correct the checksums of its
-// index and footer afterwards. Blocks keep their checksums, so no read may return a wrong record.
+// index and footer afterwards. Blocks and the pages of the key index keep their checksums, so no
+// read may return a wrong record.
 #include <fuzzer/FuzzedDataProvider.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -20,7 +21,8 @@ namespace {
 using Bytes = std::vector<std::byte>;
 
 constexpr size_t kRecordSize = 8;
-constexpr size_t kRecordCount = 200;
+constexpr size_t kRecordCount = 1200;  // Enough for a key index.
+constexpr std::string_view kAnnotation = "annotation";
 
 std::string format_record(size_t ordinal) { return fmt::format("{:08}", ordinal); }
 
@@ -37,26 +39,42 @@ std::string make_valid_file(const run::RunPlan& plan) {
   const auto slice = std::as_bytes(std::span(records));
   const std::string path = std::filesystem::temp_directory_path() / generate_random_id();
   const AlignedBuffer staging = AlignedBuffer::allocate(kMiB).value();
-  RS_CHECK(run::write_run(
-               plan, {.path = path, .record_count = kRecordCount, .staging = staging.get_span()},
-               *sort::make_record_merger(plan.layout, {&slice, 1}))
+  RS_CHECK(run::write_run(plan,
+                          {.path = path,
+                           .record_count = kRecordCount,
+                           .staging = staging.get_span(),
+                           .annotation = std::string(kAnnotation)},
+                          *sort::make_record_merger(plan.layout, {&slice, 1}))
                .ok());
   std::ifstream file(path, std::ios::binary);
   std::filesystem::remove(path);
   return {std::istreambuf_iterator<char>(file), {}};
 }
 
-// The file has one index page.
-void correct_trailer_checksums(std::string& content) {
-  struct Trailer {
-    run::IndexPage page;
-    run::RunFooter footer;
-  } trailer;
-  char* bytes = &content[content.size() - sizeof trailer];
-  std::memcpy(&trailer, bytes, sizeof trailer);
-  trailer.footer.checksum = run::compute_footer_checksum(trailer.footer);
-  trailer.page.checksum = run::compute_page_checksum(trailer.page, 0, trailer.footer);
-  std::memcpy(bytes, &trailer, sizeof trailer);
+template <typename T>
+T load_object(const std::string& content, size_t offset) {
+  T object;
+  std::memcpy(&object, &content[offset], sizeof object);
+  return object;
+}
+
+// `content` is a changed copy of `valid_content`, which has one index page.
+void correct_trailer_checksums(std::string& content, const std::string& valid_content) {
+  const size_t footer_offset = content.size() - sizeof(run::RunFooter);
+  const auto valid_footer = load_object<run::RunFooter>(valid_content, footer_offset);
+  RS_CHECK(valid_footer.key_index.size_bytes > 0);
+  auto footer = load_object<run::RunFooter>(content, footer_offset);
+  footer.checksum = run::compute_footer_checksum(footer);
+  std::memcpy(&content[footer_offset], &footer, sizeof footer);
+
+  auto page = load_object<run::IndexPage>(content, valid_footer.index_offset);
+  page.checksum = run::compute_page_checksum(page, 0, footer);
+  std::memcpy(&content[valid_footer.index_offset], &page, sizeof page);
+
+  const size_t checksum_offset = footer_offset - sizeof(uint64_t);
+  const uint64_t checksum = run::compute_annotation_checksum(
+      std::as_bytes(std::span(content)).first(checksum_offset).last(kAnnotation.size()), footer);
+  std::memcpy(&content[checksum_offset], &checksum, sizeof checksum);
 }
 
 void check_reads(const run::RunReader& reader, size_t cut_ordinal) {
@@ -75,6 +93,10 @@ void check_reads(const run::RunReader& reader, size_t cut_ordinal) {
   reader.sample_records(0, reader.get_summary().record_count, 37, samples, workspace).IgnoreError();
   for (const sort::Cut& sample : samples) RS_CHECK(sample.key == format_record(sample.ordinal));
 
+  const Result<std::string> keys =
+      reader.open_key_index(/*loads_range=*/false).read_keys(workspace);
+  RS_CHECK(keys.ok() || absl::IsDataLoss(keys.status()));
+  reader.find_cut_blocks({format_record(cut_ordinal)}, workspace).IgnoreError();
   const Result<run::RunPosition> position =
       reader.locate_cut({format_record(cut_ordinal)}, workspace);
   if (!position.ok()) return;
@@ -92,17 +114,18 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   FuzzedDataProvider input(data, size);
   const bool has_valid_checksums = input.ConsumeBool();
-  const auto cut_ordinal = input.ConsumeIntegral<uint8_t>();
+  const auto cut_ordinal = input.ConsumeIntegralInRange<size_t>(0, kRecordCount);
   std::string content = valid_content;
   while (input.remaining_bytes() > 0) {
     const auto offset = input.ConsumeIntegralInRange<size_t>(0, content.size() - 8);
     input.ConsumeData(&content[offset], input.ConsumeIntegralInRange(1, 8));
   }
-  if (has_valid_checksums) correct_trailer_checksums(content);
+  if (has_valid_checksums) correct_trailer_checksums(content, valid_content);
   RS_CHECK(pwrite(file.get(), content.data(), content.size(), 0) == std::ssize(content));
   run::RunIndexCache cache(16 * kKiB);
   const auto reader =
       run::RunReader::open(fmt::format("/proc/self/fd/{}", file.get()), plan, {}, cache);
+  RS_CHECK(reader.ok() || content != valid_content);
   if (reader.ok()) check_reads(**reader, cut_ordinal);
   return 0;
 }
