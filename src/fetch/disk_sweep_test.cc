@@ -126,6 +126,14 @@ class UncachedFetchTest : public FetchTest {
     return runs_->make_interval(index * kSliceRecordCount, (index + 1) * kSliceRecordCount);
   }
 
+  static void wait_until_idle(const Server& server) {
+    wait_until([&] {
+      const auto busy_time = server.server->get_totals().busy_time;
+      std::this_thread::sleep_for(1ms);
+      return server.server->get_totals().busy_time == busy_time;
+    });
+  }
+
   std::vector<fetch::RunHolder> start_every_transport() {
     return {local_holder_, start_server("unix").holder, start_proxy(start_server("tls"))};
   }
@@ -162,24 +170,28 @@ TEST_F(UncachedFetchTest, MeanReadExceedsOneMiBForRangesInAnyOrderIfTheCacheHold
 }
 
 TEST_F(UncachedFetchTest, BlocksThatCutsDivideAreReadOnlyByTheSweep) {
-  set_holders({local_holder_});
-  runs_->read_cache_bytes = 8 * kMiB;  // Has no spare capacity for reading ahead.
-  const proto::Interval window = runs_->make_interval(20'123, 21'456);
-  const auto get_own_bytes = [] {
-    return read_kernel_counter("/proc/thread-self/io", "read_bytes:");
-  };
-  std::vector<std::byte> workspace(run::kRunWorkspaceBytes);
-  for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {  // Loads the pages of the indexes.
-    for (const uint64_t ordinal : {20'123, 21'456}) {
-      ASSERT_TRUE(
-          runs_->get_reader(run_id)->find_cut_blocks(runs_->make_cut(ordinal), workspace).ok());
+  for (const bool reads_ahead : {false, true}) {
+    SetUp();
+    // Only a cache with spare capacity reads ahead.
+    runs_->read_cache_bytes = (reads_ahead ? 26 : 8) * kMiB;
+    set_holders({local_holder_});
+    const proto::Interval window = runs_->make_interval(20'123, 21'456);
+    const auto get_own_bytes = [] {
+      return read_kernel_counter("/proc/thread-self/io", "read_bytes:");
+    };
+    std::vector<std::byte> workspace(run::kRunWorkspaceBytes);
+    for (uint32_t run_id = 0; run_id < kRunCount; ++run_id) {  // Loads the pages of the indexes.
+      for (const uint64_t ordinal : {20'123, 21'456}) {
+        ASSERT_TRUE(
+            runs_->get_reader(run_id)->find_cut_blocks(runs_->make_cut(ordinal), workspace).ok());
+      }
     }
+    const uint64_t initial_bytes = get_own_bytes();
+    const double amplification = measure_amplification({window});
+    EXPECT_GT(amplification, 1);
+    EXPECT_EQ(amplification >= 2, reads_ahead) << "amplification=" << amplification;
+    EXPECT_EQ(get_own_bytes(), initial_bytes);
   }
-  const uint64_t initial_bytes = get_own_bytes();
-  const double amplification = measure_amplification({window});
-  EXPECT_GT(amplification, 1);
-  EXPECT_LT(amplification, 2);
-  EXPECT_EQ(get_own_bytes(), initial_bytes);
 }
 
 TEST_F(UncachedFetchTest, ReadsEachByteAboutOnceForAnyNumberOfDistantRanges) {
@@ -263,11 +275,20 @@ TEST_F(UncachedFetchTest, QueuedRequestIsConfirmedAndCountsAsBusyButDelaysNoCach
   server.source->stalled_access_index = UINT64_MAX;
   EXPECT_EQ(uncached.get(), StatusCode::kOk);
   EXPECT_TRUE(unreachable_ids_.empty());
-  wait_until([&] {
-    const auto busy_time = server.server->get_totals().busy_time;
-    std::this_thread::sleep_for(1ms);
-    return server.server->get_totals().busy_time == busy_time;
-  });
+  wait_until_idle(server);
+}
+
+TEST_F(UncachedFetchTest, CancelledRequestStopsCountingAsBusy) {
+  const Server& server = start_server("holder");
+  set_holders({start_proxy(server)});
+  ASSERT_EQ(fetch_window(runs_->make_interval(0, kRecordCount / 4)), StatusCode::kOk);
+  server.source->exempt_thread_id = server.source->last_thread_id.load();
+  server.source->stalled_access_index = 0;
+  should_yield_ = [&] { return server.source->stall_count > 0; };
+  EXPECT_EQ(fetch_window(runs_->make_interval(kRecordCount / 2, 3 * kRecordCount / 4)), kYielded);
+  wait_until_idle(server);
+  server.source->stalled_access_index = UINT64_MAX;
+  wait_until_idle(server);
 }
 
 TEST_F(UncachedFetchTest, HolderReportsTruncatedRun) {
