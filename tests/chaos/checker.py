@@ -71,20 +71,25 @@ class IndexedHistory:
         for reports in self.reports_by_job.values():
             yield from [report for report in reports if predicate(report[1])][:1]
 
-    def find_first_logged_reports(self, predicate):
-        """Likewise, for a status that its leader has repeated, which it does after a log write."""
-        for first_command, first in self.find_first_reports(predicate):
-            reports = self.reports_by_job[first["job_id"]]
-            yield from [(command, status) for command, status in reports
-                        if predicate(status) and self.must_remember(first_command, command)
-                        and status["coordinator_restarts"] == first["coordinator_restarts"]][:1]
+    def find_confirmation(self, job_id, predicate):
+        """Returns the first command to which a leader repeated a status that satisfies
+        `predicate`, or None. The leader has written its log in between."""
+        first_commands = {}
+        for command, status in self.reports_by_job[job_id]:
+            if predicate(status) and self.must_remember(
+                    first_commands.setdefault(status["coordinator_restarts"], command), command):
+                return command
+        return None
 
     def find_regressions(self, was_reached, is_regressed, may_be_unlogged=False):
-        find_reports = (self.find_first_logged_reports if may_be_unlogged
-                        else self.find_first_reports)
-        for earlier, first in find_reports(was_reached):
+        """With `may_be_unlogged`, another leader may lack a status that was never repeated."""
+        for earlier, first in self.find_first_reports(was_reached):
+            confirmation = (self.find_confirmation(first["job_id"], was_reached)
+                            if may_be_unlogged else earlier)
             for later, status in self.reports_by_job[first["job_id"]]:
-                if is_regressed(status) and self.must_remember(earlier, later):
+                is_same_leader = status["coordinator_restarts"] == first["coordinator_restarts"]
+                evidence = earlier if is_same_leader else confirmation
+                if is_regressed(status) and evidence and self.must_remember(evidence, later):
                     yield (f"job_id={first['job_id']} went from {first['state']}/{first['phase']} "
                            f"to {status['state']}/{status['phase']} at time={later['end']}")
 

@@ -30,6 +30,11 @@ def make_listing(*statuses):
             "reply": {"jobs": statuses}, "listed_job_count": len(statuses)}
 
 
+def make_phase_listing(phase, restart_count=0):
+    return make_listing({**make_status("running", phase=phase),
+                         "coordinator_restarts": restart_count})
+
+
 def make_read(job_id="a", digest="first digest", record_counts=(10_000, 10_000), problems=(),
               **urls_by_list):
     manifest = {"job_id": job_id, "ranges": [{"record_count": count} for count in record_counts],
@@ -47,7 +52,7 @@ def find_failed_checks(*events):
 
 
 RUNNING = make_listing(make_status("running"))
-SAMPLING, MAPPING = (make_listing(make_status("running", phase=name)) for name in ("sample", "map"))
+SAMPLING, MAPPING = (make_phase_listing(name) for name in ("sample", "map"))
 SUCCESS = make_command(make_status("succeeded"))
 CANCELLATION = make_command(make_status("cancelled"), "cancel")
 INPUT_FAILURE = make_command(make_status("failed", error=ERROR), exit_status=1,
@@ -128,7 +133,10 @@ VIOLATIONS = [
     (checker.check_unsuccessful_job_publishes_nothing, [CANCELLATION, make_read()]),
     (checker.check_unsuccessful_job_publishes_nothing, [make_read(), INPUT_FAILURE]),
     (checker.check_job_never_restarts, [RUNNING, SAMPLING]),
-    (checker.check_job_never_restarts, [MAPPING, MAPPING, SAMPLING]),
+    (checker.check_job_never_restarts, [MAPPING, SAMPLING]),
+    (checker.check_job_never_restarts, [MAPPING, MAPPING, make_phase_listing("sample", 1)]),
+    (checker.check_job_never_restarts,
+     [MAPPING, *[make_phase_listing("map", 1)] * 2, make_phase_listing("sample", 2)]),
     (checker.check_job_never_restarts,
      [SAMPLING, make_listing(make_status("running", phase="plan"))]),
     (checker.check_accepted_range_is_kept,
@@ -167,7 +175,7 @@ def test_every_check_has_a_violation():
     make_changing_history(TWO_FILES, ONE_FILE, removed_sources=["/b.dat"]),
     make_changing_history({"b.dat": 1}, ONE_FILE),
     [ROLLBACK, CHANGING_SUCCESS, make_read(), make_input_states(ONE_FILE, failure_count=1)],
-    [MAPPING, SAMPLING, SAMPLING, SAMPLING],
+    [MAPPING, *[make_phase_listing("sample", 1)] * 3],
 ], ids=["resumed_job", "concurrent_requests", "job_accepted_after_the_backup",
         "change_that_may_follow_the_commit", "late_file", "changed_file", "removed_file",
         "renamed_file", "submission_lost_in_a_rollback", "unlogged_cuts"])
