@@ -194,8 +194,11 @@ def read_state(storage):
 
 
 def restart_with_state(coordinator, storage, files):
-    # After SIGKILL, the store could complete a PUT of the old log within the new one.
-    assert coordinator.terminate() == 0
+    if storage.name == "s3":
+        # After SIGKILL, the store could complete a PUT of the old log within the new one.
+        assert coordinator.terminate() == 0
+    else:
+        coordinator.kill()
     storage.delete_directory("state")
     for path, content in files.items():
         storage.write_file(path, content)

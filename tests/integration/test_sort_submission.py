@@ -80,11 +80,11 @@ def test_jobs_run_in_submission_order(cluster):
 @pytest.mark.parametrize("keeps_state", [True, False])
 def test_finished_job_is_reported_with_its_late_files(cluster, finished_job, keeps_state):
     [coordinator] = cluster.coordinators
-    if keeps_state:
-        coordinator.kill()
-    else:
+    if not keeps_state and cluster.storage.name == "s3":
         # After SIGKILL, the store could complete a PUT after the deletion.
         assert coordinator.terminate() == 0
+    coordinator.kill()
+    if not keeps_state:
         cluster.storage.delete_directory("state")
     coordinator.start()
     cluster.storage.write_file("input/late.dat", bytes(100))
