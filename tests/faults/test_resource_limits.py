@@ -82,9 +82,8 @@ def test_memory_bound_holds_with_many_files_and_threads(cluster):
     records = make_random_records(40_000)
     # Deleting this many files from a disk can stall it, and other tests, for minutes.
     memory_path = Path(cluster.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
-    if shutil.disk_usage(memory_path).free < 2 * len(records) * mmap.PAGESIZE:
-        pytest.skip("/dev/shm is too small")
-    (cluster.storage.root / "input").symlink_to(memory_path)
+    if shutil.disk_usage(memory_path).free >= 2 * len(records) * mmap.PAGESIZE:
+        (cluster.storage.root / "input").symlink_to(memory_path)
     directory = cluster.storage.root / "input" / ("depot" * 50) / ("day" * 80) / ("hour" * 60)
     directory.mkdir(parents=True)
     for index, record in enumerate(records):
