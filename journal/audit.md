@@ -523,3 +523,31 @@ preparation read, and that is gone, must be in `removed_sources`. No list may na
 cause. 130 runs of this scenario alone passed. Emptying a list afterwards was detected for 19 of 36
 outputs with `changed_files`, 19 of 27 with `late_files` and 10 of 51 with `removed_sources`; in the
 others, the history does not prove that the job saw the change.
+
+## Ninth audit: the tests changed from bfa6256 to 5bb761d
+
+A model that wrote none of them read each change to an existing test. The restorations are its own.
+
+| Test | Change | As strict? |
+|---|---|---|
+| The drain test (0d88b60) | Three gated interleavings; exact counts from the workers' logs | Stricter. The status may omit unlogged starts, as documented. |
+| Peak RSS of a client (1ae81f0), `wait_until` (69d1099), a second gate for the first maps, two reads under a lock or a pause | Remove races | Yes |
+| `run_to_full_output` (3ba1380, 5350676) | The failure waits at a gate | Stricter: every caller checks the code and the range count. |
+| The false adoption (24d652d) | The product changed; one new test | Yes |
+| Replaced or deleted state | SIGTERM instead of SIGKILL | No: only S3 can complete a late write. Restored on POSIX. |
+| 40,000 input files (9e663b5) | In `/dev/shm`, and skipped if that is small | No. It now uses the disk then. |
+| Chaos: the manifest's lists (4f9e144) | All four are checked | Stricter |
+| Chaos: a forgotten submission (0da2fbe) | One failure is allowed for each rollback | Looser, as the runbook specifies. The output must still be published. |
+| Chaos: a second sample (860d7a0) | Allowed unless the first leader had reported the map phase twice | No: only a successor can lack the cuts. Restored for the same leader, and once any leader has repeated the status. |
+| Simulator: eight credits and exemptions (52657df, 82c2372) | See "Narrowing the credits" in `simulator.md` | Stricter than at bfa6256, also after 82c2372 |
+| Simulator: five regression seeds | Four scenarios and a process test, which assert their faults | Stricter. No known bug fails `ending-partition`. |
+| `IsolatedReducerReportsEveryHolder` | A second case of 500 holders | Stricter |
+| Rebalancer's property test | The global rule also for estimates, in every seed. Only the first query must use estimates. | Stricter on results. The later exact search is intended, and two tests bound its use. |
+| `KeepsPredictedBoundaries…`, `RejectsAnswers…`, `SecondReporterMoves…` | Undo what the seventh audit found | Restored. The second round only agrees on the stride. |
+| `run_file_test.cc`, `state_log_test.cc`, `input_listing_test.cc`, the range fuzzer | Follow an interface | Yes |
+| `BlocksThatCutsDivide…` | A smaller cache, which does not read ahead | No: the default cache lost its test. It now has both. |
+| Busy time after a cancellation | Lost before the eighth audit | Restored as `CancelledRequestStopsCountingAsBusy` |
+| `OtherRecordsUnderOneVersion…` | Two maps start instead of three | Stricter |
+| Long zstd windows | The memory bound also covers the first submission | Stricter |
+| An unfinished upload; the refusal of input that is all sorted | A bad file; another message | Specified |
+| Projection | Nine jobs instead of three, within the same 15%, after a new fit | Yes as regression tests. They are no blind validation: `validation-40tb` is given nine lost holders, and is 18% short without them. |
