@@ -263,10 +263,10 @@ void Dispatcher::advance_jobs() {
       end_job(execution_->get_job(), proto::PREPARED);
     } else if (execution_->needs_restart()) {
       const proto::JobRecord& job = execution_->get_job();
-      const AttemptTable::AttemptList running_maps = execution_->take_running_maps();
+      JobExecution::InheritedMaps maps = execution_->take_maps();
       execution_.reset();
-      execution_ = std::make_unique<JobExecution>(context_, cluster_, job,
-                                                  get_or_add_details(job.job_id()), running_maps);
+      execution_ = std::make_unique<JobExecution>(
+          context_, cluster_, job, get_or_add_details(job.job_id()), std::move(maps));
     } else {
       return;
     }

@@ -26,6 +26,9 @@ struct ExecutionContext {
   bool try_change_input(proto::JobError cause);
   void set_phase(proto::Phase phase);
 
+  bool is_map_attempt(const proto::Attempt& identity) const {
+    return identity.job_id() == job.job_id() && identity.kind() == proto::MAP_TASK;
+  }
   proto::MapTask create_map_task(const proto::Split& split, partition::Extents extents) const;
 
   Context& context;

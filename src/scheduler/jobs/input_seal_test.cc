@@ -210,6 +210,23 @@ TEST_F(InputSealTest, ResultForAVersionThatIsNoLongerPinnedIsIgnored) {
   EXPECT_EQ(get_job().mapped_splits().at(2).runs(0).name(), get_run_name(2, kOtherDigest));
 }
 
+TEST_F(InputSealTest, ResultWithoutNewRunsIsKeptWhileThePlanAwaitsTheLog) {
+  start_maps(3);
+  answer_listing({create_file(0, "resent"), create_file(1, "resent")});
+  answer_operation(Kind::kPrepare);
+  const std::deque<proto::Task> maps = std::exchange(tasks, {});
+  ASSERT_EQ(maps.size(), 3);
+  set_log_blocked(true);
+  finish_map(maps[0], kRecordedDigest);
+  finish_map(maps[0], kOtherDigest);  // Restarts the execution, to read file 0 again.
+  finish_map(maps[1], kRecordedDigest);
+  finish_map(maps[2], kRecordedDigest);
+  set_log_blocked(false);
+  answer_operation(Kind::kPrepare);
+  ASSERT_EQ(tasks.size(), 2);
+  for (const proto::Task& task : tasks) EXPECT_EQ(task.map().extents(0).file().url(), file_0.url());
+}
+
 TEST_F(InputSealTest, FileThatKeepsChangingFailsTheJobResumably) {
   start_maps(2);
   for (uint32_t count = 0; count <= FailurePolicy().max_input_changes; ++count) {

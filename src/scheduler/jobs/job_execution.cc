@@ -8,19 +8,20 @@
 namespace rangesort::scheduler {
 
 JobExecution::JobExecution(Context& context, Cluster& cluster, const proto::JobRecord& job,
-                           proto::JobDetails& details,
-                           const AttemptTable::AttemptList& running_maps)
+                           proto::JobDetails& details, InheritedMaps maps)
     : job_(context, cluster, job, details),
       commit_(job_),
       planning_(job_),
+      inherited_results_(std::move(maps.results)),
       inherited_group_id_(cluster.attempts.create_group()) {
-  for (Attempt* attempt : running_maps)
+  for (Attempt* attempt : maps.attempts)
     cluster.attempts.add_to_group(inherited_group_id_, *attempt);
 }
 
-AttemptTable::AttemptList JobExecution::take_running_maps() {
-  return maps_ ? maps_->get_tasks().take_attempts()
-               : job_.cluster.attempts.take_attempts(inherited_group_id_);
+JobExecution::InheritedMaps JobExecution::take_maps() {
+  return {maps_ ? maps_->get_tasks().take_attempts()
+                : job_.cluster.attempts.take_attempts(inherited_group_id_),
+          std::move(inherited_results_)};
 }
 
 void JobExecution::advance_stages() {
@@ -30,6 +31,9 @@ void JobExecution::advance_stages() {
     if (reduces_) reduces_->rerun_range(range_index);
   }
   if (is_interrupted() || is_published()) return;
+  // The inventories give the stored sizes of the runs that these maps skipped.
+  if (maps_ && !inherited_results_.empty() && !maps_->is_awaiting_runs())
+    maps_->add_results(std::exchange(inherited_results_, {}));
   if (maps_) maps_->update_needs();
   if (maps_ && !is_interrupted() && commit_.get_state() != OutputCommit::State::kPreparing) {
     if (job_.job.phase() == proto::MAP || job_.job.phase() == proto::REBALANCE) advance_sealing();
@@ -202,7 +206,10 @@ void JobExecution::handle_attempt_end(const Attempt& attempt, const proto::TaskR
 
 void JobExecution::handle_worker_message(const Worker& worker,
                                          const proto::WorkerMessage& message) {
-  if (maps_ && !job_.needs_restart) maps_->handle_worker_message(worker, message);
+  if (maps_ && !job_.needs_restart) return maps_->handle_worker_message(worker, message);
+  const proto::TaskResult& result = message.result();
+  if (job_.is_map_attempt(result.attempt()) && !result.has_failure())
+    inherited_results_.push_back(result.split());
 }
 
 void JobExecution::handle_range_accepted(uint32_t range_index) {

@@ -19,13 +19,19 @@ namespace rangesort::scheduler {
 // suspended, or its input or plan changes.
 class JobExecution {
  public:
-  // `running_maps` are those of the job's previous execution. They continue if still needed.
+  // The maps of an earlier execution or epoch, which wait for this execution's map stage.
+  struct InheritedMaps {
+    AttemptTable::AttemptList attempts;  // They continue if still needed.
+    // No inventory repeats the result of a map that found its runs already stored.
+    std::vector<proto::MappedSplit> results;
+  };
+
   JobExecution(Context& context, Cluster& cluster, const proto::JobRecord& job,
-               proto::JobDetails& details, const AttemptTable::AttemptList& running_maps = {});
+               proto::JobDetails& details, InheritedMaps maps = {});
   ~JobExecution() { job_.cluster.attempts.delete_group(inherited_group_id_); }
 
   // Call right before this execution is replaced by another of the same job.
-  AttemptTable::AttemptList take_running_maps();
+  InheritedMaps take_maps();
 
   const proto::JobRecord& get_job() const { return job_.job; }
   const JobStatistics& get_statistics() const { return job_.statistics; }
@@ -81,6 +87,7 @@ class JobExecution {
   std::optional<proto::Seal> pending_seal_;  // Without its input, and the ranges being sought.
   std::optional<RebalanceStage> rebalancing_;
   std::optional<ReduceStage> reduces_;
+  std::vector<proto::MappedSplit> inherited_results_;
   const GroupId inherited_group_id_;  // Has the running maps until maps_ exists.
   uint64_t plan_sequence_ = 0;        // Maps wait for this record.
   uint64_t seal_sequence_ = 0;        // Reduces wait for this record.

@@ -215,8 +215,7 @@ bool MapStage::is_awaiting_runs() const {
 
 void MapStage::handle_worker_message(const Worker& worker, const proto::WorkerMessage& message) {
   const proto::JobRecord& job = job_.job;
-  if (message.has_result() && message.result().attempt().job_id() == job.job_id() &&
-      message.result().attempt().kind() == proto::MAP_TASK) {
+  if (job_.is_map_attempt(message.result().attempt())) {
     handle_result(worker, message.result());
   } else if (message.has_inventory() && message.inventory().run_set_id() == job.run_set_id()) {
     const size_t count = catalog_.add_stored_runs(worker, message.inventory().runs());
@@ -258,6 +257,10 @@ void MapStage::handle_result(const Worker& worker, const proto::TaskResult& resu
   if (job_.try_change_input(proto::convert_to_job_error(failure, worker.get_id()))) {
     reread_files(job_.context, job_.job, split.first_file_index(), split.file_count());
   }
+}
+
+void MapStage::add_results(const std::vector<proto::MappedSplit>& results) {
+  for (const proto::MappedSplit& result : results) catalog_.try_add_result(result);
 }
 
 void MapStage::handle_run_lost(const Worker& worker, RunName name, const std::string& reason) {

@@ -44,6 +44,8 @@ class MapStage final : public Stage {
   void handle_worker_lost(const Worker& worker);
   // Takes map results, whoever started the attempt, inventories and lost runs.
   void handle_worker_message(const Worker& worker, const proto::WorkerMessage& message);
+  // Takes results that arrived before this stage existed, like those in an inventory.
+  void add_results(const std::vector<proto::MappedSplit>& results);
   void handle_run_lost(const Worker& worker, RunName name, const std::string& reason);
 
   // Decides which maps are needed.
