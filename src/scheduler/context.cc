@@ -148,7 +148,7 @@ void Context::handle_output_result(const std::string& job_id, OutputResult resul
   state.in_flight = false;
   if (result.status.code() == StatusCode::kUnavailable) {
     state.last_error = result.status;
-    state.retry_time = now_ + get_policy().output_retry_delay;
+    state.retry_time = now_ + kPolicy.output_retry_delay;
   } else {
     state.result.emplace(std::move(result)).was_repeated = !state.last_error.ok();
   }

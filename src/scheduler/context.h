@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "scheduler/effects.h"
+#include "scheduler/failure_policy.h"
 #include "scheduler/scheduler_options.h"
 
 namespace rangesort::scheduler {
@@ -33,7 +34,6 @@ class Context {
 
   const SchedulerOptions& get_options() const { return options_; }
   const proto::PersistentState& get_state() const { return state_; }
-  const FailurePolicy& get_policy() const { return options_.policy; }
   Instant get_now() const { return now_; }
   void set_time(int64_t now_ms) { now_ = Instant(Duration(now_ms)); }
 

@@ -162,9 +162,9 @@ void Dispatcher::remove_worker(Worker& worker, std::string_view reason) {
     end_attempt(worker, std::string(attempt.identity.attempt_id()), nullptr);
   }
   const Instant now = context_.get_now();
-  const bool is_reconnecting = cluster_.is_responsive(worker.index) && !worker.draining &&
-                               (now - last_tick_time_ > context_.get_policy().long_tick_gap ||
-                                now < reconnections_end_time_);
+  const bool is_reconnecting =
+      cluster_.is_responsive(worker.index) && !worker.draining &&
+      (now - last_tick_time_ > kPolicy.long_tick_gap || now < reconnections_end_time_);
   cluster_.workers.disconnect_worker(worker, is_reconnecting);
   cluster_.health.handle_disconnected(worker);
   ++cluster_.capacity_version;
@@ -185,7 +185,7 @@ void Dispatcher::handle_session_closed(SessionId session_id) {
 // Ends the session of a worker that is silent or drained.
 void Dispatcher::check_session(Worker& worker) {
   const Duration silence = cluster_.health.get_silence(worker.index);
-  if (silence > context_.get_policy().session_timeout) {
+  if (silence > kPolicy.session_timeout) {
     context_.add_effect(CloseSession{worker.session_id});
     remove_worker(worker, fmt::format("no heartbeat for {} ms", silence.count()));
   } else if (worker.draining && !worker.was_told_to_exit && cluster_.is_responsive(worker.index) &&
@@ -199,11 +199,10 @@ void Dispatcher::check_session(Worker& worker) {
 }
 
 void Dispatcher::handle_tick() {
-  const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   const Duration tick_gap = now - std::exchange(last_tick_time_, now);
-  if (tick_gap > policy.long_tick_gap) reconnections_end_time_ = now + policy.max_tick_gap;
-  if (tick_gap > policy.max_tick_gap) {
+  if (tick_gap > kPolicy.long_tick_gap) reconnections_end_time_ = now + kPolicy.max_tick_gap;
+  if (tick_gap > kPolicy.max_tick_gap) {
     cluster_.health.restart_timeouts();
     cluster_.workers.extend_arrival_timeout();
     if (execution_) execution_->restart_timeouts();

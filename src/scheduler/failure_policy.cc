@@ -1,75 +1,50 @@
+// The relations that the values of FailurePolicy must keep.
+
 #include "scheduler/failure_policy.h"
-
-#include <fmt/chrono.h>
-
-#include <string_view>
 
 #include "proto/fetch_timeouts.h"
 
 namespace rangesort::scheduler {
 
-Status FailurePolicy::validate() const {
-  struct Relation {
-    std::string_view shorter_name;
-    Duration shorter;
-    std::string_view longer_name;
-    Duration longer;
-  };
-  const Relation relations[] = {
-      {"tick_interval", tick_interval, "max_tick_gap", max_tick_gap},
-      {"max_tick_gap", max_tick_gap, "long_tick_gap", long_tick_gap},
-      // Otherwise workers that left during a pause of the coordinator would count as lost.
-      {"long_tick_gap + ping_interval", long_tick_gap + ping_interval,
-       "coordinator_silence_timeout", coordinator_silence_timeout},
-      // A new epoch waits until the workers have left its silent predecessor.
-      {"coordinator_silence_timeout + ping_interval", coordinator_silence_timeout + ping_interval,
-       "work_loss_timeout", work_loss_timeout},
-      // An undetected pause of the coordinator must not make a worker suspect.
-      {"heartbeat_interval + max_tick_gap", heartbeat_interval + max_tick_gap,
-       "min_suspicion_timeout", min_suspicion_timeout},
-      // Heartbeats that are on time must neither raise the timeout nor count as silence.
-      {"heartbeat_interval * suspicion_gap_factor", heartbeat_interval * suspicion_gap_factor,
-       "min_suspicion_timeout", min_suspicion_timeout},
-      {"heartbeat_interval", heartbeat_interval, "recovery_period", recovery_period},
-      {"min_suspicion_timeout", min_suspicion_timeout, "max_suspicion_timeout",
-       max_suspicion_timeout},
-      {"min_suspicion_timeout", min_suspicion_timeout, "work_loss_timeout", work_loss_timeout},
-      {"the longest work_loss_timeout",
-       work_loss_timeout * max_suspicion_timeout.count() / min_suspicion_timeout.count(),
-       "session_timeout", session_timeout},
-      {"2 * report_interval", 2 * proto::kFetchTimeouts.report_interval, "report_lifetime",
-       report_lifetime},
-      // A reducer that is cut off has reported all holders before it is judged.
-      {"isolation_report_delay - unreachable_timeout",
-       proto::kFetchTimeouts.get_isolation_report_delay() -
-           proto::kFetchTimeouts.unreachable_timeout,
-       "link_confirmation_time", link_confirmation_time},
-      // Moving a reducer is cheaper than recomputing a holder's runs, so it is tried first.
-      {"link_confirmation_time + attribution_interval",
-       link_confirmation_time + attribution_interval, "work_loss_timeout", work_loss_timeout},
-      {"connection_timeout - unreachable_timeout",
-       proto::kFetchTimeouts.connection_timeout - proto::kFetchTimeouts.unreachable_timeout,
-       "busy_holder_timeout", busy_holder_timeout},
-      {"work_loss_timeout", work_loss_timeout, "exclusion_duration", exclusion_duration},
-      {"2 * heartbeat_interval", 2 * heartbeat_interval, "serving_window", serving_window},
-      {"2 * heartbeat_interval", 2 * heartbeat_interval, "progress_window", progress_window},
-      // One window that ends a widespread stall must not confirm a slow holder.
-      {"serving_window", serving_window, "slow_confirmation_time", slow_confirmation_time},
-      {"slow_confirmation_time", slow_confirmation_time, "progress_timeout", progress_timeout},
-      {"progress_timeout", progress_timeout, "widespread_fault_timeout", widespread_fault_timeout},
-      {"min_retry_delay", min_retry_delay, "max_retry_delay", max_retry_delay},
-      {"join_interval", join_interval, "max_planning_delay", max_planning_delay},
-      {"max_planning_delay", max_planning_delay, "shortage_timeout", shortage_timeout},
-      {"delayed_cleanup_delay", delayed_cleanup_delay, "delayed_cleanup_window",
-       delayed_cleanup_window},
-  };
-  for (const Relation& relation : relations) {
-    if (relation.shorter < relation.longer) continue;
-    return make_error(StatusCode::kInvalidArgument, "{}={} must be less than {}={}",
-                      relation.shorter_name, relation.shorter, relation.longer_name,
-                      relation.longer);
-  }
-  return {};
-}
+using proto::kFetchTimeouts;
+
+static_assert(kPolicy.tick_interval < kPolicy.max_tick_gap);
+static_assert(kPolicy.max_tick_gap < kPolicy.long_tick_gap);
+// Otherwise workers that left during a pause of the coordinator would count as lost.
+static_assert(kPolicy.long_tick_gap + kPolicy.ping_interval < kPolicy.coordinator_silence_timeout);
+// A new epoch waits until the workers have left its silent predecessor.
+static_assert(kPolicy.coordinator_silence_timeout + kPolicy.ping_interval <
+              kPolicy.work_loss_timeout);
+// An undetected pause of the coordinator must not make a worker suspect.
+static_assert(kPolicy.heartbeat_interval + kPolicy.max_tick_gap < kPolicy.min_suspicion_timeout);
+// Heartbeats that are on time must neither raise the timeout nor count as silence.
+static_assert(kPolicy.heartbeat_interval * kPolicy.suspicion_gap_factor <
+              kPolicy.min_suspicion_timeout);
+static_assert(kPolicy.heartbeat_interval < kPolicy.recovery_period);
+static_assert(kPolicy.min_suspicion_timeout < kPolicy.max_suspicion_timeout);
+static_assert(kPolicy.min_suspicion_timeout < kPolicy.work_loss_timeout);
+static_assert(kPolicy.work_loss_timeout * kPolicy.max_suspicion_timeout.count() /
+                  kPolicy.min_suspicion_timeout.count() <
+              kPolicy.session_timeout);
+static_assert(2 * kFetchTimeouts.report_interval < kPolicy.report_lifetime);
+// A reducer that is cut off has reported all holders before it is judged.
+static_assert(kFetchTimeouts.get_isolation_report_delay() - kFetchTimeouts.unreachable_timeout <
+              kPolicy.link_confirmation_time);
+// Moving a reducer is cheaper than recomputing a holder's runs, so it is tried first.
+static_assert(kPolicy.link_confirmation_time + kPolicy.attribution_interval <
+              kPolicy.work_loss_timeout);
+static_assert(kFetchTimeouts.connection_timeout - kFetchTimeouts.unreachable_timeout <
+              kPolicy.busy_holder_timeout);
+static_assert(kPolicy.work_loss_timeout < kPolicy.exclusion_duration);
+static_assert(2 * kPolicy.heartbeat_interval < kPolicy.serving_window);
+static_assert(2 * kPolicy.heartbeat_interval < kPolicy.progress_window);
+// One window that ends a widespread stall must not confirm a slow holder.
+static_assert(kPolicy.serving_window < kPolicy.slow_confirmation_time);
+static_assert(kPolicy.slow_confirmation_time < kPolicy.progress_timeout);
+static_assert(kPolicy.progress_timeout < kPolicy.widespread_fault_timeout);
+static_assert(kPolicy.min_retry_delay < kPolicy.max_retry_delay);
+static_assert(kPolicy.join_interval < kPolicy.max_planning_delay);
+static_assert(kPolicy.max_planning_delay < kPolicy.shortage_timeout);
+static_assert(kPolicy.delayed_cleanup_delay < kPolicy.delayed_cleanup_window);
 
 }  // namespace rangesort::scheduler

@@ -5,8 +5,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/status.h"
-
 namespace rangesort::scheduler {
 
 using Duration = std::chrono::milliseconds;
@@ -18,9 +16,6 @@ inline Instant convert_to_instant(int64_t unix_ms) { return Instant(Duration(uni
 struct FailurePolicy {
   using Seconds = std::chrono::seconds;
   using Minutes = std::chrono::minutes;
-
-  // Returns kInvalidArgument, naming the fields, if a relation between them does not hold.
-  Status validate() const;
 
   // Sessions.
 
@@ -176,5 +171,7 @@ struct FailurePolicy {
   // Expiry scans all jobs, so it does not run at every tick.
   Duration expiry_check_interval{500};
 };
+
+inline constexpr FailurePolicy kPolicy;
 
 }  // namespace rangesort::scheduler

@@ -28,9 +28,7 @@ class Scheduler::Implementation {
       : context(create_context(std::move(options), std::move(state), now_ms)),
         cluster(context),
         registry(context, cluster),
-        dispatcher(context, cluster, registry) {
-    RS_CHECK(context.get_policy().validate().ok());
-  }
+        dispatcher(context, cluster, registry) {}
 
   // Returns an error unless the job exists durably.
   Result<const proto::JobRecord*> find_durable_job(const std::string& job_id) const {

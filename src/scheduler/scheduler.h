@@ -7,12 +7,13 @@
 #include <vector>
 
 #include "scheduler/effects.h"
+#include "scheduler/failure_policy.h"
 #include "scheduler/scheduler_options.h"
 
 namespace rangesort::scheduler {
 
 // Interval at which the host calls Scheduler::handle_tick.
-inline constexpr int64_t kTickIntervalMs = FailurePolicy().tick_interval.count();
+inline constexpr int64_t kTickIntervalMs = kPolicy.tick_interval.count();
 
 // A request together with what the host found in storage for it.
 struct Submission {

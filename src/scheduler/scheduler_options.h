@@ -3,8 +3,6 @@
 #include <cstdint>
 #include <string>
 
-#include "scheduler/failure_policy.h"
-
 namespace rangesort::scheduler {
 
 struct SchedulerOptions {
@@ -15,7 +13,6 @@ struct SchedulerOptions {
   bool discard_sample = false;
   // Plans the map-side merge for any input, so that tests need no gigabytes to reach it.
   bool force_map_merge = false;
-  FailurePolicy policy;
 };
 
 }  // namespace rangesort::scheduler

@@ -26,7 +26,7 @@ struct ScenarioWorker {
   proto::Hello hello;
   SessionId session_id = 0;
   bool is_silent = false;
-  Duration heartbeat_interval = FailurePolicy().heartbeat_interval;
+  Duration heartbeat_interval = kPolicy.heartbeat_interval;
   double busy_fraction = 0.1;
   double serving_rate = 100e6;  // Bytes per second of busy time.
   std::set<size_t> unreachable_holders;
@@ -108,7 +108,7 @@ class Scenario {
   void pause_coordinator(Duration duration) { time_ += duration; }
 
   void run_for(Duration duration) {
-    const Duration tick = FailurePolicy().tick_interval;
+    const Duration tick = kPolicy.tick_interval;
     for (const Duration end_time = time_ + duration; time_ < end_time;) {
       time_ += tick;
       scheduler_.set_time(kStartUnixMs + time_.count());

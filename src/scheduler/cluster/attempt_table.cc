@@ -93,7 +93,7 @@ void AttemptTable::store_progress(const Worker& worker, const proto::Heartbeat& 
     if (progress.fraction() > attempt.progress.fraction && progress.fraction() <= 1) {
       attempt.progress = {now, progress.fraction()};
     }
-    if (now - attempt.newer_progress.time >= context_.get_policy().progress_window) {
+    if (now - attempt.newer_progress.time >= kPolicy.progress_window) {
       attempt.older_progress =
           std::exchange(attempt.newer_progress, {now, attempt.progress.fraction});
     }

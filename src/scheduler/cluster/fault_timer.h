@@ -34,7 +34,7 @@ class FaultTimer {
   // For a symptom that began at `start_time`.
   Duration get_elapsed_time(Instant start_time) const {
     const Duration age = context_.get_now() - start_time;
-    if (age > context_.get_policy().widespread_fault_timeout) return age;
+    if (age > kPolicy.widespread_fault_timeout) return age;
     return std::min(age, context_.get_now() - restart_time_);
   }
 

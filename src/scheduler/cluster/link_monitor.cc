@@ -31,7 +31,7 @@ LinkMonitor::State LinkMonitor::get_state(WorkerIndex index) const {
 }
 
 bool LinkMonitor::is_current(const Reports& reports) const {
-  return context_.get_now() - reports.last_time <= context_.get_policy().report_lifetime;
+  return context_.get_now() - reports.last_time <= kPolicy.report_lifetime;
 }
 
 Duration LinkMonitor::get_duration(const Reports& reports) const {
@@ -55,7 +55,7 @@ std::map<WorkerIndex, LinkMonitor::Peers> LinkMonitor::attribute_failures(size_t
     // A tie goes against the reducer, whose ranges are cheaper to move than a holder's runs. In a
     // partition that leaves no reducer, so the side with the lowest index is kept.
     const bool has_no_third_worker =
-        worker_count <= 2 || get_duration(reports) > context_.get_policy().widespread_fault_timeout;
+        worker_count <= 2 || get_duration(reports) > kPolicy.widespread_fault_timeout;
     const bool is_partition =
         reducers.count > 1 || (has_no_third_worker && reports_.contains({ends.second, ends.first}));
     reports.is_holder_at_fault = reducers.count == holders.count
@@ -66,13 +66,13 @@ std::map<WorkerIndex, LinkMonitor::Peers> LinkMonitor::attribute_failures(size_t
 }
 
 void LinkMonitor::update_health_states(size_t worker_count, size_t holder_count) {
-  const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
-  if (now - last_update_time_ < policy.attribution_interval) return;
+  if (now - last_update_time_ < kPolicy.attribution_interval) return;
   last_update_time_ = now;
   std::erase_if(reports_, [&](const auto& entry) {
-    return now - entry.second.last_time >
-           (entry.second.has_isolated_reducer ? policy.exclusion_duration : policy.report_lifetime);
+    return now - entry.second.last_time > (entry.second.has_isolated_reducer
+                                               ? kPolicy.exclusion_duration
+                                               : kPolicy.report_lifetime);
   });
   const std::map<WorkerIndex, Peers> peers_by_holder = attribute_failures(worker_count);
   std::set<WorkerIndex> failing_holders;
@@ -84,7 +84,7 @@ void LinkMonitor::update_health_states(size_t worker_count, size_t holder_count)
   for (const WorkerIndex index : failing_holders) {
     State& holder = states_[index];
     if (now >= holder.attributed_until) holder.attributed_since = now;
-    holder.attributed_until = now + policy.report_lifetime;
+    holder.attributed_until = now + kPolicy.report_lifetime;
   }
 
   std::map<WorkerIndex, size_t> failure_counts;  // By reducer.
@@ -94,10 +94,10 @@ void LinkMonitor::update_health_states(size_t worker_count, size_t holder_count)
         !is_majority(reducers.count, worker_count) && serving_.is_delivering(ends.second);
     const bool is_confirmed =
         reducers.longest_duration >=
-        (is_holder_busy ? policy.busy_holder_timeout : policy.link_confirmation_time);
+        (is_holder_busy ? kPolicy.busy_holder_timeout : kPolicy.link_confirmation_time);
     const Duration duration = get_duration(reports);
     const auto extend_exclusion = [&, time = reports.last_time](Instant& end_time) {
-      end_time = std::max(end_time, time + policy.exclusion_duration);
+      end_time = std::max(end_time, time + kPolicy.exclusion_duration);
     };
     State& reducer = states_[ends.first];
     State& holder = states_[ends.second];
@@ -105,13 +105,13 @@ void LinkMonitor::update_health_states(size_t worker_count, size_t holder_count)
       if (!is_confirmed || !failing_holders.contains(ends.second)) continue;
       if (now >= reducer.partitioned_until && !failure_counts.contains(ends.first))
         reducer.isolated_until = {};
-      holder.unreachable_until = now + 2 * policy.attribution_interval;
+      holder.unreachable_until = now + 2 * kPolicy.attribution_interval;
       // Brief failures of changing reducers do not add up.
       if (std::min(duration, reports.last_time - holder.attributed_since) >=
-          policy.work_loss_timeout) {
+          kPolicy.work_loss_timeout) {
         extend_exclusion(holder.unavailable_until);
       }
-    } else if (is_current(reports) && duration >= policy.link_confirmation_time) {
+    } else if (is_current(reports) && duration >= kPolicy.link_confirmation_time) {
       const size_t failure_count = ++failure_counts[ends.first];
       if (failure_count > 1 && 2 * failure_count >= holder_count)
         extend_exclusion(reducer.partitioned_until);

@@ -5,7 +5,6 @@
 namespace rangesort::scheduler {
 
 void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& heartbeat) {
-  const FailurePolicy& policy = context_.get_policy();
   const Sample last{context_.get_now(), heartbeat.served_bytes(),
                     Duration(heartbeat.serving_busy_ms()),
                     int64_t{heartbeat.fetching_reduce_count()} - heartbeat.merging_reduce_count()};
@@ -14,7 +13,7 @@ void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& he
   std::deque<Sample>& samples = holder.samples;
   // After a gap, the whole worker or the coordinator may have been paused, so its timeouts restart.
   // Its samples stay: if late heartbeats hid saturated holders, the others would look slow.
-  if (samples.empty() || last.time - samples.back().time > policy.serving_window) {
+  if (samples.empty() || last.time - samples.back().time > kPolicy.serving_window) {
     holder.last_delivery_time = holder.last_normal_rate_time = last.time;
   } else if (last.served_bytes > samples.back().served_bytes) {
     holder.last_delivery_time = last.time;
@@ -22,13 +21,13 @@ void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& he
     record_delivery();
   }
   samples.push_back(last);
-  while (samples.size() > 1 && last.time - samples[1].time >= policy.serving_window) {
+  while (samples.size() > 1 && last.time - samples[1].time >= kPolicy.serving_window) {
     samples.pop_front();
   }
   const Sample& first = samples.front();
   const std::chrono::duration<double> busy_time = last.busy_time - first.busy_time;
-  const Duration window = std::max(last.time - first.time, policy.serving_window);
-  holder.is_saturated = busy_time >= window * policy.saturated_busy_fraction;
+  const Duration window = std::max(last.time - first.time, kPolicy.serving_window);
+  holder.is_saturated = busy_time >= window * kPolicy.saturated_busy_fraction;
   if (!holder.is_saturated) holder.last_delivery_time = last.time;
   const uint64_t served_bytes = last.served_bytes - first.served_bytes;
   if (busy_time.count() > 0 || served_bytes > 0) {
@@ -39,7 +38,6 @@ void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& he
 
 void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker_indexes,
                                           const std::vector<WorkerIndex>& holder_indexes) {
-  const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   std::vector<double> rates;
   size_t saturated_count = 0;
@@ -72,20 +70,20 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
   for (const WorkerIndex index : holder_indexes) {
     Holder& holder = holders_[index];
     // It held no run meanwhile, so it was not compared with the others.
-    if (now - std::exchange(holder.last_comparison_time, now) > policy.serving_window) {
+    if (now - std::exchange(holder.last_comparison_time, now) > kPolicy.serving_window) {
       holder.last_delivery_time = holder.last_normal_rate_time = now;
     }
     const bool is_behind = holder.is_saturated &&
-                           (holder.rate == 0 || holder.rate * policy.slow_rate_factor < *median);
+                           (holder.rate == 0 || holder.rate * kPolicy.slow_rate_factor < *median);
     if (!is_behind || !can_limit_job) holder.last_normal_rate_time = now;
     const uint64_t served_bytes = holder.samples.empty() ? 0 : holder.samples.back().served_bytes;
     const std::chrono::duration<double> behind_time = now - holder.last_normal_rate_time;
-    if (behind_time <= policy.tick_interval) holder.last_normal_rate_bytes = served_bytes;
+    if (behind_time <= kPolicy.tick_interval) holder.last_normal_rate_bytes = served_bytes;
     if (!is_behind) continue;
     // The window that showed it behind counts too, and must not overlap a general stall.
     const Duration duration =
-        stall_timer_.get_elapsed_time(holder.last_normal_rate_time - policy.serving_window);
-    if (duration > policy.serving_window + policy.slow_confirmation_time &&
+        stall_timer_.get_elapsed_time(holder.last_normal_rate_time - kPolicy.serving_window);
+    if (duration > kPolicy.serving_window + kPolicy.slow_confirmation_time &&
         (holder.rate > 0 || try_attribute_stall(holder.last_delivery_time))) {
       mark_slow(holder,
                 {(served_bytes - holder.last_normal_rate_bytes) / behind_time.count(), duration});
@@ -96,26 +94,25 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
 }
 
 void ServingMonitor::report_delay(WorkerIndex index, Instant start_time, bool is_stall) {
-  const FailurePolicy& policy = context_.get_policy();
   const Duration timeout =
-      is_stall ? policy.progress_timeout : policy.serving_window + policy.slow_confirmation_time;
+      is_stall ? kPolicy.progress_timeout : kPolicy.serving_window + kPolicy.slow_confirmation_time;
   Holder& holder = holders_[index];
   // The network or a backlog of writes may also delay a query, but the disk then answers its probe.
   const bool is_probe_late =
       holder.is_probe_late &&
-      context_.get_now() - holder.samples.back().time < policy.recovery_period;
+      context_.get_now() - holder.samples.back().time < kPolicy.recovery_period;
   if (stall_timer_.get_elapsed_time(start_time) <= timeout || !(is_stall || is_probe_late) ||
       !try_attribute_stall(start_time)) {
     return;
   }
   if (!is_stall) return mark_slow(holder, {.duration = context_.get_now() - start_time});
-  holder.stalled_until = context_.get_now() + policy.exclusion_duration;
+  holder.stalled_until = context_.get_now() + kPolicy.exclusion_duration;
 }
 
 void ServingMonitor::mark_slow(Holder& holder, Slowness slowness) {
   holder.slowness = slowness;
-  holder.slow_until = context_.get_now() + context_.get_policy().serving_window;
-  holder.late_until = context_.get_now() + context_.get_policy().exclusion_duration;
+  holder.slow_until = context_.get_now() + kPolicy.serving_window;
+  holder.late_until = context_.get_now() + kPolicy.exclusion_duration;
 }
 
 // If the holders that took over the runs of a stalled one deliver nothing either, moving those runs
@@ -124,7 +121,7 @@ bool ServingMonitor::try_attribute_stall(Instant start_time) {
   const Instant now = context_.get_now();
   if (!unconfirmed_stall_time_) unconfirmed_stall_time_ = now;
   return start_time < *unconfirmed_stall_time_ ||
-         now - start_time > context_.get_policy().widespread_fault_timeout;
+         now - start_time > kPolicy.widespread_fault_timeout;
 }
 
 std::optional<ServingMonitor::Slowness> ServingMonitor::get_slowness(WorkerIndex index) const {
@@ -148,7 +145,7 @@ bool ServingMonitor::is_delivering(WorkerIndex index) const {
   if (holder == holders_.end() || holder->second.samples.empty()) return false;
   const std::deque<Sample>& samples = holder->second.samples;
   return samples.back().served_bytes > samples.front().served_bytes &&
-         context_.get_now() - samples.back().time < context_.get_policy().serving_window;
+         context_.get_now() - samples.back().time < kPolicy.serving_window;
 }
 
 }  // namespace rangesort::scheduler

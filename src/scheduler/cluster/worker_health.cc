@@ -9,15 +9,13 @@ Duration WorkerHealth::get_silence(WorkerIndex index) const {
 }
 
 Duration WorkerHealth::get_suspicion_timeout() const {
-  const FailurePolicy& policy = context_.get_policy();
-  if (is_lateness_widespread_) return policy.max_suspicion_timeout;
-  return std::clamp(longest_gap_ * policy.suspicion_gap_factor, policy.min_suspicion_timeout,
-                    policy.max_suspicion_timeout);
+  if (is_lateness_widespread_) return kPolicy.max_suspicion_timeout;
+  return std::clamp(longest_gap_ * kPolicy.suspicion_gap_factor, kPolicy.min_suspicion_timeout,
+                    kPolicy.max_suspicion_timeout);
 }
 
 bool WorkerHealth::is_late(Duration gap) const {
-  const FailurePolicy& policy = context_.get_policy();
-  return gap > policy.heartbeat_interval * policy.late_heartbeat_factor;
+  return gap > kPolicy.heartbeat_interval * kPolicy.late_heartbeat_factor;
 }
 
 // Reruns of lost runs continue until the worker has recovered.
@@ -32,8 +30,7 @@ void WorkerHealth::handle_connected(const Worker& worker) {
   Record& record = records_[worker.index];
   if (std::exchange(record.incarnation, worker.hello.incarnation()) != worker.hello.incarnation()) {
     const Duration uptime = now - std::exchange(record.incarnation_start_time, now);
-    record.restart_count =
-        uptime < context_.get_policy().restart_window ? record.restart_count + 1 : 0;
+    record.restart_count = uptime < kPolicy.restart_window ? record.restart_count + 1 : 0;
     record.silence_start_time.reset();
   }
   // A worker that runs only briefly also reconnects each time, so a suspect one stays so.
@@ -50,20 +47,19 @@ void WorkerHealth::handle_disconnected(const Worker& worker) {
 
 std::optional<WorkerHealth::Change> WorkerHealth::handle_message(
     const Worker& worker, const proto::WorkerMessage& message) {
-  const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   Record& record = records_[worker.index];
   const Duration gap = now - std::exchange(record.last_message_time, now);
   if (is_late(gap)) record.last_late_time = now;
   if (gap > get_suspicion_timeout()) {
     record.responsive_since = now;
-  } else if (gap >= longest_gap_ || now - longest_gap_time_ > policy.gap_lifetime) {
+  } else if (gap >= longest_gap_ || now - longest_gap_time_ > kPolicy.gap_lifetime) {
     longest_gap_ = gap;
     longest_gap_time_ = now;
   }
   if (message.has_heartbeat()) serving_.add_heartbeat(worker.index, message.heartbeat());
   if (record.silence_start_time) {
-    if (now - record.responsive_since >= policy.recovery_period) record.silence_start_time.reset();
+    if (now - record.responsive_since >= kPolicy.recovery_period) record.silence_start_time.reset();
     record.clear_risk();
     return update_state(worker.index);
   }
@@ -71,7 +67,7 @@ std::optional<WorkerHealth::Change> WorkerHealth::handle_message(
     const Worker* holder = workers_.find_by_id(worker_id);
     // Otherwise the holder's silence explains the report.
     if (holder != nullptr && get_health(holder->index).is_responsive() &&
-        get_silence(holder->index) <= policy.min_suspicion_timeout) {
+        get_silence(holder->index) <= kPolicy.min_suspicion_timeout) {
       links_.add_report(worker.index, holder->index);
     }
   }
@@ -88,7 +84,6 @@ void WorkerHealth::restart_timeouts() {
 }
 
 void WorkerHealth::update_silence() {
-  const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   size_t late_count = 0;
   size_t available_count = 0;
@@ -97,7 +92,7 @@ void WorkerHealth::update_silence() {
     if (!worker.is_connected()) continue;
     const Record& record = records_[worker.index];
     const Duration silence = get_silence(worker.index);
-    late_count += now - record.last_late_time < policy.max_suspicion_timeout || is_late(silence);
+    late_count += now - record.last_late_time < kPolicy.max_suspicion_timeout || is_late(silence);
     if (record.availability_by_silence != Availability::kAvailable) continue;
     ++available_count;
     silent_count += 2 * silence > get_suspicion_timeout();
@@ -106,7 +101,7 @@ void WorkerHealth::update_silence() {
   silence_timer_.set_widespread(is_majority(silent_count, available_count));
   const Duration suspicion_timeout = get_suspicion_timeout();
   const Duration loss_timeout =
-      policy.work_loss_timeout * suspicion_timeout.count() / policy.min_suspicion_timeout.count();
+      kPolicy.work_loss_timeout * suspicion_timeout.count() / kPolicy.min_suspicion_timeout.count();
   for (Record& record : records_) {
     if (record.health.state == HealthState::kDisconnected) continue;
     const Duration silence = now - record.last_message_time;
@@ -123,7 +118,6 @@ void WorkerHealth::update_silence() {
 
 Health WorkerHealth::compute_health(WorkerIndex index) const {
   if (!workers_.get_worker(index).is_connected()) return {};
-  const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   const Record& record = records_[index];
   const LinkMonitor::State link = links_.get_state(index);
@@ -136,8 +130,8 @@ Health WorkerHealth::compute_health(WorkerIndex index) const {
     health.runs = std::max(health.runs, runs);
   };
   using enum Availability;
-  apply_state(record.restart_count >= policy.unstable_restart_count &&
-                  now - record.incarnation_start_time < policy.restart_window,
+  apply_state(record.restart_count >= kPolicy.unstable_restart_count &&
+                  now - record.incarnation_start_time < kPolicy.restart_window,
               HealthState::kUnstable, kAvailable);
   apply_state(now < record.slow_until, HealthState::kSlow, kAvailable);
   apply_state(serving_.is_late(index), HealthState::kSlow, kAtRisk);
@@ -187,20 +181,19 @@ void WorkerHealth::record_success(WorkerIndex index, proto::TaskKind kind, Insta
 
 void WorkerHealth::record_failure(WorkerIndex index, proto::TaskKind kind,
                                   const proto::TaskFailure& failure) {
-  const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   TaskHistory& history = records_[index].histories[kind];
-  Duration delay = policy.min_retry_delay;
+  Duration delay = kPolicy.min_retry_delay;
   for (uint32_t count = history.consecutive_failure_count++;
-       count > 0 && delay < policy.max_retry_delay; --count) {
+       count > 0 && delay < kPolicy.max_retry_delay; --count) {
     delay *= 2;
   }
-  history.retry_time = now + std::min(delay, policy.max_retry_delay);
+  history.retry_time = now + std::min(delay, kPolicy.max_retry_delay);
   history.last_error = failure.message();
   // Only this worker may be cut off from storage, so the next attempt prefers another one.
-  if (history.consecutive_failure_count >= policy.max_consecutive_failures ||
+  if (history.consecutive_failure_count >= kPolicy.max_consecutive_failures ||
       failure.cause() == proto::TaskFailure::STORAGE_UNAVAILABLE) {
-    history.avoided_until = now + policy.failure_penalty;
+    history.avoided_until = now + kPolicy.failure_penalty;
   }
 }
 

@@ -10,11 +10,11 @@ WorkerTable::WorkerTable(Context& context)
                    context.get_state().worker_ids().end()),
       last_join_time_(context.get_now()),
       last_new_worker_time_(context.get_now()),
-      await_deadline_(context.get_now() + context.get_policy().work_loss_timeout) {
+      await_deadline_(context.get_now() + kPolicy.work_loss_timeout) {
   // A worker may have run tasks although the record of its arrival never became durable.
   if (std::ranges::count(context.get_state().jobs(), proto::RUNNING, &proto::JobRecord::state) !=
       0) {
-    min_await_time_ = context.get_now() + context.get_policy().min_arrival_wait;
+    min_await_time_ = context.get_now() + kPolicy.min_arrival_wait;
   }
 }
 
@@ -37,12 +37,11 @@ bool WorkerTable::has_unroutable_address(const Worker& worker) const {
 
 bool WorkerTable::has_recent_departure() const {
   return std::ranges::any_of(departure_times_, [&](const auto& entry) {
-    return context_.get_now() - entry.second < context_.get_policy().shortage_timeout;
+    return context_.get_now() - entry.second < kPolicy.shortage_timeout;
   });
 }
 
 Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& hello) {
-  const FailurePolicy& policy = context_.get_policy();
   Host& host = hosts_.try_emplace(hello.host(), Host{uint32_t(hosts_.size())}).first->second;
   const auto [entry, is_new] = indexes_.emplace(hello.worker_id(), workers_.size());
   if (is_new) {
@@ -79,8 +78,8 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   }
   proto::CoordinatorMessage message;
   message.mutable_welcome()->set_epoch(context_.get_options().epoch);
-  message.mutable_welcome()->set_heartbeat_interval_ms(policy.heartbeat_interval.count());
-  message.mutable_welcome()->set_silence_timeout_ms(policy.coordinator_silence_timeout.count());
+  message.mutable_welcome()->set_heartbeat_interval_ms(kPolicy.heartbeat_interval.count());
+  message.mutable_welcome()->set_silence_timeout_ms(kPolicy.coordinator_silence_timeout.count());
   context_.send_message(session_id, std::move(message));
   return worker;
 }
@@ -91,7 +90,7 @@ void WorkerTable::disconnect_worker(Worker& worker, bool is_reconnecting) {
   last_departure_time_ = departure_times_[worker.get_id()] = context_.get_now();
   if (is_reconnecting) {
     awaited_ids_.insert(worker.get_id());
-    await_deadline_ = context_.get_now() + context_.get_policy().work_loss_timeout;
+    await_deadline_ = context_.get_now() + kPolicy.work_loss_timeout;
     return;
   }
   proto::LogRecord record;
@@ -103,12 +102,11 @@ void WorkerTable::disconnect_worker(Worker& worker, bool is_reconnecting) {
 }
 
 void WorkerTable::extend_arrival_timeout() {
-  await_deadline_ =
-      std::max(await_deadline_, context_.get_now() + context_.get_policy().next_arrival_timeout);
+  await_deadline_ = std::max(await_deadline_, context_.get_now() + kPolicy.next_arrival_timeout);
 }
 
 void WorkerTable::send_pings() {
-  if (context_.get_now() - last_ping_time_ < context_.get_policy().ping_interval) return;
+  if (context_.get_now() - last_ping_time_ < kPolicy.ping_interval) return;
   last_ping_time_ = context_.get_now();
   const auto message = std::make_shared<proto::CoordinatorMessage>();
   if (context_.is_log_blocked()) {

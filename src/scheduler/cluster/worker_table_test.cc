@@ -16,7 +16,7 @@ TEST(WorkerTableTest, AwaitsAnAbsentWorkerUntilItsDepartureIsDurable) {
   workers.connect_worker(1, hello);
   context.handle_log_durable(context.get_last_sequence());
 
-  context.set_time(FailurePolicy().work_loss_timeout.count());
+  context.set_time(kPolicy.work_loss_timeout.count());
   EXPECT_EQ(workers.take_overdue_worker_ids(), std::set<std::string>{"absent"});
   EXPECT_TRUE(workers.is_awaiting_workers());
   context.handle_log_durable(context.get_last_sequence());

@@ -23,7 +23,7 @@ Duration ExecutionContext::get_membership_age() const {
 void ExecutionContext::report_shortage(proto::JobError cause) {
   const size_t expected_count = job.request().expected_worker_count();
   if ((expected_count > 0 && cluster.workers.get_connected_count() >= expected_count) ||
-      get_membership_age() >= context.get_policy().shortage_timeout) {
+      get_membership_age() >= kPolicy.shortage_timeout) {
     error = std::move(cause);
   } else {
     shortage = "waiting for more workers, memory or scratch: " + cause.message();
@@ -31,7 +31,7 @@ void ExecutionContext::report_shortage(proto::JobError cause) {
 }
 
 bool ExecutionContext::try_change_input(proto::JobError cause) {
-  if (job.input_change_count() >= context.get_policy().max_input_changes) {
+  if (job.input_change_count() >= kPolicy.max_input_changes) {
     error = std::move(cause);
     return false;
   }

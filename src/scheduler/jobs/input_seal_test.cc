@@ -157,7 +157,7 @@ TEST_F(InputSealTest, NewAndRefusedNamesDoNotDelayTheSeal) {
 TEST_F(InputSealTest, ListingThatFailsNeverSeals) {
   start_maps(3);
   answer_operation(Kind::kListInput, {.status = absl::UnavailableError("timeout")});
-  run_for(FailurePolicy().output_retry_delay);
+  run_for(kPolicy.output_retry_delay);
   EXPECT_EQ(get_job().phase(), proto::MAP);
   answer_operation(Kind::kListInput, {.status = absl::InvalidArgumentError("denied")});
   EXPECT_EQ(get_job().error().code(), "input_unreadable");
@@ -229,7 +229,7 @@ TEST_F(InputSealTest, ResultWithoutNewRunsIsKeptWhileThePlanAwaitsTheLog) {
 
 TEST_F(InputSealTest, FileThatKeepsChangingFailsTheJobResumably) {
   start_maps(2);
-  for (uint32_t count = 0; count <= FailurePolicy().max_input_changes; ++count) {
+  for (uint32_t count = 0; count <= kPolicy.max_input_changes; ++count) {
     if (count > 0) answer_operation(Kind::kPrepare);
     fail_map(proto::TaskFailure::INPUT_CHANGED);
     answer_listing({file_0, create_file(1, std::to_string(count))});

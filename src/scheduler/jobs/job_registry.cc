@@ -181,7 +181,7 @@ bool JobRegistry::try_accept_reduce_result(const proto::TaskResult& result) {
 void JobRegistry::maintain_jobs() {
   const Instant now = context_.get_now();
   if (now >= next_expiry_check_time_) {
-    next_expiry_check_time_ = now + context_.get_policy().expiry_check_interval;
+    next_expiry_check_time_ = now + kPolicy.expiry_check_interval;
     for (const proto::JobRecord& job : context_.get_state().jobs()) {
       if (!proto::is_stopped(job.state()) || job.released() || job.commit_decided() ||
           now - convert_to_instant(job.end_unix_ms()) <

@@ -195,8 +195,7 @@ void MapStage::handle_worker_joined(Worker& worker) {
   job_.context.add_effect(SendMessage{worker.session_id, context_message_});
   runs_.subscribe_worker(worker.index);
   if (!worker.run_set_ids.insert(job_.job.run_set_id()).second) {
-    inventory_deadlines_[worker.index] =
-        job_.context.get_now() + job_.context.get_policy().inventory_timeout;
+    inventory_deadlines_[worker.index] = job_.context.get_now() + kPolicy.inventory_timeout;
   }
 }
 
@@ -272,7 +271,7 @@ void MapStage::handle_run_lost(const Worker& worker, RunName name, const std::st
   tasks_.record_failure(worker.index, index);
   const int accepted_count = job_.job.accepted_files_size();
   if (std::exchange(last_accepted_count_, accepted_count) != accepted_count) loss_counts_.clear();
-  const uint32_t max_loss_count = job_.context.get_policy().max_losses_per_run;
+  const uint32_t max_loss_count = kPolicy.max_losses_per_run;
   if (++loss_counts_[name] < max_loss_count) return;
   job_.error = proto::create_job_error(
       proto::ErrorCode::kScratchFailed,
@@ -387,7 +386,7 @@ bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder) {
       remaining_fraction * Duration(map_phase == job.phase_ms().end() ? 0 : map_phase->second) +
       tasks_.get_stragglers().get_median_duration().value_or(Duration());
   const double relative_speed = slowness->bytes_per_second * remaining_time.count() / unread_bytes;
-  return slowness->duration * (1 - relative_speed) > job_.context.get_policy().max_holder_delay;
+  return slowness->duration * (1 - relative_speed) > kPolicy.max_holder_delay;
 }
 
 Need MapStage::compute_run_need(RunName name, bool is_running) {

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-const uint32_t kMaxLossCount = FailurePolicy().max_losses_per_run;
+const uint32_t kMaxLossCount = kPolicy.max_losses_per_run;
 
 void lose_run_repeatedly(Scenario& scenario, uint32_t loss_count) {
   for (uint32_t count = 0; count < loss_count; ++count) {

@@ -23,10 +23,9 @@ class OptionalWorkBudget {
   // Returns false, and charges nothing, if `size_bytes` exceeds what is left, or if the log has
   // yet to reserve it. The caller tries again at the next tick.
   bool try_charge(uint64_t size_bytes) {
-    const FailurePolicy& policy = context_.get_policy();
     const uint64_t limit_bytes =
-        std::max(static_cast<uint64_t>(job_.input_bytes() * policy.optional_work_fraction),
-                 policy.min_optional_task_count * max_task_bytes_);
+        std::max(static_cast<uint64_t>(job_.input_bytes() * kPolicy.optional_work_fraction),
+                 kPolicy.min_optional_task_count * max_task_bytes_);
     const uint64_t required_bytes = spent_bytes_ + size_bytes;
     if (required_bytes > limit_bytes) return false;
     if (context_.is_durable(reservation_sequence_)) reserved_bytes_ = job_.optional_bytes();

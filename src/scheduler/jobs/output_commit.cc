@@ -173,7 +173,7 @@ void OutputCommit::revoke_ranges(const std::vector<uint32_t>& range_indexes) {
         url);
     job_.context.record_event(job_.job, "range_revoked", message);
     record.mutable_revocation()->add_range_indexes(index);
-    if (++revocation_counts_[index] > job_.context.get_policy().max_revocations_per_range) {
+    if (++revocation_counts_[index] > kPolicy.max_revocations_per_range) {
       job_.error = proto::create_job_error(
           proto::ErrorCode::kOutputLost,
           message + "; workers and coordinator must see the same storage", url);

@@ -189,7 +189,7 @@ TEST_F(OutputCommitTest, DamagedRangeIsRecomputedAndCheckedAgain) {
 
 TEST_F(OutputCommitTest, RangeThatIsLostEachTimeFailsTheJob) {
   run_to_check();
-  for (size_t count = 0; count < FailurePolicy().max_revocations_per_range; ++count) {
+  for (size_t count = 0; count < kPolicy.max_revocations_per_range; ++count) {
     answer_operation(Kind::kCheck, {.damaged_range_indexes = {1}});
     answer_operation(Kind::kPrepare);
     finish_reduce();
@@ -217,7 +217,7 @@ TEST_F(OutputCommitTest, RejectedPublicationWithdrawsTheDecisionAndItsFiles) {
 TEST_F(OutputCommitTest, RejectionAfterAnUnknownOutcomeKeepsTheDecision) {
   run_to_publication();
   answer_operation(Kind::kPublish, {.status = absl::UnavailableError("no reply")});
-  run_for(FailurePolicy().output_retry_delay);
+  run_for(kPolicy.output_retry_delay);
   answer_operation(Kind::kPublish, {.status = absl::PermissionDeniedError("denied")});
   EXPECT_EQ(get_job().error().code(), "commit_unknown");
   EXPECT_FALSE(try_cancel_job());
@@ -235,7 +235,7 @@ TEST_F(OutputCommitTest, OnlyTheFirstPublicationReliesOnTheListingOfTheCheck) {
   answer_operation(Kind::kCheck, {.listing_expiry_time = SteadyTime::max()});
   EXPECT_EQ(operation.value_or(OutputOperation()).listing_expiry_time, SteadyTime::max());
   answer_operation(Kind::kPublish, {.status = absl::UnavailableError("no reply")});
-  run_for(FailurePolicy().output_retry_delay);
+  run_for(kPolicy.output_retry_delay);
   EXPECT_EQ(operation.value_or(OutputOperation()).listing_expiry_time, std::nullopt);
   answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
 }

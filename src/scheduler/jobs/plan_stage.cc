@@ -50,18 +50,17 @@ uint64_t sum_scratch_bytes(const Context& context, const WorkerTable& workers,
 
 bool PlanStage::is_awaiting_workers() {
   const WorkerTable& workers = job_.cluster.workers;
-  const FailurePolicy& policy = job_.context.get_policy();
   const Instant now = job_.context.get_now();
   if (workers.get_connected_count() == 0) return true;
   if (job_.job.has_plan()) return workers.is_awaiting_workers();
   if (!first_worker_time_) first_worker_time_ = now;
   if (const size_t expected_count = job_.job.request().expected_worker_count()) {
     return workers.get_connected_count() < expected_count &&
-           now - workers.get_last_new_worker_time() < policy.expected_worker_timeout;
+           now - workers.get_last_new_worker_time() < kPolicy.expected_worker_timeout;
   }
   return workers.is_awaiting_workers() ||
-         (now - workers.get_last_join_time() < policy.join_interval &&
-          now - *first_worker_time_ < policy.max_planning_delay);
+         (now - workers.get_last_join_time() < kPolicy.join_interval &&
+          now - *first_worker_time_ < kPolicy.max_planning_delay);
 }
 
 void PlanStage::report_impossible_plan(const Status& cause) {
@@ -106,10 +105,9 @@ std::optional<proto::Plan> PlanStage::try_complete_plan(const partition::RankedR
 
 void PlanStage::check_worker_memory() {
   const proto::JobRecord& job = job_.job;
-  const FailurePolicy& policy = job_.context.get_policy();
   // A new plan has other ranges, so a job that has written some waits longer.
   const Duration timeout =
-      job.accepted_files().empty() ? policy.shortage_timeout : policy.storage_outage_timeout;
+      job.accepted_files().empty() ? kPolicy.shortage_timeout : kPolicy.storage_outage_timeout;
   if (job.phase() == proto::COMMIT || job_.get_membership_age() < timeout) return;
   bool has_small_worker = false;
   for (const Worker& worker : job_.cluster.workers.get_workers()) {

@@ -153,10 +153,9 @@ void RebalanceStage::report_late_holder(const Attempt& attempt) {
     return tasks.get_stragglers().get_median_duration().value_or(Duration());
   };
   const Duration age = job_.context.get_now() - attempt.start_time;
-  const bool is_late = answer_count_ >= groups_.size() &&
-                       tasks_->is_awaiting_backup(attempt.identity.index()) &&
-                       age > get_median(maps_.get_tasks()) &&
-                       age > job_.context.get_policy().slow_rate_factor * get_median(*tasks_);
+  const bool is_late =
+      answer_count_ >= groups_.size() && tasks_->is_awaiting_backup(attempt.identity.index()) &&
+      age > get_median(maps_.get_tasks()) && age > kPolicy.slow_rate_factor * get_median(*tasks_);
   if (!attempt.is_stalled && !is_late) return;
   job_.cluster.health.get_serving().report_delay(attempt.worker_index, attempt.start_time,
                                                  attempt.is_stalled);

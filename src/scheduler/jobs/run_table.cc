@@ -85,7 +85,7 @@ void RunTable::send_locations() {
   if (!unsent_run_ids_.empty() && context_.get_now() >= next_update_time_) {
     send_update(std::exchange(unsent_run_ids_, {}), subscribers_);
     const std::chrono::duration<double> delay(static_cast<double>(subscribers_.size()) /
-                                              context_.get_policy().location_messages_per_second);
+                                              kPolicy.location_messages_per_second);
     next_update_time_ = context_.get_now() + std::chrono::floor<Duration>(delay);
   }
   if (new_subscribers_.empty()) return;

@@ -10,7 +10,7 @@ StagingCleanup::StagingCleanup(Context& context, Cluster& cluster, JobCallback h
     if (!job.released()) continue;
     if (!job.cleaned_up()) cleanups_[job.job_id()] = {};
     if (context.get_now() - convert_to_instant(job.end_unix_ms()) <
-        context.get_policy().delayed_cleanup_window) {
+        kPolicy.delayed_cleanup_window) {
       schedule_delayed_cleanup(job);
     }
   }
@@ -33,11 +33,10 @@ void StagingCleanup::repeat_cleanup(const std::string& job_id) {
 }
 
 bool StagingCleanup::continue_cleanup(const proto::JobRecord& job, Cleanup& cleanup) {
-  const FailurePolicy& policy = context_.get_policy();
   const Instant now = context_.get_now();
   if (cleanup.state == State::kWaiting) {
     if (!context_.is_durable(cleanup.barrier_sequence) || now < cleanup.start_time ||
-        (now < cleanup.start_time + policy.abort_timeout &&
+        (now < cleanup.start_time + kPolicy.abort_timeout &&
          cluster_.has_reduce_attempts(job.job_id()))) {
       return false;
     }
@@ -47,7 +46,7 @@ bool StagingCleanup::continue_cleanup(const proto::JobRecord& job, Cleanup& clea
   if (!result) return false;
   if (!result->status.ok()) {
     context_.record_event(job, "cleanup_failed", get_message(result->status));
-    cleanup = {.start_time = now + policy.cleanup_retry_delay, .has_failed = true};
+    cleanup = {.start_time = now + kPolicy.cleanup_retry_delay, .has_failed = true};
     return false;
   }
   if (std::exchange(cleanup.state, State::kDeleting) == State::kOutdated) {
@@ -65,8 +64,7 @@ bool StagingCleanup::continue_cleanup(const proto::JobRecord& job, Cleanup& clea
 
 void StagingCleanup::schedule_delayed_cleanup(const proto::JobRecord& job) {
   if (!proto::is_published_in_place(job)) return;
-  delayed_cleanup_times_[job.job_id()] =
-      context_.get_now() + context_.get_policy().delayed_cleanup_delay;
+  delayed_cleanup_times_[job.job_id()] = context_.get_now() + kPolicy.delayed_cleanup_delay;
 }
 
 void StagingCleanup::advance() {

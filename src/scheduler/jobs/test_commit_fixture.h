@@ -141,7 +141,7 @@ class CommitFixture : public testing::Test {
   void run_for(Duration duration) {
     proto::WorkerMessage message;
     message.mutable_heartbeat()->set_scratch_free_bytes(kGiB);
-    const Duration tick = FailurePolicy().tick_interval;
+    const Duration tick = kPolicy.tick_interval;
     for (; duration.count() > 0; duration -= tick) {
       scheduler_->set_time(now_ms_ += tick.count());
       scheduler_->handle_tick();
@@ -182,9 +182,9 @@ class CommitFixture : public testing::Test {
   void fail_attempts(proto::TaskKind kind, proto::TaskFailure::Cause cause) {
     proto::TaskResult result;
     result.mutable_failure()->set_cause(cause);
-    for (uint32_t count = 0; count < FailurePolicy().max_task_failures; ++count) {
+    for (uint32_t count = 0; count < kPolicy.max_task_failures; ++count) {
       finish_task(take_task(kind), result);
-      run_for(FailurePolicy().max_retry_delay);
+      run_for(kPolicy.max_retry_delay);
     }
   }
 

@@ -10,7 +10,7 @@ void StragglerDetector::record_success(const Attempt& attempt) {
   if (attempt.start_time < clock_start_time_ && median_duration_) return;
   recent_durations_.push_back(std::chrono::round<Duration>(
       (context_.get_now() - attempt.start_time) / attempt.relative_size));
-  if (recent_durations_.size() > context_.get_policy().duration_history_size) {
+  if (recent_durations_.size() > kPolicy.duration_history_size) {
     recent_durations_.pop_front();
   }
   std::vector<Duration> durations(recent_durations_.begin(), recent_durations_.end());
@@ -24,10 +24,9 @@ Duration StragglerDetector::get_time_since(Instant time) const {
 }
 
 bool StragglerDetector::is_late(const Attempt& attempt) const {
-  const FailurePolicy& policy = context_.get_policy();
   const Duration age = get_time_since(attempt.start_time);
-  return median_duration_ && age > policy.min_overdue_age &&
-         age > *median_duration_ * attempt.relative_size * policy.overdue_duration_factor;
+  return median_duration_ && age > kPolicy.min_overdue_age &&
+         age > *median_duration_ * attempt.relative_size * kPolicy.overdue_duration_factor;
 }
 
 // Progress made before a worker slowed down says nothing about the remaining time, so this uses the
@@ -40,11 +39,10 @@ bool StragglerDetector::is_backup_faster(const Attempt& attempt) const {
 }
 
 bool StragglerDetector::has_stalled(const Attempt& attempt) const {
-  const FailurePolicy& policy = context_.get_policy();
   const auto stalls = stall_counts_.find(attempt.identity.index());
   const auto timeout =
-      std::clamp(median_duration_.value_or(Duration()) * policy.stall_duration_factor,
-                 policy.progress_timeout, policy.widespread_fault_timeout) *
+      std::clamp(median_duration_.value_or(Duration()) * kPolicy.stall_duration_factor,
+                 kPolicy.progress_timeout, kPolicy.widespread_fault_timeout) *
       std::exp2(stalls == stall_counts_.end() ? 0 : stalls->second);
   return stall_timer_.get_elapsed_time(std::max(attempt.progress.time, clock_start_time_)) >
          timeout;
@@ -71,7 +69,7 @@ StragglerDetector::Stragglers StragglerDetector::inspect_attempts(
   for (const auto& [task_index, task_attempts] : attempts) {
     for (Attempt* attempt : task_attempts) {
       if (attempt->is_stalled || !cluster_.is_responsive(attempt->worker_index)) continue;
-      if (2 * get_time_since(attempt->progress.time) > context_.get_policy().progress_timeout) {
+      if (2 * get_time_since(attempt->progress.time) > kPolicy.progress_timeout) {
         // Isolation explains the stall, so it is no sign of a common cause.
         if (!cluster_.health.get_health(attempt->worker_index).is_isolated)
           idle_workers.insert(attempt->worker_index);

@@ -37,12 +37,11 @@ void TaskSet::set_need(uint32_t task_index, Need need) {
   const Need previous = std::exchange(needs_[task_index], need);
   if (previous == need) return;
   required_count_ += int{need == Need::kRequired} - int{previous == Need::kRequired};
-  const FailurePolicy& policy = context_.get_policy();
   while (need == Need::kNone && attempts_.contains(task_index)) {
     Attempt& attempt = *get_attempts(task_index).front();
-    if (stragglers_.is_late(attempt) && attempt.progress.fraction < policy.max_slow_progress) {
+    if (stragglers_.is_late(attempt) && attempt.progress.fraction < kPolicy.max_slow_progress) {
       cluster_.health.mark_slow(attempt.worker_index, (context_.get_now() - attempt.start_time) *
-                                                          policy.slow_penalty_factor);
+                                                          kPolicy.slow_penalty_factor);
     }
     cluster_.attempts.abort_attempt(attempt);
   }
@@ -182,7 +181,7 @@ bool TaskSet::try_assign_optional_task(const Worker& worker, const std::set<uint
 // oldest can finish.
 void TaskSet::abort_least_advanced_attempt(uint32_t task_index) {
   const AttemptTable::AttemptList& attempts = get_attempts(task_index);
-  if (attempts.size() < context_.get_policy().max_attempts_per_task) return;
+  if (attempts.size() < kPolicy.max_attempts_per_task) return;
   cluster_.attempts.abort_attempt(**std::min_element(
       attempts.rbegin(), attempts.rend(), [](const Attempt* left, const Attempt* right) {
         return left->progress.fraction < right->progress.fraction;
@@ -235,7 +234,7 @@ void TaskSet::handle_tick() {
   const StragglerDetector::Stragglers stragglers = stragglers_.inspect_attempts(attempts_);
   for (Attempt* attempt : stragglers.stalled) {
     attempt->is_stalled = true;
-    cluster_.health.mark_slow(attempt->worker_index, context_.get_policy().exclusion_duration);
+    cluster_.health.mark_slow(attempt->worker_index, kPolicy.exclusion_duration);
     update_queues(attempt->identity.index());
   }
   std::erase_if(optional_queue_, [&](uint32_t index) { return needs_[index] == Need::kRequired; });
@@ -297,7 +296,6 @@ void TaskSet::record_failure(WorkerIndex worker_index, uint32_t task_index) {
 
 bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& failure) {
   using Failure = proto::TaskFailure;
-  const FailurePolicy& policy = context_.get_policy();
   const uint32_t task_index = attempt.identity.index();
   if (needs_[task_index] == Need::kRelocation) failed_relocations_.insert(task_index);
   update_queues(task_index);
@@ -315,14 +313,14 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
   if (failure.cause() == Failure::STORAGE_UNAVAILABLE) {
     if (outage_message_.empty()) outage_start_time_ = context_.get_now();
     outage_message_ = failure.message();
-    return context_.get_now() - outage_start_time_ > policy.storage_outage_timeout;
+    return context_.get_now() - outage_start_time_ > kPolicy.storage_outage_timeout;
   }
   record_failure(attempt.worker_index, task_index);
   if (failure.cause() != Failure::SCRATCH_FULL && failure.cause() != Failure::SCRATCH_FAILED) {
     TaskFailures& failures = failures_[task_index];
     if (has_succeeded) failures.workers_with_prior_success.insert(attempt.worker_index);
-    if (failures.workers_with_prior_success.size() >= policy.max_task_failures) return true;
-    if (failures.workers.size() >= policy.max_failed_workers) return true;
+    if (failures.workers_with_prior_success.size() >= kPolicy.max_task_failures) return true;
+    if (failures.workers.size() >= kPolicy.max_failed_workers) return true;
   }
   const bool has_failed_everywhere = has_failed_on_all_workers(task_index);
   // For full scratch, the job's shortage timeout waits for a departed worker.
@@ -336,14 +334,13 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
 // Returns true if every worker has failed at this task, or at each of its last tasks. A suspect
 // worker still counts, because it may only be paused.
 bool TaskSet::has_failed_on_all_workers(uint32_t task_index) const {
-  const FailurePolicy& policy = context_.get_policy();
   const TaskFailures& failures = failures_.at(task_index);
-  return failures.count >= policy.max_task_failures && !attempts_.contains(task_index) &&
+  return failures.count >= kPolicy.max_task_failures && !attempts_.contains(task_index) &&
          std::ranges::all_of(cluster_.workers.get_workers(), [&](const Worker& worker) {
            return !worker.is_connected() || worker.draining || !slots_.fits_arena(worker) ||
                   failures.workers.contains(worker.index) ||
                   cluster_.health.get_history(worker.index, policy_.kind)
-                          .consecutive_failure_count >= policy.max_consecutive_failures ||
+                          .consecutive_failure_count >= kPolicy.max_consecutive_failures ||
                   policy_.rate_worker(worker, task_index) == Rating::kUnable;
          });
 }

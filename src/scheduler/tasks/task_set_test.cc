@@ -201,8 +201,7 @@ TEST(FailureTest, UnreadableInputIsNotRetriedWhileADepartedWorkerMayReturn) {
   scenario.run_for(25s);
   const auto failure_count = scenario.count_events("task_failed");
   EXPECT_GT(failure_count, 0);
-  EXPECT_LE(failure_count,
-            FailurePolicy().max_task_failures * scenario.get_status().maps().total());
+  EXPECT_LE(failure_count, kPolicy.max_task_failures * scenario.get_status().maps().total());
   scenario.connect_worker(1);
   scenario.run_for(15s);
   EXPECT_EQ(scenario.get_status().error().code(), "");
@@ -303,12 +302,6 @@ TEST(PlacementTest, NextWorkerOfHostReplacesUnusableOne) {
   for (WorkerIndex index = 1; index < kWorkerCount; ++index) {
     EXPECT_TRUE(is_oversubscribed[index] || skips_reduces[index]) << "index=" << index;
   }
-}
-
-TEST(FailurePolicyTest, ValidationNamesTheFieldsOfABrokenRelation) {
-  EXPECT_TRUE(FailurePolicy().validate().ok());
-  EXPECT_THAT(get_message(FailurePolicy{.session_timeout = 10s}.validate()),
-              HasSubstr("work_loss_timeout=18000ms must be less than session_timeout=10000ms"));
 }
 
 }  // namespace
