@@ -124,27 +124,20 @@ bool ServingMonitor::try_attribute_stall(Instant start_time) {
          now - start_time > kPolicy.widespread_fault_timeout;
 }
 
+const ServingMonitor::Holder& ServingMonitor::get_holder(WorkerIndex index) const {
+  static const Holder kUnknown{};
+  const auto match = holders_.find(index);
+  return match == holders_.end() ? kUnknown : match->second;
+}
+
 std::optional<ServingMonitor::Slowness> ServingMonitor::get_slowness(WorkerIndex index) const {
-  const auto holder = holders_.find(index);
-  if (holder == holders_.end() || context_.get_now() >= holder->second.slow_until) return {};
-  return holder->second.slowness;
-}
-
-bool ServingMonitor::is_late(WorkerIndex index) const {
-  const auto holder = holders_.find(index);
-  return holder != holders_.end() && context_.get_now() < holder->second.late_until;
-}
-
-bool ServingMonitor::is_stalled(WorkerIndex index) const {
-  const auto holder = holders_.find(index);
-  return holder != holders_.end() && context_.get_now() < holder->second.stalled_until;
+  const Holder& holder = get_holder(index);
+  return context_.get_now() < holder.slow_until ? std::optional(holder.slowness) : std::nullopt;
 }
 
 bool ServingMonitor::is_delivering(WorkerIndex index) const {
-  const auto holder = holders_.find(index);
-  if (holder == holders_.end() || holder->second.samples.empty()) return false;
-  const std::deque<Sample>& samples = holder->second.samples;
-  return samples.back().served_bytes > samples.front().served_bytes &&
+  const std::deque<Sample>& samples = get_holder(index).samples;
+  return !samples.empty() && samples.back().served_bytes > samples.front().served_bytes &&
          context_.get_now() - samples.back().time < kPolicy.serving_window;
 }
 

@@ -34,8 +34,12 @@ class ServingMonitor {
   // Returns nothing unless the holder is slow now.
   std::optional<Slowness> get_slowness(WorkerIndex index) const;
   // Whether it has been slow within exclusion_duration.
-  bool is_late(WorkerIndex index) const;
-  bool is_stalled(WorkerIndex index) const;
+  bool is_late(WorkerIndex index) const {
+    return context_.get_now() < get_holder(index).late_until;
+  }
+  bool is_stalled(WorkerIndex index) const {
+    return context_.get_now() < get_holder(index).stalled_until;
+  }
   // Whether its served bytes have grown within serving_window.
   bool is_delivering(WorkerIndex index) const;
   // Whether reducers now wait for a holder that has not been replaced.
@@ -63,6 +67,7 @@ class ServingMonitor {
     Instant stalled_until;
   };
 
+  const Holder& get_holder(WorkerIndex index) const;
   void mark_slow(Holder& holder, Slowness slowness);
   bool try_attribute_stall(Instant start_time);
 

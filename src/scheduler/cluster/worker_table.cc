@@ -93,12 +93,14 @@ void WorkerTable::disconnect_worker(Worker& worker, bool is_reconnecting) {
     await_deadline_ = context_.get_now() + kPolicy.work_loss_timeout;
     return;
   }
+  log_departure(worker.get_id(), /*is_lost=*/!worker.was_told_to_exit);
+}
+
+uint64_t WorkerTable::log_departure(const std::string& worker_id, bool is_lost) {
   proto::LogRecord record;
-  record.set_departed_worker_id(worker.get_id());
-  if (!worker.was_told_to_exit) {
-    record.set_worker_loss_unix_ms(convert_to_unix_ms(context_.get_now()));
-  }
-  context_.append_record(std::move(record));
+  record.set_departed_worker_id(worker_id);
+  if (is_lost) record.set_worker_loss_unix_ms(convert_to_unix_ms(context_.get_now()));
+  return context_.append_record(std::move(record));
 }
 
 void WorkerTable::extend_arrival_timeout() {
@@ -124,10 +126,7 @@ std::set<std::string> WorkerTable::take_overdue_worker_ids() {
   if (context_.get_now() < await_deadline_ || workers_.empty()) return {};
   for (const std::string& worker_id : awaited_ids_) {
     departure_times_[worker_id] = context_.get_now();
-    proto::LogRecord record;
-    record.set_departed_worker_id(worker_id);
-    record.set_worker_loss_unix_ms(convert_to_unix_ms(context_.get_now()));
-    overdue_sequence_ = context_.append_record(std::move(record));
+    overdue_sequence_ = log_departure(worker_id, /*is_lost=*/true);
   }
   return std::exchange(awaited_ids_, {});
 }

@@ -74,6 +74,9 @@ class WorkerTable {
     uint32_t connected_count = 0;
   };
 
+  // Returns the record's sequence number.
+  uint64_t log_departure(const std::string& worker_id, bool is_lost);
+
   Context& context_;
   std::deque<Worker> workers_;
   std::map<std::string, WorkerIndex> indexes_;

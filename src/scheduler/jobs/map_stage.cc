@@ -36,7 +36,7 @@ MapStage::MapStage(ExecutionContext& job)
     indexes_by_task_hash_[compute_task_hash(index)] = index;
     update_need(index);
   }
-  update_placement();
+  update_compression();
 }
 
 TaskSet::Policy MapStage::create_policy() {
@@ -46,6 +46,13 @@ TaskSet::Policy MapStage::create_policy() {
           .fill_task = [this](proto::Task& task) { fill_task(task); },
           .rate_worker = [this](const Worker& worker,
                                 uint32_t index) { return rate_worker(worker, index); },
+          // Each window costs one request per holder. But once reducers wait, a spare worker is
+          // better: it starts at once, whereas a reducer first finishes its upload.
+          .occupies_host_cpus =
+              [this](const Worker& worker) {
+                return job_.job.phase() != proto::REDUCE &&
+                       worker.heartbeat.scratch_free_bytes() >= get_run_bytes(0);
+              },
           .handle_start =
               [this](Attempt& attempt, bool is_backup) {
                 const RunCatalog::Entry& entry = catalog_.get_entry(attempt.identity.index());
@@ -137,26 +144,17 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   if (health.runs == Availability::kAtRisk || job_.cluster.workers.has_unroutable_address(worker)) {
     return Rating::kLastResort;
   }
-  // A spare worker starts at once, whereas a reducer first finishes its upload.
-  const bool are_reducers_waiting = job_.job.phase() == proto::REDUCE;
   const uint64_t running_count = std::ranges::count_if(
       job_.cluster.attempts.get_attempts_on(worker.index),
       [](const Attempt* attempt) { return attempt->identity.kind() == proto::MAP_TASK; });
   const bool lacks_scratch =
       worker.heartbeat.scratch_free_bytes() < (running_count + 1) * get_run_bytes(index);
-  const bool is_avoided = (!are_reducers_waiting && worker.index < is_oversubscribed_.size() &&
-                           is_oversubscribed_[worker.index]) ||
-                          lacks_scratch || task.unreadable_host_indexes.contains(worker.host_index);
+  const bool is_avoided = lacks_scratch || task.unreadable_host_indexes.contains(worker.host_index);
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
 }
 
-void MapStage::update_placement() {
+void MapStage::update_compression() {
   const proto::JobRecord& job = job_.job;
-  is_oversubscribed_ =
-      find_oversubscribed_workers(job_.cluster, proto::MAP_TASK, [&](const Worker& worker) {
-        return !task_states_.empty() && has_memory_for_plan(worker, job.plan()) &&
-               worker.heartbeat.scratch_free_bytes() >= get_run_bytes(0);
-      });
   needs_compression_ = sum_scratch_bytes(job_.context, job_.cluster.workers, job) <
                        kScratchHeadroomFactor * job.input_bytes();
 }
@@ -173,7 +171,7 @@ void MapStage::handle_tick() {
   for (const uint32_t index : indexes) {
     if (tasks_.get_need(index) < Need::kRelocation) update_need(index);
   }
-  if (tasks_.has_queued_tasks()) update_placement();
+  if (tasks_.has_queued_tasks()) update_compression();
   check_arena_sizes();
   tasks_.handle_tick();
 }

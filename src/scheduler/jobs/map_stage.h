@@ -69,7 +69,7 @@ class MapStage final : public Stage {
   uint64_t compute_task_hash(uint32_t index) const;
   Rating rate_worker(const Worker& worker, uint32_t index) const;
   uint64_t get_run_bytes(uint32_t index) const;
-  void update_placement();
+  void update_compression();
   void handle_result(const Worker& worker, const proto::TaskResult& result);
   bool has_other_host(uint32_t index) const;
   void handle_input_failure(uint32_t index, const proto::TaskFailure& failure);
@@ -90,8 +90,6 @@ class MapStage final : public Stage {
   InputFailures arena_failures_;  // The last ARENA_TOO_SMALL of each map.
   bool are_runs_required_ = true;
   std::set<uint32_t> delayed_indexes_;
-  // By worker. Maps avoid these, because each window costs one request per holder.
-  std::vector<bool> is_oversubscribed_;
   bool needs_compression_ = false;
   std::map<WorkerIndex, Instant> inventory_deadlines_;
   std::map<RunName, uint32_t> loss_counts_;  // Since a range was last accepted.

@@ -2,7 +2,6 @@
 
 #include "partition/mapped_input.h"
 #include "proto/output_file.h"
-#include "scheduler/jobs/plan_stage.h"
 
 namespace rangesort::scheduler {
 
@@ -22,7 +21,6 @@ ReduceStage::ReduceStage(ExecutionContext& job)
       tasks_.set_need(index, Need::kRequired);
     }
   }
-  update_placement();
 }
 
 // The windows' counts are estimates.
@@ -31,17 +29,6 @@ void ReduceStage::handle_range_accepted(uint32_t range_index) {
   job_.details.set_range_size_bytes(
       static_cast<int>(range_index),
       job_.job.accepted_files().at(range_index).record_count() * job_.layout.get_record_size());
-}
-
-void ReduceStage::update_placement() {
-  is_oversubscribed_ = find_oversubscribed_workers(
-      job_.cluster, proto::REDUCE_TASK,
-      [&](const Worker& worker) { return has_memory_for_plan(worker, job_.job.plan()); });
-}
-
-void ReduceStage::handle_tick() {
-  if (tasks_.has_queued_tasks()) update_placement();
-  tasks_.handle_tick();
 }
 
 std::optional<uint32_t> ReduceStage::find_task(const proto::Attempt& identity) const {
@@ -75,12 +62,11 @@ TaskSet::Policy ReduceStage::create_policy() {
               },
           .rate_worker =
               [this](const Worker& worker, uint32_t) {
-                if (worker.index < is_oversubscribed_.size() && is_oversubscribed_[worker.index])
-                  return Rating::kAvoided;
                 return job_.cluster.health.get_health(worker.index).is_isolated
                            ? Rating::kLastResort
                            : Rating::kPreferred;
               },
+          .occupies_host_cpus = [](const Worker&) { return true; },
           .handle_start =
               [this](Attempt& attempt, bool is_backup) {
                 const uint32_t index = attempt.identity.index();

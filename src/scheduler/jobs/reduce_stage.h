@@ -16,7 +16,6 @@ class ReduceStage final : public Stage {
   TaskSet& get_tasks() { return tasks_; }
   TaskSet* find_tasks() override { return &tasks_; }
   std::optional<uint32_t> find_task(const proto::Attempt& identity) const override;
-  void handle_tick() override;
   void handle_range_accepted(uint32_t range_index);
   // Call when the range's accepted file has been revoked.
   void rerun_range(uint32_t range_index);
@@ -25,12 +24,10 @@ class ReduceStage final : public Stage {
 
  private:
   TaskSet::Policy create_policy();
-  void update_placement();
   uint64_t get_range_bytes(uint32_t range_index) const;
 
   ExecutionContext& job_;
   TaskSet tasks_;
-  std::vector<bool> is_oversubscribed_;  // By worker.
   std::set<uint32_t> started_ranges_;
   std::set<uint32_t> revoked_ranges_;
   std::set<WorkerIndex> isolated_workers_;

@@ -50,7 +50,6 @@ TaskSet::Policy SampleStage::create_policy() {
                 body.set_record_size(job_.job.request().record_size());
                 *body.mutable_extents() = sample_.get_task_extents(task.attempt().index());
               },
-          .rate_worker = [](const Worker&, uint32_t) { return Rating::kPreferred; },
           .handle_start =
               [this](Attempt& attempt, bool is_backup) {
                 job_.statistics.record_start(attempt, /*is_rerun=*/false, is_backup);

@@ -70,7 +70,6 @@ TaskSet::Policy VersionComparison::create_policy() {
                 *task.mutable_map() = job_.create_map_task(*comparison.split, comparison.extents);
                 task.mutable_map()->set_writes_no_runs(true);
               },
-          .rate_worker = [](const Worker&, uint32_t) { return Rating::kPreferred; },
           .handle_start =
               [this](Attempt& attempt, bool is_backup) {
                 job_.statistics.record_start(attempt, /*is_rerun=*/true, is_backup);

@@ -27,8 +27,6 @@ ClientTaskGroup::ClientTaskGroup(Context& context, Cluster& cluster, std::string
       batch_id_(std::move(batch_id)),
       request_(std::move(request)),
       targets_(find_targets(cluster.workers, request_)),
-      is_oversubscribed_(find_oversubscribed_workers(cluster, proto::BATCH_TASK,
-                                                     [](const Worker&) { return true; })),
       tasks_(context, cluster, count_tasks(request_, targets_), create_policy()) {
   for (uint32_t index = 0; index < count_tasks(request_, targets_); ++index) {
     reply_.add_results();
@@ -47,12 +45,10 @@ TaskSet::Policy ClientTaskGroup::create_policy() {
                 task.MergeFrom(request_.tasks(targets_.empty() ? index : 0));
               },
           .rate_worker =
-              [this](const Worker& worker, uint32_t) {
-                if (!targets_.empty()) return Rating::kUnable;
-                return worker.index < is_oversubscribed_.size() && is_oversubscribed_[worker.index]
-                           ? Rating::kAvoided
-                           : Rating::kPreferred;
+              [this](const Worker&, uint32_t) {
+                return targets_.empty() ? Rating::kPreferred : Rating::kUnable;
               },
+          .occupies_host_cpus = [](const Worker&) { return true; },
           // Two attempts to generate a file write the same name, and a store may lose the winner's
           // object when the loser is aborted.
           .try_charge_budget = [this](uint32_t) { return !request_.tasks(0).has_generate(); }};

@@ -29,8 +29,7 @@ class ClientTaskGroup {
   Cluster& cluster_;
   std::string batch_id_;
   proto::BatchRequest request_;
-  std::vector<WorkerIndex> targets_;     // With on_every_worker: the worker of each task.
-  std::vector<bool> is_oversubscribed_;  // By worker.
+  std::vector<WorkerIndex> targets_;  // With on_every_worker: the worker of each task.
   TaskSet tasks_;
   proto::BatchReply reply_;
   bool has_failed_ = false;

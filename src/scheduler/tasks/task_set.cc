@@ -92,6 +92,7 @@ Rating TaskSet::rate_worker(const Worker& worker, uint32_t task_index) const {
   }
   Rating rating = Rating::kPreferred;
   if (health.state != HealthState::kHealthy ||
+      (policy_.occupies_host_cpus && is_oversubscribed_[worker.index]) ||
       context_.get_now() < cluster_.health.get_history(worker.index, policy_.kind).avoided_until) {
     rating = Rating::kAvoided;
   }
@@ -110,6 +111,13 @@ void TaskSet::assign_tasks() {
     return;
   }
   if (policy_.find_required_worker) return assign_tasks_to_required_workers();
+  if (policy_.occupies_host_cpus &&
+      is_oversubscribed_.size() < cluster_.workers.get_workers().size()) {
+    is_oversubscribed_ =
+        find_oversubscribed_workers(cluster_, policy_.kind, [&](const Worker& worker) {
+          return slots_.fits_arena(worker) && policy_.occupies_host_cpus(worker);
+        });
+  }
   std::vector<const Worker*> candidates = slots_.list_candidates();
   std::erase_if(candidates, [&](const Worker* worker) {
     return context_.get_now() < cluster_.health.get_history(worker->index, policy_.kind).retry_time;
@@ -203,9 +211,7 @@ void TaskSet::start_attempt(const Worker& worker, uint32_t task_index, bool is_o
   attempt.is_optional = is_optional;
   if (is_optional && needs_[task_index] != Need::kRelocation)
     has_used_optional_attempt_[task_index] = true;
-  attempt.relative_size = policy_.get_relative_size(attempt.identity.index());
-  stragglers_.record_start(attempt);
-  update_queues(task_index);
+  track_attempt(attempt);
   policy_.handle_start(attempt, is_backup);
 }
 
@@ -228,6 +234,7 @@ void TaskSet::abort_isolated_attempts() {
 }
 
 void TaskSet::handle_tick() {
+  is_oversubscribed_.clear();
   // Progress changes the shares of the hosts.
   if (policy_.balances_hosts) searched_capacity_version_.reset();
   abort_isolated_attempts();
@@ -260,6 +267,10 @@ void TaskSet::adopt_attempt(Attempt& attempt) {
   // Its origin is unknown, and only a task's sole attempt must be able to fail the job.
   attempt.is_optional = attempts_.contains(attempt.identity.index());
   cluster_.attempts.add_to_group(group_id_, attempt);
+  track_attempt(attempt);
+}
+
+void TaskSet::track_attempt(Attempt& attempt) {
   attempt.relative_size = policy_.get_relative_size(attempt.identity.index());
   stragglers_.record_start(attempt);
   update_queues(attempt.identity.index());

@@ -40,7 +40,11 @@ class TaskSet {
     TaskMemory memory;
     // Adds the body and the task hash to a task that has the rest of its `attempt`.
     std::function<void(proto::Task&)> fill_task;
-    std::function<Rating(const Worker&, uint32_t task_index)> rate_worker;
+    std::function<Rating(const Worker&, uint32_t task_index)> rate_worker = [](auto&, uint32_t) {
+      return Rating::kPreferred;
+    };
+    // If set, tasks avoid a worker once others for which this is true occupy all CPUs of its host.
+    std::function<bool(const Worker&)> occupies_host_cpus;
     std::function<void(Attempt&, bool is_backup)> handle_start = [](auto&, bool) {};
     // Returns false if the budget does not cover an optional attempt, and otherwise charges it.
     std::function<bool(uint32_t task_index)> try_charge_budget = [](uint32_t) { return true; };
@@ -119,6 +123,7 @@ class TaskSet {
   const AttemptTable::AttemptList& get_attempts(uint32_t task_index) const;
   bool needs_required_attempt(uint32_t task_index) const;
   void update_queues(uint32_t task_index);
+  void track_attempt(Attempt& attempt);
   Rating rate_worker(const Worker& worker, uint32_t task_index) const;
   void assign_tasks_to_required_workers();
   bool try_assign_required_task(const Worker& worker, std::map<uint32_t, Rating>& best_ratings);
@@ -142,6 +147,7 @@ class TaskSet {
   std::set<uint32_t> relocation_queue_;
   std::set<uint32_t> failed_relocations_;
   std::vector<bool> has_used_optional_attempt_;
+  std::vector<bool> is_oversubscribed_;  // By worker. Valid until the next tick or a new worker.
   // Nothing can be assigned until a task is queued or Cluster::capacity_version changes.
   std::optional<uint64_t> searched_capacity_version_;
   std::map<uint32_t, TaskFailures> failures_;
