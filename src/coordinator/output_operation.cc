@@ -25,7 +25,9 @@ namespace rangesort::coordinator {
 namespace {
 
 using Kind = scheduler::OutputOperation::Kind;
+using ManifestState = scheduler::OutputResult::Manifest;
 using input::InputChanges;
+using scheduler::OutputResult;
 
 // Unreachable input storage must not hold up a commit, whose manifest then says that the listing is
 // unknown. S3 lists 1,000 files in a request of about 200 ms.
@@ -37,7 +39,7 @@ Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
   return input::find_input_changes(job);
 }
 
-scheduler::OutputResult list_input(const proto::JobRecord& job) {
+OutputResult list_input(const proto::JobRecord& job) {
   const auto inspect_input = [&]() -> Result<input::InputListing> {
     RS_RETURN_IF_ERROR(inject_fault("coordinator.seal_listing"));
     RS_ASSIGN_OR_RETURN(input::InputListing listing,
@@ -53,7 +55,7 @@ scheduler::OutputResult list_input(const proto::JobRecord& job) {
   return {.listing = *std::move(listing)};
 }
 
-Result<std::optional<output::Manifest>> find_manifest(storage::Storage& storage,
+Result<std::optional<output::Manifest>> find_manifest(storage::OutputStorage& storage,
                                                       const proto::JobRecord& job) {
   Result<output::Manifest> manifest = output::read_manifest(storage, job.request().output_url());
   if (absl::IsNotFound(manifest.status())) return std::nullopt;
@@ -62,22 +64,21 @@ Result<std::optional<output::Manifest>> find_manifest(storage::Storage& storage,
 }
 
 // A job whose output may be visible must not fail, so the scheduler has to repeat the operation.
-scheduler::OutputResult make_unknown_result(const Status& cause) {
+OutputResult make_unknown_result(const Status& cause) {
   return {.status = change_error_code(cause, StatusCode::kUnavailable)};
 }
 
-// Tells whose manifest it is, and makes the job's own durable.
-scheduler::OutputResult confirm_manifest(storage::Storage& storage, const proto::JobRecord& job,
-                                         const output::Manifest& manifest) {
-  if (manifest.job_id != job.job_id())
-    return {.manifest = scheduler::OutputResult::Manifest::kForeign};
+// Returns whether `manifest` belongs to `job`, and if so makes the output durable.
+OutputResult confirm_manifest(storage::OutputStorage& storage, const proto::JobRecord& job,
+                              const output::Manifest& manifest) {
+  if (manifest.job_id != job.job_id()) return {.manifest = ManifestState::kForeign};
   const Status status = storage.sync_output(job.request().output_url());
   if (!status.ok()) return make_unknown_result(status);
-  return {.manifest = scheduler::OutputResult::Manifest::kPublished};
+  return {.manifest = ManifestState::kPublished};
 }
 
 // Whether a staged file is as its reducer left it. `listed_files` are sorted by URL.
-Result<bool> is_intact(storage::Storage& storage, const proto::JobRecord& job,
+Result<bool> is_intact(storage::OutputStorage& storage, const proto::JobRecord& job,
                        std::span<const storage::FileInfo> listed_files,
                        const storage::FileInfo& expected) {
   const auto is_expected = [&](const storage::FileInfo& file) {
@@ -98,7 +99,7 @@ Result<bool> is_intact(storage::Storage& storage, const proto::JobRecord& job,
 }
 
 // Returns kAlreadyExists if the output holds other data.
-Result<std::vector<uint32_t>> find_damaged_ranges(storage::Storage& storage,
+Result<std::vector<uint32_t>> find_damaged_ranges(storage::OutputStorage& storage,
                                                   const proto::JobRecord& job) {
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
                       storage.list_staged_files(job.request().output_url(), job.staging_url()));
@@ -130,46 +131,45 @@ Result<std::vector<uint32_t>> find_damaged_ranges(storage::Storage& storage,
   return damaged_indexes;
 }
 
-scheduler::OutputResult check_output(storage::Storage& storage, const proto::JobRecord& job) {
+OutputResult check_output(storage::OutputStorage& storage, const proto::JobRecord& job) {
   Result<std::vector<uint32_t>> damaged_indexes = find_damaged_ranges(storage, job);
   if (absl::IsAlreadyExists(damaged_indexes.status())) {
-    return {.manifest = scheduler::OutputResult::Manifest::kForeign};
+    return {.manifest = ManifestState::kForeign};
   }
   if (!damaged_indexes.ok()) return {.status = damaged_indexes.status()};
   return {.damaged_range_indexes = *std::move(damaged_indexes)};
 }
 
-bool is_publishable(const scheduler::OutputResult& check) {
-  return check.status.ok() && check.manifest == scheduler::OutputResult::Manifest::kAbsent &&
+bool is_publishable(const OutputResult& check) {
+  return check.status.ok() && check.manifest == ManifestState::kAbsent &&
          check.damaged_range_indexes.empty();
 }
 
 // As check_output, but recognizes that an occupied output or missing staged files are the effect
 // of a publication of this job that happened meanwhile.
-scheduler::OutputResult check_output_or_manifest(storage::Storage& storage,
-                                                 const proto::JobRecord& job) {
-  scheduler::OutputResult check = check_output(storage, job);
+OutputResult check_output_or_manifest(storage::OutputStorage& storage,
+                                      const proto::JobRecord& job) {
+  OutputResult check = check_output(storage, job);
   if (is_publishable(check)) return check;
   const Result<std::optional<output::Manifest>> manifest = find_manifest(storage, job);
   if (!manifest.ok()) return make_unknown_result(manifest.status());
   return *manifest ? confirm_manifest(storage, job, **manifest) : check;
 }
 
-scheduler::OutputResult publish_output(storage::Storage& storage,
-                                       const scheduler::OutputOperation& operation,
-                                       const std::string& epoch_id, int64_t now_unix_ms) {
+OutputResult publish_output(storage::OutputStorage& storage,
+                            const scheduler::OutputOperation& operation,
+                            const std::string& epoch_id, int64_t now_unix_ms) {
   const proto::JobRecord& job = operation.job;
   Result<storage::PublishRequest> request =
       output::make_publish_request(storage, job, epoch_id, now_unix_ms);
   if (!request.ok()) return {.status = request.status()};
   request->listing_expiry_time = operation.listing_expiry_time;
   Status status = storage.publish(*request);
-  if (status.ok()) return {.manifest = scheduler::OutputResult::Manifest::kPublished};
-  scheduler::OutputResult result = check_output_or_manifest(storage, job);
+  if (status.ok()) return {.manifest = ManifestState::kPublished};
+  OutputResult result = check_output_or_manifest(storage, job);
   // A request with an unknown outcome may still be applied, so only a manifest settles it.
   if (is_publishable(result) ||
-      (absl::IsUnavailable(status) &&
-       result.manifest != scheduler::OutputResult::Manifest::kPublished)) {
+      (absl::IsUnavailable(status) && result.manifest != ManifestState::kPublished)) {
     return {.status = std::move(status)};
   }
   return result;
@@ -177,17 +177,16 @@ scheduler::OutputResult publish_output(storage::Storage& storage,
 
 // The commit record decides what stays, because a user may have moved or replaced the manifest. A
 // manifest can only retain more: a log that was lost or restored from a backup lacks the record.
-scheduler::OutputResult delete_unlisted_files(storage::Storage& storage,
-                                              const proto::JobRecord& job,
-                                              const std::optional<output::Manifest>& manifest) {
-  scheduler::OutputResult result;
+OutputResult delete_unlisted_files(storage::OutputStorage& storage, const proto::JobRecord& job,
+                                   const std::optional<output::Manifest>& manifest) {
+  OutputResult result;
   if (manifest) result = confirm_manifest(storage, job, *manifest);
   if (!result.status.ok()) return result;
   absl::flat_hash_set<uint64_t> retained_hashes(job.committed_url_hashes().begin(),
                                                 job.committed_url_hashes().end());
   const bool is_committed =
-      !retained_hashes.empty() || result.manifest == scheduler::OutputResult::Manifest::kPublished;
-  // Nothing tells the published files from the others.
+      !retained_hashes.empty() || result.manifest == ManifestState::kPublished;
+  // Without a commit record or a manifest, any staged file may be a published one.
   if (!is_committed && job.state() == proto::SUCCEEDED && proto::is_published_in_place(job)) {
     return result;
   }
@@ -200,9 +199,9 @@ scheduler::OutputResult delete_unlisted_files(storage::Storage& storage,
     for (const output::ManifestRange& range : manifest->ranges) retain_file(range.path);
     for (const output::ChecksumFile& file : manifest->checksum_files) retain_file(file.path);
   }
-  // Each commit decision may have its own metadata, and only the job's manifest tells which counts.
+  // Each commit decision may write its own metadata files; only the manifest names the valid ones.
   const bool retains_metadata = is_committed && proto::is_published_in_place(job) &&
-                                result.manifest != scheduler::OutputResult::Manifest::kPublished;
+                                result.manifest != ManifestState::kPublished;
   result.status = storage.delete_staging(job.staging_url(), [&](const std::string& url) {
     return retained_hashes.contains(proto::hash_committed_url(url)) ||
            (retains_metadata && storage::get_base_name(url).starts_with('_'));
@@ -212,9 +211,9 @@ scheduler::OutputResult delete_unlisted_files(storage::Storage& storage,
 
 }  // namespace
 
-scheduler::OutputResult execute_output_operation(storage::Storage& storage,
-                                                 const scheduler::OutputOperation& operation,
-                                                 const std::string& epoch_id, int64_t now_unix_ms) {
+OutputResult execute_output_operation(storage::OutputStorage& storage,
+                                      const scheduler::OutputOperation& operation,
+                                      const std::string& epoch_id, int64_t now_unix_ms) {
   const proto::JobRecord& job = operation.job;
   if (operation.kind == Kind::kListInput) return list_input(job);
   if (operation.kind == Kind::kPrepare && job.commit_decided() && job.phase() != proto::COMMIT) {
@@ -234,21 +233,21 @@ scheduler::OutputResult execute_output_operation(storage::Storage& storage,
   return publish_output(storage, operation, epoch_id, now_unix_ms);
 }
 
-scheduler::OutputResult run_output_operation(
+OutputResult run_output_operation(
     const std::shared_ptr<const scheduler::OutputOperation>& operation, const std::string& epoch_id,
     BackgroundThreads& threads) {
-  const Result<storage::Storage*> storage =
-      storage::get_storage(operation->job.request().output_url());
+  const Result<storage::OutputStorage*> storage =
+      storage::get_output_storage(operation->job.request().output_url());
   if (!storage.ok()) return {.status = storage.status()};
   const AsyncValue<Result<InputChanges>> input_changes;
   if (operation->kind == Kind::kCheck) {
     threads.start_thread([=] { input_changes.set_value(list_input_changes(operation->job)); });
   }
   const SteadyTime start_time = get_steady_time();
-  scheduler::OutputResult result =
-      execute_output_operation(**storage, *operation, epoch_id, get_unix_ms());
+  OutputResult result = execute_output_operation(**storage, *operation, epoch_id, get_unix_ms());
   if (operation->kind != Kind::kCheck || !is_publishable(result)) return result;
-  // Until then, a second listing could at best halve the age of what the publisher knows.
+  // The publisher reuses this listing for as long as it took: a new one would be at least half as
+  // old.
   const SteadyTime end_time = get_steady_time();
   result.listing_expiry_time = end_time + (end_time - start_time);
   const std::chrono::milliseconds timeout =

@@ -7,7 +7,7 @@
 
 #include "base/background_threads.h"
 #include "scheduler/effects.h"
-#include "storage/storage.h"
+#include "storage/output_storage.h"
 
 namespace rangesort::coordinator {
 
@@ -18,7 +18,7 @@ scheduler::OutputResult run_output_operation(
     BackgroundThreads& threads);
 
 // The part of run_output_operation that uses `storage`, the back end of the job's output.
-scheduler::OutputResult execute_output_operation(storage::Storage& storage,
+scheduler::OutputResult execute_output_operation(storage::OutputStorage& storage,
                                                  const scheduler::OutputOperation& operation,
                                                  const std::string& epoch_id, int64_t now_unix_ms);
 

@@ -24,6 +24,7 @@
 #include "sort/extent_digester.h"
 #include "sort/record_layout.h"
 #include "storage/extents.h"
+#include "storage/output_storage.h"
 #include "storage/url.h"
 
 namespace rangesort::coordinator {
@@ -110,7 +111,8 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
 
 Status inspect_output(scheduler::Submission& submission) {
   const std::string& output_url = submission.request.output_url();
-  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
+  RS_ASSIGN_OR_RETURN(storage::OutputStorage* const storage,
+                      storage::get_output_storage(output_url));
   submission.staging_url = storage->get_staging_url(output_url, submission.job_id);
   Status status = storage->check_output_unused(output_url);
   submission.output_status = convert_to_refusal(status);

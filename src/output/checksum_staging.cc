@@ -15,15 +15,6 @@ constexpr uint64_t kMaxLoggedBytesPerJob = 16 * kMiB;
 // Keeps a worker's message and a log record small: the checksums of 8 GB.
 constexpr uint64_t kMaxLoggedBytesPerRange = 256 * kKiB;
 
-std::string concatenate_checksums(const proto::JobRecord& job, uint32_t first_range_index,
-                                  uint32_t range_count) {
-  std::string checksums;
-  for (uint32_t index = 0; index < range_count; ++index) {
-    checksums += job.accepted_files().at(first_range_index + index).block_checksums();
-  }
-  return checksums;
-}
-
 }  // namespace
 
 uint64_t get_checksum_bytes(const proto::JobRecord& job, const proto::RangeFile& file) {
@@ -44,8 +35,8 @@ Status stage_block_checksums(storage::Storage& storage, const BlockHasher& hashe
   }
   file.set_block_checksums_url(file.url() + ".checksums");
   // The name is private to the attempt, so only this call's own retry can have created it.
-  Status status = storage.create_if_absent(file.block_checksums_url(), checksums);
-  if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+  RS_RETURN_IF_ERROR(storage::ignore_already_exists(
+      storage.create_if_absent(file.block_checksums_url(), checksums)));
   RS_ASSIGN_OR_RETURN(const storage::FileInfo staged_file,
                       storage.get_file_info(file.block_checksums_url()));
   file.set_block_checksums_version(staged_file.version);
@@ -62,8 +53,8 @@ Status verify_staged_checksums(storage::Storage& storage, const proto::RangeFile
                          url);
 }
 
-void add_checksum_files(storage::Storage& storage, const proto::JobRecord& job, Manifest& manifest,
-                        storage::PublishRequest& publication) {
+void add_checksum_files(storage::OutputStorage& storage, const proto::JobRecord& job,
+                        Manifest& manifest, storage::PublishRequest& publication) {
   const auto& range_files = job.accepted_files();
   sort::ByteHasher content_hasher;
   for (uint32_t index = 0; index < range_files.size(); ++index) {
@@ -100,11 +91,12 @@ void add_checksum_files(storage::Storage& storage, const proto::JobRecord& job, 
       // or with other ranges logged.
       const std::string name = fmt::format("_checksums-{:05}-{}-{:016x}.bin", first_range_index,
                                            file.range_count, content_hasher.get_hash());
-      publication.generated_files.push_back(
-          {assign_path(storage::join_url(job.staging_url(), name)),
-           [&job, first_range_index, range_count = file.range_count] {
-             return concatenate_checksums(job, first_range_index, range_count);
-           }});
+      std::string checksums;
+      for (uint32_t offset = 0; offset < file.range_count; ++offset) {
+        checksums += range_files.at(first_range_index + offset).block_checksums();
+      }
+      publication.metadata_files.push_back(
+          {assign_path(storage::join_url(job.staging_url(), name)), std::move(checksums)});
     }
     first_range_index += file.range_count;
   }

@@ -12,7 +12,7 @@
 #include "output/block_checksums.h"
 #include "output/manifest.h"
 #include "proto/state.pb.h"
-#include "storage/storage.h"
+#include "storage/output_storage.h"
 
 namespace rangesort::output {
 
@@ -30,8 +30,8 @@ Status verify_staged_checksums(storage::Storage& storage, const proto::RangeFile
 uint64_t get_checksum_bytes(const proto::JobRecord& job, const proto::RangeFile& file);
 
 // Adds the block checksums to `manifest`, which has its ranges, and their files to `publication`.
-// Adds nothing if rangesort 1.0 wrote one of the ranges. `job` must outlive `publication`.
-void add_checksum_files(storage::Storage& storage, const proto::JobRecord& job, Manifest& manifest,
-                        storage::PublishRequest& publication);
+// Adds nothing if rangesort 1.0 wrote one of the ranges.
+void add_checksum_files(storage::OutputStorage& storage, const proto::JobRecord& job,
+                        Manifest& manifest, storage::PublishRequest& publication);
 
 }  // namespace rangesort::output

@@ -19,7 +19,8 @@ BlockHasher make_hasher(uint64_t block_count) {
   return hasher;
 }
 
-proto::JobRecord stage_job(storage::Storage& storage, uint32_t range_count, uint64_t block_count) {
+proto::JobRecord stage_job(storage::OutputStorage& storage, uint32_t range_count,
+                           uint64_t block_count) {
   proto::JobRecord job;
   job.mutable_request()->set_output_url("s3://bucket/output");
   job.mutable_request()->set_key("0:1");
@@ -86,10 +87,10 @@ TEST(ChecksumStagingTest, StagedFilesArePublishedAsTheyAreAndLoggedChecksumsAreC
   }
   const storage::PublishRequest request = make_publish_request(storage, job, "epoch", 0).value();
   const Manifest manifest = parse_manifest(request.manifest.content).value();
-  EXPECT_EQ(request.generated_files.size(), 2);
+  EXPECT_EQ(request.metadata_files.size(), 3);  // The input list and two checksum files.
   std::map<std::string, std::string> contents;
-  for (const auto& file : request.generated_files) {
-    contents[file.published_path] = file.generate_content().value();
+  for (const auto& file : request.metadata_files) {
+    contents[file.published_path] = file.content;
   }
   for (const auto& file : std::span(request.data_files).subspan(60)) {
     contents[file.published_path] = storage.read_file(file.staged_url, kMiB).value();
@@ -108,7 +109,7 @@ TEST(ChecksumStagingTest, RangeOfRelease10LeavesTheOutputWithoutChecksumFiles) {
   job.mutable_accepted_files()->at(1).clear_block_digest();
   job.mutable_accepted_files()->at(1).clear_block_checksums();
   const storage::PublishRequest request = make_publish_request(storage, job, "epoch", 0).value();
-  EXPECT_TRUE(request.generated_files.empty());
+  EXPECT_EQ(request.metadata_files.size(), 1);  // The input list.
   EXPECT_FALSE(parse_manifest(request.manifest.content).value().has_block_checksums());
 }
 

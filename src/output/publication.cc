@@ -19,7 +19,7 @@ constexpr const char* kInputListName = "_inputs.json";
 
 }  // namespace
 
-Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
+Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& storage,
                                                      const proto::JobRecord& job,
                                                      const std::string& publisher_id,
                                                      int64_t commit_unix_ms) {

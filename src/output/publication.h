@@ -7,15 +7,14 @@
 
 #include "base/status.h"
 #include "proto/state.pb.h"
-#include "storage/storage.h"
+#include "storage/output_storage.h"
 
 namespace rangesort::output {
 
 // Returns the request that publishes `job`: its range files, checksum files, input list and
 // manifest. Uses job_id, request, inputs, staging_url, submit_unix_ms and accepted_files (in index
-// order). `storage` and `job` must outlive the result. Returns kDataLoss if the files would not
-// form a valid manifest.
-Result<storage::PublishRequest> make_publish_request(storage::Storage& storage,
+// order). Returns kDataLoss if the files would not form a valid manifest.
+Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& storage,
                                                      const proto::JobRecord& job,
                                                      const std::string& publisher_id,
                                                      int64_t commit_unix_ms);

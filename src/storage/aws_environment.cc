@@ -117,6 +117,14 @@ Result<std::optional<HttpUrl>> AwsEnvironment::get_endpoint(const std::string& s
   return url;
 }
 
+Result<net::CertificateStore> AwsEnvironment::load_certificates(bool uses_tls) const {
+  if (!uses_tls) return nullptr;
+  const std::string path = get_value({"AWS_CA_BUNDLE"});
+  if (net::CertificateStore store = net::load_certificate_store(path)) return store;
+  return make_error(StatusCode::kInvalidArgument,
+                    "AWS_CA_BUNDLE={} is not a readable file of PEM certificates", path);
+}
+
 std::string AwsEnvironment::get_credentials_path() const {
   return get_path("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials");
 }

@@ -8,14 +8,15 @@
 #include <string>
 
 #include "base/status.h"
+#include "net/certificate_stream.h"
 #include "storage/http_url.h"
 
 namespace rangesort::storage {
 
 class AwsEnvironment {
  public:
-  using Profile =
-      std::map<std::string, std::string>;  // Names are in lower case; OUTER.INNER if nested.
+  // Names are in lower case; OUTER.INNER if nested.
+  using Profile = std::map<std::string, std::string>;
 
   // `get_variable` behaves like getenv.
   explicit AwsEnvironment(std::function<const char*(const char*)> get_variable)
@@ -32,6 +33,9 @@ class AwsEnvironment {
   // Returns the endpoint that the variables or else the profile give `service`, such as "s3".
   // Refuses plain HTTP to another host unless AWS_ALLOW_HTTP is true.
   Result<std::optional<HttpUrl>> get_endpoint(const std::string& service) const;
+
+  // Returns the authorities of AWS_CA_BUNDLE or else the system's, or null unless `uses_tls`.
+  Result<net::CertificateStore> load_certificates(bool uses_tls) const;
 
   std::string get_profile_name() const {
     return get_value({"AWS_DEFAULT_PROFILE", "AWS_PROFILE"}, "default");

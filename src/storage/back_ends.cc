@@ -4,8 +4,8 @@
 
 #include "base/mutex.h"
 #include "storage/mounted_storage.h"
+#include "storage/output_storage.h"
 #include "storage/s3_storage.h"
-#include "storage/storage.h"
 #include "storage/storage_errors.h"
 #include "storage/url.h"
 
@@ -13,7 +13,7 @@ namespace rangesort::storage {
 namespace {
 
 // A failure is not cached: the credentials file may appear later.
-Result<Storage*> get_s3_storage() {
+Result<OutputStorage*> get_s3_storage() {
   static Mutex mutex;
   static S3Storage* storage = nullptr;
   const MutexLock lock(&mutex);
@@ -27,9 +27,9 @@ Result<Storage*> get_s3_storage() {
 
 }  // namespace
 
-Result<Storage*> get_storage(std::string_view url) {
+Result<OutputStorage*> get_output_storage(std::string_view url) {
   if (is_s3_url(url)) {
-    Result<Storage*> storage = get_s3_storage();
+    Result<OutputStorage*> storage = get_s3_storage();
     if (storage.ok()) return storage;
     return make_storage_error(storage.status().code(), url, "{}", get_message(storage.status()));
   }

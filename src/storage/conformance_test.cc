@@ -47,7 +47,7 @@ class StorageTest : public testing::TestWithParam<std::string> {
     root_url_ =
         join_url(GetParam() == "s3" ? std::getenv("RANGESORT_TEST_S3_URL") : testing::TempDir(),
                  "storage-test-" + generate_random_id());
-    storage_ = GetParam() == "memory" ? &memory_storage_ : get_storage(root_url_).value();
+    storage_ = GetParam() == "memory" ? &memory_storage_ : get_output_storage(root_url_).value();
     ASSERT_EQ(storage_->prepare_directory(root_url_), Status());
   }
 
@@ -98,7 +98,7 @@ class StorageTest : public testing::TestWithParam<std::string> {
   }
 
   MemoryStorage memory_storage_;
-  Storage* storage_ = nullptr;
+  OutputStorage* storage_ = nullptr;
   std::string root_url_;
   AlignedBuffer buffer_ = AlignedBuffer::allocate(kBufferBytes).value();
 };

@@ -148,7 +148,8 @@ Status write_request(HttpStream& stream, std::string_view target,
 Result<HttpClientResponse> exchange_messages(HttpStream& stream, ResponseReader& reader,
                                              std::string_view target,
                                              const HttpClientRequest& request) {
-  const std::stop_callback interrupt_stream(request.stop_token, [&] { stream.interrupt(); });
+  const std::stop_callback interrupt_stream(request.stop_token,
+                                            [&] { stream.interrupt_transfers(); });
   RS_RETURN_IF_ERROR(stream.complete_handshake());
   const Status write_status = write_request(stream, target, request);
   if (!write_status.ok() && !absl::IsUnavailable(write_status)) return write_status;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "net/plain_stream.h"
+
 namespace rangesort::storage {
 namespace {
 
@@ -37,9 +39,12 @@ Result<HttpConnection> HttpConnectionPool::open_connection(const net::Address& s
   RS_ASSIGN_OR_RETURN(net::ConnectedSocket connected,
                       net::connect_to_any(peers, timeout, stop_token));
   for (size_t index = 0; index < connected.candidate_index; ++index) record_failure(peers[index]);
-  RS_ASSIGN_OR_RETURN(HttpStream stream,
-                      HttpStream::create(std::move(connected.socket), certificates_, server.host));
-  return HttpConnection{server, peers[connected.candidate_index], std::move(stream)};
+  RS_ASSIGN_OR_RETURN(
+      std::unique_ptr<net::Stream> stream,
+      certificates_ == nullptr
+          ? std::make_unique<net::PlainStream>(std::move(connected.socket))
+          : net::make_certificate_stream(std::move(connected.socket), certificates_, server.host));
+  return HttpConnection{server, peers[connected.candidate_index], HttpStream(std::move(stream))};
 }
 
 void HttpConnectionPool::add_idle_connection(HttpConnection connection) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "net/certificate_stream.h"
 #include "net/socket.h"
 #include "storage/http_stream.h"
 

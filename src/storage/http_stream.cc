@@ -4,21 +4,9 @@
 
 #include <algorithm>
 
-#include "net/plain_stream.h"
 #include "net/socket.h"
 
 namespace rangesort::storage {
-
-Result<HttpStream> HttpStream::create(FileDescriptor socket,
-                                      const net::CertificateStore& certificates,
-                                      const std::string& host) {
-  if (certificates == nullptr) {
-    return HttpStream(std::make_unique<net::PlainStream>(std::move(socket)));
-  }
-  RS_ASSIGN_OR_RETURN(std::unique_ptr<net::Stream> stream,
-                      net::make_certificate_stream(std::move(socket), certificates, host));
-  return HttpStream(std::move(stream));
-}
 
 Status HttpStream::complete_handshake() {
   if (has_completed_handshake_) return {};
@@ -52,7 +40,7 @@ bool HttpStream::is_readable() const {
   return net::wait_for_socket(stream_->get_socket(), POLLIN, std::chrono::steady_clock::now());
 }
 
-void HttpStream::interrupt() const { ::shutdown(stream_->get_socket(), SHUT_RDWR); }
+void HttpStream::interrupt_transfers() const { ::shutdown(stream_->get_socket(), SHUT_RDWR); }
 
 Status HttpStream::wait_for_event(short event) {
   const auto start_time = std::chrono::steady_clock::now();
@@ -61,12 +49,6 @@ Status HttpStream::wait_for_event(short event) {
                                               std::chrono::steady_clock::now() - start_time));
   if (is_ready) return {};
   return make_error(StatusCode::kUnavailable, "no progress within timeout_ms={}", timeout_.count());
-}
-
-Result<net::CertificateStore> load_ca_bundle(const std::string& path) {
-  if (net::CertificateStore store = net::load_certificate_store(path)) return store;
-  return make_error(StatusCode::kInvalidArgument,
-                    "AWS_CA_BUNDLE={} is not a readable file of PEM certificates", path);
 }
 
 }  // namespace rangesort::storage

@@ -8,18 +8,15 @@
 #include <utility>
 
 #include "base/status.h"
-#include "net/certificate_stream.h"
 #include "net/stream.h"
 
 namespace rangesort::storage {
 
 // A blocking TCP or TLS connection to an HTTP server. Errors are kUnavailable, except for a
-// rejected certificate (kUnauthenticated). Not thread-safe, except for interrupt().
+// rejected certificate (kUnauthenticated). Not thread-safe, except for interrupt_transfers().
 class HttpStream {
  public:
-  // Uses TLS, and verifies that the certificate is for `host`, unless `certificates` is null.
-  static Result<HttpStream> create(FileDescriptor socket, const net::CertificateStore& certificates,
-                                   const std::string& host);
+  explicit HttpStream(std::unique_ptr<net::Stream> stream) : stream_(std::move(stream)) {}
 
   // Limits each later wait for the server, not a whole transfer.
   void set_timeout(std::chrono::milliseconds timeout) { timeout_ = timeout; }
@@ -39,11 +36,9 @@ class HttpStream {
   bool is_readable() const;
 
   // Makes current and later transfers fail.
-  void interrupt() const;
+  void interrupt_transfers() const;
 
  private:
-  explicit HttpStream(std::unique_ptr<net::Stream> stream) : stream_(std::move(stream)) {}
-
   Status wait_for_event(short event);
 
   std::unique_ptr<net::Stream> stream_;
@@ -51,8 +46,5 @@ class HttpStream {
   std::chrono::milliseconds longest_wait_{};
   bool has_completed_handshake_ = false;
 };
-
-// As net::load_certificate_store, for the value of AWS_CA_BUNDLE.
-Result<net::CertificateStore> load_ca_bundle(const std::string& path);
 
 }  // namespace rangesort::storage

@@ -87,6 +87,8 @@ Status IoErrorClassifier::classify_error(Status status, Clock::time_point now) {
   return change_error_code(status, StatusCode::kUnavailable);
 }
 
-std::unique_ptr<Storage> create_mounted_storage() { return std::make_unique<MountedStorage>(); }
+std::unique_ptr<OutputStorage> create_mounted_storage() {
+  return std::make_unique<MountedStorage>();
+}
 
 }  // namespace rangesort::storage

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/mutex.h"
-#include "storage/storage.h"
+#include "storage/output_storage.h"
 
 namespace rangesort::storage {
 
@@ -24,6 +24,6 @@ class IoErrorClassifier {
 };
 
 // Returns a PosixStorage whose errors pass through an IoErrorClassifier.
-std::unique_ptr<Storage> create_mounted_storage();
+std::unique_ptr<OutputStorage> create_mounted_storage();
 
 }  // namespace rangesort::storage

@@ -77,16 +77,9 @@ Status ObjectStorage::publish(const PublishRequest& request) {
   }
   const std::string manifest_url = join_url(request.output_url, request.manifest.published_path);
   RS_RETURN_IF_ERROR(inject_fault("publish.metadata", request.output_url));
-  const auto ensure_file = [&](const std::string& path, const std::string& content) {
-    Status status = create_if_absent(join_url(request.output_url, path), content);
-    return absl::IsAlreadyExists(status) ? Status() : status;
-  };
-  for (const PublishRequest::MetadataFile& file : request.metadata_files) {
-    RS_RETURN_IF_ERROR(ensure_file(file.published_path, file.content));
-  }
-  for (const PublishRequest::GeneratedFile& file : request.generated_files) {
-    RS_ASSIGN_OR_RETURN(const std::string content, file.generate_content());
-    RS_RETURN_IF_ERROR(ensure_file(file.published_path, content));
+  for (const auto& [path, content] : request.metadata_files) {
+    RS_RETURN_IF_ERROR(
+        ignore_already_exists(create_if_absent(join_url(request.output_url, path), content)));
   }
   RS_RETURN_IF_ERROR(inject_fault("publish.manifest", manifest_url));
   RS_RETURN_IF_ERROR(create_if_absent(manifest_url, request.manifest.content));

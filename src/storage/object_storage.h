@@ -1,12 +1,12 @@
 #pragma once
 
-#include "storage/storage.h"
+#include "storage/output_storage.h"
 
 namespace rangesort::storage {
 
 // Publishing for stores without rename: attempts write below OUTPUT/_data/JOB_ID, where the files
 // stay, and the commit is one create_if_absent of the manifest.
-class ObjectStorage : public Storage {
+class ObjectStorage : public OutputStorage {
  public:
   std::string get_staging_url(const std::string& output_url, const std::string& job_id) override;
   std::string get_published_path(const std::string& output_url, const std::string& staged_url,

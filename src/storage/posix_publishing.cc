@@ -66,8 +66,7 @@ Status copy_file_rules(const PublishRequest& request, const std::string& assembl
 
 // `path` is private to the caller, so only this call can have created it.
 Status create_private_link(const std::string& source_path, const std::string& path) {
-  const Status status = link_file(source_path, path);
-  return absl::IsAlreadyExists(status) ? Status() : status;
+  return ignore_already_exists(link_file(source_path, path));
 }
 
 Status link_staged_file(const PublishRequest::DataFile& file, const std::string& path) {
@@ -128,10 +127,6 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
   RS_RETURN_IF_ERROR(inject_fault("publish.metadata", assembly_path));
   for (const PublishRequest::MetadataFile& file : request.metadata_files) {
     RS_RETURN_IF_ERROR(write_new_file(join_url(assembly_path, file.published_path), file.content));
-  }
-  for (const PublishRequest::GeneratedFile& file : request.generated_files) {
-    RS_ASSIGN_OR_RETURN(const std::string content, file.generate_content());
-    RS_RETURN_IF_ERROR(write_new_file(join_url(assembly_path, file.published_path), content));
   }
   RS_RETURN_IF_ERROR(inject_fault("publish.manifest", assembly_path));
   RS_RETURN_IF_ERROR(write_new_file(join_url(assembly_path, request.manifest.published_path),

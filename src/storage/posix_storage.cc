@@ -164,7 +164,7 @@ Status PosixStorage::create_if_absent(const std::string& url, std::string_view c
   RS_RETURN_IF_ERROR(write_new_file(temporary_path, content));
   RS_RETURN_IF_ERROR(inject_fault("create.link", url));
   Status link_status = link_file(temporary_path, url);
-  if (!link_status.ok() && !absl::IsAlreadyExists(link_status)) return link_status;
+  RS_RETURN_IF_ERROR(ignore_already_exists(link_status));
   RS_RETURN_IF_ERROR(inject_fault("create.sync_directory", url));
   RS_RETURN_IF_ERROR(sync_directory(get_parent_url(url)));
   RS_RETURN_IF_ERROR(inject_fault("create.done", url));

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "storage/storage.h"
+#include "storage/output_storage.h"
 
 namespace rangesort::storage {
 
 // Storage in a local or shared POSIX file system that supports hard links.
-class PosixStorage : public Storage {
+class PosixStorage : public OutputStorage {
  public:
   Result<std::vector<FileInfo>> list_files(const std::string& directory_url) override;
   Result<FileInfo> get_file_info(const std::string& url) override;

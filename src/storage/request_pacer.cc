@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Hardly a limit: one process rarely sends 1,000 requests a second.
+// Below this interval pacing ends: one process rarely sends 1,000 requests a second.
 constexpr auto kMinInterval = 1ms;
 // Keeps 1,000 workers below the 3,500 writes a second that Amazon S3 allows for one prefix.
 constexpr auto kMaxInterval = 500ms;

@@ -72,10 +72,7 @@ class ServiceClient {
   static Result<std::unique_ptr<ServiceClient>> create(
       const AwsEnvironment& environment, std::string_view name, const HttpUrl& url,
       std::chrono::milliseconds connect_timeout = kServiceTimeout) {
-    net::CertificateStore certificates;
-    if (url.uses_tls) {
-      RS_ASSIGN_OR_RETURN(certificates, load_ca_bundle(environment.get_value({"AWS_CA_BUNDLE"})));
-    }
+    RS_ASSIGN_OR_RETURN(auto certificates, environment.load_certificates(url.uses_tls));
     return std::make_unique<ServiceClient>(name, url, connect_timeout, std::move(certificates));
   }
 

@@ -118,11 +118,8 @@ std::string get_s3_key(const std::string& url) {
 
 Result<std::unique_ptr<S3Client>> S3Client::create(const S3Settings& settings) {
   RS_ASSIGN_OR_RETURN(std::unique_ptr<CredentialCache> credentials, load_credentials(settings));
-  net::CertificateStore certificates;
-  if (settings.uses_tls()) {
-    RS_ASSIGN_OR_RETURN(certificates,
-                        load_ca_bundle(settings.environment.get_value({"AWS_CA_BUNDLE"})));
-  }
+  RS_ASSIGN_OR_RETURN(const auto certificates,
+                      settings.environment.load_certificates(settings.uses_tls()));
   return std::make_unique<S3Client>(settings, std::move(credentials), certificates);
 }
 
@@ -223,13 +220,10 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
 }
 
 Status S3Client::check_absence(const S3Request& request, milliseconds timeout) {
-  // Unlike that of a HEAD, the reply to a GET names the cause of an error.
-  const S3Request check{.http = {.method = "GET",
-                                 .headers = {{"range", "bytes=0-0"}},
-                                 .stop_token = request.http.stop_token,
-                                 .needs_new_connection = request.http.needs_new_connection},
-                        .url = request.url,
-                        .is_paced = request.is_paced};
+  S3Request check = make_first_byte_request(request.url);
+  check.http.stop_token = request.http.stop_token;
+  check.http.needs_new_connection = request.http.needs_new_connection;
+  check.is_paced = request.is_paced;
   const auto start_time = std::chrono::steady_clock::now();
   Status status = send_attempt(check, timeout).status();
   // This process may have been paused while the reply waited. A store that is just slow must still
@@ -238,7 +232,7 @@ Status S3Client::check_absence(const S3Request& request, milliseconds timeout) {
     status = send_attempt(check, timeout).status();
   }
   if (status.ok()) return make_storage_error(StatusCode::kFailedPrecondition, check.url, "exists");
-  return absl::IsNotFound(status) ? Status() : status;
+  return ignore_not_found(status);
 }
 
 void S3Client::wait_for_pacer(const std::stop_token& stop_token) {

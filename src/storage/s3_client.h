@@ -44,6 +44,12 @@ struct S3Response {
 std::string get_s3_bucket(const std::string& url);
 std::string get_s3_key(const std::string& url);
 
+// Tests whether `url` exists. Unlike that of a HEAD, its reply names the cause of an error, such as
+// an expired token.
+inline S3Request make_first_byte_request(const std::string& url) {
+  return {.http = {.method = "GET", .headers = {{"range", "bytes=0-0"}}}, .url = url};
+}
+
 // Signs, sends and retries requests. Thread-safe.
 class S3Client {
  public:

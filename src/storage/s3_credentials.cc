@@ -16,7 +16,7 @@ constexpr auto kRenewalMargin = 5min;
 // Bounds the load on a source that fails, or keeps returning credentials that are about to expire.
 constexpr auto kMinRenewalInterval = 1s;
 
-bool means_expired_token(std::string_view error_code) {
+bool is_expired_token_code(std::string_view error_code) {
   // MinIO deletes an expired token, and then does not know its key.
   return error_code == "ExpiredToken" || error_code == "TokenRefreshRequired" ||
          error_code == "InvalidAccessKeyId" || error_code == "InvalidTokenId";
@@ -45,7 +45,7 @@ S3Credentials CredentialCache::get_credentials() const {
 bool CredentialCache::handle_refusal(const S3Credentials& credentials,
                                      std::string_view error_code) {
   if (!fetcher_) return false;
-  const bool has_expired = !credentials.session_token.empty() && means_expired_token(error_code);
+  const bool has_expired = !credentials.session_token.empty() && is_expired_token_code(error_code);
   // Each fetch for a role gives other credentials, but with the same permissions.
   if (credentials.expiry_time && !has_expired) return false;
   const Clock::time_point refusal_time = Clock::now();

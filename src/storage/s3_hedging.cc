@@ -21,7 +21,7 @@ struct HedgedResult {
   bool was_sent_twice = false;
 };
 
-bool tells_object_state(const Result<S3Response>& response) {
+bool reports_object_state(const Result<S3Response>& response) {
   return response.ok() || absl::IsFailedPrecondition(response.status()) ||
          absl::IsNotFound(response.status());
 }
@@ -35,13 +35,13 @@ HedgedResult send_hedged_request(S3Client& client, S3Request request) {
     second_request.http.needs_new_connection = true;
     second_request.is_paced = false;
     second_response = client.send_request(second_request);
-    if (tells_object_state(*second_response)) stop_source.request_stop();
+    if (reports_object_state(*second_response)) stop_source.request_stop();
   });
   Result<S3Response> response = client.send_request(request);
   stop_source.request_stop();
   second_thread.join();
   if (!second_response) return {std::move(response)};
-  const bool prefers_second = !response.ok() && tells_object_state(*second_response);
+  const bool prefers_second = !response.ok() && reports_object_state(*second_response);
   return {prefers_second ? *std::move(second_response) : std::move(response), true};
 }
 

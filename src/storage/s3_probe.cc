@@ -51,7 +51,7 @@ Status probe_store(S3Client& client, const std::string& directory_url) {
       client
           .send_request({.http = {.method = "DELETE"}, .url = url, .is_best_effort = !status.ok()})
           .status();
-  return status.ok() && !absl::IsNotFound(delete_status) ? delete_status : status;
+  return status.ok() ? ignore_not_found(delete_status) : status;
 }
 
 }  // namespace rangesort::storage

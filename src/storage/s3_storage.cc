@@ -137,12 +137,7 @@ Result<FileInfo> S3Storage::get_file_info(const std::string& url) {
   const S3Request request{.http = {.method = "HEAD"}, .url = url};
   Result<S3Response> response = send_hedged_read(*client_, request);
   if (absl::IsPermissionDenied(response.status()) || absl::IsInvalidArgument(response.status())) {
-    // Only a reply with a body tells the cause, such as an expired token.
-    Status cause =
-        client_
-            ->send_request(
-                {.http = {.method = "GET", .headers = {{"range", "bytes=0-0"}}}, .url = url})
-            .status();
+    Status cause = client_->send_request(make_first_byte_request(url)).status();
     if (!cause.ok() && !absl::IsFailedPrecondition(cause)) return cause;
     response = client_->send_request(request);
   }
@@ -240,8 +235,8 @@ Status S3Storage::prepare_directory(const std::string& directory_url) {
 
 Status S3Storage::delete_file(const std::string& url) {
   RS_CHECK(!get_s3_key(url).empty());
-  Status status = client_->send_request({.http = {.method = "DELETE"}, .url = url}).status();
-  return absl::IsNotFound(status) ? Status() : status;
+  return ignore_not_found(
+      client_->send_request({.http = {.method = "DELETE"}, .url = url}).status());
 }
 
 Status S3Storage::delete_staged_files(const std::vector<std::string>& urls) {

@@ -39,8 +39,7 @@ class Upload final : public BufferedPendingFile {
     if (!upload_id_.empty()) {
       S3Request request = make_abort_request(url_, upload_id_);
       request.is_best_effort = true;
-      const Status status = client_.send_request(request).status();
-      if (!status.ok() && !absl::IsNotFound(status)) return;
+      if (!ignore_not_found(client_.send_request(request).status()).ok()) return;
     }
     if (marker_url_.empty()) return;
     client_.send_request({.http = {.method = "DELETE"}, .url = marker_url_, .is_best_effort = true})
@@ -197,8 +196,8 @@ Status abort_uploads(S3Client& client, const std::string& url) {
   for (const pugi::xml_node upload : response.xml.document_element().children("Upload")) {
     const std::string upload_id = upload.child_value("UploadId");
     if (upload.child_value("Key") != key || upload_id.empty()) continue;
-    Status status = client.send_request(make_abort_request(url, upload_id)).status();
-    if (!status.ok() && !absl::IsNotFound(status)) return status;
+    RS_RETURN_IF_ERROR(
+        ignore_not_found(client.send_request(make_abort_request(url, upload_id)).status()));
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "storage/output_storage.h"
 #include "storage/url.h"
 
 namespace rangesort::storage {
@@ -27,10 +28,6 @@ Status Storage::list_keys(const KeyQuery& query, const std::function<bool(FileIn
   return {};
 }
 
-Result<std::vector<FileInfo>> Storage::list_staged_files(const std::string& output_url,
-                                                         const std::string& staging_url) {
-  RS_RETURN_IF_ERROR(check_output_unused(output_url));
-  return list_files(staging_url);
-}
+Result<Storage*> get_storage(std::string_view url) { return get_output_storage(url); }
 
 }  // namespace rangesort::storage

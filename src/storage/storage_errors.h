@@ -20,6 +20,16 @@ Status make_storage_error(StatusCode code, std::string_view url, fmt::format_str
                          fmt::format(format, std::forward<Args>(args)...));
 }
 
+// For an idempotent deletion.
+inline Status ignore_not_found(const Status& status) {
+  return absl::IsNotFound(status) ? Status() : status;
+}
+
+// For an idempotent creation.
+inline Status ignore_already_exists(const Status& status) {
+  return absl::IsAlreadyExists(status) ? Status() : status;
+}
+
 inline Status check_pinned_version(const FileInfo& pinned, const FileInfo& current) {
   if (pinned.size_bytes == current.size_bytes &&
       is_same_version_ignoring_inode(pinned.version, current.version)) {
@@ -29,20 +39,6 @@ inline Status check_pinned_version(const FileInfo& pinned, const FileInfo& curre
       StatusCode::kFailedPrecondition, pinned.url,
       "file changed: size_bytes={} version={}, expected size_bytes={} version={}",
       current.size_bytes, current.version, pinned.size_bytes, pinned.version);
-}
-
-// Returns whether a staged file is the one that was written with `version`. An earlier attempt to
-// publish it has updated its change time, and left a second link that a replacement lacks.
-inline bool has_staged_version(const FileInfo& current, std::string_view version) {
-  return is_same_version_ignoring_inode(
-      current.link_count > 1 ? get_version_time_or_etag(version) : version, current.version);
-}
-
-inline Status check_staged_version(const PublishRequest::DataFile& file, const FileInfo& current) {
-  if (has_staged_version(current, file.version)) return {};
-  return make_storage_error(StatusCode::kFailedPrecondition, file.staged_url,
-                            "staged file changed: version={}, expected version={}", current.version,
-                            file.version);
 }
 
 inline Status check_read_bounds(const FileInfo& file, uint64_t offset, uint64_t length) {

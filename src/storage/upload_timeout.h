@@ -9,7 +9,7 @@ namespace rangesort::storage {
 // These limit a wait for the next byte of a request. MinIO needs 10 s to give up on a lost host,
 // and starts again if the request is abandoned sooner. See journal/fault-costs.md.
 inline constexpr std::chrono::milliseconds kMinStallTimeout = std::chrono::seconds(15);
-// Lets an overloaded store answer.
+// The timeout of retries: long enough for the reply of an overloaded store.
 inline constexpr std::chrono::milliseconds kMaxStallTimeout = std::chrono::seconds(60);
 
 // The stall timeout of an upload's first attempt. A store that has lost a host leaves some uploads

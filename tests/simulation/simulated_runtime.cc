@@ -118,7 +118,7 @@ Status input::estimate_sizes(const proto::JobRequest& /*request*/,
   return {};
 }
 
-Result<storage::Storage*> storage::get_storage(std::string_view /*url*/) {
+Result<storage::OutputStorage*> storage::get_output_storage(std::string_view /*url*/) {
   return &World::current->coordinator_storage;
 }
 
