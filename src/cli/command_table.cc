@@ -182,7 +182,7 @@ ServerOptionHandles declare_server(OptionSet& set, coordinator::CoordinatorOptio
                     coordinator.http_address, validate_address),
       set.add_value(
           {"--retain-failed", "DURATION", "Time to keep a failed job's work (default 48h)"},
-          coordinator.retain_failed_ms, parse_duration_ms)};
+          coordinator.scheduler.retain_failed_ms, parse_duration_ms)};
   set.add_string({"--http-token-file", "PATH", "Token for --http (default: a per-user file)"},
                  coordinator.http_token_file)
       ->needs(handles.http);
@@ -207,6 +207,8 @@ void declare_coordinator(OptionSet& set, CommandOptions& options) {
                options.coordinator.standby);
   set.add_string({"--address-file", "PATH", "File to write the bound addresses to"},
                  options.coordinator.address_file);
+  // For tests; the empty group hides it from --help.
+  set.add_flag("--force-map-merge", "", options.coordinator.scheduler.force_map_merge)->group("");
 }
 
 void declare_worker(OptionSet& set, CommandOptions& options) {

@@ -40,7 +40,7 @@ class Server {
       : options_(options),
         loop_(state_log::StateLog(state_storage, options.state_url),
               {.standby = options.standby,
-               .retain_failed_ms = options.retain_failed_ms,
+               .scheduler = options.scheduler,
                .start_unix_ms = get_unix_ms()}) {}
 
   // Binds the ports. Comes before the first epoch, so that a coordinator started twice by mistake

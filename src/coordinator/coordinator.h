@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "scheduler/scheduler_options.h"
 
 namespace rangesort::coordinator {
 
@@ -18,8 +19,8 @@ struct CoordinatorOptions {
   // --address-file. Once the ports are bound, this file is atomically replaced by one that holds
   // the line "HOST:PORT" of --listen and, with --http, a second line with that of --http.
   std::string address_file;
-  bool standby = false;                                  // --standby
-  int64_t retain_failed_ms = int64_t{48} * 3600 * 1000;  // --retain-failed
+  bool standby = false;                   // --standby
+  scheduler::SchedulerOptions scheduler;  // Without the epoch.
 };
 
 // Serves as leader or standby until SIGTERM or SIGINT, then returns OK. Returns an error if a port

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/fault_injection.h"
 #include "base/logging.h"
 
 namespace rangesort::coordinator {
@@ -25,8 +24,7 @@ CoordinatorLoop::CoordinatorLoop(state_log::StateLog log, const LoopOptions& opt
 rpc::MessageServer::Callbacks CoordinatorLoop::make_callbacks() {
   return {
       .on_open =
-          [this](scheduler::SessionId session_id, net::PeerRole role,
-                 const net::Address& /*peer*/) {
+          [this](scheduler::SessionId session_id, net::PeerRole role) {
             events_.post_event([this, session_id, role] { open_session(session_id, role); });
           },
       .on_frame =
@@ -115,12 +113,9 @@ Status CoordinatorLoop::follow_log() {
   }
   const int64_t now_ms = get_scheduler_time_ms(iteration_time_);
   if (progress.election) {
-    const scheduler::SchedulerOptions options{
-        .epoch = progress.epoch,
-        .epoch_id = progress.election->epoch_id,
-        .retain_failed_ms = options_.retain_failed_ms,
-        .discard_sample = !inject_fault("coordinator.sample").ok(),
-        .force_map_merge = !inject_fault("coordinator.map_merge").ok()};
+    scheduler::SchedulerOptions options = options_.scheduler;
+    options.epoch = progress.epoch;
+    options.epoch_id = progress.election->epoch_id;
     leader_ = std::make_shared<Leader>(Leader::Services{*server_, log_, events_, threads_}, options,
                                        std::move(progress.election->state), now_ms);
   }

@@ -30,9 +30,9 @@ class LoopObserver {
 
 struct LoopOptions {
   bool standby = false;
-  int64_t retain_failed_ms = 0;
-  int64_t start_unix_ms = 0;         // The time of construction.
-  LoopObserver* observer = nullptr;  // Optional.
+  scheduler::SchedulerOptions scheduler;  // Each election sets the epoch.
+  int64_t start_unix_ms = 0;              // The time of construction.
+  LoopObserver* observer = nullptr;       // Optional.
 };
 
 class CoordinatorLoop {

@@ -14,8 +14,8 @@ namespace {
 
 using scheduler::make_error_reply;
 
-// Each may take 1 KiB for each of 1.4 million files. More than one, so that a listing that hangs
-// delays no other.
+// An inspection may take 1 KiB of memory for each of 1.4 million files. More than one runs, so that
+// a listing that hangs delays no other.
 constexpr size_t kMaxInspectionCount = 4;
 
 proto::ClientRequest make_probe_request(const scheduler::Submission& submission) {
@@ -140,11 +140,6 @@ void Leader::run_in_background(std::function<Continuation()> work) {
       });
 }
 
-Leader::PendingRequest* Leader::find_pending_request(scheduler::RequestId request_id) {
-  const auto entry = pending_requests_.find(request_id);
-  return entry == pending_requests_.end() ? nullptr : &entry->second;
-}
-
 void Leader::start_inspections() {
   size_t running_count = std::ranges::count_if(
       pending_requests_, [](const auto& entry) { return entry.second.is_inspecting; });
@@ -173,40 +168,33 @@ void Leader::finish_inspection(scheduler::RequestId request_id,
                                Result<scheduler::Submission> submission,
                                const Result<std::string>& sampled_keys,
                                uint64_t start_publication_count) {
-  PendingRequest* const pending = find_pending_request(request_id);
-  if (pending == nullptr) return;
-  pending->is_inspecting = false;
-  // The scheduler would take an outdated "no manifest" for a deleted output, so it is repeated.
-  if (submission.ok() && !pending->is_dry_run &&
+  if (!pending_requests_.contains(request_id)) return;
+  PendingRequest& pending = pending_requests_.at(request_id);
+  pending.is_inspecting = false;
+  // The scheduler would take an outdated "no manifest" for a deleted output, so an inspection that
+  // overlapped a publication is repeated.
+  if (submission.ok() && !pending.is_dry_run &&
       last_publications_[submission->request.output_url()] > start_publication_count)
     return;
-  pending->job_request.reset();
+  pending.job_request.reset();
   const Status& error = submission.ok() ? submission->inputs.status() : submission.status();
-  pending->storage_error = absl::IsUnavailable(error) ? get_message(error) : "";
-  if (!submission.ok()) {
-    send_reply(request_id, make_error_reply(submission.status()));
-  } else if (pending->is_dry_run) {
-    finish_dry_run(request_id, *submission, sampled_keys);
-  } else {
-    scheduler_.handle_submission(request_id, *std::move(submission));
-  }
+  pending.storage_error = get_message(keep_outage(error));
+  if (!submission.ok()) return send_reply(request_id, make_error_reply(submission.status()));
+  if (!pending.is_dry_run) return scheduler_.handle_submission(request_id, *std::move(submission));
+  const Status status = start_dry_run(request_id, *submission, sampled_keys);
+  if (!status.ok()) send_reply(request_id, make_error_reply(status));
 }
 
-void Leader::finish_dry_run(scheduler::RequestId request_id,
-                            const scheduler::Submission& submission,
-                            const Result<std::string>& sampled_keys) {
-  PendingRequest* const pending = find_pending_request(request_id);
-  if (pending == nullptr) return;
-  if (!sampled_keys.ok()) return send_reply(request_id, make_error_reply(sampled_keys.status()));
-  Result<proto::DryRunReply> plan = scheduler_.plan_dry_run(submission);
-  if (!plan.ok()) return send_reply(request_id, make_error_reply(plan.status()));
-
-  proto::ClientReply reply;
-  for (const std::string& notice : submission.notices) reply.add_notices(notice);
-  *reply.mutable_dry_run() = *std::move(plan);
+Status Leader::start_dry_run(scheduler::RequestId request_id,
+                             const scheduler::Submission& submission,
+                             const Result<std::string>& sampled_keys) {
+  RS_RETURN_IF_ERROR(sampled_keys.status());
+  proto::ClientReply& reply = pending_requests_.at(request_id).dry_run_reply;
+  RS_ASSIGN_OR_RETURN(*reply.mutable_dry_run(), scheduler_.plan_dry_run(submission));
   reply.mutable_dry_run()->set_sampled_keys(*sampled_keys);
-  pending->dry_run_reply = std::move(reply);
+  for (const std::string& notice : submission.notices) reply.add_notices(notice);
   scheduler_.handle_request(request_id, make_probe_request(submission));
+  return {};
 }
 
 void Leader::send_reply(scheduler::RequestId request_id, proto::ClientReply reply) {

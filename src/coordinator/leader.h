@@ -77,13 +77,13 @@ class Leader : public std::enable_shared_from_this<Leader> {
 
   // Runs `work` on a background thread, then its result on the scheduler thread.
   void run_in_background(std::function<Continuation()> work);
-  PendingRequest* find_pending_request(scheduler::RequestId request_id);
-  // Starts the oldest waiting ones, up to a limit.
+  // Starts the inspections of the oldest waiting submissions, up to a limit.
   void start_inspections();
   void finish_inspection(scheduler::RequestId request_id, Result<scheduler::Submission> submission,
                          const Result<std::string>& sampled_keys, uint64_t start_publication_count);
-  void finish_dry_run(scheduler::RequestId request_id, const scheduler::Submission& submission,
-                      const Result<std::string>& sampled_keys);
+  // Plans the job and asks every worker to probe its storage. Requires: the request is pending.
+  Status start_dry_run(scheduler::RequestId request_id, const scheduler::Submission& submission,
+                       const Result<std::string>& sampled_keys);
   void send_reply(scheduler::RequestId request_id, proto::ClientReply reply);
 
   void apply_effect(scheduler::SendMessage& effect);

@@ -138,7 +138,7 @@ Result<std::string> LocalCluster::start_coordinator(const coordinator::Coordinat
   add_argument(child, "--address-file", address_file);
   add_argument(child, "--http", options.http_address);
   add_argument(child, "--http-token-file", options.http_token_file);
-  add_argument(child, "--retain-failed", fmt::format("{}ms", options.retain_failed_ms));
+  add_argument(child, "--retain-failed", fmt::format("{}ms", options.scheduler.retain_failed_ms));
   supervisor_.add_children({std::move(child)});
   while (!read_coordinator_address(directory_).ok()) RS_RETURN_IF_ERROR(stop_.wait_for_stop(1ms));
   if (net::is_wildcard_host(address.host)) {

@@ -113,11 +113,10 @@ class EpollMessageServer final : public MessageServer {
     const net::PeerRole role = stream->get_role();
     if (role == net::PeerRole::kFetch) return;
     const SessionId session_id = next_session_id_++;
-    const int socket = stream->get_socket();
-    poller_.modify_socket(socket, session_id, EPOLLIN | EPOLLOUT | EPOLLET);
+    poller_.modify_socket(stream->get_socket(), session_id, EPOLLIN | EPOLLOUT | EPOLLET);
     sessions_[session_id] = std::make_unique<Session>(Session{std::move(stream)});
     readable_sessions_.push_back(session_id);  // The handshake may have buffered a frame.
-    callbacks_.on_open(session_id, role, net::get_peer_address(socket));
+    callbacks_.on_open(session_id, role);
   }
 
   Session* find_session(SessionId session_id) {

@@ -24,7 +24,7 @@ class MessageServer {
   // Each authenticated session gets on_open, its frames in order, then exactly one on_close,
   // unless the server is destroyed first.
   struct Callbacks {
-    std::function<void(SessionId session_id, net::PeerRole role, const net::Address& peer)> on_open;
+    std::function<void(SessionId session_id, net::PeerRole role)> on_open;
     std::function<void(SessionId session_id, std::string payload)> on_frame;
     // `reason` is OK after close_session.
     std::function<void(SessionId session_id, const Status& reason)> on_close;

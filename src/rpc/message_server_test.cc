@@ -35,7 +35,7 @@ class MessageServerTest : public testing::Test {
  protected:
   void SetUp() override {
     MessageServer::Callbacks callbacks;
-    callbacks.on_open = [this](SessionId session_id, net::PeerRole role, const net::Address&) {
+    callbacks.on_open = [this](SessionId session_id, net::PeerRole role) {
       const std::lock_guard lock(mutex_);
       roles_[session_id] = role;
     };

@@ -106,7 +106,7 @@ def test_output_and_late_files_are_input_of_a_correction(cluster):
 
 @pytest.mark.parametrize("key_count", [10, 2**31])
 def test_map_side_merge_is_stable(cluster, key_count):
-    cluster.start_coordinator(faults="coordinator.map_merge=eio")
+    cluster.start_coordinator("--force-map-merge")
     [worker] = cluster.start(1)
     record_count = 1_500_000
     keys = np.random.default_rng(1).integers(key_count, size=record_count)

@@ -22,7 +22,7 @@ void ModelCoordinator::start_process(bool standby) {
       state_log::StateLog(&world_.coordinator_storage, kStateUrl,
                           {.snapshot_interval = static_cast<uint64_t>(loop.draw_integer(2, 40))}),
       coordinator::LoopOptions{.standby = standby,
-                               .retain_failed_ms = loop.draw_integer(1000, 20'000),
+                               .scheduler = {.retain_failed_ms = loop.draw_integer(1000, 20'000)},
                                .start_unix_ms = loop.get_time(),
                                .observer = this});
   callbacks_ = loop_->make_callbacks();
@@ -58,7 +58,7 @@ std::shared_ptr<Session> ModelCoordinator::connect_peer(
                                         std::make_shared<Channel>(Channel{node_, peer})});
   sessions_[session->id] = session;
   world_.loop.schedule_action(process_, 0,
-                              [this, id = session->id, role] { callbacks_.on_open(id, role, {}); });
+                              [this, id = session->id, role] { callbacks_.on_open(id, role); });
   return session;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fault_injection.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "scheduler/jobs/plan_stage.h"
@@ -57,7 +58,7 @@ TaskSet::Policy SampleStage::create_policy() {
 }
 
 void SampleStage::handle_success(const Attempt& attempt, const proto::TaskResult& result) {
-  if (!job_.context.get_options().discard_sample) sample_.add_keys(result.sampled_keys());
+  if (inject_fault("coordinator.sample").ok()) sample_.add_keys(result.sampled_keys());
   if (result.stored_fraction() > 0 && !result.sampled_keys().empty()) {
     stored_fraction_sum_ += std::min(result.stored_fraction(), 1.0);
     ++stored_fraction_count_;
