@@ -27,11 +27,12 @@ constexpr int kMaxFramesPerBatch = 64;
 
 class EpollMessageServer final : public MessageServer {
  public:
-  EpollMessageServer(const net::ClusterSecret& secret, Callbacks callbacks)
+  EpollMessageServer(const net::ClusterSecret& secret, Callbacks callbacks,
+                     size_t max_session_count)
       : callbacks_(std::move(callbacks)),
-        max_session_count_(compute_max_session_count()),
+        max_session_count_(max_session_count),
         acceptor_(
-            poller_, secret, [this] { return max_session_count_ - sessions_.size(); },
+            poller_, secret, [this] { return get_free_session_count(); },
             [this](std::unique_ptr<net::Stream> stream) { open_session(std::move(stream)); }) {}
 
   ~EpollMessageServer() override {
@@ -98,6 +99,11 @@ class EpollMessageServer final : public MessageServer {
       log_session_limit();
     }
     apply_commands();
+  }
+
+  // A peer whose first message was incomplete uses no capacity, so it can exceed the limit later.
+  size_t get_free_session_count() const {
+    return max_session_count_ - std::min(sessions_.size(), max_session_count_);
   }
 
   void log_session_limit() {
@@ -224,8 +230,10 @@ size_t MessageServer::compute_max_session_count() {
 
 Result<std::unique_ptr<MessageServer>> MessageServer::start(const net::Address& address,
                                                             const net::ClusterSecret& secret,
-                                                            Callbacks callbacks) {
-  auto server = std::make_unique<EpollMessageServer>(secret, std::move(callbacks));
+                                                            Callbacks callbacks,
+                                                            size_t max_session_count) {
+  auto server =
+      std::make_unique<EpollMessageServer>(secret, std::move(callbacks), max_session_count);
   RS_RETURN_IF_ERROR(server->start_listening(address));
   return server;
 }

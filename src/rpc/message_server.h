@@ -30,11 +30,11 @@ class MessageServer {
     std::function<void(SessionId session_id, const Status& reason)> on_close;
   };
 
-  // Binds `address`, raises the soft open-file limit to the hard one and starts the event thread.
+  // Binds `address` and starts the event thread, which accepts no peer beyond `max_session_count`.
   // Callbacks can run before this function returns. Errors are kInvalidArgument.
-  static Result<std::unique_ptr<MessageServer>> start(const net::Address& address,
-                                                      const net::ClusterSecret& secret,
-                                                      Callbacks callbacks);
+  static Result<std::unique_ptr<MessageServer>> start(
+      const net::Address& address, const net::ClusterSecret& secret, Callbacks callbacks,
+      size_t max_session_count = compute_max_session_count());
 
   // Raises the soft open-file limit to the hard one, and returns how many sessions it allows.
   // Further peers wait in the listen backlog.

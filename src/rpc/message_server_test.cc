@@ -33,7 +33,9 @@ void wait_for_events(int socket, short events) {
 // Runs a server that echoes each frame, and closes the session after echoing "close".
 class MessageServerTest : public testing::Test {
  protected:
-  void SetUp() override {
+  void SetUp() override { start_server(MessageServer::compute_max_session_count()); }
+
+  void start_server(size_t max_session_count) {
     MessageServer::Callbacks callbacks;
     callbacks.on_open = [this](SessionId session_id, net::PeerRole role) {
       const std::lock_guard lock(mutex_);
@@ -50,7 +52,7 @@ class MessageServerTest : public testing::Test {
       EXPECT_TRUE(close_reasons_.emplace(session_id, reason).second);
       closed_.notify_all();
     };
-    server_ = MessageServer::start({"127.0.0.1", 0}, secret_, callbacks).value();
+    server_ = MessageServer::start({"127.0.0.1", 0}, secret_, callbacks, max_session_count).value();
   }
 
   std::unique_ptr<MessageConnection> connect(net::PeerRole role = net::PeerRole::kClient) {
@@ -211,6 +213,45 @@ TEST_F(MessageServerTest, ReportsAddressInUseAndRebindsAfterStop) {
   EXPECT_TRUE(get_message(refused.status()).ends_with("connect failed: Connection refused"))
       << refused.status();
   EXPECT_EQ(MessageServer::start(address, secret_, {}).status(), Status());
+}
+
+TEST_F(MessageServerTest, KeepsTheSessionLimitAfterALateHandshakeExceedsIt) {
+  start_server(/*max_session_count=*/1);
+  // Capture a ClientHello, so that the server can be sent only its first byte.
+  const auto resolve_address = [](const net::Address& address) {
+    return net::resolve_address(address)->front();
+  };
+  const FileDescriptor listener =
+      net::open_listening_socket(resolve_address({"127.0.0.1", 0})).value();
+  const auto stream =
+      net::connect_tls_stream(resolve_address(net::get_socket_address(listener.get())),
+                              secret_.get_tls_context(), {})
+          .value();
+  const int socket = stream->get_socket();
+  wait_for_events(listener.get(), POLLIN);
+  ASSERT_EQ(stream->advance_handshake().value(), POLLIN);
+  const FileDescriptor receiver(::accept(listener.get(), nullptr, nullptr));
+  char hello[4096];
+  const ssize_t hello_bytes = ::recv(receiver.get(), hello, sizeof(hello), 0);
+  ASSERT_GT(hello_bytes, 1);
+  ::dup2(net::open_connecting_socket(resolve_address(server_->get_address())).value().get(),
+         socket);
+  wait_for_events(socket, POLLOUT);
+  ASSERT_EQ(::send(socket, hello, 1, 0), 1);
+
+  const auto connection = connect();
+  expect_echo(*connection, "first session");
+  ASSERT_EQ(::send(socket, hello + 1, hello_bytes - 1, 0), hello_bytes - 1);
+  ASSERT_EQ(net::complete_handshake(*stream, kTimeout), Status());
+  const Frame frame = make_frame(make_message("second session"));
+  ASSERT_EQ(stream->write_some(std::as_bytes(std::span(*frame)), false).value(), frame->size());
+  wait_for_events(socket, POLLIN);
+
+  EXPECT_EQ(
+      MessageConnection::connect(server_->get_address(), secret_, net::PeerRole::kClient, 200ms)
+          .status()
+          .code(),
+      StatusCode::kUnavailable);
 }
 
 TEST(MessageConnectionTest, TimesOutWhenServerDoesNotAnswer) {
