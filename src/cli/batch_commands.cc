@@ -151,11 +151,8 @@ Result<console::ExitStatus> run_verify(const CommandOptions& options) {
   }
   RS_ASSIGN_OR_RETURN(const tools::VerifyReport report,
                       tools::verify_output(verify, make_task_runner(options.client, "verify")));
-  for (const std::string& notice : report.notices)
-    console::print_diagnostic_line("notice: " + notice);
-  for (const std::string& warning : report.warnings) {
-    console::print_diagnostic_line("warning: " + warning);
-  }
+  for (const std::string& notice : report.notices) console::print_notice(notice);
+  for (const std::string& warning : report.warnings) console::print_warning(warning);
   for (const std::string& problem : report.problems) {
     console::print_diagnostic_line("verification failed: " + problem);
   }

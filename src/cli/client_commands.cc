@@ -3,9 +3,8 @@
 
 #include "base/units.h"
 #include "cli/commands.h"
-#include "client/job_monitor.h"
 #include "console/dry_run.h"
-#include "console/job_display.h"
+#include "console/job_monitor.h"
 #include "console/job_report.h"
 #include "monitoring/status_json.h"
 #include "proto/persistent_state.h"
@@ -31,7 +30,7 @@ Result<console::ExitStatus> request_job(const client::ClientOptions& options,
   RS_ASSIGN_OR_RETURN(const proto::ClientReply reply, send_one_request(options, request));
   for (const proto::JobStatus& job : reply.jobs()) {
     if (options.json) {
-      console::print_json(monitoring::convert_to_json(job));
+      console::print_json(job);
       continue;
     }
     for (const std::string& line : console::format_summary(job, get_unix_ms()))
@@ -82,7 +81,7 @@ template <typename Messages>
 console::ExitStatus print_list(const Messages& messages, bool json, const char* json_key,
                                const Row& header) {
   if (json) {
-    console::print_json({{json_key, monitoring::convert_to_json_array(messages)}});
+    console::print_json({{json_key, messages}});
   } else {
     std::vector<Row> rows = {header};
     for (const auto& message : messages) rows.push_back(format_row(message));
@@ -108,17 +107,14 @@ Result<console::ExitStatus> run_submit(const CommandOptions& options) {
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
                       client::CoordinatorClient::create(options.client, stop));
   if (options.dry_run) return console::run_dry_run(client, request, options.client.json);
-  console::JobDisplay display;
-  client::JobMonitor monitor(client, display);
+  console::JobMonitor monitor(client);
   RS_RETURN_IF_ERROR(monitor.submit_job(request));
   if (!options.detach) {
     client.retry_without_limit();
-    const Status status = monitor.wait_for_end();
-    return console::report_job(status, monitor.get_job(), options.client.json, kDetachedMessage,
-                               request.prepare());
+    return monitor.report_outcome(monitor.wait_for_end(), options.client.json, kDetachedMessage);
   }
   if (options.client.json) {
-    console::print_json(monitoring::convert_to_json(monitor.get_job()));
+    console::print_json(monitor.get_job());
   } else {
     console::print_output_line(monitor.get_job().job_id());
   }
@@ -129,12 +125,10 @@ Result<console::ExitStatus> run_wait(const CommandOptions& options) {
   client::SignalStopSource stop;
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
                       client::CoordinatorClient::create(options.client, stop));
-  console::JobDisplay display;
-  client::JobMonitor monitor(client, display);
+  console::JobMonitor monitor(client);
   RS_RETURN_IF_ERROR(monitor.attach_to_job(options.job_id));
   client.retry_without_limit();
-  const Status status = monitor.wait_for_end();
-  return console::report_job(status, monitor.get_job(), options.client.json, kDetachedMessage);
+  return monitor.report_outcome(monitor.wait_for_end(), options.client.json, kDetachedMessage);
 }
 
 Result<console::ExitStatus> run_status(const CommandOptions& options) {

@@ -48,7 +48,7 @@ Status serve_until_stopped(const CommandOptions& options, const std::string& dir
 
   Status status = client.wait_for_workers(options.worker_count);
   if (absl::IsUnavailable(status)) {
-    console::print_diagnostic_line("warning: " + get_message(status));
+    console::print_warning(get_message(status));
     client.retry_without_limit();
     status = client.wait_for_workers(options.worker_count);
   }

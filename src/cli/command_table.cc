@@ -27,10 +27,10 @@ Result<output::Shard> parse_shard(std::string_view text) {
   return make_error(StatusCode::kInvalidArgument, "\"{}\" is not I/N with 0 <= I < N", text);
 }
 
-Result<RecordFormat> parse_record_format(const std::string& text) {
-  if (absl::EqualsIgnoreCase(text, "raw")) return RecordFormat::kRaw;
-  if (absl::EqualsIgnoreCase(text, "csv")) return RecordFormat::kCsv;
-  if (absl::EqualsIgnoreCase(text, "jsonl")) return RecordFormat::kJsonLines;
+Result<std::optional<output::RowFormat>> parse_row_format(const std::string& text) {
+  if (absl::EqualsIgnoreCase(text, "raw")) return std::nullopt;
+  if (absl::EqualsIgnoreCase(text, "csv")) return output::RowFormat::kCsv;
+  if (absl::EqualsIgnoreCase(text, "jsonl")) return output::RowFormat::kJsonLines;
   return make_error(StatusCode::kInvalidArgument, "\"{}\" is not raw, csv or jsonl", text);
 }
 
@@ -321,8 +321,8 @@ void declare_read(OptionSet& set, CommandOptions& options) {
                  "For two outputs with the same records (default refuse)"},
                 options.job.duplicate_files, parse_read_duplicate_policy);
   declare_json(set, options);
-  set.add_value({"--format", "raw|csv|jsonl", "Output format (default raw)"}, options.record_format,
-                parse_record_format);
+  set.add_value({"--format", "raw|csv|jsonl", "Output format (default raw)"}, options.row_format,
+                parse_row_format);
   set.add_string({"--columns", "COLUMN,...", "Columns of csv or jsonl (default: those of the job)"},
                  options.job.columns);
 }

@@ -10,6 +10,7 @@
 #include "console/console.h"
 #include "coordinator/coordinator.h"
 #include "output/output_reader.h"
+#include "output/row_format.h"
 #include "tools/generator.h"
 #include "worker/worker.h"
 
@@ -17,8 +18,6 @@ namespace rangesort::cli {
 
 // The default of `cluster --listen`.
 inline constexpr std::string_view kClusterAddress = "127.0.0.1:7400";
-
-enum class RecordFormat : uint8_t { kRaw, kCsv, kJsonLines };
 
 // The parsed command line. Each command uses the fields for which it declares options.
 struct CommandOptions {
@@ -29,7 +28,7 @@ struct CommandOptions {
   tools::GenerateOptions generate;
   std::vector<std::string> read_urls;
   output::RecordSelection selection;
-  RecordFormat record_format = RecordFormat::kRaw;
+  std::optional<output::RowFormat> row_format;  // Absent: raw records.
   std::string config_file;
   std::string connection_config_file;  // A job's file, of which only the connection keys apply.
   std::string cluster_directory;

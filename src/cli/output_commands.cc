@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "client/output_urls.h"
+#include "console/progress_display.h"
 #include "monitoring/status_json.h"
 #include "output/columns.h"
 #include "output/row_writer.h"
@@ -29,9 +30,7 @@ Result<output::OutputReader> open_outputs(
     proto::DuplicatePolicy duplicate_files = proto::DUPLICATES_REFUSE) {
   RS_ASSIGN_OR_RETURN(output::OutputReader reader,
                       output::OutputReader::open(urls, duplicate_files));
-  for (const std::string& warning : reader.get_warnings()) {
-    console::print_diagnostic_line("warning: " + warning);
-  }
+  for (const std::string& warning : reader.get_warnings()) console::print_warning(warning);
   return reader;
 }
 
@@ -89,17 +88,15 @@ Status write_raw_records(const output::OutputReader& reader,
   });
 }
 
-Status write_rows(const output::OutputReader& reader, const CommandOptions& options) {
+Status write_rows(const output::OutputReader& reader, output::RowFormat format,
+                  const CommandOptions& options) {
   std::string specification = options.job.columns;
   if (specification.empty()) {
     RS_ASSIGN_OR_RETURN(specification, reader.get_columns());
   }
   const sort::RecordLayout& layout = reader.get_layout();
   RS_ASSIGN_OR_RETURN(const auto columns, output::parse_columns(specification, layout));
-  const output::RowFormatter formatter(options.record_format == RecordFormat::kCsv
-                                           ? output::RowFormat::kCsv
-                                           : output::RowFormat::kJsonLines,
-                                       layout, columns);
+  const output::RowFormatter formatter(format, layout, columns);
   output::RowWriter writer(formatter, layout.get_record_size(), console::write_output);
   RS_RETURN_IF_ERROR(reader.read_records(options.selection, [&](const output::RecordChunk& chunk) {
     return writer.add_records(chunk);
@@ -148,12 +145,12 @@ Result<console::ExitStatus> run_ranges(const CommandOptions& options) {
 }
 
 Result<console::ExitStatus> run_read(const CommandOptions& options) {
-  const bool is_raw = options.record_format == RecordFormat::kRaw;
-  if (!is_raw && options.client.json) {
+  const std::optional<output::RowFormat> row_format = options.row_format;
+  if (row_format && options.client.json) {
     return make_error(StatusCode::kInvalidArgument,
                       "--json excludes --format csv and --format jsonl");
   }
-  if (is_raw && !options.job.columns.empty()) {
+  if (!row_format && !options.job.columns.empty()) {
     return make_error(StatusCode::kInvalidArgument,
                       "--columns requires --format csv or --format jsonl");
   }
@@ -161,8 +158,8 @@ Result<console::ExitStatus> run_read(const CommandOptions& options) {
   RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(urls, options.job.duplicate_files));
   ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly unless it is a pipe.
   if (options.client.json) return write_json_records(reader, options.selection);
-  RS_RETURN_IF_ERROR(is_raw ? write_raw_records(reader, options.selection)
-                            : write_rows(reader, options));
+  RS_RETURN_IF_ERROR(row_format ? write_rows(reader, *row_format, options)
+                                : write_raw_records(reader, options.selection));
   return console::ExitStatus::kSuccess;
 }
 

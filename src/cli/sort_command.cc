@@ -1,10 +1,10 @@
 #include "base/units.h"
 #include "cli/commands.h"
-#include "client/job_monitor.h"
 #include "console/dry_run.h"
-#include "console/job_display.h"
+#include "console/job_monitor.h"
 #include "launcher/local_cluster.h"
 #include "launcher/sort_directories.h"
+#include "proto/persistent_state.h"
 
 namespace rangesort::cli {
 namespace {
@@ -28,14 +28,15 @@ Status cancel_unfinished_jobs(client::CoordinatorClient& client) {
     proto::ClientRequest request;
     request.set_cancel_job_id(job_id);
     RS_RETURN_IF_ERROR(client.send_request(request).status());
-    console::print_diagnostic_line("notice: discarded unfinished job " + job_id);
+    console::print_notice("discarded unfinished job " + job_id);
   }
   return {};
 }
 
 // A resumed job keeps its plan. No larger worker will join, so it would otherwise wait forever.
 Status check_worker_memory(const worker::WorkerOptions& worker, const proto::JobStatus& job) {
-  if (client::has_ended(job) || worker.memory_bytes >= job.min_worker_memory_bytes()) return {};
+  if (!proto::is_unfinished(job.state()) || worker.memory_bytes >= job.min_worker_memory_bytes())
+    return {};
   return make_error(
       StatusCode::kInvalidArgument,
       "the tasks of unfinished job {} need --memory {}, and do not fit in --memory {}: "
@@ -62,10 +63,9 @@ class LocalSort {
     Result<console::ExitStatus> result = lock_status.ok() ? run_processes() : lock_status;
     if (!is_resumable_) {
       const Status status = directories_.delete_all();
-      if (!status.ok()) console::print_diagnostic_line("warning: " + get_message(status));
+      if (!status.ok()) console::print_warning(get_message(status));
     } else if (result.ok()) {
-      console::print_diagnostic_line("notice: state and logs are kept in " +
-                                     directories_.get_work_directory());
+      console::print_notice("state and logs are kept in " + directories_.get_work_directory());
     }
     return result;
   }
@@ -77,19 +77,17 @@ class LocalSort {
         launcher::read_coordinator_address(directories_.get_work_directory());
     if (!address.ok() || options_.dry_run) return absl::UnavailableError("no job to follow");
     RS_ASSIGN_OR_RETURN(client::CoordinatorClient client, create_client(*address));
-    console::JobDisplay display;
-    client::JobMonitor monitor(client, display);
+    console::JobMonitor monitor(client);
     RS_RETURN_IF_ERROR(monitor.submit_job(request_));
     if (options_.restart) {
       return make_error(StatusCode::kInvalidArgument,
                         "--restart: output={} is in use by a running `rangesort sort`",
                         request_.output_url());
     }
-    console::print_diagnostic_line("notice: attached to the job of a running `rangesort sort`");
+    console::print_notice("attached to the job of a running `rangesort sort`");
     const Status status = monitor.wait_for_end();
     if (absl::IsUnavailable(status)) return status;
-    return console::report_job(status, monitor.get_job(), options_.client.json,
-                               "It keeps running.");
+    return monitor.report_outcome(status, options_.client.json, "It keeps running.");
   }
 
   Result<console::ExitStatus> run_processes() {
@@ -115,8 +113,7 @@ class LocalSort {
   }
 
   Result<console::ExitStatus> run_job(client::CoordinatorClient& client) {
-    console::JobDisplay display;
-    client::JobMonitor monitor(client, display);
+    console::JobMonitor monitor(client);
     if (const Status status = monitor.submit_job(request_); !status.ok()) {
       // After an interruption, the job may have been accepted.
       const Result<std::vector<std::string>> job_ids = list_unfinished_jobs(client);
@@ -132,14 +129,14 @@ class LocalSort {
     RS_RETURN_IF_ERROR(check_worker_memory(options_.worker, monitor.get_job()));
     const Status status = monitor.wait_for_end();
     is_resumable_ = !monitor.get_job().cleaned_up();
-    return console::report_job(status, monitor.get_job(), options_.client.json,
-                               "Run the same command to resume it.");
+    return monitor.report_outcome(status, options_.client.json,
+                                  "Run the same command to resume it.");
   }
 
   Result<client::CoordinatorClient> create_client(const std::string& address) {
     return client::CoordinatorClient::create({.coordinator_addresses = address,
                                               .secret_file = options_.client.secret_file,
-                                              .connect_timeout = {},
+                                              .connect_timeout = std::chrono::milliseconds(0),
                                               .fails_on_full_state_disk = true,
                                               .on_warning = console::print_warning},
                                              stop_);

@@ -13,7 +13,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A coordinator that completes no handshake within this time counts as paused or cut off.
+// A coordinator that completes no handshake within this time counts as unreachable.
 constexpr milliseconds kResponseTimeout{3000};
 constexpr milliseconds kFullStateDiskTimeout{5000};
 constexpr milliseconds kMinRetryDelay{2};
@@ -46,19 +46,8 @@ Result<CoordinatorClient> CoordinatorClient::create(const ClientOptions& options
   return CoordinatorClient(options, std::move(addresses), std::move(secret), stop);
 }
 
-CoordinatorClient::CoordinatorClient(const ClientOptions& options,
-                                     std::vector<net::Address> addresses, net::ClusterSecret secret,
-                                     StopSource& stop)
-    : addresses_(std::move(addresses)),
-      secret_(std::move(secret)),
-      stop_(&stop),
-      connect_timeout_(options.connect_timeout),
-      fails_on_full_state_disk_(options.fails_on_full_state_disk),
-      on_warning_(options.on_warning) {
-  if (options.timeout) deadline_ = Clock::now() + *options.timeout;
-}
-
-Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest request) {
+Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest request,
+                                                           bool warns_of_outage) {
   request.set_has_other_coordinators(addresses_.size() > 1);
   std::optional<Clock::time_point> outage_start;
   for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
@@ -85,10 +74,11 @@ Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest 
     Status outage =
         absl::UnavailableError(storage_error.empty() ? "no coordinator is available: " + causes
                                                      : "storage is unavailable: " + storage_error);
-    if (!outage_start && on_outage_) on_outage_(outage);
+    if (!outage_start && warns_of_outage) options_.on_warning(get_message(outage));
     // The leader has already retried its storage requests for the whole round.
     if (!outage_start) outage_start = storage_error.empty() ? Clock::now() : round_start;
-    if (connect_timeout_ && Clock::now() - *outage_start >= *connect_timeout_) return outage;
+    const std::optional<milliseconds> timeout = options_.connect_timeout;
+    if (timeout && Clock::now() - *outage_start >= *timeout) return outage;
     if (!check_deadline().ok()) return outage;
     RS_RETURN_IF_ERROR(stop_->wait_for_stop(backoff.take_delay()));
   }
@@ -114,9 +104,7 @@ Result<proto::ClientReply> CoordinatorClient::send_to_current_address(
   if (!connection_) {
     RS_ASSIGN_OR_RETURN(connection_, open_connection());
   }
-  const Status stop_reason = stop_->set_stop_callback([this] { connection_->close(); });
-  Result<proto::ClientReply> reply = stop_reason.ok() ? exchange_messages(request) : stop_reason;
-  stop_->set_stop_callback({}).IgnoreError();
+  Result<proto::ClientReply> reply = exchange_messages(request);
   if (!reply.ok()) {
     connection_.reset();  // A late reply must not be taken for that of the next request.
     // Data that was damaged in transit says nothing about the job.
@@ -127,6 +115,7 @@ Result<proto::ClientReply> CoordinatorClient::send_to_current_address(
 
 Result<proto::ClientReply> CoordinatorClient::exchange_messages(
     const proto::ClientRequest& request) {
+  const std::stop_callback close_on_stop(stop_->get_token(), [this] { connection_->close(); });
   // Even after the deadline, one request is sent: `wait --timeout 0s` reports a finished job.
   if (has_reply_) RS_RETURN_IF_ERROR(check_deadline());
   RS_RETURN_IF_ERROR(connection_->send_message(request));
@@ -166,7 +155,7 @@ Status CoordinatorClient::handle_log_error(const proto::ClientReply& reply) {
                     "may be stale: {}",
                     net::format_address(addresses_[address_index_]), get_message(error)));
   }
-  if (!fails_on_full_state_disk_ || !absl::IsResourceExhausted(error)) {
+  if (!options_.fails_on_full_state_disk || !absl::IsResourceExhausted(error)) {
     full_state_disk_time_.reset();
     return {};
   }
@@ -189,7 +178,7 @@ void CoordinatorClient::report_slow_inspection(const proto::ClientReply& reply,
 }
 
 void CoordinatorClient::report_warning_once(bool& has_warned, const std::string& warning) const {
-  if (!std::exchange(has_warned, true) && on_warning_) on_warning_(warning);
+  if (!std::exchange(has_warned, true)) options_.on_warning(warning);
 }
 
 Result<std::unique_ptr<rpc::MessageConnection>> CoordinatorClient::open_connection() const {
@@ -198,7 +187,7 @@ Result<std::unique_ptr<rpc::MessageConnection>> CoordinatorClient::open_connecti
 }
 
 Status CoordinatorClient::check_deadline() const {
-  if (!deadline_ || Clock::now() < *deadline_) return {};
+  if (!options_.timeout || Clock::now() - creation_time_ < *options_.timeout) return {};
   return make_error(StatusCode::kDeadlineExceeded, "--timeout expired");
 }
 

@@ -19,14 +19,14 @@ namespace rangesort::client {
 struct ClientOptions {
   std::string coordinator_addresses;  // HOST:PORT[,HOST:PORT]...; empty: $RANGESORT_COORDINATOR.
   std::string secret_file;
-  // How long a request is retried while no coordinator leads.
-  std::chrono::milliseconds connect_timeout = std::chrono::seconds(10);
+  // How long a request is retried while no coordinator leads. Absent: without limit.
+  std::optional<std::chrono::milliseconds> connect_timeout = std::chrono::seconds(10);
   std::optional<std::chrono::milliseconds> timeout;  // For all requests together.
   bool json = false;
   // Requests return kResourceExhausted once the disk of the state log has stayed full for 5 s.
   bool fails_on_full_state_disk = false;
-  // Gets the reason when a request is delayed or a reply may be stale. May be empty.
-  std::function<void(const std::string&)> on_warning;
+  // Gets the reason when a request is delayed or a reply may be stale.
+  std::function<void(const std::string&)> on_warning = [](const std::string&) {};
 };
 
 // Sends requests to whichever of several coordinators leads. Every request is idempotent, so one
@@ -40,7 +40,9 @@ class CoordinatorClient {
   // connect_timeout without a leader or without storage for a submission, kDeadlineExceeded after
   // timeout, the reason of a stop request, and the permanent errors of MessageConnection::connect.
   // A reply that may be stale is returned, with a warning, only if no other coordinator leads.
-  Result<proto::ClientReply> send_request(proto::ClientRequest request);
+  // With `warns_of_outage`, on_warning gets the cause once if no address has a leader.
+  Result<proto::ClientReply> send_request(proto::ClientRequest request,
+                                          bool warns_of_outage = false);
 
   // Sends a request for the worker list.
   Result<uint32_t> count_alive_workers();
@@ -49,12 +51,7 @@ class CoordinatorClient {
   Status wait_for_workers(uint32_t worker_count);
 
   // Lifts connect_timeout for later requests.
-  void retry_without_limit() { connect_timeout_.reset(); }
-
-  // `callback` gets the cause when a request has found no leader at any address.
-  void set_outage_callback(std::function<void(const Status&)> callback) {
-    on_outage_ = std::move(callback);
-  }
+  void retry_without_limit() { options_.connect_timeout.reset(); }
 
   // `callback` gets the fraction of a batch that is done, several times a second.
   void set_progress_callback(std::function<void(double)> callback) {
@@ -64,8 +61,12 @@ class CoordinatorClient {
  private:
   using Clock = std::chrono::steady_clock;
 
-  CoordinatorClient(const ClientOptions& options, std::vector<net::Address> addresses,
-                    net::ClusterSecret secret, StopSource& stop);
+  CoordinatorClient(ClientOptions options, std::vector<net::Address> addresses,
+                    net::ClusterSecret secret, StopSource& stop)
+      : options_(std::move(options)),
+        addresses_(std::move(addresses)),
+        secret_(std::move(secret)),
+        stop_(&stop) {}
 
   Result<proto::ClientReply> send_to_current_address(const proto::ClientRequest& request);
   Result<proto::ClientReply> exchange_messages(const proto::ClientRequest& request);
@@ -75,15 +76,12 @@ class CoordinatorClient {
   void report_slow_inspection(const proto::ClientReply& reply, Clock::duration elapsed);
   void report_warning_once(bool& has_warned, const std::string& warning) const;
 
+  ClientOptions options_;
   std::vector<net::Address> addresses_;
   net::ClusterSecret secret_;
   StopSource* stop_;
-  std::optional<std::chrono::milliseconds> connect_timeout_;
-  bool fails_on_full_state_disk_;
-  std::optional<Clock::time_point> deadline_;
-  std::function<void(const Status&)> on_outage_;
+  Clock::time_point creation_time_ = Clock::now();
   std::function<void(double)> on_progress_;
-  std::function<void(const std::string&)> on_warning_;
   std::optional<Clock::time_point> full_state_disk_time_;  // When it was first reported.
   size_t address_index_ = 0;
   bool has_reply_ = false;

@@ -2,31 +2,23 @@
 
 #include <csignal>
 
+#include "base/sleep.h"
+
 namespace rangesort::client {
 
 void StopSource::request_stop(Status reason) {
-  const std::lock_guard lock(mutex_);
-  if (!reason_.ok()) return;
-  reason_ = std::move(reason);
-  if (callback_) callback_();
-  stop_requested_.notify_all();
+  if (const MutexLock lock(&mutex_); reason_.ok()) reason_ = std::move(reason);
+  source_.request_stop();
 }
 
 Status StopSource::get_stop_reason() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(&mutex_);
   return reason_;
 }
 
 Status StopSource::wait_for_stop(std::chrono::milliseconds timeout) {
-  std::unique_lock lock(mutex_);
-  stop_requested_.wait_for(lock, timeout, [this] { return !reason_.ok(); });
-  return reason_;
-}
-
-Status StopSource::set_stop_callback(std::function<void()> callback) {
-  const std::lock_guard lock(mutex_);
-  callback_ = std::move(callback);
-  return reason_;
+  sleep_unless_stopped(timeout, get_token());
+  return get_stop_reason();
 }
 
 SignalStopSource::SignalStopSource() {

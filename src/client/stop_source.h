@@ -1,11 +1,11 @@
 #pragma once
 
 #include <chrono>
-#include <condition_variable>
 #include <functional>
-#include <mutex>
 #include <optional>
+#include <stop_token>
 
+#include "base/mutex.h"
 #include "base/signals.h"
 #include "base/status.h"
 
@@ -21,15 +21,13 @@ class StopSource {
   Status get_stop_reason();
   Status wait_for_stop(std::chrono::milliseconds timeout);
 
-  // Sets the one function that request_stop calls to end a blocking operation; empty for none.
-  // Returns the reason of an earlier request, for which the function is not called.
-  Status set_stop_callback(std::function<void()> callback);
+  // For a std::stop_callback that ends a blocking operation.
+  std::stop_token get_token() const { return source_.get_token(); }
 
  private:
-  std::mutex mutex_;
-  std::condition_variable stop_requested_;
-  Status reason_;
-  std::function<void()> callback_;
+  Mutex mutex_;
+  Status reason_ ABSL_GUARDED_BY(mutex_);
+  std::stop_source source_;
 };
 
 // Turns SIGINT and SIGTERM into a stop request with code kCancelled. Construct it before any

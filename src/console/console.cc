@@ -124,7 +124,7 @@ nlohmann::ordered_json convert_error_to_json(const Status& status) {
   error.set_message(get_message(status));
   error.set_path(get_attached_path(status));
   error.set_retryable(get_exit_status(status) == ExitStatus::kUnknown);
-  nlohmann::ordered_json object = monitoring::convert_to_json(error);
+  nlohmann::ordered_json object = error;
   if (const std::string reason = get_attached_reason(status); !reason.empty()) {
     object["reason"] = reason;
   }
@@ -132,7 +132,7 @@ nlohmann::ordered_json convert_error_to_json(const Status& status) {
 }
 
 ExitStatus report_error(const Status& status, bool json) {
-  // That is the usual answer to a search for late files.
+  // A search for late files usually finds none, so that refusal is not printed as an error.
   const bool is_notice = get_attached_reason(status) == kReasonAllSorted;
   print_diagnostic_line((is_notice ? "notice: " : "rangesort: ") + get_message(status));
   if (json) print_json({{"error", convert_error_to_json(status)}});

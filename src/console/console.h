@@ -29,6 +29,7 @@ std::string escape_control_characters(std::string_view text);
 // Write one escaped line.
 void print_output_line(std::string_view line);
 void print_diagnostic_line(std::string_view line);
+inline void print_notice(const std::string& notice) { print_diagnostic_line("notice: " + notice); }
 
 // Writes `value` to standard output as one line, with all non-ASCII characters escaped.
 void print_json(const nlohmann::ordered_json& value);

@@ -17,6 +17,10 @@ struct StorageProblem {
   std::string message;
 };
 
+void to_json(nlohmann::ordered_json& json, const StorageProblem& problem) {
+  json = {{"worker", problem.worker_id}, {"message", problem.message}};
+}
+
 // Returns evenly spaced keys of the sample, in order.
 std::vector<std::string> format_sample_keys(const sort::RecordLayout& layout,
                                             std::string_view sample) {
@@ -47,10 +51,6 @@ int get_pass_count(const proto::Plan& plan) { return plan.merge_fan_in() > 1 ? 3
 void print_plan_json(const proto::JobRequest& job, const proto::DryRunReply& reply,
                      const std::vector<std::string>& sample_keys,
                      const std::vector<StorageProblem>& problems) {
-  nlohmann::ordered_json problem_objects = nlohmann::ordered_json::array();
-  for (const StorageProblem& problem : problems) {
-    problem_objects.push_back({{"worker", problem.worker_id}, {"message", problem.message}});
-  }
   print_json({{"input_file_count", reply.input_file_count()},
               {"input_bytes", reply.input_bytes()},
               {"record_count", reply.input_bytes() / job.record_size()},
@@ -64,7 +64,7 @@ void print_plan_json(const proto::JobRequest& job, const proto::DryRunReply& rep
               {"scratch_needed_bytes", reply.scratch_needed_bytes()},
               {"scratch_free_bytes", reply.scratch_free_bytes()},
               {"sample_keys", sample_keys},
-              {"storage_problems", problem_objects}});
+              {"storage_problems", problems}});
 }
 
 void print_plan_table(const proto::JobRequest& job, const proto::DryRunReply& reply,
@@ -101,7 +101,7 @@ Result<ExitStatus> run_dry_run(client::CoordinatorClient& client, const proto::J
   } else {
     print_plan_table(job, dry_run, sample_keys);
   }
-  for (const std::string& notice : reply.notices()) print_diagnostic_line("notice: " + notice);
+  for (const std::string& notice : reply.notices()) print_notice(notice);
   if (dry_run.scratch_needed_bytes() > dry_run.scratch_free_bytes()) {
     print_diagnostic_line("warning: the job needs more scratch space than is free, and would fail");
   }

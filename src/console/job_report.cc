@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "client/job_monitor.h"
 #include "monitoring/next_steps.h"
 #include "monitoring/status_json.h"
 #include "proto/persistent_state.h"
@@ -141,7 +140,8 @@ Progress get_progress(const proto::JobStatus& job, int64_t now_unix_ms) {
 std::vector<std::string> format_warnings(const proto::JobStatus& job, int64_t now_unix_ms) {
   std::vector<std::string> lines;
   if (job.deadline_at_risk()) {
-    const bool has_passed = client::has_ended(job) || job.deadline_unix_ms() < now_unix_ms;
+    const bool has_passed =
+        !proto::is_unfinished(job.state()) || job.deadline_unix_ms() < now_unix_ms;
     lines.push_back(fmt::format("warning: deadline {} {}", format_timestamp(job.deadline_unix_ms()),
                                 has_passed ? "was missed" : "is at risk"));
   }
@@ -161,7 +161,7 @@ std::vector<std::string> format_summary(const proto::JobStatus& job, int64_t now
     if (!text.empty()) lines.push_back(fmt::format("  {:<11} {}", label, text));
   };
   add_line("output", job.output());
-  if (!client::has_ended(job))
+  if (proto::is_unfinished(job.state()))
     add_line("progress", format_progress(get_progress(job, now_unix_ms), 0));
   add_line("blocked", job.blocked_reason());
   add_line("stored", format_stored_sizes(job));

@@ -61,16 +61,16 @@ HttpResponse make_status_response(const ClusterSnapshot& snapshot) {
        {"time", format_timestamp(snapshot.unix_ms)},
        {"state_log_error",
         snapshot.log_error.ok() ? Json() : Json(get_message(snapshot.log_error))},
-       {"jobs", convert_to_json_array(snapshot.jobs)},
-       {"workers", convert_to_json_array(snapshot.workers)}});
+       {"jobs", snapshot.jobs},
+       {"workers", snapshot.workers}});
 }
 
 // `snapshot` has either the details of `job_id` or the statuses of all jobs.
 HttpResponse make_job_response(const std::string& job_id, const ClusterSnapshot& snapshot) {
   if (snapshot.epoch == 0) return make_error_response(503, "this coordinator is a standby");
-  if (snapshot.details) return make_json_response(convert_to_json(*snapshot.details));
+  if (snapshot.details) return make_json_response(*snapshot.details);
   for (const proto::JobStatus& job : snapshot.jobs) {
-    if (job.job_id() == job_id) return make_json_response(convert_to_json(job));
+    if (job.job_id() == job_id) return make_json_response(job);
   }
   return make_error_response(404, fmt::format("job_id={} is unknown to this coordinator", job_id));
 }

@@ -9,53 +9,45 @@
 #include "monitoring/next_steps.h"
 #include "proto/persistent_state.h"
 
-namespace rangesort::monitoring {
+namespace rangesort::proto {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
 Json convert_empty_to_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
-Json convert_counters(const proto::TaskCounters& counters) {
-  return {{"total", counters.total()},
-          {"completed", counters.completed()},
-          {"attempts", counters.attempts()},
-          {"reruns", counters.reruns()}};
-}
-
 // Protobuf maps have no defined order, so the keys are sorted.
 Json convert_seconds(const google::protobuf::Map<std::string, double>& seconds) {
   return std::map<std::string, double>(seconds.begin(), seconds.end());
 }
 
-Json convert_bad_files(const google::protobuf::RepeatedPtrField<proto::BadFile>& files) {
-  Json elements = Json::array();
-  for (const proto::BadFile& file : files) {
-    elements.push_back({{"url", file.url()}, {"code", file.code()}, {"message", file.message()}});
-  }
-  return elements;
-}
-
 }  // namespace
 
-std::string get_job_state_name(proto::JobState state) {
-  return absl::AsciiStrToLower(proto::JobState_Name(state));
+void to_json(Json& json, const TaskCounters& counters) {
+  json = {{"total", counters.total()},
+          {"completed", counters.completed()},
+          {"attempts", counters.attempts()},
+          {"reruns", counters.reruns()}};
 }
 
-Json convert_to_json(const proto::JobError& error) {
-  return {{"code", error.code()},
+void to_json(Json& json, const BadFile& file) {
+  json = {{"url", file.url()}, {"code", file.code()}, {"message", file.message()}};
+}
+
+void to_json(Json& json, const JobError& error) {
+  json = {{"code", error.code()},
           {"message", error.message()},
           {"path", convert_empty_to_null(error.path())},
           {"worker", convert_empty_to_null(error.worker())},
           {"retryable", error.retryable()}};
 }
 
-Json convert_to_json(const proto::JobStatus& status) {
-  return {
+void to_json(Json& json, const JobStatus& status) {
+  json = {
       {"job_id", status.job_id()},
-      {"state", get_job_state_name(status.state())},
-      {"error", status.has_error() ? convert_to_json(status.error()) : Json()},
-      {"phase", proto::get_phase_name(status.phase())},
+      {"state", monitoring::get_job_state_name(status.state())},
+      {"error", status.has_error() ? Json(status.error()) : Json()},
+      {"phase", get_phase_name(status.phase())},
       {"elapsed_seconds", status.elapsed_seconds()},
       {"input_bytes", status.input_bytes()},
       {"is_size_estimated", status.is_size_estimated()},
@@ -63,8 +55,8 @@ Json convert_to_json(const proto::JobStatus& status) {
        status.has_stored_input_bytes() ? Json(status.stored_input_bytes()) : Json()},
       {"stored_output_bytes",
        status.has_stored_output_bytes() ? Json(status.stored_output_bytes()) : Json()},
-      {"maps", convert_counters(status.maps())},
-      {"reduces", convert_counters(status.reduces())},
+      {"maps", status.maps()},
+      {"reduces", status.reduces()},
       {"workers", {{"alive", status.workers().alive()}, {"lost", status.workers().lost()}}},
       {"rejected_stale_commits", status.rejected_stale_commits()},
       {"coordinator_restarts", status.coordinator_restarts()},
@@ -73,14 +65,11 @@ Json convert_to_json(const proto::JobStatus& status) {
                                     ? Json(format_timestamp(status.estimated_finish_unix_ms()))
                                     : Json()},
       {"deadline_at_risk", status.deadline_at_risk()},
-      {"late_files",
-       std::vector<std::string>(status.late_files().begin(), status.late_files().end())},
-      {"changed_files",
-       std::vector<std::string>(status.changed_files().begin(), status.changed_files().end())},
-      {"bad_files", convert_bad_files(status.bad_files())},
-      {"omitted_files", convert_bad_files(status.omitted_files())},
-      {"removed_sources",
-       std::vector<std::string>(status.removed_sources().begin(), status.removed_sources().end())},
+      {"late_files", status.late_files()},
+      {"changed_files", status.changed_files()},
+      {"bad_files", status.bad_files()},
+      {"omitted_files", status.omitted_files()},
+      {"removed_sources", status.removed_sources()},
       {"input_warning", convert_empty_to_null(status.input_warning())},
       {"output", status.output()},
       {"progress", status.progress()},
@@ -96,12 +85,12 @@ Json convert_to_json(const proto::JobStatus& status) {
       {"reexecuted_bytes", status.reexecuted_bytes()},
       {"shuffle_bytes", status.shuffle_bytes()},
       {"cleaned_up", status.cleaned_up()},
-      {"next_steps", list_next_steps(status)},
+      {"next_steps", monitoring::list_next_steps(status)},
   };
 }
 
-Json convert_to_json(const proto::WorkerStatus& status) {
-  return {{"worker_id", status.worker_id()},
+void to_json(Json& json, const WorkerStatus& status) {
+  json = {{"worker_id", status.worker_id()},
           {"address", status.address()},
           {"process_id", status.process_id()},
           {"state", status.state()},
@@ -118,30 +107,39 @@ Json convert_to_json(const proto::WorkerStatus& status) {
           {"cpu_count", status.cpu_count()}};
 }
 
-Json convert_to_json(const proto::JobEvent& event) {
-  return {{"time", format_timestamp(event.unix_ms())},
+void to_json(Json& json, const JobEvent& event) {
+  json = {{"time", format_timestamp(event.unix_ms())},
           {"type", event.type()},
           {"message", event.message()}};
 }
 
-Json convert_to_json(const proto::TimelineEntry& entry) {
-  const std::string kind = absl::AsciiStrToLower(proto::TaskKind_Name(entry.kind()));
-  const bool has_ended = entry.outcome() != proto::TimelineEntry::IN_PROGRESS;
-  return {{"worker_id", entry.worker_id()},
+void to_json(Json& json, const TimelineEntry& entry) {
+  const std::string kind = absl::AsciiStrToLower(TaskKind_Name(entry.kind()));
+  const bool has_ended = entry.outcome() != TimelineEntry::IN_PROGRESS;
+  json = {{"worker_id", entry.worker_id()},
           {"kind", kind.substr(0, kind.find("_task"))},
           {"index", entry.index()},
           {"start_unix_ms", entry.start_unix_ms()},
           {"end_unix_ms", has_ended ? Json(entry.end_unix_ms()) : Json()},
-          {"outcome", absl::AsciiStrToLower(proto::TimelineEntry::Outcome_Name(entry.outcome()))},
+          {"outcome", absl::AsciiStrToLower(TimelineEntry::Outcome_Name(entry.outcome()))},
           {"rerun", entry.rerun()},
           {"backup", entry.backup()}};
 }
 
-Json convert_to_json(const proto::JobDetails& details) {
-  const auto& sizes = details.range_size_bytes();
-  return {{"events", convert_to_json_array(details.events())},
-          {"timeline", convert_to_json_array(details.timeline())},
-          {"range_size_bytes", std::vector<uint64_t>(sizes.begin(), sizes.end())}};
+void to_json(Json& json, const JobDetails& details) {
+  json = {{"events", details.events()},
+          {"timeline", details.timeline()},
+          {"range_size_bytes", details.range_size_bytes()}};
+}
+
+}  // namespace rangesort::proto
+
+namespace rangesort::monitoring {
+
+using Json = nlohmann::ordered_json;
+
+std::string get_job_state_name(proto::JobState state) {
+  return absl::AsciiStrToLower(proto::JobState_Name(state));
 }
 
 std::string serialize_json(const Json& value) {
