@@ -171,6 +171,9 @@ Result<Manifest> parse_manifest(std::string_view content) {
   RS_ASSIGN_OR_RETURN(manifest.compression, decode_compression(root));
   for (const char* name : {"ranges", "input_urls"}) root[name].require_array();
   RS_RETURN_IF_ERROR(error);
+  if (!manifest.has_block_checksums()) {
+    for (ManifestRange& range : manifest.ranges) range.block_digest = 0;
+  }
   RS_RETURN_IF_ERROR(validate_manifest(manifest));
   RS_RETURN_IF_ERROR(check_manifest_checksum(content, root, manifest));
   return manifest;

@@ -23,6 +23,16 @@ TEST(ManifestTest, RoundTripsWithPathsThatAreNotUtf8) {
       file.SerializeAsString());
 }
 
+TEST(ManifestTest, IgnoresBlockDigestWithoutBlockChecksums) {
+  Manifest manifest = make_valid_manifest();
+  manifest.program_version = "1.0.0";
+  ASSERT_FALSE(manifest.has_block_checksums());
+  nlohmann::json document = nlohmann::json::parse(serialize_manifest(manifest));
+  document.erase("manifest_checksum");
+  document["ranges"][0]["block_digest"] = "0000000000000001";
+  EXPECT_EQ(parse_manifest(document.dump()).value(), manifest);
+}
+
 TEST(ManifestTest, RejectsEachInvalidMember) {
   struct TestCase {
     std::string pointer;
