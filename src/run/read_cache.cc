@@ -1,12 +1,10 @@
 #include "run/read_cache.h"
 
 #include <sys/mman.h>
-#include <sys/uio.h>
 
 #include <algorithm>
 #include <climits>
 #include <cstring>
-#include <vector>
 
 namespace rangesort::run {
 namespace {
@@ -133,60 +131,65 @@ void ReadCache::free_page(Key key) {
   }
 }
 
-FileRange ReadCache::load_range(uint64_t file_id, int descriptor, FileRange range) {
-  std::vector<Page> loaded_pages;
-  std::vector<iovec> targets;
-  FileRange absent = {UINT64_MAX, 0};
-  uint64_t initial_discard_count = 0;
-  {
-    const MutexLock lock(&mutex_);
-    if (buffer_.size() == 0) {
-      buffer_ = AlignedBuffer::allocate(compute_own_bytes() + kMaxBorrowedBytes)
-                    .value_or(AlignedBuffer());
-      for (size_t offset = 0; offset < buffer_.size(); offset += kPageBytes) {
-        free_offsets_.insert(offset);
-      }
-    }
-    update_capacity();
-    initial_discard_count = discard_count_;
-    for (uint64_t offset = range.begin_offset; offset < range.end_offset; offset += kPageBytes) {
-      if (const auto entry = pages_by_key_.find({file_id, offset}); entry != pages_by_key_.end()) {
-        PageList& pages = get_list(*entry->second);
-        pages.splice(pages.end(), pages, entry->second);
-      } else {
-        absent = {std::min(absent.begin_offset, offset), offset + kPageBytes};
-      }
-    }
-    for (uint64_t offset = absent.begin_offset;
-         offset < absent.end_offset && targets.size() < IOV_MAX; offset += kPageBytes) {
-      free_page({file_id, offset});
-      const std::optional<size_t> buffer_offset = allocate_page();
-      if (!buffer_offset) break;
-      loaded_pages.push_back({*buffer_offset, {file_id, offset}});
-      targets.push_back({buffer_.data() + *buffer_offset, kPageBytes});
+ReadCache::Load ReadCache::start_load(uint64_t file_id, FileRange range) {
+  const MutexLock lock(&mutex_);
+  if (buffer_.size() == 0) {
+    buffer_ =
+        AlignedBuffer::allocate(compute_own_bytes() + kMaxBorrowedBytes).value_or(AlignedBuffer());
+    for (size_t offset = 0; offset < buffer_.size(); offset += kPageBytes) {
+      free_offsets_.insert(offset);
     }
   }
-  if (targets.empty()) return {};
-  const ssize_t size_bytes =
-      ::preadv(descriptor, targets.data(), static_cast<int>(targets.size()), absent.begin_offset);
-  absent.end_offset = absent.begin_offset + std::max<ssize_t>(size_bytes, 0);
+  update_capacity();
+  FileRange absent = {UINT64_MAX, 0};
+  for (uint64_t offset = range.begin_offset; offset < range.end_offset; offset += kPageBytes) {
+    if (const auto entry = pages_by_key_.find({file_id, offset}); entry != pages_by_key_.end()) {
+      PageList& pages = get_list(*entry->second);
+      pages.splice(pages.end(), pages, entry->second);
+    } else {
+      absent = {std::min(absent.begin_offset, offset), offset + kPageBytes};
+    }
+  }
+  Load load = {.discard_count = discard_count_};
+  for (uint64_t offset = absent.begin_offset;
+       offset < absent.end_offset && load.pages.size() < IOV_MAX; offset += kPageBytes) {
+    free_page({file_id, offset});
+    const std::optional<size_t> buffer_offset = allocate_page();
+    if (!buffer_offset) break;
+    load.pages.push_back({*buffer_offset, {file_id, offset}});
+    load.targets.push_back({buffer_.data() + *buffer_offset, kPageBytes});
+  }
+  return load;
+}
 
+void ReadCache::finish_load(const Load& load, uint64_t read_end_offset) {
   const MutexLock lock(&mutex_);
   // A discard during the read may have zeroed any borrowed page, and the read may have mapped it
   // again.
-  const bool is_discarded = discard_count_ != initial_discard_count;
-  for (const Page& page : loaded_pages) {
+  const bool is_discarded = discard_count_ != load.discard_count;
+  for (const Page& page : load.pages) {
     free_page(page.key);
     pages_by_key_.emplace(page.key, unserved_pages_.insert(unserved_pages_.end(), page));
     if ((is_discarded && page.buffer_offset >= own_bytes_) ||
-        std::min(page.key.second + kPageBytes, range.end_offset) > absent.end_offset) {
+        page.key.second + kPageBytes > read_end_offset) {
       free_page(page.key);
     }
   }
-  if (std::ranges::max(loaded_pages, {}, &Page::buffer_offset).buffer_offset >= capacity_bytes_) {
+  if (std::ranges::max(load.pages, {}, &Page::buffer_offset).buffer_offset >= capacity_bytes_) {
     discard_excess_memory();
   }
-  return absent;
+}
+
+FileRange ReadCache::load_range(uint64_t file_id, int descriptor, FileRange range) {
+  const Load load = start_load(file_id, range);
+  if (load.pages.empty()) return {};
+  const uint64_t begin_offset = load.pages.front().key.second;
+  const ssize_t size_bytes = ::preadv(descriptor, load.targets.data(),
+                                      static_cast<int>(load.targets.size()), begin_offset);
+  const uint64_t end_offset = begin_offset + std::max<ssize_t>(size_bytes, 0);
+  // The last page of the file is complete although it is short.
+  finish_load(load, end_offset >= range.end_offset ? UINT64_MAX : end_offset);
+  return {begin_offset, end_offset};
 }
 
 void ReadCache::release_range(uint64_t file_id, FileRange range) {

@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <sys/uio.h>
 
 #include <cstddef>
 #include <cstdint>
@@ -10,6 +11,7 @@
 #include <list>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/aligned_buffer.h"
 #include "base/mutex.h"
@@ -86,7 +88,15 @@ class ReadCache {
     uint64_t served_bytes = 0;
   };
   using PageList = std::list<Page>;
+  struct Load {
+    std::vector<Page> pages;     // Consecutive in the file.
+    std::vector<iovec> targets;  // One for each page.
+    uint64_t discard_count = 0;  // discard_count_ at the start.
+  };
 
+  Load start_load(uint64_t file_id, FileRange range);
+  // Keeps the pages that end at or before `read_end_offset`, and frees the others.
+  void finish_load(const Load& load, uint64_t read_end_offset);
   uint64_t compute_own_bytes() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   uint64_t compute_capacity_bytes() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void update_capacity() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
