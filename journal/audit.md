@@ -551,3 +551,19 @@ A model that wrote none of them read each change to an existing test. The restor
 | Long zstd windows | The memory bound also covers the first submission | Stricter |
 | An unfinished upload; the refusal of input that is all sorted | A bad file; another message | Specified |
 | Projection | Nine jobs instead of three, within the same 15%, after a new fit | Yes as regression tests. They are no blind validation: `validation-40tb` is given nine lost holders, and is 18% short without them. |
+
+### The four simulator checks that accept more
+
+The 2,000 default seeds also pass with all four reverted, so no test depends on them.
+
+| Check | Verdict |
+|---|---|
+| 900 s for every 225,000 slices | Justified: a seek takes 0.2 ms, and a disk may stay 20 times slower. It is wider than its cause, since it also applies to fast disks, and takes the slice count from the scheduler's own plan. |
+| A replaced run does not count as held | Justified: no map could skip a run with other content. |
+| A second credit for a map on an unreachable holder | Justified if the new version has equal content. Otherwise it excuses one needless attempt of that map. |
+| A file renamed to an excluded name is removed | Justified: the job cannot see it. |
+
+### The checks that were restored after 1.1
+
+All rows of the fifth audit's table "The restored checks" still hold, by reading. On 07a1793,
+`tests/planted_bugs/run.sh` detected all 12 planted bugs with default tests.
