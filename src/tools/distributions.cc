@@ -328,68 +328,51 @@ void fill_with(const DatasetParameters& dataset, uint64_t index, std::span<std::
   }
 }
 
-constexpr std::string_view kScanKey = "parcel_id=0:20,scan_time=20:8:int-be";
-
 template <ScanEvent make_event(const ScanModel&, uint64_t)>
-constexpr Distribution describe_scans(std::string_view name, std::string_view description,
-                                      uint32_t record_size = kScanEventSize,
-                                      FileLayout file_layout = FileLayout::kEqual) {
-  return {name,
-          description,
-          kScanKey,
-          record_size,
-          kScanKeySize,
-          file_layout,
-          fill_with<write_event<make_event>>};
-}
+constexpr auto kFillScans = fill_with<write_event<make_event>>;
 
-constexpr std::array kDistributions = {
-    describe_scans<make_ordinary_scan>(
-        kDefaultDistribution,
-        "a day of parcel scans, roughly in time order, with a few hot parcels"),
-    Distribution{"uniform", "incompressible random bytes", kScanKey, kScanEventSize, 1,
-                 FileLayout::kEqual, fill_uniform},
-    describe_scans<make_zipf_scan>("zipf", "parcel frequencies follow Zipf's law"),
-    describe_scans<make_hot_parcel_scan>("hot-parcel", "one parcel has 50% of the records"),
-    describe_scans<make_hot_key_scan<50>>("hot-key", "one full key has 50% of the records"),
-    describe_scans<make_hot_key_scan<100>>("single-key", "all records have the same key"),
-    describe_scans<make_sorted_scan>("sorted", "already in key order"),
-    describe_scans<make_reversed_scan>("reversed", "in descending key order"),
-    describe_scans<make_clustered_scan>(
-        "clustered", "one shipper per file, in loads of adjacent ids, which misleads a sample"),
-    Distribution{"long-prefix", "keys differ only after 40 bytes",
-                 "parcel_id=0:60,scan_time=60:8:int-be", kScanEventSize, 40 + kScanKeySize,
-                 FileLayout::kEqual, fill_with<write_long_prefix>},
-    describe_scans<make_duplicate_scan>("duplicates",
-                                        "about 100 byte-identical copies of each record"),
-    describe_scans<make_ordinary_scan>(
-        "small-files", "half of the scans in one file, half in small files (100,000 at 10 GB)",
-        kScanEventSize, FileLayout::kSmallBesideOneLarge),
-    Distribution{"tiny-records", "random records of 8 bytes", "parcel_number=0:4:uint-le", 8, 4,
-                 FileLayout::kEqual, fill_uniform},
-    describe_scans<make_ordinary_scan>("large-records",
-                                       "scans of 4 KiB that end in an incompressible image", 4096),
-    Distribution{"mixed-keys", "a key with fields of every type, some descending",
-                 "zone=0:2:desc,priority=2:1:int-be,weight=3:2:uint-le:desc,surcharge=5:4:int-le,"
-                 "route=9:4:uint-be,account=28:8:uint-le,scan_time=20:8:int-be:desc",
-                 kScanEventSize, 36, FileLayout::kEqual, fill_with<write_mixed_key>},
-    Distribution{"failed-reads", "20% of the parcel ids are all spaces, zeros or NUL bytes",
-                 kScanKey, kScanEventSize, kScanKeySize, FileLayout::kEqual,
-                 fill_with<write_failed_read>},
-    describe_scans<make_replayed_scan>("replayed-batch",
-                                       "a batch of 1% of the scans is uploaded 30 more times"),
-    describe_scans<make_reset_clock_scan>(
-        "reset-clock", "20% of the scan times are within an hour of 1970, half of them negative"),
-    describe_scans<make_giant_shipper_scan>("giant-shipper", "one shipper has 85% of the parcels"),
-    describe_scans<make_daily_depot_scan>(
-        "depot-files", "files of 5 MB to 1.2 GB that each cover the day; ids increase with time",
-        kScanEventSize, FileLayout::kUneven),
-    describe_scans<make_hourly_depot_scan>(
-        "hourly-depot-files", "depot files that each cover one hour, in 24 directories",
-        kScanEventSize, FileLayout::kUnevenHourly),
-    Distribution{"counter-ids",
-                 "files of 2.5 GB that compress 50-fold; uneven id prefixes and one hot key",
-                 kScanKey, kScanEventSize, kScanKeySize, FileLayout::kLargeEqual, fill_counter_ids},
+constexpr Distribution kDistributions[] = {
+    {kDefaultDistribution, "a day of parcel scans, roughly in time order, with a few hot parcels",
+     kFillScans<make_ordinary_scan>},
+    {.name = "uniform",
+     .description = "incompressible random bytes",
+     .fill_records = fill_uniform,
+     .min_record_size = 1},
+    {"zipf", "parcel frequencies follow Zipf's law", kFillScans<make_zipf_scan>},
+    {"hot-parcel", "one parcel has 50% of the records", kFillScans<make_hot_parcel_scan>},
+    {"hot-key", "one full key has 50% of the records", kFillScans<make_hot_key_scan<50>>},
+    {"single-key", "all records have the same key", kFillScans<make_hot_key_scan<100>>},
+    {"sorted", "already in key order", kFillScans<make_sorted_scan>},
+    {"reversed", "in descending key order", kFillScans<make_reversed_scan>},
+    {"clustered", "one shipper per file, in loads of adjacent ids, which misleads a sample",
+     kFillScans<make_clustered_scan>},
+    {"long-prefix", "keys differ only after 40 bytes", fill_with<write_long_prefix>,
+     FileLayout::kEqual, kScanEventSize, 40 + kScanKeySize, "parcel_id=0:60,scan_time=60:8:int-be"},
+    {"duplicates", "about 100 byte-identical copies of each record",
+     kFillScans<make_duplicate_scan>},
+    {"small-files", "half of the scans in one file, half in small files (100,000 at 10 GB)",
+     kFillScans<make_ordinary_scan>, FileLayout::kSmallBesideOneLarge},
+    {"tiny-records", "random records of 8 bytes", fill_uniform, FileLayout::kEqual, 8, 4,
+     "parcel_number=0:4:uint-le"},
+    {"large-records", "scans of 4 KiB that end in an incompressible image",
+     kFillScans<make_ordinary_scan>, FileLayout::kEqual, 4096},
+    {"mixed-keys", "a key with fields of every type, some descending", fill_with<write_mixed_key>,
+     FileLayout::kEqual, kScanEventSize, 36,
+     "zone=0:2:desc,priority=2:1:int-be,weight=3:2:uint-le:desc,surcharge=5:4:int-le,"
+     "route=9:4:uint-be,account=28:8:uint-le,scan_time=20:8:int-be:desc"},
+    {"failed-reads", "20% of the parcel ids are all spaces, zeros or NUL bytes",
+     fill_with<write_failed_read>},
+    {"replayed-batch", "a batch of 1% of the scans is uploaded 30 more times",
+     kFillScans<make_replayed_scan>},
+    {"reset-clock", "20% of the scan times are within an hour of 1970, half of them negative",
+     kFillScans<make_reset_clock_scan>},
+    {"giant-shipper", "one shipper has 85% of the parcels", kFillScans<make_giant_shipper_scan>},
+    {"depot-files", "files of 5 MB to 1.2 GB that each cover the day; ids increase with time",
+     kFillScans<make_daily_depot_scan>, FileLayout::kUneven},
+    {"hourly-depot-files", "depot files that each cover one hour, in 24 directories",
+     kFillScans<make_hourly_depot_scan>, FileLayout::kUnevenHourly},
+    {"counter-ids", "files of 2.5 GB that compress 50-fold; uneven id prefixes and one hot key",
+     fill_counter_ids, FileLayout::kLargeEqual},
 };
 
 }  // namespace

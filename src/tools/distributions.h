@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "tools/scan_event.h"
 
 namespace rangesort::tools {
 
@@ -42,13 +43,13 @@ constexpr uint64_t get_file_hour(uint64_t file_index, uint64_t file_count) {
 struct Distribution {
   std::string_view name;
   std::string_view description;  // One line, for --help.
-  std::string_view key;          // The recommended key specification.
-  uint32_t record_size;          // The default.
-  uint32_t min_record_size;      // Any size from this one to 64 KiB is valid.
-  FileLayout file_layout;
   // Fills `records`, a whole number of records, starting with record `first_record_index`.
   void (*fill_records)(const DatasetParameters& dataset, uint64_t first_record_index,
                        std::span<std::byte> records);
+  FileLayout file_layout = FileLayout::kEqual;
+  uint32_t record_size = kScanEventSize;    // The default.
+  uint32_t min_record_size = kScanKeySize;  // Any size from this one to 64 KiB is valid.
+  std::string_view key = "parcel_id=0:20,scan_time=20:8:int-be";  // The recommended one.
 };
 
 std::span<const Distribution> get_distributions();

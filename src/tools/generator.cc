@@ -47,10 +47,10 @@ void append_equal_parts(uint64_t total, uint64_t part_count, std::vector<uint64_
 // interval of files, such as an hour's, has about its share of the records.
 void append_uneven_parts(uint64_t total, uint64_t part_count, std::vector<uint64_t>& parts) {
   constexpr uint64_t kGoldenRatioFraction = 0x9e3779b97f4a7c15;
-  // Their mean is 244.
+  // Relative file sizes, whose mean is 244.
   constexpr uint64_t kMinWeight = 5;
   constexpr uint64_t kMaxWeight = 1200;
-  // Makes equal sizes rare.
+  // The resolution of a weight: high enough that equal file sizes are rare.
   constexpr uint64_t kWeightScale = 1'000'000;
   std::vector<uint64_t> weights(part_count);
   for (uint64_t index = 0; index < part_count; ++index) {

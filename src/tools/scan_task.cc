@@ -88,13 +88,14 @@ Status scan_frames(const proto::ScanTask& task, std::span<std::byte> buffer, Ext
   const uint64_t max_bytes =
       input::get_stream_buffer_bytes(buffer.size() / 2, 1) / block_bytes * block_bytes;
   RS_CHECK(max_bytes > 0);
-  const std::span<std::byte> room = take_prefix(buffer, max_bytes);
+  const std::span<std::byte> record_buffer = take_prefix(buffer, max_bytes);
   for (int index = 0; index < task.extents_size(); ++index) {
     const proto::Extent& extent = task.extents(index);
     output::FrameReader frames(extent.file(), block_bytes);
     Status status;
     for (uint64_t offset = 0; status.ok() && offset < extent.size_bytes(); offset += max_bytes) {
-      std::span<std::byte> records = room.first(std::min(extent.size_bytes() - offset, max_bytes));
+      std::span<std::byte> records =
+          record_buffer.first(std::min(extent.size_bytes() - offset, max_bytes));
       status = frames.read_blocks(extent.offset_bytes() + offset, records, buffer);
       // The checksums and the order check pass over a block while it is in the cache.
       while (status.ok() && !records.empty()) {
