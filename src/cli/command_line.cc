@@ -8,7 +8,7 @@
 #include "base/resource_limits.h"
 #include "base/units.h"
 #include "base/version.h"
-#include "cli/command_table.h"
+#include "cli/commands.h"
 #include "console/progress_display.h"
 
 namespace rangesort::cli {

@@ -1,4 +1,4 @@
-#include "cli/command_table.h"
+#include "cli/commands.h"
 
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>

@@ -2,14 +2,16 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 
 #include "base/status.h"
+#include "cli/option_set.h"
 #include "client/coordinator_client.h"
 #include "client/job_options.h"
 #include "console/console.h"
 #include "coordinator/coordinator.h"
-#include "output/output_reader.h"
+#include "output/record_selection.h"
 #include "output/row_format.h"
 #include "tools/generator.h"
 #include "worker/worker.h"
@@ -64,5 +66,16 @@ Result<console::ExitStatus> run_verify(const CommandOptions& options);
 // output_commands.cc
 Result<console::ExitStatus> run_ranges(const CommandOptions& options);
 Result<console::ExitStatus> run_read(const CommandOptions& options);
+
+// command_table.cc: the name, options and help text of each command.
+struct Command {
+  std::string name;
+  std::string summary;
+  std::string example;  // The arguments after the name.
+  void (*declare_options)(OptionSet& set, CommandOptions& options);
+  Result<console::ExitStatus> (*run)(const CommandOptions& options);
+};
+
+std::span<const Command> get_commands();
 
 }  // namespace rangesort::cli

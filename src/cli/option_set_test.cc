@@ -7,7 +7,7 @@
 #include <fstream>
 
 #include "base/random_id.h"
-#include "cli/command_table.h"
+#include "cli/commands.h"
 #include "cli/config_file.h"
 
 namespace rangesort::cli {

@@ -11,6 +11,7 @@
 #include "console/progress_display.h"
 #include "monitoring/status_json.h"
 #include "output/columns.h"
+#include "output/output_reader.h"
 #include "output/row_writer.h"
 #include "proto/output_file.h"
 #include "sort/key_text.h"

@@ -1,7 +1,6 @@
 // The `coordinator` command: the server that hosts the scheduler.
 #pragma once
 
-#include <cstdint>
 #include <string>
 
 #include "base/status.h"

@@ -18,7 +18,6 @@
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
 #include "scheduler/jobs/input_reconciliation.h"
-#include "storage/storage_errors.h"
 #include "storage/url.h"
 
 namespace rangesort::coordinator {

@@ -13,7 +13,7 @@
 #include "base/status.h"
 #include "fetch/fetch_protocol.h"
 #include "net/stream.h"
-#include "rpc/frame_reader.h"
+#include "rpc/frame.h"
 
 namespace rangesort::fetch {
 

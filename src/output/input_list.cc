@@ -50,10 +50,6 @@ OutputJson encode_file(const File& file) {
   return element;
 }
 
-uint64_t decode_header_bytes(const JsonField& object, uint64_t max_bytes = INT64_MAX) {
-  return object.has_member("header_bytes") ? object["header_bytes"].get_unsigned(max_bytes) : 0;
-}
-
 template <typename File>
 void decode_file(const JsonField& element, File& file) {
   file.set_url(element["url"].get_bytes());
@@ -62,7 +58,7 @@ void decode_file(const JsonField& element, File& file) {
     file.set_compressed_bytes(size_bytes);
     size_bytes = element["decompressed_bytes"].get_unsigned();
   }
-  file.set_header_bytes(decode_header_bytes(element, size_bytes));
+  file.set_header_bytes(element.get_optional("header_bytes").get_unsigned(size_bytes));
   file.set_size_bytes(size_bytes - file.header_bytes());
   file.set_version(element["version"].get_bytes());
   if (!element.has_member("checksum")) return;
@@ -70,8 +66,7 @@ void decode_file(const JsonField& element, File& file) {
   digest.set_checksum(element["checksum"].get_checksum());
   digest.set_ordered_checksum(element["ordered_checksum"].get_checksum());
   digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
-  if (!element.has_member("head_hashes")) return;
-  const std::string bytes = element["head_hashes"].get_hex_bytes();
+  const std::string bytes = element.get_optional("head_hashes").get_hex_bytes();
   for (size_t offset = 0; offset + sizeof(uint32_t) <= bytes.size() &&
                           offset < (sort::kHeadRecordCount - 1) * sizeof(uint32_t);
        offset += sizeof(uint32_t)) {
@@ -120,7 +115,7 @@ void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer)
 // A reason from a later release counts as an exclusion.
 void decode_skipped_file(const JsonField& element, proto::SkippedFile& file) {
   file.set_url(element["url"].get_bytes());
-  if (element.has_member("version")) file.set_version(element["version"].get_bytes());
+  file.set_version(element.get_optional("version").get_bytes());
   const auto name = std::ranges::find(kSkipReasonNames, element["reason"].get_string());
   file.set_reason(name == kSkipReasonNames.end()
                       ? proto::SkippedFile::EXCLUDED
@@ -211,9 +206,8 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
   const auto add_origin = [&](const JsonField& element) {
     proto::Origin& origin = *provenance.add_origins();
     origin.set_url(element["url"].get_bytes());
-    origin.set_header_bytes(decode_header_bytes(element));
-    if (element.has_member("header_prefix"))
-      origin.set_header_prefix(element["header_prefix"].get_bytes());
+    origin.set_header_bytes(element.get_optional("header_bytes").get_unsigned());
+    origin.set_header_prefix(element.get_optional("header_prefix").get_bytes());
     for (const JsonField& pattern : element["exclude"].get_elements()) {
       origin.add_exclude_patterns(pattern.get_bytes());
     }
@@ -231,11 +225,8 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
   RS_ASSIGN_OR_RETURN(const InputJson document, parse_document(content, arrays, error));
   RS_RETURN_IF_ERROR(check_format_version(document, kInputListFormatVersion));
   const JsonField root(document, "", error);
-  if ((root.has_member(kChecksumName) || root.has_member("inherited_sources")) &&
-      !has_valid_checksum(content)) {
-    return make_error(StatusCode::kDataLoss,
-                      "{} does not match the content: the file was damaged, edited or reformatted",
-                      kChecksumName);
+  if (root.has_member(kChecksumName) || root.has_member("inherited_sources")) {
+    RS_RETURN_IF_ERROR(check_document_checksum(content, kChecksumName));
   }
   root["files"].require_array();
   if (root.has_member("inherited_sources")) {
@@ -243,7 +234,7 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
     root["unknown_sources"].require_array();
     list.provenance = std::move(provenance);
   }
-  list.options.set_header_bytes(decode_header_bytes(root));
+  list.options.set_header_bytes(root.get_optional("header_bytes").get_unsigned());
   if (root.has_member("record_terminator")) {
     const auto terminator = parse_terminator_name(root["record_terminator"].get_string());
     if (!terminator.ok()) return absl::DataLossError(terminator.status().message());

@@ -63,7 +63,7 @@ class DocumentBuilder final : public nlohmann::json_sax<InputJson> {
   bool number_integer(int64_t value) override { return add_scalar(value); }
   bool number_unsigned(uint64_t value) override { return add_scalar(value); }
   bool number_float(double value, const std::string&) override { return add_scalar(value); }
-  bool binary(binary_t&) override { return fail("not valid JSON"); }
+  bool binary(binary_t&) override { return record_error("not valid JSON"); }
 
   bool string(std::string& value) override {
     retained_bytes_ += value.size();
@@ -90,11 +90,11 @@ class DocumentBuilder final : public nlohmann::json_sax<InputJson> {
   }
 
   bool parse_error(size_t offset, const std::string&, const InputJson::exception&) override {
-    return fail(fmt::format("not valid JSON at offset_bytes={}", offset));
+    return record_error(fmt::format("not valid JSON at offset_bytes={}", offset));
   }
 
  private:
-  bool fail(const std::string& message) {
+  bool record_error(const std::string& message) {
     error_ = Status(StatusCode::kDataLoss, message);
     return false;
   }
@@ -114,7 +114,8 @@ class DocumentBuilder final : public nlohmann::json_sax<InputJson> {
 
   bool start_container(InputJson container) {
     if (containers_.size() == kMaxDepth) {
-      return fail(fmt::format("JSON values are nested deeper than max_depth={}", kMaxDepth));
+      return record_error(
+          fmt::format("JSON values are nested deeper than max_depth={}", kMaxDepth));
     }
     containers_.push_back(&insert_value(std::move(container)));
     return true;
@@ -128,13 +129,13 @@ class DocumentBuilder final : public nlohmann::json_sax<InputJson> {
 
   bool finish_value() {
     if (retained_bytes_ > kMaxRetainedBytes) {
-      return fail(fmt::format("JSON values exceed max_memory_bytes={}", kMaxRetainedBytes));
+      return record_error(fmt::format("JSON values exceed max_memory_bytes={}", kMaxRetainedBytes));
     }
     if (streamed_array_ == nullptr || containers_.size() != 2) return true;
     const StreamedArray& array = *streamed_array_;
     const uint64_t index = element_counts_[streamed_array_ - arrays_.data()]++;
     if (index == array.max_element_count) {
-      return fail(fmt::format("field {} exceeds max_element_count={}", array.name, index));
+      return record_error(fmt::format("field {} exceeds max_element_count={}", array.name, index));
     }
     if (element_error_.ok()) {
       array.consume_element(
@@ -190,18 +191,19 @@ void DocumentWriter::add_array(std::string_view name, size_t element_count,
   content_ += element_count == 0 ? "]" : "\n  ]";
 }
 
-std::string DocumentWriter::finish() && { return std::move(content_ += kDocumentEnd); }
-
 std::string DocumentWriter::finish_with_checksum(std::string_view name) && {
   start_member(name);
   content_ += '"';
   return std::move(content_ += format_checksum_suffix(content_));
 }
 
-bool has_valid_checksum(std::string_view content) {
+Status check_document_checksum(std::string_view content, std::string_view name) {
   constexpr size_t kSuffixBytes = kChecksumDigitCount + 1 + kDocumentEnd.size();
-  return content.size() > kSuffixBytes && content.ends_with(format_checksum_suffix(
-                                              content.substr(0, content.size() - kSuffixBytes)));
+  const std::string_view prefix = content.substr(0, content.size() - kSuffixBytes);
+  if (content.size() > kSuffixBytes && content.ends_with(format_checksum_suffix(prefix))) return {};
+  return make_error(StatusCode::kDataLoss,
+                    "{} does not match the content: the file was damaged, edited or reformatted",
+                    name);
 }
 
 JsonField JsonField::operator[](const char* member_name) const {
@@ -209,6 +211,12 @@ JsonField JsonField::operator[](const char* member_name) const {
   const auto member = value_.find(member_name);
   return {member == value_.end() ? absent : *member,
           name_.empty() ? member_name : name_ + "." + member_name, error_};
+}
+
+JsonField JsonField::get_optional(const char* member_name) const {
+  JsonField field = (*this)[member_name];
+  field.is_omitted_ = !has_member(member_name);
+  return field;
 }
 
 std::vector<JsonField> JsonField::get_elements() const {
@@ -261,7 +269,7 @@ int64_t JsonField::get_unix_ms() const {
 }
 
 bool JsonField::require(bool condition, std::string_view expected) const {
-  if (!condition) {
+  if (!condition && !is_omitted_) {
     error_.Update(make_error(StatusCode::kDataLoss, "field {} must be {}", name_, expected));
   }
   return condition;

@@ -33,7 +33,6 @@ class DocumentWriter {
   void add_array(std::string_view name, size_t element_count,
                  const std::function<OutputJson(size_t index)>& make_element);
 
-  std::string finish() &&;
   // Ends with the member `name`, whose value is XXH3-64 of all bytes before its hex digits.
   std::string finish_with_checksum(std::string_view name) &&;
 
@@ -43,8 +42,8 @@ class DocumentWriter {
   std::string content_;
 };
 
-// Returns whether `content` is exactly as DocumentWriter::finish_with_checksum returned it.
-bool has_valid_checksum(std::string_view content);
+// Returns kDataLoss unless `content` is exactly as finish_with_checksum(name) returned it.
+Status check_document_checksum(std::string_view content, std::string_view name);
 
 // A value in a parsed document. A getter that finds the wrong type returns a default and records
 // the document's first error.
@@ -54,6 +53,8 @@ class JsonField {
       : value_(value), name_(std::move(name)), error_(error) {}
 
   JsonField operator[](const char* member_name) const;
+  // As operator[], but the getters of an absent member return their default without an error.
+  JsonField get_optional(const char* member_name) const;
   bool has_member(const char* member_name) const { return value_.contains(member_name); }
 
   bool require_array() const { return require(value_.is_array(), "an array"); }
@@ -73,6 +74,7 @@ class JsonField {
   const InputJson& value_;
   std::string name_;
   Status& error_;
+  bool is_omitted_ = false;
 };
 
 // A member of the root object whose elements are converted as they are parsed, and then dropped.

@@ -21,8 +21,11 @@ TEST(JsonDocumentTest, StreamsElementsAndKeepsOtherMembers) {
         values.push_back(element["items"].get_elements()[0].get_unsigned());
       }};
   Status error;
-  EXPECT_EQ(parse_document(std::move(writer).finish(), {&array, 1}, error).value().dump(),
-            R"({"items":[],"other":[1,2]})");
+  InputJson document =
+      parse_document(std::move(writer).finish_with_checksum("checksum"), {&array, 1}, error)
+          .value();
+  EXPECT_EQ(document.erase("checksum"), 1);
+  EXPECT_EQ(document.dump(), R"({"items":[],"other":[1,2]})");
   EXPECT_TRUE(error.ok());
   EXPECT_THAT(values, testing::ElementsAre(0, 1, 2));
 }
@@ -48,13 +51,13 @@ TEST(JsonDocumentTest, ChecksumCoversEveryByte) {
   DocumentWriter writer;
   writer.add_member("name", "value");
   const std::string content = std::move(writer).finish_with_checksum("checksum");
-  EXPECT_TRUE(has_valid_checksum(content));
+  EXPECT_TRUE(check_document_checksum(content, "checksum").ok());
   EXPECT_TRUE(InputJson::accept(content));
   for (size_t offset = 0; offset < content.size(); ++offset) {
     std::string changed = content;
     changed[offset] ^= 1;
-    EXPECT_FALSE(has_valid_checksum(changed)) << offset;
-    EXPECT_FALSE(has_valid_checksum(content.substr(0, offset))) << offset;
+    EXPECT_FALSE(check_document_checksum(changed, "checksum").ok()) << offset;
+    EXPECT_FALSE(check_document_checksum(content.substr(0, offset), "checksum").ok()) << offset;
   }
 }
 

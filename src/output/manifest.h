@@ -132,4 +132,9 @@ Result<Manifest> read_manifest(const std::string& output_url);
 // As read_manifest, for a URL that a user gave as an output: absence is kInvalidArgument.
 Result<Manifest> read_required_manifest(const std::string& output_url);
 
+// Returns one message for each way in which the output may lack input records, and one if it has
+// no block checksums.
+std::vector<std::string> get_manifest_warnings(const std::string& output_url,
+                                               const Manifest& manifest);
+
 }  // namespace rangesort::output

@@ -40,15 +40,14 @@ OutputJson encode_range(const ManifestRange& range, bool has_block_checksums) {
 }
 
 ManifestRange decode_range(const JsonField& range) {
-  return {
-      .path = range["path"].get_string(),
-      .record_count = range["record_count"].get_unsigned(),
-      .size_bytes = range["size_bytes"].get_unsigned(),
-      .checksum = range["checksum"].get_checksum(),
-      .first_key = range["first_key"].get_hex_bytes(),
-      .last_key = range["last_key"].get_hex_bytes(),
-      .continues_previous = range["continues_previous"].get_boolean(),
-      .block_digest = range.has_member("block_digest") ? range["block_digest"].get_checksum() : 0};
+  return {.path = range["path"].get_string(),
+          .record_count = range["record_count"].get_unsigned(),
+          .size_bytes = range["size_bytes"].get_unsigned(),
+          .checksum = range["checksum"].get_checksum(),
+          .first_key = range["first_key"].get_hex_bytes(),
+          .last_key = range["last_key"].get_hex_bytes(),
+          .continues_previous = range["continues_previous"].get_boolean(),
+          .block_digest = range.get_optional("block_digest").get_checksum()};
 }
 
 OutputJson encode_checksum_file(const ChecksumFile& file) {
@@ -64,7 +63,7 @@ void decode_scalars(const JsonField& root, Manifest& manifest) {
   manifest.job_id = root["job_id"].get_string();
   manifest.record_size = root["record_size"].get_unsigned(sort::kMaxRecordSize);
   manifest.key = root["key"].get_string();
-  if (root.has_member("columns")) manifest.columns = root["columns"].get_string();
+  manifest.columns = root.get_optional("columns").get_string();
   manifest.stable = root["stable"].get_boolean();
   manifest.record_count = root["record_count"].get_unsigned();
   manifest.checksum = root["checksum"].get_checksum();
@@ -72,10 +71,8 @@ void decode_scalars(const JsonField& root, Manifest& manifest) {
   manifest.submit_unix_ms = root["submit_time"].get_unix_ms();
   manifest.commit_unix_ms = root["commit_time"].get_unix_ms();
   manifest.input_list_path = root["input_list"].get_string();
-  if (root.has_member("input_warning")) manifest.input_warning = root["input_warning"].get_bytes();
-  if (root.has_member("block_record_count")) {
-    manifest.block_record_count = root["block_record_count"].get_unsigned(UINT32_MAX);
-  }
+  manifest.input_warning = root.get_optional("input_warning").get_bytes();
+  manifest.block_record_count = root.get_optional("block_record_count").get_unsigned(UINT32_MAX);
 }
 
 Result<proto::Compression> decode_compression(const JsonField& root) {
@@ -92,12 +89,8 @@ Result<proto::Compression> decode_compression(const JsonField& root) {
 
 Status check_manifest_checksum(std::string_view content, const JsonField& root,
                                const Manifest& manifest) {
-  if (has_valid_checksum(content)) return absl::OkStatus();
-  if (root.has_member(kChecksumName)) {
-    return make_error(StatusCode::kDataLoss,
-                      "{} does not match the content: the file was damaged, edited or reformatted",
-                      kChecksumName);
-  }
+  Status status = check_document_checksum(content, kChecksumName);
+  if (status.ok() || root.has_member(kChecksumName)) return status;
   if (manifest.program_version == kUncheckedProgramVersion) return absl::OkStatus();
   return make_error(StatusCode::kDataLoss, "{} is missing, although program_version={} writes it",
                     kChecksumName, manifest.program_version);

@@ -1,4 +1,4 @@
-#include "output/manifest_warnings.h"
+#include "output/manifest.h"
 
 namespace rangesort::output {
 

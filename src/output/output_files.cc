@@ -36,10 +36,9 @@ Status OutputFiles::open_ranges(RecordInterval positions) {
       const size_t index = first_file_index + item;
       if (checksum_readers_[index]) return Status();
       const ChecksumFile& listed_file = manifest_.checksum_files[index];
-      Result<proto::InputFile> file =
-          pin_listed_file(output_url_, listed_file.path, listed_file.size_bytes);
-      if (!file.ok()) return file.status();
-      checksum_readers_[index] = std::make_unique<ChecksumFileReader>(*std::move(file));
+      RS_ASSIGN_OR_RETURN(proto::InputFile file,
+                          pin_listed_file(output_url_, listed_file.path, listed_file.size_bytes));
+      checksum_readers_[index] = std::make_unique<ChecksumFileReader>(std::move(file));
       return Status();
     }));
   }

@@ -9,7 +9,7 @@
 
 #include "base/parallel.h"
 #include "base/sizes.h"
-#include "output/manifest_warnings.h"
+#include "output/manifest.h"
 #include "output/sources.h"
 
 namespace rangesort::output {

@@ -27,11 +27,11 @@ class ChunkAssembler {
   // `records` is a part of `source`.
   Status add_records(const RecordChunk& source, std::span<const std::byte> records) {
     if (records.size() >= kMinUncopiedBytes) {
-      RS_RETURN_IF_ERROR(flush());
+      RS_RETURN_IF_ERROR(flush_records());
       return consume_({source.buffer, records});
     }
     if (!buffer_ || buffer_->size() - end_offset_ < records.size()) {
-      RS_RETURN_IF_ERROR(flush());
+      RS_RETURN_IF_ERROR(flush_records());
       RS_ASSIGN_OR_RETURN(buffer_, buffers_.acquire_buffer(kCopyBufferBytes));
       begin_offset_ = end_offset_ = 0;
     }
@@ -40,7 +40,7 @@ class ChunkAssembler {
     return absl::OkStatus();
   }
 
-  Status flush() {
+  Status flush_records() {
     const size_t offset = std::exchange(begin_offset_, end_offset_);
     if (offset == end_offset_) return absl::OkStatus();
     return consume_({buffer_, buffer_->get_span().subspan(offset, end_offset_ - offset)});
@@ -76,7 +76,7 @@ class StreamMerger {
       records = records.subspan(size_bytes);
       RS_RETURN_IF_ERROR(enqueue_stream(index));
     }
-    return output.flush();
+    return output.flush_records();
   }
 
  private:

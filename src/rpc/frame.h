@@ -4,8 +4,13 @@
 #include <google/protobuf/message_lite.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
+
+#include "base/status.h"
+#include "net/stream.h"
 
 namespace rangesort::rpc {
 
@@ -16,5 +21,23 @@ inline constexpr size_t kMaxFramePayloadBytes = size_t{1} << 30;
 using Frame = std::shared_ptr<const std::string>;
 
 Frame make_frame(const google::protobuf::MessageLite& message);
+
+// Assembles frames from a stream. Reads no byte beyond a frame, and owns no buffer between frames.
+class FrameReader {
+ public:
+  FrameReader() = default;
+  explicit FrameReader(size_t max_payload_bytes) : max_payload_bytes_(max_payload_bytes) {}
+
+  // Returns the next payload, or nothing if the caller must wait for POLLIN. A size above
+  // `max_payload_bytes` is kDataLoss. Errors are final.
+  Result<std::optional<std::string>> read_frame(net::Stream& stream);
+
+ private:
+  size_t max_payload_bytes_ = kMaxFramePayloadBytes;
+  uint32_t header_ = 0;
+  size_t header_offset_ = 0;
+  std::string payload_;
+  size_t payload_offset_ = 0;
+};
 
 }  // namespace rangesort::rpc

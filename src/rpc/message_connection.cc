@@ -5,7 +5,7 @@
 
 #include "base/mutex.h"
 #include "net/tls_stream.h"
-#include "rpc/frame_reader.h"
+#include "rpc/frame.h"
 
 namespace rangesort::rpc {
 namespace {

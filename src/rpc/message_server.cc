@@ -9,7 +9,7 @@
 #include "base/logging.h"
 #include "base/mutex.h"
 #include "net/acceptor.h"
-#include "rpc/frame_reader.h"
+#include "rpc/frame.h"
 
 namespace rangesort::rpc {
 namespace {

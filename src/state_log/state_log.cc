@@ -89,8 +89,8 @@ Status LogCompaction::compact_log() {
   RS_RETURN_IF_ERROR(check_checksum(segment_url, get_segment_checksum(*segment)));
 
   const std::string snapshot_url = get_file_url(directory_url, segment_number, kSnapshotSuffix);
-  Status status = storage->create_if_absent(snapshot_url, snapshot);
-  if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+  RS_RETURN_IF_ERROR(
+      storage::ignore_already_exists(storage->create_if_absent(snapshot_url, snapshot)));
   const size_t snapshot_hash = std::hash<std::string>()(std::exchange(snapshot, {}));
   RS_ASSIGN_OR_RETURN(const std::string content, storage->read_file(snapshot_url, kMaxFileBytes));
   // Decoding would take as much memory as the state, and longer than encoding it.
@@ -136,9 +136,8 @@ Status StateLog::take_over(const std::string& epoch_id, uint64_t minimum_epoch) 
     RS_RETURN_IF_ERROR(replay_log(/*verify_head=*/true));
     // A leader that appends without pause wins every race, so it is asked to stop.
     if (contested_epoch == head_.epoch()) {
-      Status status = storage_->create_if_absent(
-          get_file_url(directory_url_, head_.epoch(), kTakeoverSuffix), "");
-      if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+      const std::string url = get_file_url(directory_url_, head_.epoch(), kTakeoverSuffix);
+      RS_RETURN_IF_ERROR(storage::ignore_already_exists(storage_->create_if_absent(url, "")));
     }
     contested_epoch = head_.epoch();
     const PendingSegment pending(make_epoch_segment(epoch_id, minimum_epoch));

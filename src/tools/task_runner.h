@@ -1,7 +1,6 @@
 // Execution of generate and scan tasks, on this machine or elsewhere.
 #pragma once
 
-#include <cstdint>
 #include <functional>
 #include <vector>
 

@@ -15,7 +15,6 @@
 #include "output/block_checksums.h"
 #include "output/input_list.h"
 #include "output/manifest.h"
-#include "output/manifest_warnings.h"
 #include "output/sources.h"
 #include "proto/input_file.h"
 #include "storage/extents.h"
@@ -97,7 +96,7 @@ class ScanPlan {
   }
 
   // Returns the summaries in the order in which the files were added.
-  Result<std::vector<proto::ScanSummary>> execute(const TaskRunner& run_tasks) const {
+  Result<std::vector<proto::ScanSummary>> run_scans(const TaskRunner& run_tasks) const {
     std::vector<proto::ScanSummary> summaries(file_count_);
     if (tasks_.empty()) return summaries;
     RS_ASSIGN_OR_RETURN(const std::vector<proto::TaskResult> results, run_tasks(tasks_));
@@ -416,7 +415,7 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   plan.add_files(range_files, manifest->key,
                  uint64_t{manifest->block_record_count} * manifest->record_size);
   plan.add_files(input_files, "", 0);
-  RS_ASSIGN_OR_RETURN(const std::vector<proto::ScanSummary> summaries, plan.execute(run_tasks));
+  RS_ASSIGN_OR_RETURN(const std::vector<proto::ScanSummary> summaries, plan.run_scans(run_tasks));
   check_output(*manifest, range_files, summaries, report);
   if (!options.is_output_only) {
     check_input(std::span(summaries).subspan(range_files.size()), options.output_url, report);

@@ -1,7 +1,7 @@
 // Input: the bytes of a connection and the sizes of its reads.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "rpc/frame_reader.h"
+#include "rpc/frame.h"
 
 using namespace rangesort;
 

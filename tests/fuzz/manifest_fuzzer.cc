@@ -27,7 +27,7 @@ std::string correct_checksum(std::string_view content) {
   content.remove_suffix(std::min(content.size(), format_suffix(0).size()));
   std::string corrected =
       std::string(content) + format_suffix(sort::hash_bytes(std::as_bytes(std::span(content))));
-  RS_CHECK(content.empty() || output::has_valid_checksum(corrected));
+  RS_CHECK(content.empty() || output::check_document_checksum(corrected, "checksum").ok());
   return corrected;
 }
 
