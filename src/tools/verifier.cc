@@ -9,7 +9,6 @@
 
 #include "base/parallel.h"
 #include "base/s3_url.h"
-#include "base/sizes.h"
 #include "input/input_listing.h"
 #include "input/url_expansion.h"
 #include "output/block_checksums.h"
@@ -19,108 +18,18 @@
 #include "proto/input_file.h"
 #include "storage/extents.h"
 #include "storage/url.h"
+#include "tools/scan_plan.h"
 #include "tools/scan_task.h"
 
 namespace rangesort::tools {
 namespace {
 
-// Tasks are small enough to spread over all threads, and few enough for one request.
-constexpr uint64_t kMinTaskBytes = 16 * kMiB;
-constexpr uint64_t kTargetTaskCount = 8192;
-constexpr int kMaxExtentsPerTask = 256;
-
-// Absent if the file cannot be read.
-using OptionalFile = std::optional<proto::InputFile>;
-
-// Adds the summary of the next extent of a file to that of its earlier extents.
-void append_summary(const proto::Extent& extent, const proto::ScanSummary& next,
-                    proto::ScanSummary& total) {
-  if (total.corruption().empty()) total.set_corruption(next.corruption());
-  if (total.record_count() == 0) total.set_first_key(next.first_key());
-  if (!total.has_first_inversion_offset_bytes()) {
-    if (total.last_key() > next.first_key()) {
-      total.set_first_inversion_offset_bytes(extent.offset_bytes());
-    } else if (next.has_first_inversion_offset_bytes()) {
-      total.set_first_inversion_offset_bytes(next.first_inversion_offset_bytes());
-    }
-  }
-  total.set_last_key(next.last_key());
-  total.set_record_count(total.record_count() + next.record_count());
-  total.set_checksum(total.checksum() + next.checksum());
-  total.set_block_digest(total.block_digest() + next.block_digest());
-  set_crc_sum(get_crc_sum(total) + get_crc_sum(next), total);
+// Adds an error to the problems of `report`. Returns it instead if it is transient, because an
+// outage says nothing about the output.
+Status record_problem(const Status& status, VerifyReport& report) {
+  if (!status.ok() && !absl::IsUnavailable(status)) report.problems.push_back(get_message(status));
+  return keep_outage(status);
 }
-
-// The decompressed size of an input file may be unknown or outdated.
-uint64_t get_work_bytes(const proto::InputFile& file) {
-  return proto::is_compressed(file) && file.size_bytes() == 0 ? file.compressed_bytes()
-                                                              : file.size_bytes();
-}
-
-// Packs files into scan tasks, and combines the results into one summary for each file.
-class ScanPlan {
- public:
-  ScanPlan(uint32_t record_size, uint64_t total_bytes)
-      : record_size_(record_size),
-        task_bytes_(storage::get_read_size(std::max(kMinTaskBytes, total_bytes / kTargetTaskCount),
-                                           record_size)) {}
-
-  // `block_bytes` is 0 for files without block checksums.
-  void add_files(const std::vector<OptionalFile>& files, const std::string& key,
-                 uint64_t block_bytes) {
-    const uint64_t unit_bytes = std::max<uint64_t>(block_bytes, record_size_);
-    uint64_t free_bytes = 0;
-    for (const OptionalFile& file : files) {
-      const uint64_t file_bytes = file ? get_work_bytes(*file) : 0;
-      for (uint64_t offset = 0; offset < file_bytes;) {
-        if (free_bytes == 0 || tasks_.back().scan().extents_size() == kMaxExtentsPerTask) {
-          proto::ScanTask& task = *tasks_.emplace_back().mutable_scan();
-          task.set_key(key);
-          task.set_record_size(record_size_);
-          task.set_block_bytes(block_bytes);
-          free_bytes = task_bytes_;
-        }
-        // A compressed file has one reader, and only a range has a size that it must rely on.
-        const bool is_compressed = proto::is_compressed(*file);
-        const uint64_t size_bytes =
-            is_compressed ? file_bytes
-                          : std::min(round_up(free_bytes, unit_bytes), file_bytes - offset);
-        *tasks_.back().mutable_scan()->add_extents() =
-            storage::make_extent(*file, offset, is_compressed && block_bytes == 0 ? 0 : size_bytes);
-        file_indexes_.push_back(file_count_);
-        offset += size_bytes;
-        free_bytes -= std::min(free_bytes, size_bytes);
-      }
-      ++file_count_;
-    }
-  }
-
-  // Returns the summaries in the order in which the files were added.
-  Result<std::vector<proto::ScanSummary>> run_scans(const TaskRunner& run_tasks) const {
-    std::vector<proto::ScanSummary> summaries(file_count_);
-    if (tasks_.empty()) return summaries;
-    RS_ASSIGN_OR_RETURN(const std::vector<proto::TaskResult> results, run_tasks(tasks_));
-    auto file_index = file_indexes_.begin();
-    for (size_t task_index = 0; task_index < tasks_.size(); ++task_index) {
-      const storage::ExtentList& extents = tasks_[task_index].scan().extents();
-      if (task_index >= results.size() || results[task_index].scans_size() != extents.size()) {
-        return make_error(StatusCode::kInternal, "task_index={} has an incomplete result",
-                          task_index);
-      }
-      for (int index = 0; index < extents.size(); ++index) {
-        append_summary(extents[index], results[task_index].scans(index), summaries[*file_index++]);
-      }
-    }
-    return summaries;
-  }
-
- private:
-  uint32_t record_size_;
-  uint64_t task_bytes_;
-  std::vector<proto::Task> tasks_;
-  std::vector<size_t> file_indexes_;  // For each extent.
-  size_t file_count_ = 0;
-};
 
 // Lists, by URL, the S3 directories that hold many of `files`. One listing replaces many requests.
 std::map<std::string, storage::FileInfo> list_large_directories(
@@ -161,11 +70,8 @@ Result<std::vector<OptionalFile>> pin_files(
   }));
   std::vector<OptionalFile> files(file_count);
   for (size_t index = 0; index < file_count; ++index) {
-    if (results[index].ok()) {
-      files[index] = *std::move(results[index]);
-    } else {
-      report.problems.push_back(get_message(results[index].status()));
-    }
+    RS_RETURN_IF_ERROR(record_problem(results[index].status(), report));
+    if (results[index].ok()) files[index] = *std::move(results[index]);
   }
   return files;
 }
@@ -224,11 +130,8 @@ Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options,
   }
   const Result<output::InputList> listed_files =
       output::read_input_list(options.output_url, manifest);
-  if (absl::IsUnavailable(listed_files.status())) return listed_files.status();
-  if (!listed_files.ok()) {
-    report.problems.push_back(get_message(listed_files.status()));
-    return std::vector<OptionalFile>();
-  }
+  RS_RETURN_IF_ERROR(record_problem(listed_files.status(), report));
+  if (!listed_files.ok()) return std::vector<OptionalFile>();
   return pin_files(
       listed_files->files,
       [&](size_t index) {
@@ -288,9 +191,7 @@ Status check_checksum_files(const std::string& output_url, const output::Manifes
             std::span(locations).subspan(range_index, file.range_count));
         return keep_outage(statuses[index]);
       }));
-  for (const Status& status : statuses) {
-    if (!status.ok()) report.problems.push_back(get_message(status));
-  }
+  for (const Status& status : statuses) RS_RETURN_IF_ERROR(record_problem(status, report));
   return absl::OkStatus();
 }
 
@@ -298,14 +199,11 @@ Status check_checksum_files(const std::string& output_url, const output::Manifes
 Status check_sources(const std::string& output_url, const output::Manifest& manifest,
                      VerifyReport& report) {
   const Result<output::OutputSources> sources = output::read_sources(output_url, manifest);
-  if (absl::IsUnavailable(sources.status())) return sources.status();
   RefusalList repeated;
   if (sources.ok()) output::find_repeated_sources({&*sources, 1}, manifest.record_size, repeated);
   const Status status = sources.ok() ? repeated.get_status() : sources.status();
-  if (!status.ok() && std::ranges::count(report.problems, get_message(status)) == 0) {
-    report.problems.push_back(get_message(status));
-  }
-  return absl::OkStatus();
+  const bool is_reported = std::ranges::count(report.problems, get_message(status)) > 0;
+  return is_reported ? Status() : record_problem(status, report);
 }
 
 // validate_manifest has checked the order of the ranges and continues_previous against the
@@ -407,15 +305,8 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
   RS_RETURN_IF_ERROR(check_unlisted_files(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_checksum_files(options.output_url, *manifest, report));
 
-  uint64_t total_bytes = 0;
-  for (const auto* files : {&range_files, &input_files}) {
-    for (const OptionalFile& file : *files) total_bytes += file ? get_work_bytes(*file) : 0;
-  }
-  ScanPlan plan(manifest->record_size, total_bytes);
-  plan.add_files(range_files, manifest->key,
-                 uint64_t{manifest->block_record_count} * manifest->record_size);
-  plan.add_files(input_files, "", 0);
-  RS_ASSIGN_OR_RETURN(const std::vector<proto::ScanSummary> summaries, plan.run_scans(run_tasks));
+  RS_ASSIGN_OR_RETURN(const std::vector<proto::ScanSummary> summaries,
+                      scan_files(*manifest, range_files, input_files, run_tasks));
   check_output(*manifest, range_files, summaries, report);
   if (!options.is_output_only) {
     check_input(std::span(summaries).subspan(range_files.size()), options.output_url, report);

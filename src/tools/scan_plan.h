@@ -1,0 +1,21 @@
+// Divides the files that `verify` reads into scan tasks.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "output/manifest.h"
+#include "tools/task_runner.h"
+
+namespace rangesort::tools {
+
+// Absent if the file cannot be read.
+using OptionalFile = std::optional<proto::InputFile>;
+
+// Returns one summary for each of `range_files`, and then one for each of `input_files`.
+Result<std::vector<proto::ScanSummary>> scan_files(const output::Manifest& manifest,
+                                                   const std::vector<OptionalFile>& range_files,
+                                                   const std::vector<OptionalFile>& input_files,
+                                                   const TaskRunner& run_tasks);
+
+}  // namespace rangesort::tools
