@@ -63,3 +63,16 @@ input and zstd output, the reduce phase takes 21 s on 32 VMs and 30 s on 128. On
 
 After 24 preparations on 32 VMs, the final command took 29.9 s, 0.40 F: 6.6 s for the largest stream
 of the last hour, and 21.1 s for the reduces.
+
+## 96 VMs
+
+375 GB of raw depot files, with F at 77.7 s. The series ended after one unverified run of each build, and
+their store caches differed, so the wall times cannot be compared.
+
+| Build | Store cache | Wall s | Map s | Reduce s | Reduce tail s | Read from scratch disks | Mean read |
+|---|---|---|---|---|---|---|---|
+| bfa6256 | Warm | 93.1 | 37.1 | 51.3 | 6.2 | 34 GB | 140 KiB |
+| 5bb761d | Cold | 109.8 | 52.3 | 50.5 | 1.8 | 18.5 GB | 112 KiB |
+
+The larger read cache (`read-cache-size.md`) therefore did not raise the mean read on VMs. The cause is not
+established.

@@ -104,3 +104,17 @@ The rest of the excess memory was heap. For 200,000 files on one worker of 64 Mi
 | and only two malloc arenas | 40 |
 | Instead 512 files for each map, not 4,096, and no digests in open runs | 24 to 26 |
 | Both | 13 |
+
+## After runs belong to files
+
+5bb761d against cf90d87 on an idle 32-core machine, in three alternating rounds. Each figure is the second
+sort of a new input; the first was verified. These are scan events, because 1.0 cannot generate depot files.
+
+| `bench/run.py` | 1.0, wall s | Now | 1.0, CPU s/GB | Now |
+|---|---|---|---|---|
+| `all-cores` | 4.31, 4.36, 4.35 | 3.52, 3.64, 3.16 | 6.48 | 5.24 |
+| `many-workers` | 8.63, 8.10, 7.66 | 8.11, 6.84, 7.12 | 9.21 | 6.87 |
+| The same on 32 workers of 256 MiB | 5.83, 5.79, 5.81 | 5.93, 5.39, 5.49 | 4.20 | 3.60 |
+
+`all-cores` has 1.24 times the speed of 1.0. 1,000 workers take 1.30 times as long as 32, and the target is 1.25.
+At the medians they lose 0.6 s in the maps and 0.8 s in the reduces.
