@@ -13,8 +13,6 @@ namespace {
 
 // Amortizes the latency of a request, and keeps kStorageConcurrency reads within 48 MiB.
 constexpr uint64_t kBufferBytes = kMiB;
-// A read within one buffer is a single small request. This many connections stay open between them.
-constexpr size_t kHeadConcurrency = 2 * kStorageConcurrency;
 
 Result<proto::SourceFile> digest_file(const proto::InputFile& file, uint32_t record_size,
                                       uint64_t max_bytes, const std::stop_token& stop_token) {
@@ -38,11 +36,10 @@ Result<std::vector<Result<proto::SourceFile>>> digest_files(
     std::span<const proto::InputFile* const> files, uint32_t record_size, uint64_t max_bytes,
     const std::stop_token& stop_token) {
   std::vector<Result<proto::SourceFile>> sources(files.size());
-  const size_t thread_count = max_bytes > kBufferBytes ? kStorageConcurrency : kHeadConcurrency;
   // A long read fills the zstd window, which has 128 MiB after `zstd --long`, so those are serial.
   for (const bool is_serial : {false, true}) {
-    RS_RETURN_IF_ERROR(
-        run_in_parallel(files.size(), is_serial ? 1 : thread_count, [&](size_t index, size_t) {
+    RS_RETURN_IF_ERROR(run_in_parallel(
+        files.size(), is_serial ? 1 : kStorageConcurrency, [&](size_t index, size_t) {
           const bool fills_window =
               max_bytes > kBufferBytes && files[index]->compression() == proto::COMPRESSION_ZSTD;
           if (fills_window != is_serial) return Status();
