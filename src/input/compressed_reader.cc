@@ -10,8 +10,6 @@
 namespace rangesort::input {
 namespace {
 
-// Bounds the time between progress reports, and stays in the L2 cache.
-constexpr uint64_t kSkipBufferBytes = 128 * kKiB;
 // Milliseconds of decompression, and as much resident memory in a window on the heap.
 constexpr uint64_t kMaxSampleSkipBytes = 2 * kMiB;
 // Two requests of 1 MiB, for commands that run up to 64 readers.
@@ -145,19 +143,8 @@ Status CompressedReader::open_extent(int extent_index, const std::function<Statu
     distance_bytes %=
         kMaxSampleSkipBytes / options_.format.record_size * options_.format.record_size;
   }
-  RS_RETURN_IF_ERROR(skip_bytes(header_end - start_offset + distance_bytes, on_skipped));
+  RS_RETURN_IF_ERROR(stream_->skip_content(header_end - start_offset + distance_bytes, on_skipped));
   return check_end();
-}
-
-Status CompressedReader::skip_bytes(uint64_t size_bytes,
-                                    const std::function<Status()>& on_skipped) {
-  for (std::vector<std::byte> buffer; size_bytes > 0; size_bytes -= buffer.size()) {
-    buffer.resize(std::min(size_bytes, kSkipBufferBytes));
-    RS_ASSIGN_OR_RETURN(const size_t read_bytes, stream_->read_content(buffer));
-    if (read_bytes < buffer.size()) break;
-    RS_RETURN_IF_ERROR(on_skipped());
-  }
-  return {};
 }
 
 Result<size_t> CompressedReader::read_records(std::span<std::byte> buffer) {
@@ -192,7 +179,8 @@ Status CompressedReader::check_end() {
   file_.set_header_bytes(std::min(content_bytes, file_.header_bytes()));
   file_.set_size_bytes(content_bytes - file_.header_bytes());
   file_.set_is_size_estimated(false);
-  return check_whole_records(file_, options_.format);
+  if (file_.size_bytes() % options_.format.record_size == 0) return {};
+  return check_file_head(file_, options_.format);
 }
 
 }  // namespace rangesort::input

@@ -55,7 +55,6 @@ class CompressedReader {
   };
 
   Status locate_frames(int begin_index, int end_index);
-  Status skip_bytes(uint64_t size_bytes, const std::function<Status()>& on_skipped);
   Status check_end();
 
   const storage::ExtentList& extents_;

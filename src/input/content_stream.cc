@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMagicBytes = 4;
 // Holds the first zstd block, and so usually all that read_content needs.
 constexpr uint64_t kHeadBufferBytes = 132 * kKiB;
+// Bounds the time between progress reports, and stays in the L2 cache.
+constexpr uint64_t kSkipBufferBytes = 128 * kKiB;
 
 // Returns the format whose signature `start` has, as far as it goes.
 proto::Compression identify_frame(std::string_view start) {
@@ -50,6 +52,16 @@ Result<size_t> ContentStream::read_content(std::span<std::byte> buffer) {
   peeked_content_.erase(0, peeked_bytes);
   RS_ASSIGN_OR_RETURN(const size_t decoded_bytes, decode_content(buffer.subspan(peeked_bytes)));
   return peeked_bytes + decoded_bytes;
+}
+
+Status ContentStream::skip_content(uint64_t size_bytes, absl::FunctionRef<Status()> on_skipped) {
+  for (std::vector<std::byte> buffer; size_bytes > 0; size_bytes -= buffer.size()) {
+    buffer.resize(std::min(size_bytes, kSkipBufferBytes));
+    RS_ASSIGN_OR_RETURN(const size_t read_bytes, read_content(buffer));
+    if (read_bytes < buffer.size()) break;
+    RS_RETURN_IF_ERROR(on_skipped());
+  }
+  return {};
 }
 
 Result<std::string_view> ContentStream::peek_content(size_t size_bytes) {
@@ -152,13 +164,7 @@ Status visit_content(const proto::InputFile& file, uint64_t offset_bytes, uint64
   std::vector<std::byte> stored_buffer(2 * std::max(kHeadBufferBytes, buffer.size()));
   Prefetcher prefetcher({{&file, 0, std::max(kHeadBufferBytes, size_bytes)}}, stored_buffer);
   ContentStream stream(file, {}, prefetcher, 0, {});
-  std::vector<std::byte> discarded;
-  for (uint64_t skip_bytes = file.header_bytes() + offset_bytes; skip_bytes > 0;) {
-    discarded.resize(std::min(skip_bytes, kHeadBufferBytes));
-    RS_ASSIGN_OR_RETURN(const size_t read_bytes, stream.read_content(discarded));
-    if (read_bytes < discarded.size()) return {};
-    skip_bytes -= read_bytes;
-  }
+  RS_RETURN_IF_ERROR(stream.skip_content(file.header_bytes() + offset_bytes, absl::OkStatus));
   for (size_t read_bytes = buffer.size(); size_bytes > 0 && read_bytes == buffer.size();
        size_bytes -= read_bytes) {
     RS_ASSIGN_OR_RETURN(read_bytes,

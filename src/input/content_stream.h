@@ -36,6 +36,9 @@ class ContentStream {
   // those of input_errors.h and of storage.
   Result<size_t> read_content(std::span<std::byte> buffer);
 
+  // Discards up to `size_bytes`, calling `on_skipped` meanwhile, whose error it returns.
+  Status skip_content(uint64_t size_bytes, absl::FunctionRef<Status()> on_skipped);
+
   // Returns what read_content will return next, valid until then: at least `size_bytes`, unless the
   // file ends first.
   Result<std::string_view> peek_content(size_t size_bytes);

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <tuple>
 
-#include "base/file_version.h"
 #include "base/parallel.h"
+#include "base/s3_url.h"
 #include "input/file_names.h"
 #include "input/record_framing.h"
 #include "proto/input_file.h"
@@ -19,59 +19,78 @@ namespace {
 // One round of concurrent reads finds a wrong --record-size or format before any work.
 constexpr size_t kInspectedFileCount = kStorageConcurrency;
 
-bool has_data_name(const proto::InputFile& file) {
-  return file.is_included() || classify_name(file.url()) == NameKind::kData;
+using Files = std::vector<const proto::InputFile*>;
+
+// Two paths name one file if device and inode are equal. The size and the times of the version must
+// agree too, because some network file systems do not have unique inode numbers.
+void check_distinct_files(std::span<const proto::InputFile> files, RefusalList& refusals) {
+  const auto get_key = [](const proto::InputFile* file) {
+    return std::tuple(file->device_id(), proto::get_stored_bytes(*file),
+                      std::string_view(file->version()));
+  };
+  const auto hash_key = [&](auto file) { return absl::HashOf(get_key(file)); };
+  const auto has_same_key = [&](auto left, auto right) { return get_key(left) == get_key(right); };
+  absl::flat_hash_set<std::string_view> urls(files.size());
+  // Stored keys would add a fifth to the memory of a listing.
+  absl::flat_hash_set<const proto::InputFile*, decltype(hash_key), decltype(has_same_key)>
+      first_files(files.size(), hash_key, has_same_key);
+  for (const proto::InputFile& file : files) {
+    if (!urls.insert(file.url()).second) {
+      refusals.add_refusal(file.url(), "is named twice");
+    } else if (!is_s3_url(file.url())) {
+      const auto [first, is_new] = first_files.insert(&file);
+      if (is_new) continue;
+      refusals.add_refusal(file.url(), "is named twice: it is the same file as {}",
+                           (*first)->url());
+    }
+  }
+}
+
+NameKind classify_file(const proto::InputFile& file) {
+  return file.is_included() ? NameKind::kData : classify_name(file.url());
 }
 
 // An unfinished upload is a bad file, since it may never be finished. --prepare leaves it for
 // later.
 void check_names(const proto::JobRequest& request, InputSelection& selection) {
-  std::erase_if(selection.files, [&](const ListedFile& listed) {
-    const std::string& url = listed.file.url();
-    if (has_data_name(listed.file)) return false;
-    const NameKind kind = classify_name(url);
+  std::erase_if(selection.files, [&](const proto::InputFile& file) {
+    const NameKind kind = classify_file(file);
     if (request.prepare() && kind == NameKind::kUpload) {
-      add_skipped_file(url, proto::SkippedFile::UNFINISHED, selection.skipped_files);
+      selection.add_skipped_file(file.url(), proto::SkippedFile::UNFINISHED);
       return true;
     }
     if (kind == NameKind::kUpload) {
-      selection.bad_files[url] = make_malformed_error(listed.file, describe_reserved_name(kind));
-    } else {
-      selection.refusals.add_refusal(url, "{}", describe_reserved_name(kind));
-      selection.bad_files.erase(url);
+      selection.bad_files[file.url()] = make_malformed_error(file, describe_reserved_name(kind));
+    } else if (kind != NameKind::kData) {
+      selection.refusals.add_refusal(file.url(), "{}", describe_reserved_name(kind));
+      selection.bad_files.erase(file.url());
     }
     return false;
   });
 }
 
-// Returns an error for each file with a malformed start. A map reports an unreadable file.
-std::vector<Status> inspect_files(std::span<const proto::InputFile* const> files,
-                                  const RecordFormat& format) {
-  std::vector<Status> errors(files.size());
+// Returns the files for which `check_file` fails, with their errors. Stops at an outage, for whose
+// end the maps wait.
+auto inspect_files(const Files& files, const auto& check_file) {
+  std::vector<std::pair<const proto::InputFile*, Status>> results(files.size());
   run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
-    Status status = check_file_head(*files[index], format);
-    if (is_malformed_input(status)) errors[index] = std::move(status);
-    return absl::OkStatus();
+    results[index] = {files[index], check_file(*files[index])};
+    return keep_outage(results[index].second);
   }).IgnoreError();
-  return errors;
+  std::erase_if(results, [](const auto& result) { return result.second.ok(); });
+  return results;
 }
 
 // A restored object keeps its storage class, so only a read tells whether it is available.
 void check_archived_files(InputSelection& selection) {
-  std::vector<const proto::InputFile*> files;
-  for (const auto& [file, identity] : selection.files) {
+  Files files;
+  for (const proto::InputFile& file : selection.files) {
     if (file.is_archived()) files.push_back(&file);
   }
-  std::vector<Status> errors(files.size());
-  run_in_parallel(files.size(), kStorageConcurrency, [&](size_t index, size_t) {
-    errors[index] = storage::check_readable(*files[index]);
-    return keep_outage(errors[index]);
-  }).IgnoreError();  // The maps wait for the end of an outage.
-  for (size_t index = 0; index < files.size(); ++index) {
-    if (!absl::IsPermissionDenied(errors[index])) continue;
-    selection.refusals.add_refusal(files[index]->url(),
-                                   "is archived; restore it, or skip it with --exclude ({})",
-                                   get_message(errors[index]));
+  for (const auto& [file, error] : inspect_files(files, storage::check_readable)) {
+    if (!absl::IsPermissionDenied(error)) continue;
+    selection.refusals.add_refusal(
+        file->url(), "is archived; restore it, or skip it with --exclude ({})", get_message(error));
   }
 }
 
@@ -79,63 +98,33 @@ void check_archived_files(InputSelection& selection) {
 
 void check_files(const proto::JobRequest& request, InputSelection& selection) {
   const RecordFormat format{request.record_size(), request.input_options().record_terminator()};
+  check_distinct_files(selection.files, selection.refusals);
   check_names(request, selection);
   check_archived_files(selection);
-  std::vector<const proto::InputFile*> uneven_files;
-  std::vector<const proto::InputFile*> record_files;
-  for (const auto& [file, identity] : selection.files) {
-    if (!file.sorted_output_url().empty() || !has_data_name(file) ||
+  Files record_files;
+  Files sample;
+  for (const proto::InputFile& file : selection.files) {
+    if (!file.sorted_output_url().empty() || classify_file(file) != NameKind::kData ||
         selection.bad_files.contains(file.url()) || proto::is_empty_file(file))
       continue;
     if (proto::get_stored_bytes(file) == 0) {
       selection.bad_files[file.url()] = make_malformed_error(
           file, "size_bytes=0: a compressed file is never empty, so it is truncated");
+    } else if (file.size_bytes() % format.record_size != 0) {
+      selection.bad_files[file.url()] = make_size_error(file, format);
+      if (sample.size() < RefusalList::kMaxShownCount) sample.push_back(&file);  // For its cause.
     } else {
-      (file.size_bytes() % format.record_size == 0 ? record_files : uneven_files).push_back(&file);
+      record_files.push_back(&file);
     }
   }
-  const std::vector<Status> causes = inspect_files(
-      std::span(uneven_files).first(std::min(uneven_files.size(), RefusalList::kMaxShownCount)),
-      format);
-  for (size_t index = 0; index < uneven_files.size(); ++index) {
-    const proto::InputFile& file = *uneven_files[index];
-    selection.bad_files[file.url()] = make_malformed_error(
-        file, describe_uneven_size(file, format, index < causes.size() ? causes[index] : Status()));
+  const size_t count = std::min(record_files.size(), kInspectedFileCount);
+  for (size_t index = 0; index < count; ++index) {
+    sample.push_back(record_files[index * record_files.size() / count]);
   }
-  std::vector<const proto::InputFile*> sample(std::min(record_files.size(), kInspectedFileCount));
-  for (size_t index = 0; index < sample.size(); ++index) {
-    sample[index] = record_files[index * record_files.size() / sample.size()];
-  }
-  const std::vector<Status> errors = inspect_files(sample, format);
-  for (size_t index = 0; index < sample.size(); ++index) {
-    if (!errors[index].ok()) selection.bad_files[sample[index]->url()] = errors[index];
-  }
-}
-
-// Two paths name one file if device and inode are equal. Size and modification time must agree too,
-// because some network file systems do not have unique inode numbers.
-void check_distinct_files(const std::vector<ListedFile>& files, RefusalList& refusals) {
-  const auto get_key = [](const ListedFile* listed) {
-    return std::tuple(listed->identity, proto::get_stored_bytes(listed->file),
-                      get_version_time_or_etag(listed->file.version()));
-  };
-  const auto hash_key = [&](const ListedFile* file) { return absl::HashOf(get_key(file)); };
-  const auto has_same_key = [&](const ListedFile* left, const ListedFile* right) {
-    return get_key(left) == get_key(right);
-  };
-  absl::flat_hash_set<std::string_view> urls(files.size());
-  // Stored keys would add a fifth to the memory of a listing.
-  absl::flat_hash_set<const ListedFile*, decltype(hash_key), decltype(has_same_key)> first_files(
-      files.size(), hash_key, has_same_key);
-  for (const ListedFile& listed : files) {
-    const std::string& url = listed.file.url();
-    if (!urls.insert(url).second) {
-      refusals.add_refusal(url, "is named twice");
-    } else if (listed.identity != storage::FileIdentity()) {
-      const auto [first, is_new] = first_files.insert(&listed);
-      if (is_new) continue;
-      refusals.add_refusal(url, "is named twice: it is the same file as {}", (*first)->file.url());
-    }
+  const auto check_head = [&](const auto& file) { return check_file_head(file, format); };
+  for (const auto& [file, error] : inspect_files(sample, check_head)) {
+    // A map reports an unreadable file.
+    if (is_malformed_input(error)) selection.bad_files[file->url()] = error;
   }
 }
 

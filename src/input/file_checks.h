@@ -1,9 +1,6 @@
 // Finds the selected files that are no complete files of records, or are selected twice.
 #pragma once
 
-#include <vector>
-
-#include "base/refusal_list.h"
 #include "input/input_selection.h"
 
 namespace rangesort::input {
@@ -11,7 +8,5 @@ namespace rangesort::input {
 // Checks the name and the size of every file, and the start of a few. Maps check all content.
 // Adds to the refusals and the bad files. For --prepare, skips unfinished uploads.
 void check_files(const proto::JobRequest& request, InputSelection& selection);
-
-void check_distinct_files(const std::vector<ListedFile>& files, RefusalList& refusals);
 
 }  // namespace rangesort::input

@@ -26,7 +26,7 @@ Result<InheritedLateFiles> find_inherited_late_files(
   for (const proto::InputFile& file : pinned_files) known_urls.insert(file.url());
   const output::OutputSources sources{
       .files = {provenance.inherited_sources().begin(), provenance.inherited_sources().end()}};
-  std::vector<ListedFile> listed_files;
+  std::vector<proto::InputFile> listed_files;
   std::vector<size_t> origin_ends;
   for (const proto::Origin& origin : provenance.origins()) {
     proto::JobRequest request;
@@ -46,24 +46,24 @@ Result<InheritedLateFiles> find_inherited_late_files(
                       origin.url(), get_message(status));
     }
     if (!selection.ok()) continue;
-    for (ListedFile& listed : selection->files) {
-      if (listed.file.sorted_output_url().empty() && !proto::is_empty_file(listed.file) &&
-          known_urls.insert(listed.file.url()).second) {
-        listed_files.push_back(std::move(listed));
+    for (proto::InputFile& file : selection->files) {
+      if (file.sorted_output_url().empty() && !proto::is_empty_file(file) &&
+          known_urls.insert(file.url()).second) {
+        listed_files.push_back(std::move(file));
       }
     }
     origin_ends.push_back(listed_files.size());
   }
-  RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
-                      match_files(find_source_files(listed_files), {&sources, 1}, record_size,
-                                  ReadDepth::kCopies, context));
+  RS_ASSIGN_OR_RETURN(
+      const std::vector<FileMatch> matches,
+      match_files(listed_files, {&sources, 1}, record_size, ReadDepth::kCopies, context));
   size_t begin_index = 0;
   for (const size_t end_index : origin_ends) {
     const bool has_source = std::ranges::any_of(
         std::span(matches).subspan(begin_index, end_index - begin_index), is_identical);
     for (size_t index = begin_index; has_source && index < end_index; ++index) {
       if (!is_identical(matches[index]) && !matches[index].is_empty) {
-        late.files.push_back(listed_files[index].file);
+        late.files.push_back(listed_files[index]);
       }
     }
     begin_index = end_index;
@@ -78,12 +78,9 @@ Result<std::optional<std::vector<proto::InputFile>>> find_corrected_input(
   RS_ASSIGN_OR_RETURN(const output::OutputSources sources,
                       output::read_sources(output_url, manifest));
   if (!sources.has_earlier_output) return std::nullopt;
-  std::vector<const proto::InputFile*> candidates;
-  candidates.reserve(files.size());
-  for (const proto::InputFile& file : files) candidates.push_back(&file);
   RS_ASSIGN_OR_RETURN(
       const std::vector<FileMatch> matches,
-      match_files(candidates, {&sources, 1}, manifest.record_size, ReadDepth::kCopies, context));
+      match_files(files, {&sources, 1}, manifest.record_size, ReadDepth::kCopies, context));
   std::vector<proto::InputFile> held_files;
   absl::flat_hash_set<const proto::SourceFile*> found_sources;
   for (size_t index = 0; index < files.size(); ++index) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "input/listing_context.h"
+#include "input/source_matching.h"
 #include "proto/job.pb.h"
 
 namespace rangesort::input {

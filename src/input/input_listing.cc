@@ -37,7 +37,7 @@ constexpr std::array<std::string_view, 6> kSkipReasons = {
 Status refuse_held_files(const proto::JobRequest& request,
                          std::span<const output::OutputSources> outputs, InputSelection& selection,
                          const ListingContext& context) {
-  const std::vector<const proto::InputFile*> files = find_source_files(selection.files);
+  const std::vector<proto::InputFile>& files = selection.files;
   RS_ASSIGN_OR_RETURN(
       const std::vector<FileMatch> matches,
       match_files(files, outputs, request.record_size(), ReadDepth::kHeads, context));
@@ -47,7 +47,7 @@ Status refuse_held_files(const proto::JobRequest& request,
     if (match.relation == sort::Relation::kDifferent ||
         (may_skip && match.source.file->has_digest()))
       continue;
-    const proto::SourceFile file = proto::make_source_file(*files[index]);
+    const proto::SourceFile file = proto::make_source_file(files[index]);
     sort::refuse_duplicate({&file}, match.source, match.relation, selection.refusals);
   }
   return absl::OkStatus();
@@ -98,17 +98,17 @@ void settle_bad_files(const proto::JobRequest& request, InputSelection& selectio
   const size_t bad_count = selection.bad_files.size();
   const bool is_allowed =
       request.prepare() || bad_count <= request.input_options().max_bad_file_count();
-  std::erase_if(selection.files, [&](const ListedFile& listed) {
-    const auto entry = selection.bad_files.find(listed.file.url());
+  std::erase_if(selection.files, [&](const proto::InputFile& listed) {
+    const auto entry = selection.bad_files.find(listed.url());
     if (entry == selection.bad_files.end()) return false;
     const Status& error = entry->second;
     // A range file of an output has a checksum.
-    if (!is_allowed || listed.file.checksum() != 0) {
+    if (!is_allowed || listed.checksum() != 0) {
       selection.refusals.add_error(error);
       return false;
     }
     proto::BadFile& file = *listing.provenance.add_bad_files();
-    file.set_url(listed.file.url());
+    file.set_url(listed.url());
     file.set_code(proto::convert_to_job_error(is_malformed_input(error)
                                                   ? proto::ErrorCode::kInputMalformed
                                                   : proto::ErrorCode::kInputUnreadable,
@@ -139,18 +139,10 @@ void report_unused_patterns(const proto::InputOptions& options, const InputSelec
 }
 
 void record_skipped_files(InputSelection& selection, InputListing& listing) {
-  listing.sorted_urls = std::move(selection.sorted_urls);
   if (!listing.sorted_urls.empty()) {
     listing.notices.push_back(
         fmt::format("skipped file_count={} that the outputs in --exclude-sorted already hold",
                     listing.sorted_urls.size()));
-  }
-  for (proto::SourceFile& source : selection.removed_sources) {
-    source.clear_digest();
-    *listing.provenance.add_removed_sources() = std::move(source);
-  }
-  for (proto::SourceFile& file : selection.compared_files) {
-    *listing.provenance.add_compared_files() = std::move(file);
   }
   std::array<size_t, kSkipReasons.size()> counts{};
   for (proto::SkippedFile& file : selection.skipped_files) {
@@ -233,8 +225,9 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
   }
   RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request, context));
   InputListing listing{.notices = std::move(selection.notices),
+                       .provenance = std::move(selection.provenance),
+                       .sorted_urls = std::move(selection.sorted_urls),
                        .is_complete = selection.omissions.get_count() == 0};
-  check_distinct_files(selection.files, selection.refusals);
   check_files(request, selection);
   RS_RETURN_IF_ERROR(convert_to_refusal(inherit_sources(request, selection, listing, context)));
   settle_bad_files(request, selection, listing);
@@ -243,10 +236,10 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
   for (const ListedOutput& output : selection.outputs) {
     if (!output.manifest.columns.empty()) listing.columns.insert(output.manifest.columns);
   }
-  listing.files.reserve(selection.files.size());
-  for (ListedFile& listed : selection.files) {
-    listing.total_bytes += listed.file.size_bytes();
-    listing.files.push_back(std::move(listed.file));
+  listing.files = std::move(selection.files);
+  for (proto::InputFile& file : listing.files) {
+    listing.total_bytes += file.size_bytes();
+    file.clear_device_id();
   }
   RS_RETURN_IF_ERROR(check_list_size(listing));
   RefusalList refusals = selection.omissions;
@@ -269,12 +262,9 @@ Result<InputListing> list_inputs(const proto::JobRequest& request) {
 Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
   RS_ASSIGN_OR_RETURN(const InputSelection selection, select_inputs(job.request(), {.job = &job}));
   RS_RETURN_IF_ERROR(selection.omissions.get_status());
-  std::vector<const proto::InputFile*> files;
-  files.reserve(selection.files.size());
-  absl::flat_hash_map<std::string_view, const proto::InputFile*> files_by_url(
-      selection.files.size());
-  for (const ListedFile& listed : selection.files)
-    files_by_url[listed.file.url()] = files.emplace_back(&listed.file);
+  const std::vector<proto::InputFile>& files = selection.files;
+  absl::flat_hash_map<std::string_view, const proto::InputFile*> files_by_url(files.size());
+  for (const proto::InputFile& file : files) files_by_url[file.url()] = &file;
   InputChanges changes;
   const proto::PinnedInputs inputs(job);
   for (const proto::InputFile& pinned : inputs.get_files()) {
@@ -286,14 +276,9 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
     }
   }
   changes.late_urls = proto::find_late_urls(job, files);
-  if (job.provenance().origins().empty()) return changes;
-
-  std::vector<proto::InputFile> known_files;
-  known_files.reserve(files.size());
-  for (const proto::InputFile* const file : files) known_files.emplace_back().set_url(file->url());
   RS_ASSIGN_OR_RETURN(
       InheritedLateFiles late,
-      find_inherited_late_files(job.provenance(), known_files, job.request().record_size(), {}));
+      find_inherited_late_files(job.provenance(), files, job.request().record_size(), {}));
   for (const proto::InputFile& file : late.files) changes.late_urls.push_back(file.url());
   changes.warning = std::move(late.warning);
   return changes;

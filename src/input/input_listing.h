@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "input/listing_context.h"
+#include "input/source_matching.h"
 #include "proto/state.pb.h"
 
 namespace rangesort::input {

@@ -123,7 +123,7 @@ Result<size_t> InputReader::read_raw_extents(std::span<std::byte> buffer) {
     if (proto::is_compressed(extent.file())) break;
     Read& read = reads.emplace_back(Read{&extent, index == extent_index_ ? added_bytes_ : 0});
     if (extent.size_bytes() % options_.format.record_size != 0) {
-      read.status = check_whole_records(extent.file(), options_.format);
+      read.status = check_file_head(extent.file(), options_.format);
       read.status.Update(absl::InternalError("an extent is not whole records"));
     } else {
       read.records =

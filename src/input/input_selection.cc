@@ -74,10 +74,15 @@ void check_not_empty(const proto::JobRequest& request, const std::string& url,
       kReasonNoFiles));
 }
 
+template <typename Element>
+void append_elements(std::vector<Element> source, std::vector<Element>& target) {
+  if (target.empty()) return target.swap(source);
+  std::ranges::move(source, std::back_inserter(target));
+}
+
 // Expands a repeated URL only once.
-Result<std::vector<UrlExpansion>> expand_urls(const proto::JobRequest& request,
-                                              InputSelection& selection,
-                                              const ListingContext& context) {
+Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
+                   const ListingContext& context) {
   RefusalList& refusals = selection.refusals;
   absl::flat_hash_set<std::string_view> urls;
   std::vector<const std::string*> distinct_urls;
@@ -101,10 +106,17 @@ Result<std::vector<UrlExpansion>> expand_urls(const proto::JobRequest& request,
         return absl::OkStatus();
       }));
   for (size_t index = 0; index < expansions.size(); ++index) {
-    check_output_outside(request.output_url(), *distinct_urls[index], expansions[index], refusals);
-    check_not_empty(request, *distinct_urls[index], expansions[index], selection);
+    UrlExpansion& expansion = expansions[index];
+    check_output_outside(request.output_url(), *distinct_urls[index], expansion, refusals);
+    check_not_empty(request, *distinct_urls[index], expansion, selection);
+    append_elements(std::move(expansion.files), selection.files);
+    append_elements(std::move(expansion.outputs), selection.outputs);
+    append_elements(std::move(expansion.directory_urls), selection.directory_urls);
+    append_elements(std::move(expansion.possible_prefixes), selection.possible_prefixes);
+    append_elements(std::move(expansion.skipped_files), selection.skipped_files);
+    selection.omissions.add_list(expansion.omissions);
   }
-  return expansions;
+  return {};
 }
 
 // The range files of an output have no header, and an empty file needs none.
@@ -131,29 +143,28 @@ Status skip_headers(const proto::InputOptions& options, InputSelection& selectio
   const size_t thread_count = prefix.empty() ? 1 : kListingConcurrency;
   RS_RETURN_IF_ERROR(run_in_parallel(errors.size(), thread_count, [&](size_t index, size_t) {
     if (context.stop_token.stop_requested()) return absl::CancelledError("the client has left");
-    errors[index] = skip_header(selection.files[index].file);
+    errors[index] = skip_header(selection.files[index]);
     return keep_outage(errors[index]);
   }));
   for (size_t index = 0; index < errors.size(); ++index) {
-    if (!errors[index].ok()) selection.bad_files[selection.files[index].file.url()] = errors[index];
+    if (!errors[index].ok()) selection.bad_files[selection.files[index].url()] = errors[index];
   }
   return {};
 }
 
 // An object that is named unlike the data files, such as `depot-b` or `depot.fr`, may hide a
 // prefix.
-void refuse_possible_prefixes(const std::vector<storage::FileInfo>& objects,
-                              InputSelection& selection) {
-  if (objects.empty()) return;
+void refuse_possible_prefixes(InputSelection& selection) {
+  if (selection.possible_prefixes.empty()) return;
   absl::flat_hash_set<std::string_view> data_extensions;
   absl::flat_hash_set<std::string> data_directory_urls;
-  for (const auto& [file, identity] : selection.files) {
+  for (const proto::InputFile& file : selection.files) {
     if (proto::is_empty_file(file) || !file.sorted_output_url().empty()) continue;
     data_extensions.insert(get_extension(file.url()));
     data_directory_urls.insert(storage::get_parent_url(file.url()));
   }
   data_extensions.erase("");
-  for (const storage::FileInfo& object : objects) {
+  for (const storage::FileInfo& object : selection.possible_prefixes) {
     const std::string_view extension = get_extension(object.url);
     if (data_extensions.contains(extension)) continue;
     if (data_extensions.empty() &&
@@ -173,32 +184,15 @@ void refuse_possible_prefixes(const std::vector<storage::FileInfo>& objects,
   }
 }
 
-template <typename Element>
-void append_elements(std::vector<Element> source, std::vector<Element>& target) {
-  if (target.empty()) return target.swap(source);
-  std::ranges::move(source, std::back_inserter(target));
-}
-
 Result<InputSelection> select_files(const proto::JobRequest& request,
                                     const ListingContext& context) {
   InputSelection selection;
   // The input lists come first, so that their text is freed before the listing takes memory.
   RS_ASSIGN_OR_RETURN(const auto excluded_outputs, read_excluded_sources(request, selection));
   if (!excluded_outputs.empty()) release_free_memory();
-  RS_ASSIGN_OR_RETURN(std::vector<UrlExpansion> expansions,
-                      expand_urls(request, selection, context));
-  absl::flat_hash_set<std::string> read_directory_urls;
-  std::vector<storage::FileInfo> possible_prefixes;
-  for (UrlExpansion& expansion : expansions) {
-    append_elements(std::move(expansion.possible_prefixes), possible_prefixes);
-    append_elements(std::move(expansion.files), selection.files);
-    append_elements(std::move(expansion.outputs), selection.outputs);
-    append_elements(std::move(expansion.skipped_files), selection.skipped_files);
-    selection.omissions.add_list(expansion.omissions);
-    read_directory_urls.insert(expansion.directory_urls.begin(), expansion.directory_urls.end());
-  }
-  refuse_possible_prefixes(possible_prefixes, selection);
-  RS_RETURN_IF_ERROR(identify_outputs(request.input_options(), read_directory_urls, selection));
+  RS_RETURN_IF_ERROR(expand_urls(request, selection, context));
+  refuse_possible_prefixes(selection);
+  RS_RETURN_IF_ERROR(identify_outputs(request.input_options(), selection));
   RS_RETURN_IF_ERROR(skip_headers(request.input_options(), selection, context));
   RS_RETURN_IF_ERROR(exclude_sorted_files(request, excluded_outputs, selection, context));
   return selection;
@@ -245,14 +239,6 @@ Result<std::vector<output::OutputSources>> read_all_sources(std::span<const List
     all_sources.push_back(*std::move(sources));
   }
   return all_sources;
-}
-
-std::vector<const proto::InputFile*> find_source_files(const std::vector<ListedFile>& files) {
-  std::vector<const proto::InputFile*> source_files;
-  for (const ListedFile& listed : files) {
-    if (listed.file.sorted_output_url().empty()) source_files.push_back(&listed.file);
-  }
-  return source_files;
 }
 
 Status convert_to_refusal(const Status& status) {

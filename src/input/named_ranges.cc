@@ -1,6 +1,7 @@
 #include "input/named_ranges.h"
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -97,14 +98,15 @@ Status identify_range_files(const proto::InputOptions& options, const std::strin
 
 }  // namespace
 
-Status identify_outputs(const proto::InputOptions& options,
-                        const absl::flat_hash_set<std::string>& read_directory_urls,
-                        InputSelection& selection) {
+Status identify_outputs(const proto::InputOptions& options, InputSelection& selection) {
+  // These have been checked as a whole.
+  const std::set<std::string_view> directory_urls(selection.directory_urls.begin(),
+                                                  selection.directory_urls.end());
   std::map<std::string, std::vector<proto::InputFile*>> files_by_output;
-  for (ListedFile& listed : selection.files) {
-    if (!listed.file.sorted_output_url().empty()) continue;
-    const std::optional<std::string> url = output::get_range_output_url(listed.file.url());
-    if (url && !read_directory_urls.contains(*url)) files_by_output[*url].push_back(&listed.file);
+  for (proto::InputFile& file : selection.files) {
+    if (!file.sorted_output_url().empty()) continue;
+    const std::optional<std::string> url = output::get_range_output_url(file.url());
+    if (url && !directory_urls.contains(*url)) files_by_output[*url].push_back(&file);
   }
   for (const auto& [url, files] : files_by_output) {
     RS_RETURN_IF_ERROR(identify_range_files(options, url, files, selection));

@@ -25,7 +25,8 @@ class FramingChecker {
   static uint64_t get_block_bytes(uint32_t record_size);
 
   // `file` must outlive the checker.
-  FramingChecker(const proto::InputFile& file, uint64_t offset_bytes, const RecordFormat& format);
+  FramingChecker(const proto::InputFile& file, uint64_t offset_bytes, const RecordFormat& format)
+      : file_(file), offset_bytes_(offset_bytes), format_(format) {}
 
   // Checks the whole records that follow those of the previous call.
   Status check_records(std::string_view records);
@@ -36,10 +37,9 @@ class FramingChecker {
   Status report_misframed_record(uint64_t offset_bytes, std::string_view following_bytes);
 
   const proto::InputFile& file_;
-  const uint64_t begin_offset_bytes_;
   uint64_t offset_bytes_;
   RecordFormat format_;
-  const bool is_automatic_;
+  bool is_first_block_ = true;
 };
 
 // Refuses a file whose content, header included, starts with a `head` that identify_format knows.
@@ -48,14 +48,12 @@ Status check_signature(const proto::InputFile& file, std::string_view head);
 // Reads the header of `file`, if it has one, and checks its signature.
 Status check_header_signature(const proto::InputFile& file);
 
-// Reads the start of `file` and checks it as a map would. Its size may be any, or unknown.
+// Reads the start of `file` and checks it as a map would. Its size may be unknown. A size that is
+// not whole records is always an error, whose likely cause the start may show.
 Status check_file_head(const proto::InputFile& file, const RecordFormat& format);
 
-// Returns an error with the likely cause unless the size of `file` is whole records.
-Status check_whole_records(const proto::InputFile& file, const RecordFormat& format);
-
-// Returns why the size of `file` is not whole records. `head_status` is from check_file_head.
-std::string describe_uneven_size(const proto::InputFile& file, const RecordFormat& format,
-                                 const Status& head_status);
+// The size of `file` is not whole records. `head_status` may give the cause.
+Status make_size_error(const proto::InputFile& file, const RecordFormat& format,
+                       const Status& head_status = {});
 
 }  // namespace rangesort::input

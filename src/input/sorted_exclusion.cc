@@ -59,27 +59,22 @@ class SortedExclusion {
 
   Status exclude_files(const ListingContext& context) {
     RS_RETURN_IF_ERROR(find_held_outputs());
-    const std::vector<const proto::InputFile*> files = find_source_files(selection_.files);
+    std::vector<proto::InputFile>& files = selection_.files;
     RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
                         match_files(files, excluded_outputs_, request_.record_size(),
-                                    ReadDepth::kCopies, context, &selection_.compared_files));
-    absl::flat_hash_set<const proto::InputFile*> held_files;
+                                    ReadDepth::kCopies, context, &selection_.provenance));
+    std::vector<bool> is_sorted(files.size());
     for (size_t index = 0; index < files.size(); ++index) {
-      if (is_held(*files[index], matches[index])) held_files.insert(files[index]);
+      is_sorted[index] = apply_match(files[index], matches[index]);
     }
     check_missing_sources();
-    std::vector<ListedFile> late_files;
-    for (ListedFile& listed : selection_.files) {
-      if (held_files.contains(&listed.file) ||
-          held_output_urls_.contains(listed.file.sorted_output_url())) {
-        selection_.sorted_urls.push_back(listed.file.url());
+    for (size_t index = 0; proto::InputFile & file : std::exchange(files, {})) {
+      if (is_sorted[index++]) {
+        selection_.sorted_urls.push_back(std::move(*file.mutable_url()));
       } else {
-        listed.file.set_is_refused(refused_urls_.contains(listed.file.url()) ||
-                                   refused_urls_.contains(listed.file.sorted_output_url()));
-        late_files.push_back(std::move(listed));
+        files.push_back(std::move(file));
       }
     }
-    selection_.files = std::move(late_files);
     std::erase_if(selection_.outputs, [&](const ListedOutput& output) {
       return held_output_urls_.contains(output.url);
     });
@@ -128,13 +123,17 @@ class SortedExclusion {
       if (is_held) held_output_urls_.insert(all_sources[index].output_url);
       if (is_held || keeps_duplicates_ || overlaps.get_count() == 0) continue;
       selection_.refusals.add_list(overlaps);
-      refused_urls_.insert(all_sources[index].output_url);
+      refused_output_urls_.insert(all_sources[index].output_url);
     }
     return absl::OkStatus();
   }
 
-  // Returns whether `file` needs no sorting.
-  bool is_held(const proto::InputFile& file, const FileMatch& match) {
+  // Returns whether `file` needs no sorting, and records why it is skipped, bad or refused.
+  bool apply_match(proto::InputFile& file, const FileMatch& match) {
+    if (!file.sorted_output_url().empty()) {
+      file.set_is_refused(refused_output_urls_.contains(file.sorted_output_url()));
+      return held_output_urls_.contains(file.sorted_output_url());
+    }
     // A leftover upload is the start of the file that was sorted. check_files reports it.
     if (match.relation != Relation::kEqual && !file.is_included() &&
         classify_name(file.url()) == NameKind::kUpload) {
@@ -142,7 +141,7 @@ class SortedExclusion {
     }
     if (!match.error.ok()) {
       selection_.bad_files.try_emplace(file.url(), match.error);
-      refused_urls_.insert(file.url());
+      file.set_is_refused(true);
     }
     if (match.relation == Relation::kDifferent) {
       unmatched_files_[remove_compression_extension(file.url())] = &file;
@@ -155,7 +154,7 @@ class SortedExclusion {
                                   remove_compression_extension(file.url());
       refuse_changed_file(file, match.source, is_certain ? "has" : "may have");
     } else if (match.source.file->url() != file.url()) {
-      add_skipped_file(file.url(), proto::SkippedFile::SORTED, selection_.skipped_files);
+      selection_.add_skipped_file(file.url(), proto::SkippedFile::SORTED);
     }
     return match.relation == Relation::kEqual;
   }
@@ -167,7 +166,8 @@ class SortedExclusion {
         if (found_contents_.contains(get_content_key(source))) continue;
         const auto entry = unmatched_files_.find(remove_compression_extension(source.url()));
         if (entry == unmatched_files_.end()) {
-          if (is_selected(request_, source.url())) selection_.removed_sources.push_back(source);
+          if (!is_selected(request_, source.url())) continue;
+          (*selection_.provenance.add_removed_sources() = source).clear_digest();
         } else if (!selection_.bad_files.contains(entry->second->url())) {
           refuse_changed_file(*entry->second, {&source, 0, output.output_url}, "has");
         }
@@ -175,10 +175,10 @@ class SortedExclusion {
     }
   }
 
-  void refuse_changed_file(const proto::InputFile& file, const sort::Source& source,
+  void refuse_changed_file(proto::InputFile& file, const sort::Source& source,
                            std::string_view verb) {
     if (keeps_duplicates_) return;
-    refused_urls_.insert(file.url());
+    file.set_is_refused(true);
     selection_.refusals.add_refusal(
         file.url(),
         "{} changed since output={} read it{}: size_bytes={} version={}, was size_bytes={} "
@@ -195,10 +195,10 @@ class SortedExclusion {
   InputSelection& selection_;
   const bool keeps_duplicates_;
   absl::flat_hash_set<std::string> held_output_urls_;
-  absl::flat_hash_set<std::string> refused_urls_;  // Of files and outputs.
+  absl::flat_hash_set<std::string> refused_output_urls_;
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> found_contents_;
-  absl::flat_hash_map<std::string_view, const proto::InputFile*>
-      unmatched_files_;  // By URL without .gz or .zst.
+  // By URL without .gz or .zst.
+  absl::flat_hash_map<std::string_view, proto::InputFile*> unmatched_files_;
 };
 
 }  // namespace

@@ -32,7 +32,7 @@ size_t hash_head(const proto::ContentDigest& digest) {
 
 class FileMatcher {
  public:
-  FileMatcher(std::span<const proto::InputFile* const> files,
+  FileMatcher(std::span<const proto::InputFile> files,
               std::span<const output::OutputSources> outputs, uint32_t record_size,
               const ListingContext& context)
       : files_(files),
@@ -58,10 +58,10 @@ class FileMatcher {
     }
   }
 
-  Result<std::vector<FileMatch>> match_files(ReadDepth depth,
-                                             std::vector<proto::SourceFile>* compared_files) && {
+  Result<std::vector<FileMatch>> match_files(ReadDepth depth, proto::Provenance* provenance) && {
     std::vector<size_t> indexes;
     for (size_t index = 0; index < files_.size(); ++index) {
+      if (!files_[index].sorted_output_url().empty()) continue;
       if (!match_unchanged_file(index)) indexes.push_back(index);
     }
     const size_t batch_size = std::max(kMinBatchFileCount, sources_.size());
@@ -71,7 +71,7 @@ class FileMatcher {
     }
     std::vector<size_t> copy_indexes;
     for (const size_t index : indexes) {
-      const proto::InputFile& file = *files_[index];
+      const proto::InputFile& file = files_[index];
       const Relation relation = matches_[index].relation;
       if (relation == Relation::kDifferent && !has_known_head_[index]) {
         RS_RETURN_IF_ERROR(match_sources_without_digest(index));
@@ -82,7 +82,7 @@ class FileMatcher {
       }
     }
     RS_RETURN_IF_ERROR(match_contents(
-        copy_indexes, (max_source_bytes_ / record_size_ + 1) * record_size_, compared_files));
+        copy_indexes, (max_source_bytes_ / record_size_ + 1) * record_size_, provenance));
     return std::move(matches_);
   }
 
@@ -105,7 +105,7 @@ class FileMatcher {
   }
 
   bool match_unchanged_file(size_t index) {
-    const proto::InputFile& file = *files_[index];
+    const proto::InputFile& file = files_[index];
     return match_first(index, by_name_, remove_compression_extension(file.url()), Relation::kEqual,
                        [&](const proto::SourceFile& source) {
                          return proto::get_stored_bytes(source) == proto::get_stored_bytes(file) &&
@@ -115,7 +115,7 @@ class FileMatcher {
 
   // A rename or a chmod keeps the inode and the modification time, or the ETag.
   bool match_renamed_file(size_t index) {
-    const proto::InputFile& file = *files_[index];
+    const proto::InputFile& file = files_[index];
     if (matches_[index].relation == Relation::kDifferent) return false;
     const proto::SourceFile& source = *matches_[index].source.file;
     const bool is_renamed = proto::get_stored_bytes(source) == proto::get_stored_bytes(file) &&
@@ -127,7 +127,7 @@ class FileMatcher {
   // Release 1.0 recorded no digest. Different files can have one modification time, so that
   // suggests a rename only if the source has gone.
   Status match_sources_without_digest(size_t index) {
-    const proto::InputFile& file = *files_[index];
+    const proto::InputFile& file = files_[index];
     const bool is_object = is_s3_url(file.url());
     Status status;
     const auto is_moved = [&](const proto::SourceFile& source) {
@@ -161,35 +161,32 @@ class FileMatcher {
 
   // Compares up to `max_bytes` of each of these files with the sources.
   Status match_contents(std::span<const size_t> indexes, uint64_t max_bytes,
-                        std::vector<proto::SourceFile>* whole_files) {
+                        proto::Provenance* provenance) {
     if (indexes.empty()) return {};
     std::vector<Result<proto::SourceFile>> contents(indexes.size());
     std::vector<const proto::InputFile*> unknown_files;
     for (size_t index = 0; index < indexes.size(); ++index) {
-      if (auto known = find_known_digest(*files_[indexes[index]])) {
+      if (auto known = find_known_digest(files_[indexes[index]])) {
         contents[index] = *std::move(known);
       } else {
-        unknown_files.push_back(files_[indexes[index]]);
+        unknown_files.push_back(&files_[indexes[index]]);
       }
     }
     RS_ASSIGN_OR_RETURN(auto digests,
                         digest_files(unknown_files, record_size_, max_bytes, stop_token_));
     auto digest = digests.begin();
-    for (Result<proto::SourceFile>& content : contents) {
-      if (!content.ok()) content = std::move(*digest++);
-      if (whole_files != nullptr && content.ok() && content->size_bytes() != max_bytes) {
-        whole_files->push_back(*content);
-      }
-    }
     std::vector<sort::Source> sources = sources_;
     for (size_t index = 0; index < indexes.size(); ++index) {
       Result<proto::SourceFile>& content = contents[index];
+      if (!content.ok()) content = std::move(*digest++);
+      const bool is_head_only = content.ok() && content->size_bytes() == max_bytes;
+      if (provenance != nullptr && content.ok() && !is_head_only) {
+        *provenance->add_compared_files() = *content;
+      }
       matches_[indexes[index]] = {.is_empty = content.ok() && content->size_bytes() == 0,
                                   .error = content.status()};
       if (!content.ok()) content = proto::SourceFile();
-      sources.push_back({.file = &*content,
-                         .group_index = 1,
-                         .is_head_only = content->size_bytes() == max_bytes});
+      sources.push_back({.file = &*content, .group_index = 1, .is_head_only = is_head_only});
     }
     const std::vector<sort::SourceMatch> matches = sort::match_sources(sources, record_size_);
     for (size_t index = 0; index < indexes.size(); ++index) {
@@ -203,7 +200,7 @@ class FileMatcher {
     return {};
   }
 
-  const std::span<const proto::InputFile* const> files_;
+  const std::span<const proto::InputFile> files_;
   const uint32_t record_size_;
   const std::stop_token stop_token_;
   const proto::PinnedInputs mapped_files_;
@@ -220,12 +217,12 @@ class FileMatcher {
 
 }  // namespace
 
-Result<std::vector<FileMatch>> match_files(std::span<const proto::InputFile* const> files,
+Result<std::vector<FileMatch>> match_files(std::span<const proto::InputFile> files,
                                            std::span<const output::OutputSources> outputs,
                                            uint32_t record_size, ReadDepth depth,
                                            const ListingContext& context,
-                                           std::vector<proto::SourceFile>* compared_files) {
-  return FileMatcher(files, outputs, record_size, context).match_files(depth, compared_files);
+                                           proto::Provenance* provenance) {
+  return FileMatcher(files, outputs, record_size, context).match_files(depth, provenance);
 }
 
 }  // namespace rangesort::input

@@ -3,15 +3,23 @@
 
 #include <cstdint>
 #include <span>
+#include <stop_token>
 #include <vector>
 
 #include "base/status.h"
-#include "input/listing_context.h"
 #include "output/sources.h"
-#include "proto/job.pb.h"
+#include "proto/state.pb.h"
 #include "sort/duplicate_files.h"
 
 namespace rangesort::input {
+
+// What a listing uses besides its request.
+struct ListingContext {
+  std::stop_token stop_token;
+  // No file is read for a comparison if its version has a digest in this job's packed_inputs or
+  // compared_files.
+  const proto::JobRecord* job = &proto::JobRecord::default_instance();
+};
 
 struct FileMatch {
   sort::Relation relation = sort::Relation::kDifferent;
@@ -23,12 +31,13 @@ struct FileMatch {
 // With kHeads, a copy of a source may be reported as overlapping it. kCopies reads such a file.
 enum class ReadDepth : uint8_t { kHeads, kCopies };
 
-// Returns one match for each of `files`, among the sources of `outputs`. Reads nothing of a file
-// that still has a source's URL and version. Adds the possible copies that it has compared whole to
-// `compared_files`, unless that is null. Fails only for an outage or a stop request.
-Result<std::vector<FileMatch>> match_files(
-    std::span<const proto::InputFile* const> files, std::span<const output::OutputSources> outputs,
-    uint32_t record_size, ReadDepth depth, const ListingContext& context,
-    std::vector<proto::SourceFile>* compared_files = nullptr);
+// Returns one match for each of `files`, among the sources of `outputs`. Reads neither a range of
+// an output nor a file that still has a source's URL and version. Adds the files that it has
+// compared whole to `provenance`, unless that is null. Fails only for an outage or a stop request.
+Result<std::vector<FileMatch>> match_files(std::span<const proto::InputFile> files,
+                                           std::span<const output::OutputSources> outputs,
+                                           uint32_t record_size, ReadDepth depth,
+                                           const ListingContext& context,
+                                           proto::Provenance* provenance = nullptr);
 
 }  // namespace rangesort::input

@@ -149,7 +149,7 @@ class UrlExpander {
   Selection select_entry(const Entry& entry, const std::string& pattern) {
     const std::string name = get_name(entry);
     if (is_hidden_name(name) && !(is_hidden_name(pattern) && matches_pattern(pattern, name))) {
-      add_skipped_file(entry.file.url, proto::SkippedFile::HIDDEN, expansion_.skipped_files);
+      expansion_.add_skipped_file(entry.file.url, proto::SkippedFile::HIDDEN);
       return Selection::kHidden;
     }
     if (skip_if_excluded(entry)) return Selection::kOther;
@@ -160,7 +160,7 @@ class UrlExpander {
       return Selection::kInput;
     }
     if (is_preparing_ && kind == NameKind::kUpload) {
-      add_skipped_file(entry.file.url, proto::SkippedFile::UNFINISHED, expansion_.skipped_files);
+      expansion_.add_skipped_file(entry.file.url, proto::SkippedFile::UNFINISHED);
     } else {
       expansion_.omissions.add_refusal(entry.file.url, "{}", describe_reserved_name(kind));
     }
@@ -225,8 +225,8 @@ class UrlExpander {
 
   Status add_entry(Entry entry) {
     if (entry.type == Type::kFile) {
-      expansion_.files.push_back({storage::make_input_file(std::move(entry.file)), entry.identity});
-      proto::InputFile& file = expansion_.files.back().file;
+      auto& file = expansion_.files.emplace_back(storage::make_input_file(std::move(entry.file)));
+      file.set_device_id(entry.identity.first);
       mark_compression(file);
       file.set_is_included(is_included(options_, file.url()));
       return absl::OkStatus();
@@ -276,18 +276,16 @@ class UrlExpander {
     for (size_t index = 0; index < files.size(); ++index) {
       const output::ManifestRange& range = manifest.ranges[index];
       listed_names.insert(std::string_view(range.path).substr(0, range.path.find('/')));
-      files[index].set_sorted_output_url(url);
-      files[index].set_checksum(range.checksum);
-      mark_compression(files[index]);
-      const storage::FileIdentity identity =
-          is_s3_url(url) ? storage::FileIdentity()
-                         : storage::inspect_path(files[index].url()).identity;
-      expansion_.files.push_back({std::move(files[index]), identity});
+      proto::InputFile& file = expansion_.files.emplace_back(std::move(files[index]));
+      file.set_sorted_output_url(url);
+      file.set_checksum(range.checksum);
+      mark_compression(file);
+      if (!is_s3_url(url)) file.set_device_id(storage::inspect_path(file.url()).identity.first);
     }
     for (const Entry& entry : entries) {
       const std::string name = get_name(entry);
       if (is_hidden_name(name) || listed_names.contains(name)) continue;
-      add_skipped_file(entry.file.url, proto::SkippedFile::UNLISTED, expansion_.skipped_files);
+      expansion_.add_skipped_file(entry.file.url, proto::SkippedFile::UNLISTED);
     }
     expansion_.outputs.push_back({url, std::move(manifest)});
     return absl::OkStatus();
@@ -303,7 +301,7 @@ class UrlExpander {
 
   bool skip_if_excluded(const Entry& entry) {
     if (!is_excluded(options_, entry.file.url)) return false;
-    add_skipped_file(entry.file.url, proto::SkippedFile::EXCLUDED, expansion_.skipped_files);
+    expansion_.add_skipped_file(entry.file.url, proto::SkippedFile::EXCLUDED);
     return true;
   }
 
@@ -332,9 +330,8 @@ Result<UrlExpansion> expand_url(const std::string& url, const proto::JobRequest&
   return UrlExpander(*reader, request, budget).expand_url(url);
 }
 
-void add_skipped_file(const std::string& url, proto::SkippedFile::Reason reason,
-                      std::vector<proto::SkippedFile>& files) {
-  proto::SkippedFile& file = files.emplace_back();
+void UrlExpansion::add_skipped_file(const std::string& url, proto::SkippedFile::Reason reason) {
+  proto::SkippedFile& file = skipped_files.emplace_back();
   file.set_url(url);
   file.set_reason(reason);
 }

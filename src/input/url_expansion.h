@@ -14,11 +14,6 @@
 
 namespace rangesort::input {
 
-struct ListedFile {
-  proto::InputFile file;
-  storage::FileIdentity identity;  // Zero on S3.
-};
-
 struct ListedOutput {
   std::string url;
   output::Manifest manifest;
@@ -26,13 +21,15 @@ struct ListedOutput {
 };
 
 struct UrlExpansion {
-  std::vector<ListedFile> files;            // In input order.
+  std::vector<proto::InputFile> files;      // In input order.
   std::vector<ListedOutput> outputs;        // The directories read through their manifests.
   std::vector<std::string> directory_urls;  // Those whose entries are all input.
   std::vector<storage::FileInfo> possible_prefixes;  // Objects that are empty or have no extension.
   std::vector<proto::SkippedFile> skipped_files;
   // Names that may stand for records which `files` lacks, such as broken links.
   RefusalList omissions;
+
+  void add_skipped_file(const std::string& url, proto::SkippedFile::Reason reason);
 };
 
 // One walk serves names, directories and globs, so all three skip and refuse the same entries. A
@@ -40,9 +37,6 @@ struct UrlExpansion {
 // that the listing could not be completed.
 Result<UrlExpansion> expand_url(const std::string& url, const proto::JobRequest& request,
                                 ListingBudget& budget);
-
-void add_skipped_file(const std::string& url, proto::SkippedFile::Reason reason,
-                      std::vector<proto::SkippedFile>& files);
 
 // Returns the files in the listing of an output that are neither hidden nor in its manifest.
 std::vector<std::string> find_unlisted_urls(const std::string& output_url,

@@ -11,10 +11,9 @@
 
 namespace rangesort::proto {
 
-std::vector<std::string> find_late_urls(const JobRecord& job,
-                                        std::span<const InputFile* const> files) {
+std::vector<std::string> find_late_urls(const JobRecord& job, std::span<const InputFile> files) {
   absl::flat_hash_map<std::string_view, const InputFile*> unknown_files(files.size());
-  for (const InputFile* const file : files) unknown_files[file->url()] = file;
+  for (const InputFile& file : files) unknown_files[file.url()] = &file;
   // A rename keeps the inode and the modification time, or the ETag.
   const auto get_identity = [](const InputFile& file) {
     return std::pair(get_stored_bytes(file), remove_change_time(file.version()));
@@ -33,9 +32,9 @@ std::vector<std::string> find_late_urls(const JobRecord& job,
     }
   }
   std::vector<std::string> urls;
-  for (const InputFile* const file : files) {
-    if (unknown_files.erase(file->url()) > 0 && removed_files.erase(get_identity(*file)) == 0) {
-      urls.push_back(file->url());
+  for (const InputFile& file : files) {
+    if (unknown_files.erase(file.url()) > 0 && removed_files.erase(get_identity(file)) == 0) {
+      urls.push_back(file.url());
     }
   }
   return urls;

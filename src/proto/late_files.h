@@ -11,7 +11,6 @@ namespace rangesort::proto {
 
 // Returns the URLs of those of `files`, in their order, that `job` has not pinned. A bad file, a
 // skipped duplicate that still has its version, and a pinned file under a new name are not late.
-std::vector<std::string> find_late_urls(const JobRecord& job,
-                                        std::span<const InputFile* const> files);
+std::vector<std::string> find_late_urls(const JobRecord& job, std::span<const InputFile> files);
 
 }  // namespace rangesort::proto

@@ -20,14 +20,6 @@ const std::vector<proto::InputFile>* get_listed_files(const Submission& submissi
   return submission.refused_inputs ? &*submission.refused_inputs : nullptr;
 }
 
-std::vector<std::string> find_late_urls(const proto::JobRecord& job,
-                                        const std::vector<proto::InputFile>& files) {
-  std::vector<const proto::InputFile*> pointers;
-  pointers.reserve(files.size());
-  for (const proto::InputFile& file : files) pointers.push_back(&file);
-  return proto::find_late_urls(job, pointers);
-}
-
 bool includes_values(const auto& values, const auto& subset) {
   return std::ranges::includes(std::set<std::string_view>(values.begin(), values.end()),
                                std::set<std::string_view>(subset.begin(), subset.end()));
@@ -45,7 +37,8 @@ bool has_same_selection(const proto::JobRecord& job, const Submission& submissio
   const bool keeps_exclusions = includes_exclusions(submission.request, job.request());
   if (keeps_exclusions && includes_exclusions(job.request(), submission.request)) return true;
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
-  if (files == nullptr || !(keeps_exclusions || find_late_urls(job, *files).empty())) return false;
+  if (files == nullptr || !(keeps_exclusions || proto::find_late_urls(job, *files).empty()))
+    return false;
   const InputDifference difference(job, *files);
   return difference.missing_indexes.empty() && difference.refused_indexes.empty();
 }
@@ -348,7 +341,7 @@ void JobAdmission::update_late_files(const proto::JobRecord& job, const proto::J
   if (files == nullptr || !submission.is_listing_complete || is_committing) return;
   proto::LogRecord record;
   proto::LateFiles& update = *record.mutable_late_files();
-  for (const std::string_view url : find_late_urls(pinned, *files)) {
+  for (const std::string_view url : proto::find_late_urls(pinned, *files)) {
     update.add_late_files(url.data(), url.size());
   }
   if (compare_input(pinned, submission).empty()) {
