@@ -11,6 +11,9 @@
 
 namespace rangesort::input {
 
+// The digests of this many files take 10 MB.
+inline constexpr size_t kDigestBatchFileCount = 16384;
+
 // Returns each of `files` with the size and the digest of its first `max_bytes`, or of all of it if
 // it is shorter. Fails as a whole only for an outage or a stop request.
 // Requires: `record_size` divides `max_bytes`.

@@ -22,9 +22,8 @@ namespace {
 
 using sort::Relation;
 
-// The digests of this many files take 10 MB. A batch is at least as large as the sources, which are
-// indexed again for each.
-constexpr size_t kMinBatchFileCount = 16384;
+// The sources are indexed again for each batch of files, so a batch grows with their count.
+constexpr size_t kMaxSourcesPerBatchFile = 8;
 
 size_t hash_head(const proto::ContentDigest& digest) {
   return absl::HashOf(digest.first_record_checksum(), absl::MakeSpan(digest.head_hashes()));
@@ -64,11 +63,7 @@ class FileMatcher {
       if (!files_[index].sorted_output_url().empty()) continue;
       if (!match_unchanged_file(index)) indexes.push_back(index);
     }
-    const size_t batch_size = std::max(kMinBatchFileCount, sources_.size());
-    for (size_t offset = 0; offset < indexes.size(); offset += batch_size) {
-      RS_RETURN_IF_ERROR(match_contents(absl::MakeSpan(indexes).subspan(offset, batch_size),
-                                        sort::kHeadRecordCount * record_size_, nullptr));
-    }
+    RS_RETURN_IF_ERROR(match_contents(indexes, sort::kHeadRecordCount * record_size_, nullptr));
     std::vector<size_t> copy_indexes;
     for (const size_t index : indexes) {
       const proto::InputFile& file = files_[index];
@@ -160,9 +155,18 @@ class FileMatcher {
   }
 
   // Compares up to `max_bytes` of each of these files with the sources.
-  Status match_contents(std::span<const size_t> indexes, uint64_t max_bytes,
+  Status match_contents(absl::Span<const size_t> indexes, uint64_t max_bytes,
                         proto::Provenance* provenance) {
-    if (indexes.empty()) return {};
+    const size_t batch_size =
+        std::max(kDigestBatchFileCount, sources_.size() / kMaxSourcesPerBatchFile);
+    for (size_t offset = 0; offset < indexes.size(); offset += batch_size) {
+      RS_RETURN_IF_ERROR(match_batch(indexes.subspan(offset, batch_size), max_bytes, provenance));
+    }
+    return {};
+  }
+
+  Status match_batch(absl::Span<const size_t> indexes, uint64_t max_bytes,
+                     proto::Provenance* provenance) {
     std::vector<Result<proto::SourceFile>> contents(indexes.size());
     std::vector<const proto::InputFile*> unknown_files;
     for (size_t index = 0; index < indexes.size(); ++index) {
