@@ -93,9 +93,14 @@ void InputSeal::advance() {
 }
 
 std::vector<proto::BadFile> InputSeal::list_bad_files() const {
-  std::map<std::string_view, const proto::BadFile*> files_by_url;
+  // Every split after a short line fails too, and only the first has the offset of that line.
+  std::multimap<uint64_t, const proto::TaskFailure*> failures_by_offset;
   for (const auto& [index, failure] : maps_.get_input_failures()) {
-    for (const proto::BadFile& file : failure.bad_files()) files_by_url.emplace(file.url(), &file);
+    failures_by_offset.emplace(maps_.get_split(index).offset_bytes(), &failure);
+  }
+  std::map<std::string_view, const proto::BadFile*> files_by_url;
+  for (const auto& [offset_bytes, failure] : failures_by_offset) {
+    for (const proto::BadFile& file : failure->bad_files()) files_by_url.emplace(file.url(), &file);
   }
   std::vector<proto::BadFile> files;
   files.reserve(files_by_url.size());

@@ -33,6 +33,7 @@ class MapStage final : public Stage {
 
   RunTable& get_runs() { return runs_; }
   const InputFailures& get_input_failures() const { return input_failures_; }
+  const proto::Split& get_split(uint32_t index) const { return catalog_.get_entry(index).split; }
   // Whether every split has a result or an input failure.
   bool has_read_all_splits() const;
   // Returns the share of the input's bytes that have been mapped.
