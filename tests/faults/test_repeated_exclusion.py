@@ -5,10 +5,11 @@ import json
 import numpy as np
 import pytest
 
-from support.checker import check_no_output, check_output
+from support.checker import check_no_output, check_output, read_manifest
 from support.depot_files import RECORDS_PER_FILE, DepotFiles
 from support.gated_job import run_to_full_output
 from support.inputs import read_input_list
+from support.nightly import run_nightly
 from support.records import Job, make_records
 
 SORTED_RECORDS = make_records(RECORDS_PER_FILE, seed=101)
@@ -111,6 +112,64 @@ def test_added_exclusion_that_refuses_a_file_of_the_job_is_refused(cluster, file
                                  *get_excluding_job(files).get_options(), expected_status=2)
     assert ("has changed since output=" if state == "failed" else "other exclusions") in (
         json.loads(result.stdout)["error"]["message"])
+
+
+@pytest.mark.parametrize("state", ["running", "failed", "decided", "succeeded"])
+def test_late_file_is_sorted_or_named_after_an_added_exclusion(cluster, files, state):
+    """File 8 is new, and file 9 is a copy of the file that `day` holds."""
+    job = get_excluding_job(files)
+    if state == "running":
+        _, gate = start_until_seal(cluster, files.get_job())
+    elif state == "failed":
+        fail_with_ranges(cluster, files.get_job())
+    elif state == "decided":
+        gate = cluster.create_gate()
+        coordinator = cluster.start_coordinator(faults=gate.make_rule("publish.start"))
+        cluster.submit_job(files.get_job())
+    else:
+        cluster.start(1)
+        cluster.run_job(files.get_job())
+    files.write_file(8)
+    files.write_file(9, SORTED_RECORDS)
+    if state == "decided":
+        cluster.start(1)
+        coordinator.wait_for_fault("publish.start")
+    job_id = cluster.submit_job(job)
+    if state in ("running", "decided"):
+        gate.open()
+    late_urls = cluster.wait_for_job(job_id)["late_files"]
+    if state == "failed":
+        job = get_excluding_job(files, without=[9])
+        assert late_urls == []
+        assert read_input_list(job)["skipped_files"] == [
+            {"url": files.get_url(9), "reason": "sorted"}]
+    elif state == "succeeded":
+        assert late_urls == [files.get_url(8)]
+    else:
+        assert late_urls == read_manifest(job)["late_files"] == [files.get_url(8), files.get_url(9)]
+    check_output(job)
+
+
+@pytest.mark.parametrize("state", ["running", "failed"])
+def test_bad_file_that_is_repaired_during_its_job_is_named_and_sorted_later(cluster, files, state):
+    files.truncate_file(1)
+    job = files.get_job("--max-bad-files", 1, without=[1])
+    if state == "running":
+        job_id, gate = start_until_seal(cluster, job)
+        files.write_file(1)
+        gate.open()
+    else:
+        fail_with_ranges(cluster, job)
+        files.write_file(1)
+        job_id = cluster.submit_job(job)
+    status = cluster.wait_for_job(job_id)
+    check_output(job)
+    assert status["reduces"]["reruns"] == 0
+    for document in (status, read_manifest(job)):
+        assert [entry["url"] for entry in document["omitted_files"]] == [files.get_url(1)]
+
+    run_nightly(cluster, job)
+    check_output(Job(cluster.storage, files.records[1], output=f"{job.output}-late-1"))
 
 
 def test_only_the_submission_reads_files_for_the_comparison(cluster, files):

@@ -78,8 +78,9 @@ def test_memory_bound_holds_for_consecutive_jobs_on_tmpfs(cluster):
     assert worker.get_peak_rss_bytes() <= (64 + 32 - 20) * MIB
 
 
-def test_memory_bound_holds_with_many_files_and_threads(cluster):
-    records = make_random_records(40_000)
+@pytest.mark.parametrize("file_count", [40_000, pytest.param(200_000, marks=pytest.mark.large)])
+def test_memory_bound_holds_with_many_files_and_threads(cluster, file_count):
+    records = make_random_records(file_count)
     # Deleting this many files from a disk can stall it, and other tests, for minutes.
     memory_path = Path(cluster.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
     if shutil.disk_usage(memory_path).free >= 2 * len(records) * mmap.PAGESIZE:

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 import rangesort
+from support.checker import check_no_output
 from support.inputs import InputTree
 from support.records import make_records
 
@@ -21,6 +22,9 @@ ROUND_COUNT = 6
 CONSTANT_RECORD = make_records(1, seed=1)
 # Few sizes, so that distinct files have equal ones. A head has 16 records.
 RECORD_COUNTS = [3, 8, 16, 17, 40]
+SEAL_LISTING = "coordinator.seal_listing"
+COMMIT_LISTING = "coordinator.late_files"
+FAILED_LISTING_COUNT = 3  # Of each of those two kinds.
 
 
 def count_rows(contents):
@@ -115,6 +119,26 @@ class Depots:
             self.write_file(path, self.present[path])
 
 
+def make_listing_faults(seed):
+    generator = random.Random(seed)
+    # A rule does not count the listings that an earlier rule has failed.
+    indexes = range(NIGHT_COUNT * ROUND_COUNT - FAILED_LISTING_COUNT)
+    return ",".join(
+        f"{point}=eio@{index + 1}" for point in (SEAL_LISTING, COMMIT_LISTING)
+        for index in generator.sample(indexes, FAILED_LISTING_COUNT))
+
+
+def submit_until_listed(tree, job):
+    """Repeats a command whose seal could not list the input, and which must therefore fail."""
+    while True:
+        fault_count = tree.cluster.count_faults(SEAL_LISTING)
+        result = tree.submit(job, expected_status=None)
+        if tree.cluster.count_faults(SEAL_LISTING) == fault_count:
+            return result
+        assert result.returncode == 1 and "cannot be listed" in result.stderr
+        check_no_output(job)
+
+
 def run_round(depots, night, outputs, outcomes):
     """Changes some files, and sorts those that the night's `outputs` lack."""
     tree, generator = depots.tree, depots.random
@@ -130,13 +154,15 @@ def run_round(depots, night, outputs, outcomes):
     outcomes[kind] += 1
     withdrawn_urls = []
     if is_refused:
-        result = tree.submit(job, expected_status=None)
+        result = submit_until_listed(tree, job)
         assert result.returncode in (1, 2), f"{kind}: {fault_path}"
         assert tree.get_url(named_path) in json.loads(result.stdout)["error"]["message"]
         depots.repair_fault(fault_path)
         if kind == "grown" and result.returncode == 1:
             withdrawn_urls.append(tree.get_url(fault_path))  # The job has mapped its new records.
-    status = json.loads(tree.submit(job, expected_status=0).stdout)
+    result = submit_until_listed(tree, job)
+    assert result.returncode == 0, result.stderr
+    status = json.loads(result.stdout)
     if not is_refused:
         depots.repair_fault(fault_path)
     outputs.append(job.output)
@@ -154,8 +180,9 @@ def run_round(depots, night, outputs, outcomes):
 @pytest.mark.all_storages
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.usefixtures("storage_environment")
-@pytest.mark.filterwarnings("ignore:.*removed_sources")
+@pytest.mark.filterwarnings("ignore:.*removed_sources", "ignore:.*late files are unknown")
 def test_each_record_is_merged_once_or_its_file_is_named(cluster, seed):
+    cluster.start_coordinator(faults=make_listing_faults(seed))
     cluster.start(1)
     tree = InputTree(cluster)
     depots = Depots(tree, seed)
@@ -169,6 +196,8 @@ def test_each_record_is_merged_once_or_its_file_is_named(cluster, seed):
         all_outputs += outputs
         all_contents += depots.sorted_paths
     assert len(+outcomes) >= 4 and outcomes["withdrawn"] > 0
+    for point in (SEAL_LISTING, COMMIT_LISTING):
+        assert cluster.count_faults(point) == FAILED_LISTING_COUNT
 
     tree.submit(tree.create_job(all_outputs, "month"), expected_status=0)
     for outputs in (all_outputs, ["month"]):
