@@ -11,6 +11,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [duplicate-files](duplicate-files.md): when two files hold the same records.
 - [input-selection](input-selection.md): one walk for names, directories and globs. Its identity of a source is **replaced** by duplicate-files.
 - [input-identity](input-identity.md): versions, digests and inode numbers. Its recheck by digest tasks is **replaced** by runs-belong-to-files.
+- [faults-of-1.1](faults-of-1.1.md): the test of each wrong result and needless failure of 1.1, and how it fails there.
 - [record-framing](record-framing.md): detecting input that is not records.
 
 ## Sorting on one worker

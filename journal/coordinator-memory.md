@@ -27,7 +27,29 @@ All readers go through the list in order, or one split at a time, so one decoded
 
 The rest came with the same change, and was not measured alone. The input list's buffer is reserved instead of doubled. A finished job's list is packed before the input is listed. `malloc_trim` runs before background work, because glibc keeps what a listing thread freed in that thread's arena.
 
-What remains is the listing itself (290 MiB) and the input list as one string (145 MB). The digests are still messages, at 28 MB a copy.
+What remained was the listing itself (290 MiB) and the input list as one string (145 MB).
+
+## Each command with 500,000 files
+
+Peak RSS of a new coordinator for each command, one run each; 10 MiB when idle. The small files have 2 KB and URLs of 64
+characters. The 16 files of 150 MB are from `zstd --long=27`. A re-sent file has a new modification time.
+
+| Command | Small files: 1.1, MiB | Now, MiB | Now, bytes a file | 16 zstd files: 1.1, MiB | Now, MiB |
+|---|---|---|---|---|---|
+| `--dry-run` | 412 | 336 | 706 | 1,002 | 39 |
+| A job | 443 | 412 | 864 | 32 | 36 |
+| The same command again | 395 | 288 | 605 | 13 | 14 |
+| The same, all files re-sent | 549 | 402 | 842 | 2,008 | 143 |
+| `--exclude-sorted`, nothing late | 702 | 550 | 1,153 | 10 | 11 |
+| `--exclude-sorted`, one late file | 827 | 657 | 1,378 | 11 | 12 |
+| `--exclude-sorted`, all files re-sent | 703 | 916 | 1,921 | 2,048 | 142 |
+
+The two rows with re-sent small files took 897 and 1,191 MiB before their digests were compared in batches. The zstd
+figures predate that change, and have one batch.
+
+`--exclude-sorted` misses the goal of 1 KiB a file, because it holds the sources and the listing as messages at once. With
+re-sent files it also keeps their digests for the seal, and takes more than 1.1. The coordinator, not a worker, still
+reads re-sent files; [duplicate-files](duplicate-files.md) says why.
 
 ## Many ranges
 

@@ -26,7 +26,7 @@ Each file is compared with those that share its rarest hashes, at most 256; with
 | 1,400,000 | 6 | 19 | 258 |
 | 1,400,000 | 9, so all overlap | 13 | 259 |
 
-It runs on the coordinator's event loop, which is too long at a million files.
+These figures predate the index of only the shared hashes (6c3fa59). It runs on the coordinator's event loop, which is too long at a million files.
 
 ## Heads are not enough for `--exclude-sorted`
 
@@ -44,15 +44,28 @@ The first version held a process-wide lock during a zstd read. That deadlocked t
 - Signatures were confirmed by 14 parsers. Bare magic numbers would refuse one random file in 32,768 as UTF-16, and every key that starts with `ORC`. Each pattern now includes the fixed bytes after its magic number. Files from gzip, pigz, bgzip, zstd, lz4, xz, bzip2 and pyarrow (Parquet, ORC, Arrow) are all recognized.
 - The suffix lists stay. An unfinished upload without its original has no other file to be compared with.
 
+## Cost of the checks
+
+`perf record -e cpu-clock -F 4999` sampled all processes of `rangesort sort --workers 2 --threads 2 --memory 512MiB`,
+kernel included. The input was 2 GB of `generate --distribution hourly-depot-files`, 32 files on tmpfs. The share is
+that of all symbols of `input::`, the duplicate matcher, the seal, the head hashes, the signature patterns and `memchr`,
+among about 35,000 samples. Kernel and allocator time of the listings is not attributed.
+
+| Records | Share in three runs, % |
+|---|---|
+| Binary | 0.07, 0.11, 0.09 |
+| The same as lines of text, so that each is checked | 0.74, 0.73, 0.74 |
+
+The maps' record checksums take another 2.7 to 3.2%. They are not counted, because the output's verification needs them
+without the duplicate rule. The goal of 1% does not hold for tiny files: on a loaded machine, a job of 500,000 files of 2 KB took 20 s, and 10 s with 1.1.
+
 ## Coordinator memory
 
-Peak RSS for 500,000 files of 2 KB, one run each:
+A job of 500,000 files took 711 MiB with head hashes, 1,182 MiB with the seal as well, and 781 MiB once the seal held one
+list of files instead of four. One packed digest for each file (102baa5), the smaller index (6c3fa59) and a freed snapshot
+(3794f39) together gave 429 MiB. [coordinator-memory](coordinator-memory.md#each-command-with-500000-files) has the other commands.
 
-| Command | 1.1 | Now |
-|---|---|---|
-| `--exclude-sorted`, nothing late | 639 MiB | 575 MiB; 664 MiB before the input lists were parsed ahead of the listing |
-| A whole job | 382 MiB | 711 MiB with head hashes, 1,182 MiB with the seal as well, and 781 MiB once the seal held one list of files instead of four |
+## The property test over nights
 
-The whole job is above the goal of 1 KiB a file. By heaptrack, its peak is now at the publication: three
-copies of the splits' digests (170 bytes a file each), three of the packed list (110 each), and the input
-list as one string (390). The scheduler, the state log and the publisher each hold a copy of the job.
+`test_input_nights.py` failed only the submission's listing, by broken links and upload directories. It now also fails three
+listings of the seal and three of the commit. The unused seeds 910001 to 910200 pass on POSIX, and the 20 of them that ran on MinIO pass there.

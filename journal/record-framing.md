@@ -20,6 +20,8 @@ A rule that classifies each block was rejected on paper: records of text with a 
 
 Every split after a short line is misaligned too, and any of them can fail first. Such a split bisects the file for the start of the misalignment, so that the error has the offset of the short line.
 
+The bisection was later removed, because a job now maps all splits before it fails. I expected the first failure to be that of the first split, but splits are ordered by size, and a test showed the wrong offset. The seal now chooses by offset.
+
 ## Signatures
 
 `PAR1` is a plausible start of a parcel id, and three random bytes are gzip's signature once in 17 million files. So each signature is confirmed: by decoding for gzip and zstd, by a header checksum or the trailer for the others. None of 52,000 random files with a planted signature is refused (`file_signature_test.cc`). Files from `gzip`, `zstd`, `pzstd`, `lz4`, `bzip2`, `xz` and pyarrow (Parquet, ORC, Arrow) are, also when padded to whole records.
