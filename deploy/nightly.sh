@@ -12,8 +12,16 @@ exit_with_error() {
   exit "$1"
 }
 
-(($# >= 3)) ||
-  exit_with_error "$EXIT_USAGE" "usage: ${0##*/} COORDINATOR INPUT_URL OUTPUT_URL [SUBMIT_OPTION]..."
+usage="usage: ${0##*/} COORDINATOR INPUT_URL OUTPUT_URL [SUBMIT_OPTION]...
+Sorts and verifies one night, and then its late files. Safe to repeat.
+SUBMIT_OPTION is any option of 'rangesort submit', such as --config FILE or --prepare.
+Exit status: 0 complete, 1 failed, 2 refused, 3 unknown, 4 published but incomplete.
+The manual's nightly.md has recipes."
+if [[ ${1-} == --help ]]; then
+  echo "$usage"
+  exit
+fi
+(($# >= 3)) || exit_with_error "$EXIT_USAGE" "$usage"
 coordinator=$1
 input_url=$2
 output_url=${3%/}
@@ -219,4 +227,7 @@ fi
 for ((day_offset = -window_days; day_offset < 0; ++day_offset)); do
   ((output_counts[$day_offset] == 0)) || sort_late_files "$day_offset"
 done
+# The warnings of the first output remain after a later one has sorted its files.
+((final_status != 0)) || echo "input=$input_url is complete: each file is in one of" \
+  "output_count=${output_counts[0]} outputs, or is excluded, or repeats a sorted file" >&2
 exit "$final_status"

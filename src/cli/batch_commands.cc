@@ -110,8 +110,8 @@ void print_verify_table(const tools::VerifyOptions& options, const tools::Verify
       {{"  records", fmt::format("{} ({})", report.record_count, format_size(report.size_bytes))},
        {"  ranges", fmt::format("{}, largest {:.3f} times the mean", report.range_count,
                                 report.max_range_to_mean_ratio)},
-       {"  input files",
-        options.is_output_only ? "not read" : std::to_string(report.input_file_count)},
+       {"  input files", options.is_output_only ? "not compared (--output-only)"
+                                                : std::to_string(report.input_file_count)},
        {"  checksum", fmt::format("{:016x}", report.checksum)},
        {"  valsort checksum", report.valsort_checksum}});
 }

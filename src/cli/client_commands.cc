@@ -47,6 +47,22 @@ Result<console::ExitStatus> request_job(const client::ClientOptions& options,
   return console::ExitStatus::kSuccess;
 }
 
+std::string format_problem(const proto::JobStatus& job) {
+  if (job.has_error()) return job.error().code();
+  if (job.has_blocked_reason()) return job.blocked_reason();
+  std::vector<std::string> problems;
+  for (const auto& [name, file_count] :
+       {std::pair("omitted_files", job.omitted_files_size()),
+        std::pair("late_files", job.late_files_size()),
+        std::pair("changed_files", job.changed_files_size()),
+        std::pair("removed_sources", job.removed_sources_size())}) {
+    if (file_count > 0) problems.push_back(fmt::format("{}={}", name, file_count));
+  }
+  if (!job.input_warning().empty()) problems.emplace_back("input_warning");
+  if (job.deadline_at_risk()) problems.emplace_back("deadline_at_risk");
+  return fmt::to_string(fmt::join(problems, " "));
+}
+
 Row format_row(const proto::JobStatus& job) {
   return {job.job_id(),
           monitoring::get_job_state_name(job.state()),
@@ -55,7 +71,7 @@ Row format_row(const proto::JobStatus& job) {
           console::format_input_size(job),
           format_duration(job.elapsed_seconds()),
           job.output(),
-          job.has_error() ? job.error().code() : job.blocked_reason()};
+          format_problem(job)};
 }
 
 Row format_row(const proto::WorkerStatus& worker) {

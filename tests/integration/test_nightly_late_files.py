@@ -140,15 +140,20 @@ def test_repaired_file_is_sorted_on_the_next_night(nights):
     content = nights.deliver_file(DAYS[0], "cut.dat").tobytes()
     nights.storage.write_file(f"scans/{DAYS[0]}/cut.dat", content[:-30])
     for _ in range(2):
-        assert "cut.dat" in nights.sort_day(DAYS[0], expected_status=4).stderr
+        messages = nights.sort_day(DAYS[0], expected_status=4).stderr
+        assert "cut.dat" in messages and "is complete" not in messages
     assert nights.list_outputs() == [DAYS[0]]
+    job_table = nights.cluster.run_command("status", *nights.cluster.get_coordinator_option()).stdout
+    assert job_table.split()[-1] == b"omitted_files=1"
 
     nights.deliver_file(DAYS[1], "a.dat")
     assert "cut.dat" in nights.sort_day(DAYS[1], expected_status=4).stderr
 
     nights.storage.write_file(f"scans/{DAYS[0]}/cut.dat", content)
     nights.sort_day(DAYS[1])
-    [step] = json.loads(nights.sort_day(DAYS[0]).stdout)["next_steps"]
+    result = nights.sort_day(DAYS[0])
+    assert "is complete: each file is in one of output_count=2" in result.stderr.splitlines()[-1]
+    [step] = json.loads(result.stdout)["next_steps"]
     assert step.startswith("read this output") and step.endswith(f"{DAYS[0]}-late-1")
     nights.check_outputs()
 
