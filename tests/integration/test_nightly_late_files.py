@@ -143,8 +143,8 @@ def test_repaired_file_is_sorted_on_the_next_night(nights):
         messages = nights.sort_day(DAYS[0], expected_status=4).stderr
         assert "cut.dat" in messages and "is complete" not in messages
     assert nights.list_outputs() == [DAYS[0]]
-    job_table = nights.cluster.run_command("status", *nights.cluster.get_coordinator_option()).stdout
-    assert job_table.split()[-1] == b"omitted_files=1"
+    job_table = nights.cluster.run_command("status", *nights.cluster.get_coordinator_option())
+    assert job_table.stdout.split()[-1] == b"omitted_files=1"
 
     nights.deliver_file(DAYS[1], "a.dat")
     assert "cut.dat" in nights.sort_day(DAYS[1], expected_status=4).stderr
