@@ -567,3 +567,12 @@ The 2,000 default seeds also pass with all four reverted, so no test depends on 
 
 All rows of the fifth audit's table "The restored checks" still hold, by reading. On 07a1793,
 `tests/planted_bugs/run.sh` detected all 12 planted bugs with default tests.
+
+### Tests that changed after 5bb761d
+
+| Test | Change | As strict? |
+|---|---|---|
+| `FailurePolicyTest` | Replaced by `static_assert` | Yes: the same 24 relations |
+| `test_each_record_is_merged_once…` | Six listings fail | Stricter: it asserts each fault. |
+| Four fuzzers | More structures and checks | Stricter |
+| `ScanAndSamplesMatchWrittenRecords`, `ChecksumStagingTest`, `JsonDocumentTest`, `test_map_side_merge_is_stable` | Follow an interface | Yes |

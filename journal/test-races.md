@@ -46,3 +46,8 @@ Lint, the three instrumented builds and the tests without a real clock ran one a
 under AddressSanitizer took 258 s on at most 22 cores. These steps now run as two concurrent sequences, and
 all other tests still run alone. Its profile was flat, and turning off `detect_stack_use_after_return` would
 save 40% but drop a check.
+
+## Rounds after the fixes
+
+No test failed in nine whole rounds from 5bb761d to 7f50c61, nor in three rounds of the process tests with
+2 processes on 2 cores, 16 on 6 and 16 on 4.
