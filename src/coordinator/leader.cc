@@ -140,6 +140,12 @@ void Leader::run_in_background(std::function<Continuation()> work) {
       });
 }
 
+bool Leader::try_record_observation(const std::string& output_url, uint64_t observation_index) {
+  uint64_t& newest_index = newest_observations_[output_url];
+  newest_index = std::max(newest_index, observation_index);
+  return newest_index == observation_index;
+}
+
 void Leader::start_inspections() {
   size_t running_count = std::ranges::count_if(
       pending_requests_, [](const auto& entry) { return entry.second.is_inspecting; });
@@ -150,14 +156,14 @@ void Leader::start_inspections() {
     ++running_count;
     run_in_background([request_id = request_id, request = *pending.job_request,
                        is_dry_run = pending.is_dry_run, stop_token = pending.inspection.get_token(),
-                       start_count = publication_count_]() -> Continuation {
+                       index = ++observation_count_]() -> Continuation {
       auto submission =
           std::make_shared<Result<scheduler::Submission>>(inspect_submission(request, stop_token));
       Result<std::string> sampled_keys = std::string();
       if (submission->ok() && is_dry_run && !stop_token.stop_requested())
         sampled_keys = sample_dry_run_input(**submission);
       return [=](Leader& leader) {
-        leader.finish_inspection(request_id, std::move(*submission), sampled_keys, start_count);
+        leader.finish_inspection(request_id, std::move(*submission), sampled_keys, index);
         leader.start_inspections();
       };
     });
@@ -167,14 +173,14 @@ void Leader::start_inspections() {
 void Leader::finish_inspection(scheduler::RequestId request_id,
                                Result<scheduler::Submission> submission,
                                const Result<std::string>& sampled_keys,
-                               uint64_t start_publication_count) {
+                               uint64_t observation_index) {
   if (!pending_requests_.contains(request_id)) return;
   PendingRequest& pending = pending_requests_.at(request_id);
   pending.is_inspecting = false;
-  // The scheduler would take an outdated "no manifest" for a deleted output, so an inspection that
-  // overlapped a publication is repeated.
+  // An outdated inspection is repeated: the scheduler would pin its earlier input, or take its
+  // "no manifest" for a deleted output.
   if (submission.ok() && !pending.is_dry_run &&
-      last_publications_[submission->request.output_url()] > start_publication_count)
+      !try_record_observation(submission->request.output_url(), observation_index))
     return;
   pending.job_request.reset();
   const Status& error = submission.ok() ? submission->inputs.status() : submission.status();
@@ -257,12 +263,17 @@ void Leader::apply_effect(scheduler::RaiseEpoch& effect) {
 void Leader::apply_effect(scheduler::OutputOperation& effect) {
   run_in_background(
       [operation = std::make_shared<const scheduler::OutputOperation>(std::move(effect)),
-       epoch_id = epoch_id_, &threads = services_.threads]() -> Continuation {
-        return [result = run_output_operation(operation, epoch_id, threads),
+       index = ++observation_count_, epoch_id = epoch_id_,
+       &threads = services_.threads]() -> Continuation {
+        return [result = run_output_operation(operation, epoch_id, threads), index,
                 job_id = operation->job.job_id(),
+                is_listing = operation->kind == scheduler::OutputOperation::Kind::kListInput,
                 output_url = operation->job.request().output_url()](Leader& leader) mutable {
           if (result.manifest == scheduler::OutputResult::Manifest::kPublished) {
-            leader.last_publications_[output_url] = ++leader.publication_count_;
+            // A publication may be as recent as its result.
+            leader.try_record_observation(output_url, ++leader.observation_count_);
+          } else if (is_listing) {
+            leader.try_record_observation(output_url, index);
           }
           leader.scheduler_.handle_output_result(job_id, std::move(result));
         };

@@ -79,8 +79,10 @@ class Leader : public std::enable_shared_from_this<Leader> {
   void run_in_background(std::function<Continuation()> work);
   // Starts the inspections of the oldest waiting submissions, up to a limit.
   void start_inspections();
+  // Returns false if a newer observation for `output_url` has already ended.
+  bool try_record_observation(const std::string& output_url, uint64_t observation_index);
   void finish_inspection(scheduler::RequestId request_id, Result<scheduler::Submission> submission,
-                         const Result<std::string>& sampled_keys, uint64_t start_publication_count);
+                         const Result<std::string>& sampled_keys, uint64_t observation_index);
   // Plans the job and asks every worker to probe its storage. Requires: the request is pending.
   Status start_dry_run(scheduler::RequestId request_id, const scheduler::Submission& submission,
                        const Result<std::string>& sampled_keys);
@@ -103,9 +105,10 @@ class Leader : public std::enable_shared_from_this<Leader> {
   std::deque<UnconfirmedRequest> unconfirmed_requests_;
   std::set<scheduler::SessionId> confirmed_sessions_;
   scheduler::RequestId last_request_id_ = 0;
-  // Counts the output results that found a published manifest.
-  uint64_t publication_count_ = 0;
-  std::map<std::string, uint64_t> last_publications_;  // The count at each output URL's last one.
+  // Inspections and output operations observe storage, and are numbered in the order of their
+  // start.
+  uint64_t observation_count_ = 0;
+  std::map<std::string, uint64_t> newest_observations_;  // By output URL; of those that have ended.
 
   uint64_t emitted_sequence_ = 0;
   uint64_t durable_sequence_ = 0;

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from support.checker import check_output
+from support.inputs import InputTree
 from support.records import create_job, make_records
 
 INSPECTION_POINT = "coordinator.after_inspection"
@@ -27,6 +28,24 @@ def test_submission_that_inspected_output_before_publication_reports_same_job(cl
     assert json.loads(second_client.stdout_path.read_text())["job_id"] == job_id
     assert len(cluster.run_client("status")["jobs"]) == 1
     check_output(job)
+
+
+def test_slow_submission_does_not_restore_input_that_a_later_preparation_replaced(cluster):
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=f"{INSPECTION_POINT}=block:{gate.path}@1")
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    slow_client = cluster.start_process(
+        "submit", *cluster.get_coordinator_option(), *tree.create_job(["in"]).get_options())
+    coordinator.wait_for_fault(INSPECTION_POINT)
+    tree.write_files("in/b.dat")
+    tree.submit(tree.create_job(["in"], options=["--prepare"]), expected_status=0)
+
+    gate.open()
+
+    assert slow_client.wait_for_exit() == 0
+    check_output(tree.create_job(["in"], paths=["in/a.dat", "in/b.dat"]))
 
 
 @pytest.mark.parametrize("option", ["--listen", "--http"])
