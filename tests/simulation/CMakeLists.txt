@@ -12,6 +12,8 @@ endforeach()
 add_test(NAME simulation/scenarios COMMAND simulator --scenario all)
 # The budget covers the ranges of one end, or one range of each, depending on the seed.
 add_test(NAME simulation/broken_link COMMAND simulator --scenario broken-link --count 10)
+add_test(NAME simulation/lost_host COMMAND simulator --scenario lost-host --seed 20 --count 3)
+add_test(NAME simulation/paused_inventory COMMAND simulator --scenario paused-inventory --count 30)
 
 add_executable(projection
   cost_model_holder.cc cost_model_worker.cc event_loop.cc fiber.cc projection.cc

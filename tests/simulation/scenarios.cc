@@ -105,7 +105,17 @@ void restart_all_but_full_worker(World& world) {
 void destroy_host_in_reduce(World& world) {
   wait_for_event(world, "REDUCE_TASK");
   world.loop.sleep_for(500);
-  for (ModelWorker* worker : world.hosts[1].workers) worker->kill_process(/*is_silent=*/true);
+  // Depending on the seed, a host has a run more or less than the average.
+  const auto has_average_run_count = [&](const Host& host) {
+    size_t run_count = 0;
+    for (ModelWorker* worker : host.workers) {
+      for (const auto& [run_set_id, runs] : worker->get_disk().runs) run_count += runs.size();
+    }
+    return run_count * world.hosts.size() == world.waste.compute_totals().map_count;
+  };
+  const auto host = std::find_if(world.hosts.begin() + 1, world.hosts.end(), has_average_run_count);
+  RS_CHECK(host != world.hosts.end());
+  for (ModelWorker* worker : host->workers) worker->kill_process(/*is_silent=*/true);
 }
 
 // Twelve holders serve far slower than the others, as if only their runs were not cached. They are
