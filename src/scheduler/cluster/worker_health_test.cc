@@ -127,14 +127,28 @@ TEST(SilenceTest, PauseOfCoordinatorDoesNotLoseASuspectWorkersRuns) {
   EXPECT_EQ(scenario.count_map_reruns(), 2);
 }
 
-TEST(SilenceTest, WorkerThatKeepsRestartingIsAvoidedUntilItStaysUp) {
+TEST(SilenceTest, WorkerThatKeepsRestartingCostsOnlyItsRuns) {
   Scenario scenario(20);
-  for (int count = 0; count < 3; ++count) scenario.connect_worker(0);
-  scenario.run_for(5s);
-  EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("restarted 3 times"));
-  EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), 0);
-  scenario.run_for(6s);
-  EXPECT_EQ(scenario.get_worker_status(0).running_task_count(), 2);
+  for (int count = 0; count < 10; ++count) {
+    scenario.kill_worker(0);
+    scenario.run_for(500ms);
+    scenario.connect_worker(0);
+    scenario.run_for(2500ms);
+  }
+  EXPECT_EQ(scenario.count_events("worker_lost"), 10);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+}
+
+TEST(SilenceTest, RerunsOutlastTheSingleMessagesOfALostWorker) {
+  Scenario scenario(4);
+  for (ScenarioWorker& worker : scenario.workers) worker.map_duration = 20s;
+  scenario.workers[0].heartbeat_interval = 5s;
+  scenario.workers[0].reduce_duration = Scenario::kNever;
+  scenario.run_for(15s);
+  const uint64_t rerun_count = scenario.count_map_reruns();
+  EXPECT_GE(rerun_count, 2);
+  scenario.run_for(1min);
+  EXPECT_EQ(scenario.count_map_reruns(), rerun_count);
 }
 
 TEST(LinkTest, OneReducersReportsMoveItsRangesAndRerunNoMap) {

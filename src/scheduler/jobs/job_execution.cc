@@ -112,10 +112,8 @@ void JobExecution::handle_tick() {
   if (is_interrupted()) return;
   // A task that waits for the cuts or for a holder is not slow, and a backup would wait too.
   if (maps_ && sampling_) maps_->get_tasks().get_stragglers().restart_clock();
-  WorkerHealth& health = job_.cluster.health;
   if (maps_ && reduces_ &&
-      (maps_->is_delaying_reducers() || health.get_serving().is_delaying_reducers() ||
-       health.get_links().is_failure_widespread())) {
+      (maps_->is_delaying_reducers() || job_.cluster.health.get_serving().is_delaying_reducers())) {
     reduces_->get_tasks().get_stragglers().restart_clock();
   }
   for (Stage* stage : list_stages()) stage->handle_tick();
