@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cerrno>
 #include <deque>
 #include <future>
 #include <utility>
@@ -169,6 +170,7 @@ class SplitMapper {
     bad_file.set_url(file.url());
     bad_file.set_code(proto::convert_to_job_error(failure, "").code());
     bad_file.set_message(failure.message());
+    bad_file.set_has_io_error(has_error_number(status, EIO));
     if (!has_bad_file() || (failure.cause() == Failure::INPUT_UNREADABLE &&
                             file_failure_.cause() != Failure::INPUT_UNREADABLE)) {
       first_file_error_ = status;

@@ -73,9 +73,9 @@ void InputSeal::advance() {
   if (job_.job.request().prepare()) {
     // A file that has changed is left to the next submission.
     if (maps_.is_awaiting_runs() || maps_.get_tasks().get_required_count() > 0) return;
-    std::vector<proto::BadFile> bad_files = list_bad_files();
+    const std::vector<proto::BadFile> bad_files = list_bad_files();
     is_prepared_ = bad_files.empty();
-    if (!is_prepared_) handle_bad_files(std::move(bad_files));
+    if (!is_prepared_) handle_bad_files(bad_files);
     return;
   }
   input_.reset();
@@ -118,8 +118,8 @@ void InputSeal::handle_listing(input::InputListing listing) {
   if (!difference.is_empty()) return follow_listing(std::move(listing), difference);
   listing = {};  // Lowers the peak memory of confirm_input.
   if (maps_.get_input_failures().empty()) return confirm_input();
-  if (std::vector<proto::BadFile> bad_files = list_bad_files(); !bad_files.empty()) {
-    return handle_bad_files(std::move(bad_files));
+  if (const std::vector<proto::BadFile> bad_files = list_bad_files(); !bad_files.empty()) {
+    return handle_bad_files(bad_files);
   }
   // A worker has seen another version than the listing, as through a stale cache.
   if (job_.try_change_input(
@@ -148,7 +148,7 @@ void InputSeal::follow_listing(input::InputListing listing, const InputDifferenc
   }
 }
 
-void InputSeal::handle_bad_files(std::vector<proto::BadFile> bad_files) {
+void InputSeal::handle_bad_files(const std::vector<proto::BadFile>& bad_files) {
   const proto::JobRecord& job = job_.job;
   std::map<std::string_view, const proto::BadFile*> files_by_url;
   for (const proto::BadFile& file : bad_files) files_by_url[file.url()] = &file;
@@ -157,13 +157,20 @@ void InputSeal::handle_bad_files(std::vector<proto::BadFile> bad_files) {
   const bool has_bad_range = std::ranges::any_of(inputs.get_files(), [&](const auto& file) {
     return is_range_file(file) && files_by_url.contains(file.url());
   });
+  std::vector<proto::BadFile> all_files = bad_files;
+  std::ranges::copy(job.provenance().bad_files(), std::back_inserter(all_files));
+  // A bad sector gives EIO in one file, and an outage of the mount in every file.
+  const bool is_outage = std::ranges::count_if(all_files, &proto::BadFile::has_io_error) > 1;
   const bool is_allowed =
-      job.request().prepare() || bad_files.size() + job.provenance().bad_files_size() <=
-                                     job.request().input_options().max_bad_file_count();
+      job.request().prepare() ||
+      (!is_outage && all_files.size() <= job.request().input_options().max_bad_file_count());
   if (has_bad_range || !is_allowed) {
-    const auto& omitted_files = job.provenance().bad_files();
-    bad_files.insert(bad_files.end(), omitted_files.begin(), omitted_files.end());
-    job_.error = create_bad_file_error(bad_files);
+    job_.error = create_bad_file_error(all_files);
+    if (is_outage) {
+      *job_.error->mutable_message() +=
+          "\nEIO in several files indicates a storage outage, which --max-bad-files does not "
+          "cover; restore the storage, or skip them with --exclude";
+    }
     return;
   }
   omit_files(job_.context, job, [&](const proto::InputFile& file, proto::Provenance& provenance) {

@@ -28,7 +28,7 @@ class InputSeal {
   std::vector<proto::BadFile> list_bad_files() const;
   void handle_listing(input::InputListing listing);
   void follow_listing(input::InputListing listing, const InputDifference& difference);
-  void handle_bad_files(std::vector<proto::BadFile> bad_files);
+  void handle_bad_files(const std::vector<proto::BadFile>& bad_files);
   void confirm_input();
   void handle_corrupt_range(uint32_t file_index, const proto::InputFile& file);
   bool check_duplicates(std::span<const proto::SourceFile> sources);

@@ -48,7 +48,7 @@ class InputSealTest : public CommitFixture {
     finish_task(task, result);
   }
 
-  void fail_map(proto::TaskFailure::Cause cause) {
+  void fail_map(proto::TaskFailure::Cause cause, bool has_io_error = false) {
     const proto::Task task = take_task(proto::MAP_TASK);
     proto::TaskResult result;
     result.mutable_failure()->set_cause(cause);
@@ -56,6 +56,7 @@ class InputSealTest : public CommitFixture {
       proto::BadFile& file = *result.mutable_failure()->add_bad_files();
       file.set_url(task.map().extents(0).file().url());
       file.set_code("input_malformed");
+      file.set_has_io_error(has_io_error);
     }
     finish_task(task, result);
   }
@@ -290,6 +291,28 @@ TEST_F(InputSealTest, AllowedBadFileLosesAllItsRuns) {
   answer_listing({file_0, file_1});
   EXPECT_EQ(get_job().provenance().bad_files(0).url(), file_0.url());
   EXPECT_THAT(stored_runs, ElementsAre(testing::Key(get_run_name(2, kRecordedDigest))));
+}
+
+TEST_F(InputSealTest, IoErrorInOneFileIsABadFile) {
+  get_job().mutable_request()->mutable_input_options()->set_max_bad_file_count(2);
+  start_maps(1);
+  for (const bool has_io_error : {true, false}) {
+    fail_map(proto::TaskFailure::INPUT_MALFORMED, has_io_error);
+  }
+  answer_listing({file_0, file_1});
+  EXPECT_EQ(get_job().provenance().bad_files_size(), 2);
+}
+
+TEST_F(InputSealTest, IoErrorsInSeveralFilesAreAnOutageThatOmitsNothing) {
+  get_job().mutable_request()->mutable_input_options()->set_max_bad_file_count(2);
+  start_maps(1);
+  for (int count = 0; count < 2; ++count) {
+    fail_map(proto::TaskFailure::INPUT_MALFORMED, /*has_io_error=*/true);
+  }
+  answer_listing({file_0, file_1});
+  EXPECT_THAT(get_job().error().message(), testing::HasSubstr("storage outage"));
+  EXPECT_THAT(get_job().provenance().bad_files(), IsEmpty());
+  EXPECT_EQ(stored_runs.size(), 1);
 }
 
 TEST_F(InputSealTest, RerunWithTheSealedRecordsNeedsNoVersion) {
