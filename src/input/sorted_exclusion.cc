@@ -149,9 +149,14 @@ class SortedExclusion {
     }
     found_contents_.insert(get_content_key(*match.source.file));
     if (match.relation != Relation::kEqual) {
-      const bool is_certain = match.relation == Relation::kOverlapping ||
-                              remove_compression_extension(match.source.file->url()) ==
-                                  remove_compression_extension(file.url());
+      const bool has_same_name = remove_compression_extension(match.source.file->url()) ==
+                                 remove_compression_extension(file.url());
+      // A truncated copy is a bad file, which check_files reports.
+      if (!has_same_name && !proto::is_compressed(file) &&
+          file.size_bytes() % request_.record_size() != 0) {
+        return false;
+      }
+      const bool is_certain = match.relation == Relation::kOverlapping || has_same_name;
       refuse_changed_file(file, match.source, is_certain ? "has" : "may have");
     } else if (match.source.file->url() != file.url()) {
       selection_.add_skipped_file(file.url(), proto::SkippedFile::SORTED);

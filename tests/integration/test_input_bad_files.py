@@ -57,3 +57,17 @@ def test_backup_or_damaged_output_is_no_bad_file(tree):
     tree.check_refusal(["day"], path, options=options)
     tree.storage.write_file("in/b.dat.bak", bytes(150))
     tree.check_refusal(["in"], "backup copy", options=options)
+
+
+def test_truncated_copy_of_a_sorted_file_does_not_block_late_files(cluster):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    tree.storage.write_file("in/cut.dat", tree.storage.read_file("in/a.dat")[:-50])
+    tree.sort(["in"], "day", ["in/a.dat"], ["--max-bad-files", 1])
+    tree.write_files("in/late.dat")
+    options = ["--exclude-sorted", tree.get_url("day")]
+    job = tree.sort(["in"], "late", ["in/late.dat"], [*options, "--max-bad-files", 1])
+    assert [entry["url"] for entry in read_manifest(job)["omitted_files"]] == [
+        tree.get_url("in/cut.dat")]
+    tree.check_refusal(["in"], "in/cut.dat", "not a multiple", options=options)
