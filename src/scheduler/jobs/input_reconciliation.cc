@@ -144,11 +144,13 @@ Status InputDifference::describe_first(const proto::JobRecord& job) const {
   return describe_file(other_versions[0].first, "has a different version");
 }
 
+bool has_skipped_duplicates(const proto::JobRecord& job) {
+  return std::ranges::count(job.provenance().skipped_files(), proto::SkippedFile::DUPLICATE,
+                            &proto::SkippedFile::reason) > 0;
+}
+
 bool can_keep_files(const proto::JobRecord& job, const InputDifference& difference) {
-  return difference.is_empty() ||
-         (difference.has_same_files() &&
-          std::ranges::count(job.provenance().skipped_files(), proto::SkippedFile::DUPLICATE,
-                             &proto::SkippedFile::reason) == 0);
+  return difference.is_empty() || (difference.has_same_files() && !has_skipped_duplicates(job));
 }
 
 void replace_input(Context& context, const proto::JobRecord& job,

@@ -33,6 +33,8 @@ struct InputDifference {
   std::vector<std::pair<uint32_t, std::string>> other_versions;  // The sizes are equal.
 };
 
+bool has_skipped_duplicates(const proto::JobRecord& job);
+
 // Whether the job can keep its list of files. A skipped duplicate returns once any file has another
 // version, since that file may have held its records.
 bool can_keep_files(const proto::JobRecord& job, const InputDifference& difference);

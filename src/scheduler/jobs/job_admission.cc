@@ -5,11 +5,13 @@
 
 #include "base/refusal_reason.h"
 #include "partition/identity_hash.h"
+#include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "proto/late_files.h"
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
 #include "scheduler/jobs/input_reconciliation.h"
+#include "sort/duplicate_files.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -63,11 +65,30 @@ bool has_same_format(const proto::JobRecord& job, const Submission& submission) 
   return serialize_record_format(job.request()) == serialize_record_format(submission.request);
 }
 
+// Another --duplicate-files counts by its effect, which only a finished job shows. A job that
+// refuses duplicates succeeds only where no policy has an effect.
+bool has_same_duplicates(const proto::JobRecord& job, const Submission& submission) {
+  const proto::JobRequest& request = submission.request;
+  const proto::DuplicatePolicy policy = job.request().input_options().duplicate_files();
+  if (policy == proto::DUPLICATES_REFUSE || policy == request.input_options().duplicate_files()) {
+    return true;
+  }
+  if (job.state() != proto::SUCCEEDED) return false;
+  if (policy == proto::DUPLICATES_SKIP) return !has_skipped_duplicates(job);
+  const proto::PinnedInputs inputs(job);
+  std::vector<proto::SourceFile> sources;
+  for (const proto::InputFile& file : inputs.get_files()) {
+    if (file.sorted_output_url().empty()) sources.push_back(proto::make_source_file(file));
+  }
+  const auto skipped_indexes = sort::find_duplicate_files(sources, submission.provenance, request);
+  return skipped_indexes.ok() && skipped_indexes->empty();
+}
+
 bool is_same_job(const proto::JobRecord& job, const Submission& submission) {
   return has_same_format(job, submission) &&
          std::ranges::equal(job.request().input_urls(), submission.request.input_urls()) &&
          job.request().compression() == submission.request.compression() &&
-         has_same_selection(job, submission);
+         has_same_selection(job, submission) && has_same_duplicates(job, submission);
 }
 
 // Returns why `job` cannot meet the --expect-records of `request`, or an empty string.
@@ -158,7 +179,8 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
   if (is_same_job(job, submission)) return attach_to_job(job, submission);
   return make_error(StatusCode::kInvalidArgument,
                     "output={} is in use by job_id={}, which has other inputs, key or record size, "
-                    "or other exclusions, header, terminator or compression: cancel that job or "
+                    "or other exclusions, header, terminator, compression or --duplicate-files: "
+                    "cancel that job or "
                     "choose another output",
                     request.output_url(), job.job_id());
 }
@@ -259,12 +281,12 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
   // A preparation that comes too late has nothing to report.
   const bool is_compared = !submission.request.prepare() || !has_same_format(published, submission);
   if (is_compared && !is_same_job(published, submission)) {
-    return make_error(
-        StatusCode::kInvalidArgument,
-        "output={} is not empty: it holds the result of job_id={}, which had other "
-        "inputs, key or record size, or other exclusions, header, terminator or compression; "
-        "nothing is overwritten",
-        output_url, published.job_id());
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} is not empty: it holds the result of job_id={}, which had other "
+                      "inputs, key or record size, or other exclusions, header, terminator, "
+                      "compression or --duplicate-files; "
+                      "nothing is overwritten",
+                      output_url, published.job_id());
   }
   if (is_compared && (get_listed_files(submission) == nullptr || !submission.is_listing_complete)) {
     return submission.inputs.status();
