@@ -1,0 +1,57 @@
+# Audit of the promises, from outside
+
+A model that wrote none of the code tested the manual's promises with its own driver, which is not in the repository.
+
+## Method
+
+A *history* is one day on 2 to 4 workers and two coordinators. It changes files between preparations, runs urgent
+jobs, finishes the job, and sorts up to two rounds of late files. The driver records each command, reply and fault.
+In about two thirds of the histories it kills, wipes and pauses processes, and pauses MinIO.
+
+The checker compares each output byte for byte with NumPy's stable sort. Input is raw, or from gzip, pigz, bgzip,
+zstd and pzstd, with empty members, skippable frames and seek tables. Bad files have a wrong trailer, a cut, trailing
+bytes or a partial record. Records have 20 to 65,536 bytes.
+
+| Code | Passed | On MinIO | Outputs | Faults | Peak RSS above `--memory` | Failed |
+|---|---|---|---|---|---|---|
+| 5bb761d | 87 | 32 | 247 | 1799 | 10 MiB | 6 |
+| 14cf3f8 with the fixes below | 73 | 33 | 205 | 1076 | 11 MiB | 1 |
+
+No history gave wrong records. Of the first six failures, one was defect 3, and in one MinIO refused connections for
+an unknown reason. Four asked for ranges above the upload limit of their workers, which also blocks release 1.1.
+Three of those waited for 200 s, because each lost worker restarts the shortage timeout. The second run uses more ranges on S3.
+Its failure is the same seed in which MinIO went away. A 400 MB zstd upload across a 65 s pause of MinIO gave no result in 100 s.
+
+## Promises
+
+| Promise | Evidence |
+|---|---|
+| Exact records in stable order; faults only delay | The histories |
+| A prepared or failed job publishes nothing, and keeps its id | The histories |
+| `--include`, `--header-prefix`, `--priority`, `--exclude-sorted` | The histories; the first three also through `--config` |
+| All bad files are listed, and omitted whole | The histories; 150 bad files; unreadable files |
+| An outage is no bad file | MinIO killed for 40 s passed. A mount did not: defect 1. |
+| A stream may exceed a worker's memory and scratch | 200 MB on workers with 64 MiB and 90 MB; a worker killed within a stream |
+| State and outputs of 1.0 and 1.1 open | Finished, failed, running and queued jobs, on both storages. Maps run again. |
+
+## Fixed defects
+
+| | Defect | Now |
+|---|---|---|
+| 1 | After 30 s of `EIO` on all workers, `--max-bad-files` omitted 4 of 12 intact files, with exit status 0. | `EIO` in several files fails the job. |
+| 2 | After a job with `--duplicate-files keep`, `skip` and `refuse` reported its doubled output as success. So did `keep` after `skip`. | Refused if the records differ |
+| 3 | A truncated raw file blocked all late files once its whole copy was sorted under another name. | It stays a bad file. |
+
+## Open
+
+- An outage that hits only one unread file still omits it, and two files with bad sectors need `--exclude`. Reading a
+  good file again would tell the cases apart.
+- A finished merge of outputs with `keep` is still reported as success under `refuse`.
+- A skipped copy with reordered records gives the nightly script exit status 4 on every repetition. Its job fails with
+  `input_changed`, and wrongly says that the file no longer exists. An unreadable directory gets the same words.
+- A bad stream's provisional runs can exhaust scratch that suffices for the good files.
+- `--exclude-sorted` lists a sorted file as omitted once it is unreadable.
+- An expired preparation keeps the state `prepared`. `sort --config` refuses `prepare = false`.
+
+Not exercised: network partitions, several hosts, power loss, input above 400 MB, and the read cache under memory
+pressure. The histories do not bound repeated work.
