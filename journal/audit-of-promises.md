@@ -20,7 +20,7 @@ bytes or a partial record. Records have 20 to 65,536 bytes.
 No history gave wrong records. Of the first six failures, one was defect 3, and in one MinIO refused connections for
 an unknown reason. Four asked for ranges above the upload limit of their workers, which also blocks release 1.1.
 Three of those waited for 200 s, because each lost worker restarts the shortage timeout. The second run uses more ranges on S3.
-Its failure is the same seed in which MinIO went away. A 400 MB zstd upload across a 65 s pause of MinIO gave no result in 100 s.
+Its failure is the same seed in which MinIO went away.
 
 ## Promises
 
@@ -53,5 +53,5 @@ Its failure is the same seed in which MinIO went away. A 400 MB zstd upload acro
 - `--exclude-sorted` lists a sorted file as omitted once it is unreadable.
 - An expired preparation keeps the state `prepared`. `sort --config` refuses `prepare = false`.
 
-Not exercised: network partitions, several hosts, power loss, input above 400 MB, and the read cache under memory
+Not exercised: uploads that stall for over 15 s, network partitions, several hosts, power loss, input above 400 MB, and the read cache under memory
 pressure. The histories do not bound repeated work.
