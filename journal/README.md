@@ -76,7 +76,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 
 - [simulator](simulator.md): the real coordinator under modelled load.
 - [audit](audit.md): checking client histories against the guarantees.
-- [audit-of-promises](audit-of-promises.md): Histories under faults, checked from outside
+- [audit-of-promises](audit-of-promises.md): histories under faults, checked from outside.
 - [checks](checks.md): sanitizers and CI time.
 - [test-races](test-races.md): finding and removing races in the tests.
 - [baseline](baseline.md): the first complete version, for comparisons.

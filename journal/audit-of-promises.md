@@ -41,12 +41,15 @@ Its failure is the same seed in which MinIO went away.
 | 1 | After 30 s of `EIO` on all workers, `--max-bad-files` omitted 4 of 12 intact files, with exit status 0. | `EIO` in several files fails the job. |
 | 2 | After a job with `--duplicate-files keep`, `skip` and `refuse` reported its doubled output as success. So did `keep` after `skip`. | Refused if the records differ |
 | 3 | A truncated raw file blocked all late files once its whole copy was sorted under another name. | It stays a bad file. |
+| 4 | As 2, for a merge of outputs | Refused |
+| 5 | Found by reading: a denied listing of `OUTPUT-late-*` gave only a notice, so a late file could be sorted twice. | Refused, unless with `keep` |
+
+4 and 5 were fixed after the last histories, and have only their own tests.
 
 ## Open
 
 - An outage that hits only one unread file still omits it, and two files with bad sectors need `--exclude`. Reading a
   good file again would tell the cases apart.
-- A finished merge of outputs with `keep` is still reported as success under `refuse`.
 - A skipped copy with reordered records gives the nightly script exit status 4 on every repetition. Its job fails with
   `input_changed`, and wrongly says that the file no longer exists. An unreadable directory gets the same words.
 - A bad stream's provisional runs can exhaust scratch that suffices for the good files.

@@ -21,7 +21,7 @@ using Outputs = std::span<const output::OutputSources>;
 // Returns the finished outputs named OUTPUT-late-*. Without them, the advice to exclude OUTPUT
 // would put a late file into a second output.
 Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
-                                                    InputSelection& selection) {
+                                                    proto::DuplicatePolicy policy) {
   const std::string prefix = storage::get_base_name(output_url).append(kLateOutputInfix);
   const std::string parent_url = storage::get_parent_url(output_url);
   std::vector<ListedOutput> outputs;
@@ -32,10 +32,10 @@ Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_ur
       parent_url, {prefix, [&](const std::string& name) { return name.starts_with(prefix); },
                    /*is_shallow=*/true});
   if (absl::IsPermissionDenied(entries.status())) {
-    selection.notices.push_back(
-        fmt::format("outputs named {}* cannot be listed, so --exclude-sorted must name each: {}",
-                    storage::join_url(parent_url, prefix), get_message(entries.status())));
-    return outputs;
+    if (policy == proto::DUPLICATES_KEEP) return outputs;
+    return make_error(StatusCode::kInvalidArgument,
+                      "--exclude-sorted must list {}*, unless --duplicate-files is keep: {}",
+                      storage::join_url(parent_url, prefix), get_message(entries.status()));
   }
   RS_RETURN_IF_ERROR(entries.status());
   for (const Entry& entry : *entries) {
@@ -227,8 +227,9 @@ Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::Jo
     }
   }
   for (size_t index = 0, named_count = outputs.size(); index < named_count; ++index) {
-    RS_ASSIGN_OR_RETURN(std::vector<ListedOutput> late_outputs,
-                        find_late_outputs(outputs[index].url, selection));
+    RS_ASSIGN_OR_RETURN(
+        std::vector<ListedOutput> late_outputs,
+        find_late_outputs(outputs[index].url, request.input_options().duplicate_files()));
     for (ListedOutput& output : late_outputs) {
       if (!urls.insert(output.url).second) continue;
       selection.notices.push_back(

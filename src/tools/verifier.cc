@@ -113,8 +113,9 @@ Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options,
     request.set_allow_empty(true);
     std::set<std::string> omitted_urls;
     for (const output::OmittedFile& file : manifest.omitted_files) omitted_urls.insert(file.url);
-    if (Result<output::InputList> list = output::read_input_list(options.output_url, manifest);
-        list.ok()) {
+    Result<output::InputList> list = output::read_input_list(options.output_url, manifest);
+    RS_RETURN_IF_ERROR(keep_outage(list.status()));
+    if (list.ok()) {
       *request.mutable_input_options() = std::move(list->options);
       const proto::Provenance provenance =
           std::move(list->provenance).value_or(proto::Provenance());

@@ -220,6 +220,24 @@ def test_hidden_directories_are_skipped_without_being_read(cluster):
 
 
 @only_s3
+def test_denied_listing_of_late_outputs_is_refused(cluster, proxy):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat")
+    tree.sort(["in"], "day", ["in/a.dat"])
+    options = ["--exclude-sorted", tree.get_url("day")]
+    tree.write_files("in/b.dat")
+    tree.sort(["in"], "day-late-1", ["in/b.dat"], options)
+    tree.write_files("in/c.dat")
+    rule = proxy.add_rule(r"^GET .*prefix=day-late-[&\n]",
+                          itertools.repeat(make_error_action(403, "AccessDenied")))
+    tree.check_refusal(["in"], "day-late-*", "AccessDenied", options=options)
+    assert rule.match_count > 0
+    tree.sort(["in"], "day-late-2", ["in/c.dat"],
+              [*options, tree.get_url("day-late-1"), "--duplicate-files", "keep"])
+
+
+@only_s3
 def test_prefix_needs_no_access_to_the_key_of_its_name(cluster, proxy):
     denial = itertools.repeat(make_error_action(403, "AccessDenied"))
     key_rule = proxy.add_rule(r"^(HEAD|GET) /[^/]*/scans\n", denial)

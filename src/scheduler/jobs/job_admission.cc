@@ -75,6 +75,7 @@ bool has_same_duplicates(const proto::JobRecord& job, const Submission& submissi
   }
   if (job.state() != proto::SUCCEEDED) return false;
   if (policy == proto::DUPLICATES_SKIP) return !has_skipped_duplicates(job);
+  if (!submission.inputs.ok()) return false;  // The listing refuses duplicates among outputs.
   const proto::PinnedInputs inputs(job);
   std::vector<proto::SourceFile> sources;
   for (const proto::InputFile& file : inputs.get_files()) {
@@ -180,8 +181,7 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
   return make_error(StatusCode::kInvalidArgument,
                     "output={} is in use by job_id={}, which has other inputs, key or record size, "
                     "or other exclusions, header, terminator, compression or --duplicate-files: "
-                    "cancel that job or "
-                    "choose another output",
+                    "cancel that job or choose another output",
                     request.output_url(), job.job_id());
 }
 
@@ -284,8 +284,7 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
     return make_error(StatusCode::kInvalidArgument,
                       "output={} is not empty: it holds the result of job_id={}, which had other "
                       "inputs, key or record size, or other exclusions, header, terminator, "
-                      "compression or --duplicate-files; "
-                      "nothing is overwritten",
+                      "compression or --duplicate-files; nothing is overwritten",
                       output_url, published.job_id());
   }
   if (is_compared && (get_listed_files(submission) == nullptr || !submission.is_listing_complete)) {
