@@ -46,10 +46,6 @@ void check_distinct_files(std::span<const proto::InputFile> files, RefusalList& 
   }
 }
 
-NameKind classify_file(const proto::InputFile& file) {
-  return file.is_included() ? NameKind::kData : classify_name(file.url());
-}
-
 // An unfinished upload is a bad file, since it may never be finished. --prepare leaves it for
 // later.
 void check_names(const proto::JobRequest& request, InputSelection& selection) {

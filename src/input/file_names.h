@@ -58,4 +58,8 @@ std::optional<std::string> parse_staging_name(std::string_view name);
 
 bool is_job_id(std::string_view name);
 
+inline NameKind classify_file(const proto::InputFile& file) {
+  return file.is_included() ? NameKind::kData : classify_name(file.url());
+}
+
 }  // namespace rangesort::input

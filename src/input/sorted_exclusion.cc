@@ -134,34 +134,32 @@ class SortedExclusion {
       file.set_is_refused(refused_output_urls_.contains(file.sorted_output_url()));
       return held_output_urls_.contains(file.sorted_output_url());
     }
+    const std::string& url = file.url();
+    const std::string_view name = remove_compression_extension(url);
     // A leftover upload is the start of the file that was sorted. check_files reports it.
-    if (match.relation != Relation::kEqual && !file.is_included() &&
-        classify_name(file.url()) == NameKind::kUpload) {
+    if (match.relation != Relation::kEqual && classify_file(file) == NameKind::kUpload)
       return false;
-    }
     if (!match.error.ok()) {
       selection_.bad_files.try_emplace(file.url(), match.error);
       file.set_is_refused(true);
     }
     if (match.relation == Relation::kDifferent) {
-      unmatched_files_[remove_compression_extension(file.url())] = &file;
+      unmatched_files_[name] = &file;
       return match.is_empty && !selection_.bad_files.contains(file.url());
     }
     found_contents_.insert(get_content_key(*match.source.file));
-    if (match.relation != Relation::kEqual) {
-      const bool has_same_name = remove_compression_extension(match.source.file->url()) ==
-                                 remove_compression_extension(file.url());
-      // A truncated copy is a bad file, which check_files reports.
-      if (!has_same_name && !proto::is_compressed(file) &&
-          file.size_bytes() % request_.record_size() != 0) {
-        return false;
-      }
-      const bool is_certain = match.relation == Relation::kOverlapping || has_same_name;
-      refuse_changed_file(file, match.source, is_certain ? "has" : "may have");
-    } else if (match.source.file->url() != file.url()) {
-      selection_.add_skipped_file(file.url(), proto::SkippedFile::SORTED);
+    const std::string& source_url = match.source.file->url();
+    if (match.relation == Relation::kEqual) {
+      if (source_url != url) selection_.add_skipped_file(url, proto::SkippedFile::SORTED);
+      return true;
     }
-    return match.relation == Relation::kEqual;
+    const bool has_same_name = remove_compression_extension(source_url) == name;
+    // A truncated copy is a bad file, which check_files reports.
+    const bool is_uneven = file.size_bytes() % request_.record_size() != 0;
+    if (!has_same_name && !proto::is_compressed(file) && is_uneven) return false;
+    const bool is_certain = match.relation == Relation::kOverlapping || has_same_name;
+    refuse_changed_file(file, match.source, is_certain ? "has" : "may have");
+    return false;
   }
 
   // A source whose content is gone was rewritten under its name, or withdrawn.
