@@ -21,6 +21,7 @@ const char* get_event_type(HealthState state) {
     case HealthState::kStalled:
       return "holder_degraded";
     case HealthState::kSlow:
+    case HealthState::kUnstable:
       return "worker_avoided";
     default:
       return "worker_recovered";

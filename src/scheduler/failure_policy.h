@@ -57,6 +57,9 @@ struct FailurePolicy {
   Duration session_timeout = Seconds(20);
   // A suspect worker recovers once it has sent messages for this long: two heartbeat intervals.
   Duration recovery_period{800};
+  // A worker that has restarted this often, each time within `restart_window`, is avoided.
+  uint32_t unstable_restart_count = 3;
+  Duration restart_window = Seconds(10);
 
   // Failed connections between workers.
 

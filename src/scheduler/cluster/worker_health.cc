@@ -28,8 +28,11 @@ void WorkerHealth::handle_connected(const Worker& worker) {
   const Instant now = context_.get_now();
   records_.resize(workers_.get_workers().size());
   Record& record = records_[worker.index];
-  if (std::exchange(record.incarnation, worker.hello.incarnation()) != worker.hello.incarnation())
+  if (std::exchange(record.incarnation, worker.hello.incarnation()) != worker.hello.incarnation()) {
+    const Duration uptime = now - std::exchange(record.incarnation_start_time, now);
+    record.restart_count = uptime < kPolicy.restart_window ? record.restart_count + 1 : 0;
     record.silence_start_time.reset();
+  }
   // A worker that runs only briefly also reconnects each time, so a suspect one stays so.
   record.last_message_time = record.responsive_since = now;
   record.clear_risk();
@@ -127,6 +130,9 @@ Health WorkerHealth::compute_health(WorkerIndex index) const {
     health.runs = std::max(health.runs, runs);
   };
   using enum Availability;
+  apply_state(record.restart_count >= kPolicy.unstable_restart_count &&
+                  now - record.incarnation_start_time < kPolicy.restart_window,
+              HealthState::kUnstable, kAvailable);
   apply_state(now < record.slow_until, HealthState::kSlow, kAvailable);
   apply_state(serving_.is_late(index), HealthState::kSlow, kAtRisk);
   apply_state(health.is_isolated, HealthState::kIsolated, kAvailable);
@@ -207,6 +213,8 @@ std::string WorkerHealth::describe_problem(WorkerIndex index) const {
     case HealthState::kHealthy:
     case HealthState::kDisconnected:
       return {};
+    case HealthState::kUnstable:
+      return fmt::format("it has restarted {} times in a row", records_[index].restart_count);
     case HealthState::kSlow:
       return "it is far slower than the other workers";
     case HealthState::kIsolated:
