@@ -58,3 +58,15 @@ Its failure is the same seed in which MinIO went away.
 
 Not exercised: uploads that stall for over 15 s, network partitions, several hosts, power loss, input above 400 MB, and the read cache under memory
 pressure. The histories do not bound repeated work.
+
+## On four VMs
+
+One run of 7f50c61, by an author of the code: 1.5 GB of gzip depot files on distributed MinIO.
+
+1. A preparation reported one truncated file, which was then repaired.
+2. The final command kept the job, and added one map. A partition of one host for 20 s cost 6 reruns.
+3. All hosts lost power about a second after the success. Unsynced writes were dropped.
+4. After a restart, the job was still `succeeded`, and the output had the SHA-256 of NumPy's stable sort.
+
+A `sort` into a directory, with a power loss right after its exit, gave the same hash. The first restart
+in step 4 timed out. The killed processes were still listed, so `start_host.sh` presumably took them as running.

@@ -27,3 +27,18 @@ and the new ones lacked. Among them were four limits that still held: the 2 GiB 
 - `--max-bad-files` does not cover an unfinished upload, which still stops a night.
 - `sort` still needs `--restart` for a lower `--memory`, although a cluster plans again by itself.
 - A zstd window may take half of `--memory`, not a third.
+
+## A trial from the installed manual
+
+A model that had read nothing else set up a night with preparations, repaired a truncated file, handled
+a late and a re-sent file, read a parcel from the shell and from Python, and merged two nights (5bb761d).
+All outputs were right. It did not try the timers.
+
+| It stumbled on | Change |
+|---|---|
+| After a repair, the first output's warnings looked like a failure. A re-sent file ended with a refusal about `--exclude-sorted`. | The script's last message says that the input is complete. The earlier messages remain. |
+| The list of jobs showed no problem for an omitted file. | It counts such files. |
+| `pip` failed without PyPI; `verify` takes no glob; fixed loopback ports | A sentence each |
+| The build called itself 1.1.0. | 1.2.0 |
+| `--help` of the script had one line; `verify` said "not read". | Reworded |
+| "map 42%" of a prepared job is the whole job's progress. | None |
