@@ -305,3 +305,55 @@ uniform overloads, 5 of 213,127 maps reran.
 | 12014628 | A slow submission probably pinned an old version, whose results replaced the current ones | Stays: the file is read once more |
 | 12021528 | All disks slowed down fivefold, and the idle holders kept their earlier rates | Stays: 5 reruns of 303 maps |
 | 12044056, 12049960 | As 413785; in the second, the first move had failed on a resent file | Stays |
+
+## The seeds that stayed
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 12014628 | A slow submission replaced a stopped job's input by its older listing. On real processes, the output then lacked a file that a preparation had sorted, and the job reported it as removed. | Fixed in 9c845d8: an inspection that a newer listing has overtaken is repeated, as it already was after a publication |
+| 12000026, 12029064 | Results that arrived between two executions were dropped, and no inventory repeats that of a map which stored nothing | Fixed in 91e4040 |
+| 413785, 12044056 | A new leader does not know yet that a holder is slow, aborts the move of its run, and begins it again 5 s later | Stays. Letting every started rerun finish fixed both, but added 11% of optional work and saved no time. |
+| 12049960 | The moves failed on a resent file. A new leader read the new version without moving the runs, and then moved them. | Stays |
+| 401005 | One of two workers was 2 s late before the other was late at all | Stays: it cannot be told from a pause |
+| 12021528 | Idle holders keep their rates from before a general slowdown | Stays: behind one slow holder, the others are idle too |
+
+`paused-inventory` passed 1,000 seeds. `lost-host` failed 7 of 200, each with 17 reruns against its limit
+of 16. In six, the destroyed host held 17 runs, so the scenario now picks a host with 16. Seeds 100 and
+156 still have 17. In seed 100, one rerun never arrived: it was assigned while three of the dead host's
+workers were not yet suspect. Seed 156 was not traced again.
+
+## Removing rules
+
+Each of 22 rules was switched off in turn, for the unit tests and all scenarios. Thirteen then ran seeds 1
+to 2,000, and none failed a seed. The figures are sums, relative to the unchanged scheduler.
+
+| Without | Seeds that changed | Time | Optional work | Outcome |
+|---|---|---|---|---|
+| Avoiding a worker that keeps restarting | 40 | 0.997 | 1.02 | Removed; 6,000 more seeds gave 1.000 and 1.00 |
+| Pausing the reducers' clocks while most links fail | 1 | 1.000 | 1.00 | Removed |
+| Pausing them while a holder is behind | 24 | 1.000 | 1.09 | Kept |
+| The suspicion timeout that follows the longest gap | 182 | 1.001 | 1.12 | Kept |
+| Leaving attempts that waited out of the median | 50 | 1.002 | 0.91 | Kept: it once prevented a timeout of 42 minutes |
+| Reruns outlast a lost worker's single messages | 17 | 0.999 | 1.00 | Kept for long maps, and given a test |
+| The least time for which a holder must be at fault | 28 | 1.000 | 0.99 | Kept |
+| Comparing a late query with maps and other queries | 21 | 0.998 | 1.00 | Kept |
+| Five conditions on slow or stalled holders and attempts | 0 to 2 each | 1.000 to 1.001 | 1.00 | Kept |
+
+The last three rows guard reruns outside the budget. The model has missed such cascades before, so they
+should go only after a comparison on VMs.
+
+## Seeds 13000000 to 13049999
+
+On bbf2e8e they had no wrong output, and 10 failures, none of which is fixed. In the seeds with only
+uniform overloads, none of 224,758 maps reran. `tests/planted_bugs/run.sh` detected all 12 bugs in one run
+of the same commit. Seven of the seeds also fail on ebebd32; 13022050, 13025476 and 13046440 do not.
+
+| Seeds | Check | Cause, as far as known |
+|---|---|---|
+| 13004145 | 900 s to finish | Still reducing on slow disks. With a longer timeout it succeeds at 1,017 s. |
+| 13011416 | The same | One map, probably a stream, and its backup ran behind links that stay 20 times slower. It succeeds at 1,911 s. |
+| 13046440 | The same | One of two maps ran on a slowed worker, and the other failed. Without a finished map there is no median, and so no backup. It succeeds at 5,388 s. |
+| 13025476 | Budget | Probably as 413785: two takeovers during the moves |
+| 13022050, 13022698, 13044973 | Budget | A holder was found slow, and the checker did not count its runs as lost. Which of them is right is not known. |
+| 13011026 | Budget | Reruns for holders that were found unreachable; not diagnosed |
+| 13005129, 13029849 | Budget | Repeated maps after input changes; not diagnosed. In the second, the log had reserved 13 times the checker's budget. |
