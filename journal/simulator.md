@@ -258,7 +258,7 @@ maps. The next execution now adopts them, and so does a new leader that has no p
 `SecondReporterMoves...` showed that a finished reduce erased reports that had just moved a fault to the
 holder. Such reports now stay.
 
-Four checks were wrong, and now accept more. None has had a second reviewer.
+Four checks were wrong, and now accept more. The ninth [audit](audit.md) reviewed them.
 
 | Seeds | Check | Correction |
 |---|---|---|
@@ -329,7 +329,7 @@ to 2,000, and none failed a seed. The figures are sums, relative to the unchange
 
 | Without | Seeds that changed | Time | Optional work | Outcome |
 |---|---|---|---|---|
-| Avoiding a worker that keeps restarting | 40 | 0.997 | 1.02 | Removed; 6,000 more seeds gave 1.000 and 1.00 |
+| Avoiding a worker that keeps restarting | 40 | 0.997 | 1.02 | 6,000 more seeds gave 1.000 and 1.00. Removed in bbf2e8e and then restored, because it names a crash loop in the status. |
 | Pausing the reducers' clocks while most links fail | 1 | 1.000 | 1.00 | Removed |
 | Pausing them while a holder is behind | 24 | 1.000 | 1.09 | Kept |
 | The suspicion timeout that follows the longest gap | 182 | 1.001 | 1.12 | Kept |
