@@ -69,3 +69,17 @@ The seal's listing also read the seek tables again, for about 13 s. It now does 
 | One gzip file of 20 GB | 81.5 (97.1) s; 1.1 took 129.0 (130.0) s |
 | 10 GB of incompressible records, zstd output against raw | No difference on tmpfs. On disk, 2.5% more wall time, within the noise, and 8% more CPU. |
 | A job of 1 MB with a higher priority | 0.051 (0.065) s during maps, 0.26 (0.38) s during reduces. The large job repeated at most 16 attempts on 8 workers. |
+
+The same kind of machine, idle, with 91e7027: 10 GB in tmpfs on 8 workers. Runs alternated and were verified.
+
+| Case | Wall s | CPU s/GB |
+|---|---|---|
+| `depot-raw`, 1.1 | 3.69, 3.43, 2.34 | 6.35, 5.75, 3.65 |
+| `depot-raw` | 1.86, 1.91, 2.17 | 2.95, 3.02, 3.38 |
+| `depot-gzip`, 1.1 | 12.45, 11.84, 11.87 | 15.98, 15.22, 14.65 |
+| `depot-gzip` | 5.25, 4.66, 4.59 | 5.62, 5.31, 5.32 |
+| `sort` of incompressible records, after a first run of 3.91 s | 3.34, 3.16, 3.20 | 4.84, 4.70, 4.73 |
+| The same with zstd output | 3.43, 3.24, 3.17 | 4.76, 4.78, 4.55 |
+
+gzip input costs 2.3 CPU s/GB more than raw, and one pass of zlib alone 2.4. zstd output of incompressible
+records costs 1% at the medians, which is within the noise.

@@ -357,3 +357,6 @@ of the same commit. Seven of the seeds also fail on ebebd32; 13022050, 13025476 
 | 13022050, 13022698, 13044973 | Budget | A holder was found slow, and the checker did not count its runs as lost. Which of them is right is not known. |
 | 13011026 | Budget | Reruns for holders that were found unreachable; not diagnosed |
 | 13005129, 13029849 | Budget | Repeated maps after input changes; not diagnosed. In the second, the log had reserved 13 times the checker's budget. |
+
+Seeds 14000000 to 14029999 on 91e7027 had no wrong output and no timeout. Four exceeded the budget, and are
+not diagnosed: 14005598, 14008138, 14009394 and 14010150.
