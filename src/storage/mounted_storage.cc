@@ -10,40 +10,56 @@ namespace {
 // As long as an S3 request is retried. A damaged file fails its job this much later.
 constexpr std::chrono::seconds kMaxOutageDuration{30};
 
-class MountedStorage final : public PosixStorage {
+// Wraps PosixStorage instead of extending it, so that an unclassified operation does not compile.
+class MountedStorage final : public OutputStorage {
  public:
   Result<std::vector<FileInfo>> list_files(const std::string& directory_url) override {
-    return classify_result(PosixStorage::list_files(directory_url));
+    return classify_result(posix_.list_files(directory_url));
   }
   Result<FileInfo> get_file_info(const std::string& url) override {
-    return classify_result(PosixStorage::get_file_info(url));
+    return classify_result(posix_.get_file_info(url));
   }
   Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
                     const FillCallback& on_filled) override {
-    return classify_result(PosixStorage::read_range(file, offset, buffer, on_filled));
+    return classify_result(posix_.read_range(file, offset, buffer, on_filled));
   }
   Result<std::string> read_file(const std::string& url, uint64_t max_size_bytes) override {
-    return classify_result(PosixStorage::read_file(url, max_size_bytes));
+    return classify_result(posix_.read_file(url, max_size_bytes));
   }
   Result<std::unique_ptr<PendingFile>> create_pending_file(const std::string& url,
                                                            std::optional<uint64_t> size_bytes,
                                                            std::span<std::byte> buffer) override {
-    RS_ASSIGN_OR_RETURN(
-        std::unique_ptr<PendingFile> file,
-        classify_result(PosixStorage::create_pending_file(url, size_bytes, buffer)));
+    RS_ASSIGN_OR_RETURN(std::unique_ptr<PendingFile> file,
+                        classify_result(posix_.create_pending_file(url, size_bytes, buffer)));
     return std::make_unique<MountedFile>(*this, std::move(file));
   }
   Status create_if_absent(const std::string& url, std::string_view content) override {
-    return classify_result(PosixStorage::create_if_absent(url, content));
+    return classify_result(posix_.create_if_absent(url, content));
   }
   Status prepare_directory(const std::string& directory_url) override {
-    return classify_result(PosixStorage::prepare_directory(directory_url));
+    return classify_result(posix_.prepare_directory(directory_url));
+  }
+  Status delete_file(const std::string& url) override {
+    return classify_result(posix_.delete_file(url));
+  }
+  std::string get_staging_url(const std::string& output_url, const std::string& job_id) override {
+    return posix_.get_staging_url(output_url, job_id);
+  }
+  std::string get_published_path(const std::string& output_url, const std::string& staged_url,
+                                 const std::string& preferred_name) override {
+    return posix_.get_published_path(output_url, staged_url, preferred_name);
   }
   Status check_output_unused(const std::string& output_url) override {
-    return classify_result(PosixStorage::check_output_unused(output_url));
+    return classify_result(posix_.check_output_unused(output_url));
   }
   Status publish(const PublishRequest& request) override {
-    return classify_result(PosixStorage::publish(request));
+    return classify_result(posix_.publish(request));
+  }
+  Status sync_output(const std::string& output_url) override {
+    return classify_result(posix_.sync_output(output_url));
+  }
+  Status delete_staging(const std::string& staging_url, const UrlPredicate& is_retained) override {
+    return classify_result(posix_.delete_staging(staging_url, is_retained));
   }
 
  private:
@@ -73,6 +89,7 @@ class MountedStorage final : public PosixStorage {
     return classify_result(result.status());
   }
 
+  PosixStorage posix_;
   IoErrorClassifier classifier_;
 };
 

@@ -288,6 +288,23 @@ def test_decided_commit_settles_after_its_files_and_its_input_are_lost(cluster, 
         check_output(files.get_job())
 
 
+def test_decided_commit_is_withdrawn_during_io_errors_of_a_shared_mount(cluster):
+    files = DepotFiles(cluster, "gzip.gz")
+    coordinator = cluster.start_coordinator(faults="publish.rename=kill")
+    [worker] = cluster.start(1)
+    job_id = cluster.submit_job(files.get_job())
+    coordinator.wait_for_kill("publish.rename")
+    next(cluster.storage.root.glob(".output.rangesort-*/part-*")).unlink()
+    worker.destroy()
+    files.append_record(3)
+    error_count = 5
+    coordinator.start(faults=",".join(["cleanup.delete=eio@1"] * error_count))
+    cluster.start(1)
+    cluster.wait_for_job(job_id)
+    check_output(files.get_job())
+    assert cluster.count_faults("cleanup.delete") == error_count
+
+
 @pytest.mark.all_storages
 @pytest.mark.parametrize("has_failed", [False, True], ids=["running", "failed"])
 def test_skipped_duplicate_is_sorted_once_its_original_is_corrected(cluster, has_failed):
