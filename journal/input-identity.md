@@ -60,3 +60,17 @@ A read now compares the size and both times. The difficult case is a staged file
 An inode number is compared only between a path and an open descriptor on one mount, where it is stable.
 
 Storage without hard links stays refused. Copying the ranges would be easy, but such storage is usually a mounted bucket, which renames a directory one file at a time. A reader could then see the manifest before the ranges.
+
+## Times in whole seconds
+
+unionfs had stood in for sshfs. On the real one, files that were rewritten at equal size in the second of their
+previous write kept their versions. In 5 of 12 runs the job then succeeded with some old and some new files, and no warning.
+
+| Option | Result |
+|---|---|
+| Wait only if a file's time is recent | Not built: the server's clock may differ from ours. |
+| Compare every file's content again at the seal | Not built: it reads the input twice. |
+| Wait 2 s after a listing with a change time in whole seconds | Chosen. Every later write gets another time, and every earlier one precedes the maps. |
+
+sshfs also answers listings from a cache for 20 s. With it, a mapped file that was renamed over an unmapped one
+failed the job as a duplicate, and a new file went unreported, as one does that arrives after the job.

@@ -28,6 +28,11 @@ inline std::string_view get_version_time_or_etag(std::string_view version) {
   return version.substr(0, version.find(kVersionSeparator));
 }
 
+// Whether the file system keeps times in whole seconds. `touch` cannot set a change time.
+inline bool has_whole_second_times(std::string_view version) {
+  return version.ends_with(".000000000");
+}
+
 // For versions from different mounts or times. FUSE and CIFS mounts may number their inodes
 // independently, and anew whenever the kernel drops one from its cache.
 inline bool is_same_version_ignoring_inode(std::string_view pinned, std::string_view current) {

@@ -20,6 +20,7 @@
 #include "proto/job_error.h"
 #include "proto/late_files.h"
 #include "proto/pinned_inputs.h"
+#include "storage/extents.h"
 
 namespace rangesort::input {
 namespace {
@@ -224,6 +225,7 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
                       static_cast<int>(terminator));
   }
   RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request, context));
+  storage::wait_for_version_resolution(selection.files);
   InputListing listing{.notices = std::move(selection.notices),
                        .provenance = std::move(selection.provenance),
                        .sorted_urls = std::move(selection.sorted_urls),

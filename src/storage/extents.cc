@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <thread>
 
 #include "base/file_version.h"
 #include "proto/input_file.h"
@@ -44,6 +45,14 @@ Result<proto::InputFile> pin_file(const std::string& url) {
   RS_ASSIGN_OR_RETURN(FileInfo file, storage->get_file_info(url));
   file.version = remove_change_time(file.version);
   return make_input_file(file);
+}
+
+void wait_for_version_resolution(std::span<const proto::InputFile> files) {
+  // sshfs resolves one second and FAT two. The server's clock is unknown, so all of it must pass.
+  constexpr std::chrono::seconds kMaxTimeResolution{2};
+  if (std::ranges::any_of(files, has_whole_second_times, &proto::InputFile::version)) {
+    std::this_thread::sleep_for(kMaxTimeResolution);
+  }
 }
 
 Status read_stored_range(const proto::InputFile& file, uint64_t offset_bytes,

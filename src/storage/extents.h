@@ -27,6 +27,10 @@ proto::Extent make_extent(const proto::InputFile& file, uint64_t offset_bytes, u
 // version lacks the change time, so that a chmod or a hard link does not interrupt it.
 Result<proto::InputFile> pin_file(const std::string& url);
 
+// Returns once a further write would change the version of any of `files`, which were just listed.
+// Where times are coarse, a write soon after the previous one keeps the version.
+void wait_for_version_resolution(std::span<const proto::InputFile> files);
+
 // Storage::read_range on the back end of `file`: its bytes as they are stored.
 Status read_stored_range(const proto::InputFile& file, uint64_t offset_bytes,
                          std::span<std::byte> buffer);

@@ -2,11 +2,14 @@
 
 import os
 import shutil
+import socket
 import subprocess
 
 import pytest
 
 from support.checker import check_output
+from support.depot_files import DepotFiles
+from support.gated_job import GatedJob
 from support.namespace import Namespace
 from support.process import wait_until
 from support.records import Job, create_job, make_records
@@ -19,31 +22,41 @@ def job(storage):
     return create_job(storage, make_records(20_000), "--ranges", RANGE_COUNT)
 
 
-def mount_storage(cluster, namespace=None, options="nonempty"):
+def start_daemon(cluster, command, **options):
+    daemon = cluster.enter_context(subprocess.Popen(command, **options))
+    cluster.callback(daemon.kill)
+
+
+def mount_storage(cluster, namespace=None, options=(), file_system="unionfs"):
     """Returns the prefix of commands that see the storage through a FUSE mount of their own.
 
-    unionfs numbers inodes in the order of their lookups, and each hard link gets another number.
+    Both file systems number inodes in the order of their lookups, and each hard link gets another
+    number. sshfs also caches attributes and listings, and has times in whole seconds.
     """
     if not os.access("/dev/fuse", os.R_OK | os.W_OK):
         pytest.skip("this user cannot open /dev/fuse")
     namespace = namespace or cluster.enter_context(Namespace("mount"))
     root = cluster.storage.root
-    branch = cluster.directory / f"branch-{namespace.pid}"
-    branch.mkdir()
-    namespace.run_command("mount", "--rbind", root, branch)
-    daemon = cluster.enter_context(subprocess.Popen(
-        [*namespace.prefix, "unionfs", "-f", "-o", options, f"{branch}=RW", root]))
-    cluster.callback(daemon.kill)
+    command = [*namespace.prefix, file_system, "-f", *(f"-o{option}" for option in options)]
+    if file_system == "sshfs":
+        server, client = (cluster.enter_context(end) for end in socket.socketpair())
+        start_daemon(cluster, ["/usr/lib/openssh/sftp-server"], stdin=server, stdout=server)
+        start_daemon(cluster, [*command, "-opassive", f":{root}", root], stdin=client, stdout=client)
+    else:
+        branch = cluster.directory / f"branch-{namespace.pid}"
+        branch.mkdir()
+        namespace.run_command("mount", "--rbind", root, branch)
+        start_daemon(cluster, [*command, "-ononempty", f"{branch}=RW", root])
     wait_until(lambda: namespace.resolve_path(root).stat().st_dev != root.stat().st_dev,
-               "unionfs is mounted")
+               f"{file_system} is mounted")
     return namespace.prefix
 
 
-def start_mounted_cluster(cluster, coordinator_faults=""):
-    coordinator = cluster.start_coordinator(prefix=mount_storage(cluster),
+def start_mounted_cluster(cluster, coordinator_faults="", file_system="unionfs"):
+    coordinator = cluster.start_coordinator(prefix=mount_storage(cluster, file_system=file_system),
                                             faults=coordinator_faults)
     for _ in range(2):
-        cluster.start(1, prefix=mount_storage(cluster))
+        cluster.start(1, prefix=mount_storage(cluster, file_system=file_system))
     return coordinator
 
 
@@ -54,22 +67,38 @@ def replace_with_same_time(path):
     replacement.rename(path)
 
 
-def test_job_on_one_mount_for_each_process_repeats_nothing(cluster, job):
-    start_mounted_cluster(cluster)
+@pytest.mark.parametrize("file_system", ["unionfs", "sshfs"])
+def test_job_on_one_mount_for_each_process_repeats_nothing(cluster, job, file_system):
+    start_mounted_cluster(cluster, file_system=file_system)
     status = cluster.run_job(job)
     check_output(job)
     assert status["maps"]["reruns"] == status["reduces"]["reruns"] == 0
     assert status["input_warning"] is None
 
 
-def test_successor_on_another_mount_publishes_the_linked_files(cluster, job):
+@pytest.mark.parametrize("file_system", ["unionfs", "sshfs"])
+def test_successor_on_another_mount_publishes_the_linked_files(cluster, job, file_system):
     cluster.reserve_standby_address()
-    leader = start_mounted_cluster(cluster, coordinator_faults="publish.rename=kill@1")
+    leader = start_mounted_cluster(cluster, "publish.rename=kill@1", file_system)
     job_id = cluster.submit_job(job)
     leader.wait_for_fault("publish.rename")
-    cluster.start_coordinator(prefix=mount_storage(cluster))
+    cluster.start_coordinator(prefix=mount_storage(cluster, file_system=file_system))
     assert cluster.wait_for_job(job_id)["reduces"]["reruns"] == 0
     check_output(job)
+
+
+def test_files_rewritten_within_the_resolution_of_their_times_are_sorted_again(cluster):
+    cluster.prefix = mount_storage(cluster, options=["dir_cache=no"], file_system="sshfs")
+    gated_job = GatedJob(cluster, "map.start", 3, job=Job(cluster.storage, make_records(0)))
+    gated_job.add_workers(1)
+    files = DepotFiles(cluster, "raw.dat", file_count=4)
+    gated_job.job = files.get_job()
+    gated_job.submit()
+    gated_job.wait_for_status(lambda status: status["maps"]["completed"] == 2)
+    for index in range(4):
+        files.write_file(index, make_records(len(files.records[index]), seed=100 + 2 * index))
+    gated_job.job = files.get_job()
+    gated_job.run_to_success()
 
 
 @pytest.mark.parametrize("is_mounted", [False, True], ids=["local", "fuse"])
@@ -112,7 +141,7 @@ def test_subdirectory_with_the_inode_number_of_its_parent_is_read(cluster, stora
         (root / path).mkdir()
         namespace.run_command("mount", "-t", "tmpfs", "tmpfs", storage.root / path)
         (root / path / "a.dat").write_bytes(part.tobytes())
-    cluster.prefix = mount_storage(cluster, namespace, "nonempty,use_ino")
+    cluster.prefix = mount_storage(cluster, namespace, ["use_ino"])
     if not (root / "input").samefile(root / "input/depot"):
         pytest.skip("this kernel numbers the inodes of all tmpfs mounts together")
     cluster.start(1)
