@@ -41,7 +41,8 @@ def mount_storage(cluster, namespace=None, options=(), file_system="unionfs"):
     if file_system == "sshfs":
         server, client = (cluster.enter_context(end) for end in socket.socketpair())
         start_daemon(cluster, ["/usr/lib/openssh/sftp-server"], stdin=server, stdout=server)
-        start_daemon(cluster, [*command, "-opassive", f":{root}", root], stdin=client, stdout=client)
+        start_daemon(cluster, [*command, "-opassive", f":{root}", root], stdin=client,
+                     stdout=client)
     else:
         branch = cluster.directory / f"branch-{namespace.pid}"
         branch.mkdir()
