@@ -25,3 +25,18 @@ New connections go to the address that failed longest ago, and a connection atte
 ## Credentials
 
 1.0 treated any refusal as transient if the credentials file had changed. That rule would retry `AccessDenied` without end for a role, since every fetch returns new keys, so credentials with an expiry are fetched again only for the codes that mean expiry. Renewal has its own thread, because a slow token service must not delay the lease. An instance's role is used only for Amazon's endpoints: otherwise a forgotten variable would send its token to another store.
+
+## An outage or an unreadable file
+
+`--max-bad-files` must omit a file with a bad sector, and no file that an outage hides. Both give `EIO`. Revoked credentials and a forbidden object both give 403.
+
+| Rule | Result |
+|---|---|
+| Two hosts fail | An outage hits both. The audit lost 4 of 12 intact files. |
+| `EIO` in several files fails the job | It omits the last unread file of a prepared job, and fails on two bad sectors. |
+| Other maps succeed meanwhile | Not built: the last map has no others, and one split may hold all files. |
+| **A reference file can be read before and after the failed read** | Chosen |
+
+Only the retries of a map that found a file unreadable get references, so other maps read nothing more. The read before matters because an outage can end between the failure and the read after. A reference must be on the same file system or bucket, and its first pages are evicted from the page cache. The candidates are at distances 1, 2, 4 and so on in input order, so the scheduler needs no list of readable files. The coordinator applies the same rule to the heads that a listing reads.
+
+Without a reference, the job fails and can be resumed. That includes a job of one file, where an omission could only publish an empty output. A preparation still omits the file, because the next command reads it again. An outage of one server of a striped file system can still look like bad sectors. No test shows the eviction's effect: that needs a device that fails while its pages stay cached.

@@ -12,6 +12,7 @@
 #include "input/record_framing.h"
 #include "proto/input_file.h"
 #include "storage/extents.h"
+#include "storage/outage_detector.h"
 
 namespace rangesort::input {
 namespace {
@@ -97,6 +98,8 @@ void check_files(const proto::JobRequest& request, InputSelection& selection) {
   check_distinct_files(selection.files, selection.refusals);
   check_names(request, selection);
   check_archived_files(selection);
+  if (!request.prepare() && request.input_options().max_bad_file_count() > 0)
+    storage::refuse_possible_outage(selection.files, selection.bad_files, selection.refusals);
   Files record_files;
   Files sample;
   for (const proto::InputFile& file : selection.files) {

@@ -35,8 +35,7 @@ Status make_window_error(const proto::InputFile& file, std::string_view message,
 
 std::optional<uint64_t> get_required_decoder_bytes(const Status& status) {
   const auto payload = status.GetPayload(kWindowPayload);
-  if (!payload) return std::nullopt;
-  return std::stoull(std::string(*payload));
+  return payload ? std::optional(std::stoull(std::string(*payload))) : std::nullopt;
 }
 
 std::string_view get_input_error_cause(const Status& status, const proto::InputFile& file) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cerrno>
 #include <deque>
 #include <future>
 #include <utility>
@@ -14,6 +13,7 @@
 #include "input/record_scanner.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
+#include "storage/outage_detector.h"
 #include "worker/input_memory.h"
 #include "worker/run_sorter.h"
 
@@ -83,6 +83,7 @@ struct MapState {
   const WorkerResources& resources;
   TaskContext& context;
   proto::TaskResult& result;
+  storage::OutageDetector outage_detector;
   // By name, the stored size of each run that is not to be written; 0 for a skipped one.
   absl::flat_hash_map<uint64_t, uint64_t> finished_runs;
   ActiveRunSet::Plan plan;  // The latest that the map has seen.
@@ -170,7 +171,8 @@ class SplitMapper {
     bad_file.set_url(file.url());
     bad_file.set_code(proto::convert_to_job_error(failure, "").code());
     bad_file.set_message(failure.message());
-    bad_file.set_has_io_error(has_error_number(status, EIO));
+    bad_file.set_may_be_outage(failure.cause() == Failure::INPUT_UNREADABLE &&
+                               state_.outage_detector.may_be_outage(file.url()));
     if (!has_bad_file() || (failure.cause() == Failure::INPUT_UNREADABLE &&
                             file_failure_.cause() != Failure::INPUT_UNREADABLE)) {
       first_file_error_ = status;
@@ -315,6 +317,10 @@ Status execute_map_task(const proto::MapTask& task, const ActiveRunSet& run_set,
   }
   MapState state{task, task.extents(), run_set, resources, context, result};
   for (const uint64_t name : task.skipped_run_names()) state.finished_runs[name] = 0;
+  const std::vector<std::string> urls(task.reference_urls().begin(), task.reference_urls().end());
+  RS_ASSIGN_OR_RETURN(
+      state.outage_detector,
+      attach_failure_cause(storage::OutageDetector::create(urls), ErrorSource::kInput));
   if (task.ignores_versions()) {
     RS_RETURN_IF_ERROR(
         attach_failure_cause(pin_current_versions(state.extents), ErrorSource::kInput));

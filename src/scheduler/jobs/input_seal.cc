@@ -9,6 +9,7 @@
 #include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "sort/duplicate_files.h"
+#include "storage/outage_detector.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -159,17 +160,15 @@ void InputSeal::handle_bad_files(const std::vector<proto::BadFile>& bad_files) {
   });
   std::vector<proto::BadFile> all_files = bad_files;
   std::ranges::copy(job.provenance().bad_files(), std::back_inserter(all_files));
-  // A bad sector gives EIO in one file, and an outage of the mount in every file.
-  const bool is_outage = std::ranges::count_if(all_files, &proto::BadFile::has_io_error) > 1;
+  const bool may_be_outage = std::ranges::any_of(bad_files, &proto::BadFile::may_be_outage);
+  const uint64_t max_count = job.request().input_options().max_bad_file_count();
+  // The command after a preparation reads its omitted files again.
   const bool is_allowed =
-      job.request().prepare() ||
-      (!is_outage && all_files.size() <= job.request().input_options().max_bad_file_count());
+      job.request().prepare() || (!may_be_outage && all_files.size() <= max_count);
   if (has_bad_range || !is_allowed) {
     job_.error = create_bad_file_error(all_files);
-    if (is_outage) {
-      *job_.error->mutable_message() +=
-          "\nEIO in several files indicates a storage outage, which --max-bad-files does not "
-          "cover; restore the storage, or skip them with --exclude";
+    if (may_be_outage && max_count > 0) {
+      *job_.error->mutable_message() += fmt::format("\n{}", storage::kOutageAdvice);
     }
     return;
   }

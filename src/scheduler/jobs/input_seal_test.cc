@@ -48,7 +48,7 @@ class InputSealTest : public CommitFixture {
     finish_task(task, result);
   }
 
-  void fail_map(proto::TaskFailure::Cause cause, bool has_io_error = false) {
+  void fail_map(proto::TaskFailure::Cause cause) {
     const proto::Task task = take_task(proto::MAP_TASK);
     proto::TaskResult result;
     result.mutable_failure()->set_cause(cause);
@@ -56,9 +56,26 @@ class InputSealTest : public CommitFixture {
       proto::BadFile& file = *result.mutable_failure()->add_bad_files();
       file.set_url(task.map().extents(0).file().url());
       file.set_code("input_malformed");
-      file.set_has_io_error(has_io_error);
     }
     finish_task(task, result);
+  }
+
+  // Fails every map as unreadable until that is final.
+  void fail_reads(bool may_be_outage) {
+    for (uint32_t count = 0; count < kPolicy.max_task_failures; ++count) {
+      for (const proto::Task& task : std::exchange(tasks, {})) {
+        const std::string& url = task.map().extents(0).file().url();
+        EXPECT_EQ(task.map().reference_urls_size(), count == 0 ? 0 : 1);
+        EXPECT_THAT(task.map().reference_urls(), testing::Each(testing::Ne(url)));
+        proto::TaskResult result;
+        result.mutable_failure()->set_cause(proto::TaskFailure::INPUT_UNREADABLE);
+        proto::BadFile& file = *result.mutable_failure()->add_bad_files();
+        file.set_url(url);
+        file.set_may_be_outage(may_be_outage);
+        finish_task(task, result);
+      }
+      run_for(kPolicy.max_retry_delay);
+    }
   }
 
   void answer_listing(std::vector<proto::InputFile> files, const Status& refusal = {}) {
@@ -293,26 +310,26 @@ TEST_F(InputSealTest, AllowedBadFileLosesAllItsRuns) {
   EXPECT_THAT(stored_runs, ElementsAre(testing::Key(get_run_name(2, kRecordedDigest))));
 }
 
-TEST_F(InputSealTest, IoErrorInOneFileIsABadFile) {
+TEST_F(InputSealTest, SeveralUnreadableFilesOnAvailableStorageAreOmitted) {
   get_job().mutable_request()->mutable_input_options()->set_max_bad_file_count(2);
   start_maps(1);
-  for (const bool has_io_error : {true, false}) {
-    fail_map(proto::TaskFailure::INPUT_MALFORMED, has_io_error);
-  }
+  fail_reads(/*may_be_outage=*/false);
   answer_listing({file_0, file_1});
   EXPECT_EQ(get_job().provenance().bad_files_size(), 2);
 }
 
-TEST_F(InputSealTest, IoErrorsInSeveralFilesAreAnOutageThatOmitsNothing) {
-  get_job().mutable_request()->mutable_input_options()->set_max_bad_file_count(2);
-  start_maps(1);
-  for (int count = 0; count < 2; ++count) {
-    fail_map(proto::TaskFailure::INPUT_MALFORMED, /*has_io_error=*/true);
+TEST_F(InputSealTest, PossibleOutageOmitsNothing) {
+  for (const uint32_t mapped_count : {2, 1}) {
+    get_job().set_state(proto::RUNNING);
+    get_job().mutable_request()->mutable_input_options()->set_max_bad_file_count(2);
+    start_maps(mapped_count);
+    fail_reads(/*may_be_outage=*/true);
+    answer_listing({file_0, file_1});
+    EXPECT_EQ(get_job().state(), proto::FAILED);
+    EXPECT_THAT(get_job().error().message(), HasSubstr("restore the storage"));
+    EXPECT_THAT(get_job().provenance().bad_files(), IsEmpty());
+    EXPECT_EQ(stored_runs.size(), mapped_count);
   }
-  answer_listing({file_0, file_1});
-  EXPECT_THAT(get_job().error().message(), testing::HasSubstr("storage outage"));
-  EXPECT_THAT(get_job().provenance().bad_files(), IsEmpty());
-  EXPECT_EQ(stored_runs.size(), 1);
 }
 
 TEST_F(InputSealTest, RerunWithTheSealedRecordsNeedsNoVersion) {

@@ -114,6 +114,7 @@ void MapStage::fill_task(proto::Task& task) const {
   map.set_version_hash(entry.version_hash);
   map.set_ignores_versions(proto::is_sealed(job_.job));
   map.set_needs_compression(needs_compression_);
+  for (const std::string& url : task_states_[index].reference_urls) map.add_reference_urls(url);
   for (const auto& [name, stored_bytes] : entry.stored_bytes_by_run) {
     if (!std::ranges::binary_search(task_states_[index].missing_names, name)) {
       map.add_skipped_run_names(name);
@@ -296,10 +297,12 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
     return false;
   }
   if (cause == Failure::INPUT_UNREADABLE) {
-    // One host's missing mount or credentials say nothing about the file.
+    // The first such attempt had no references, and one host's errors say nothing about the file.
     std::set<uint32_t>& host_indexes = task_states_[index].unreadable_host_indexes;
+    const bool is_first = host_indexes.empty();
     host_indexes.insert(worker.host_index);
-    if (host_indexes.size() < 2 && has_other_host(index)) return false;
+    task_states_[index].reference_urls = catalog_.select_reference_urls(index, failure.path());
+    if (is_first || (host_indexes.size() < 2 && has_other_host(index))) return false;
   }
   if (!is_final) return false;
   const std::vector<RunName>& missing_names = task_states_[index].missing_names;

@@ -62,6 +62,7 @@ class MapStage final : public Stage {
   struct Task {
     std::vector<RunName> missing_names;  // Increasing: the known runs that it must store.
     std::set<uint32_t> unreadable_host_indexes;
+    std::vector<std::string> reference_urls;  // For the last file that was unreadable.
   };
 
   TaskSet::Policy create_policy();

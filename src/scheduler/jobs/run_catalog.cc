@@ -4,6 +4,7 @@
 
 #include "proto/input_file.h"
 #include "proto/persistent_state.h"
+#include "storage/outage_detector.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -45,6 +46,16 @@ RunCatalog::RunCatalog(ExecutionContext& job, RunTable& runs)
 
 partition::Extents RunCatalog::get_extents(uint32_t index) const {
   return partition::get_split_extents(inputs_, entries_[index].split);
+}
+
+std::vector<std::string> RunCatalog::select_reference_urls(uint32_t index,
+                                                           std::string_view url) const {
+  const auto get_url = [&](uint32_t file_index) { return inputs_.get_file(file_index).url(); };
+  const proto::Split& split = entries_[index].split;
+  const uint32_t last_index = split.first_file_index() + split.file_count() - 1;
+  uint32_t file_index = split.first_file_index();
+  while (file_index < last_index && get_url(file_index) != url) ++file_index;
+  return storage::select_reference_urls(file_index, inputs_.get_count(), get_url);
 }
 
 std::optional<uint32_t> RunCatalog::find_split(uint64_t split_id) const {

@@ -35,6 +35,8 @@ class RunCatalog {
   uint64_t get_mapped_bytes() const { return mapped_bytes_; }
   size_t get_run_count() const { return indexes_by_run_.size(); }
   partition::Extents get_extents(uint32_t index) const;
+  // Returns the references for the file `url` of a split; see storage/outage_detector.h.
+  std::vector<std::string> select_reference_urls(uint32_t index, std::string_view url) const;
   std::optional<uint32_t> find_split(uint64_t split_id) const;
   std::optional<uint32_t> find_split_of_run(RunName name) const;
 

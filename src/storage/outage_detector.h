@@ -1,0 +1,49 @@
+// An outage, a missing mount and revoked credentials give the same errors as a damaged or forbidden
+// file. A file is itself unreadable only if another file on its storage, a *reference*, can be read
+// both before and after the read that fails. See journal/storage-errors.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/refusal_list.h"
+#include "base/status.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::storage {
+
+inline constexpr char kOutageAdvice[] =
+    "--max-bad-files omits an unreadable file only while another input file on its storage can be "
+    "read; restore the storage, or skip the file with --exclude";
+
+// Returns candidates for the references of a file, nearest first. Their distances double, so that
+// few reach beyond a directory of unreadable files.
+std::vector<std::string> select_reference_urls(
+    uint32_t file_index, uint32_t file_count,
+    const std::function<std::string(uint32_t file_index)>& get_url);
+
+class OutageDetector {
+ public:
+  // Call it before the read. Fails only with kUnavailable.
+  static Result<OutageDetector> create(std::span<const std::string> candidate_urls);
+
+  // Call it after the read of `url` has failed. Thread-safe.
+  bool may_be_outage(const std::string& url) const;
+
+ private:
+  std::map<std::string, std::string> reference_urls_;  // By file system or bucket.
+};
+
+// For a listing, which had no detector when it got `errors_by_url` from the heads of some `files`.
+// Repeats each failed read, and refuses the first file whose error may be due to an outage.
+void refuse_possible_outage(std::span<const proto::InputFile> files,
+                            const absl::flat_hash_map<std::string, Status>& errors_by_url,
+                            RefusalList& refusals);
+
+}  // namespace rangesort::storage
