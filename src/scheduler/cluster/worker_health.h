@@ -66,6 +66,7 @@ class WorkerHealth {
 
   const Health& get_health(WorkerIndex index) const { return records_[index].health; }
   Duration get_silence(WorkerIndex index) const;
+  bool is_heartbeat_late(WorkerIndex index) const { return is_late(get_silence(index)); }
   // Returns why the worker is avoided or gets no tasks, or an empty string.
   std::string describe_problem(WorkerIndex index) const;
   const LinkMonitor& get_links() const { return links_; }

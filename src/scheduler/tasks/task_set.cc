@@ -119,8 +119,10 @@ void TaskSet::assign_tasks() {
         });
   }
   std::vector<const Worker*> candidates = slots_.list_candidates();
+  // The workers of a lost host become suspect one by one, and must not get each other's tasks.
   std::erase_if(candidates, [&](const Worker* worker) {
-    return context_.get_now() < cluster_.health.get_history(worker->index, policy_.kind).retry_time;
+    return cluster_.health.is_heartbeat_late(worker->index) ||
+           context_.get_now() < cluster_.health.get_history(worker->index, policy_.kind).retry_time;
   });
   std::map<uint32_t, Rating> best_ratings;
   if (policy_.balances_hosts) balancer_.update_shares(attempts_, required_queue_.size());

@@ -256,6 +256,17 @@ TEST(PlacementTest, WorkerRunsAsManyTasksAsItsArenaHolds) {
   EXPECT_THAT(scenario.get_worker_status(1).problem(), HasSubstr("tasks need memory"));
 }
 
+TEST(PlacementTest, WorkerWithALateHeartbeatGetsNoRerun) {
+  Scenario scenario(4);
+  scenario.workers[1].is_silent = true;
+  scenario.run_for(1s);
+  scenario.kill_worker(0);
+  scenario.run_for(200ms);
+  ASSERT_EQ(scenario.count_events("worker_suspected"), 0);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+  EXPECT_FALSE(has_map(scenario.workers[1]));
+}
+
 TEST(PlacementTest, DrainMovesRunsDuringTheJob) {
   Scenario scenario(4, 10);
   scenario.drain_worker(0);
