@@ -102,20 +102,24 @@ void restart_all_but_full_worker(World& world) {
   for (ModelWorker* worker : workers) worker->start_process();
 }
 
+// Checks that each of the host's runs, and no other, is computed exactly once more.
+void destroy_host(World& world, const Host& host) {
+  size_t run_count = 0;
+  for (ModelWorker* worker : host.workers) {
+    for (const auto& [run_set_id, runs] : worker->get_disk().runs) run_count += runs.size();
+    worker->kill_process(/*is_silent=*/true);
+  }
+  wait_for_event(world, "commit_started");
+  const uint64_t rerun_count = world.waste.compute_totals().map_rerun_count;
+  world.checker.check_condition(
+      run_count > 0 && rerun_count == run_count, "other maps than the lost ones reran:",
+      fmt::format("map_rerun_count={} lost_run_count={}", rerun_count, run_count));
+}
+
 void destroy_host_in_reduce(World& world) {
   wait_for_event(world, "REDUCE_TASK");
   world.loop.sleep_for(500);
-  // Depending on the seed, a host has a run more or less than the average.
-  const auto has_average_run_count = [&](const Host& host) {
-    size_t run_count = 0;
-    for (ModelWorker* worker : host.workers) {
-      for (const auto& [run_set_id, runs] : worker->get_disk().runs) run_count += runs.size();
-    }
-    return run_count * world.hosts.size() == world.waste.compute_totals().map_count;
-  };
-  const auto host = std::find_if(world.hosts.begin() + 1, world.hosts.end(), has_average_run_count);
-  RS_CHECK(host != world.hosts.end());
-  for (ModelWorker* worker : host->workers) worker->kill_process(/*is_silent=*/true);
+  destroy_host(world, world.hosts[1]);
 }
 
 // Twelve holders serve far slower than the others, as if only their runs were not cached. They are
@@ -129,14 +133,7 @@ void destroy_one_of_unequal_hosts(World& world) {
   wait_for_event(world, "REDUCE_TASK");
   for (Node node = 2; node < 14; ++node) world.workers[node]->get_hardware().disk.set_slowdown(20);
   wait_for_event(world, "REDUCE_TASK", 1200);
-  ModelWorker& worker = *world.workers[1];
-  const size_t run_count = worker.get_disk().runs.begin()->second.size();
-  worker.kill_process(/*is_silent=*/true);
-  wait_for_event(world, "commit_started");
-  const uint64_t rerun_count = world.waste.compute_totals().map_rerun_count;
-  world.checker.check_condition(
-      run_count > 0 && rerun_count == run_count, "other maps than the lost ones reran:",
-      fmt::format("map_rerun_count={} lost_run_count={}", rerun_count, run_count));
+  destroy_host(world, world.hosts[1]);
 }
 
 void kill_worker_in_reduce(World& world) {
@@ -483,7 +480,7 @@ std::span<const Scenario> get_scenarios() {
        .shape = make_shape(128, 512, 4),
        .inject_faults = destroy_host_in_reduce,
        .max_seconds = 17,
-       .max_map_rerun_count = 16},
+       .max_map_rerun_count = 17},  // The most runs on a host; the average is 16.
       {.name = "unequal-hosts",
        .description =
            "One of 250 busy hosts loses power. Processors differ twofold, and 12 disks more",
