@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <cstdio>
+#include <limits>
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
@@ -37,6 +38,13 @@ Status retry_stale_handle(const Operation& operation) {
 // O_NONBLOCK keeps a FIFO from blocking the call.
 Result<FileDescriptor> open_for_reading(const std::string& path) {
   return open_file(path, O_RDONLY | O_NONBLOCK);
+}
+
+// A write sets the file's times when it starts, so a listing may pin the version of a write that is
+// still copying. A buffered write holds the inode's lock, which a buffered read need not take, but
+// SEEK_DATA does. Beyond the end of the file it searches nothing, and fails with ENXIO.
+void wait_for_running_write(const FileDescriptor& descriptor) {
+  ::lseek(descriptor.get(), std::numeric_limits<off_t>::max(), SEEK_DATA);
 }
 
 class PosixPendingFile final : public BufferedPendingFile {
@@ -123,6 +131,7 @@ Status PosixStorage::read_range(const FileInfo& file, uint64_t offset, std::span
   RS_RETURN_IF_ERROR(inject_fault("input.read", file.url));
   return retry_stale_handle([&]() -> Status {
     RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_for_reading(file.url));
+    wait_for_running_write(descriptor);
     Status read_status =
         read_without_caching(descriptor.get(), buffer, offset, file.url, on_filled);
     // A write updates the modification time before the data, so this one check covers changes
