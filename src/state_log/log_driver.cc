@@ -130,26 +130,27 @@ Status LogDriver::run_roles() {
   Status status;
   if (options_.standby) {
     RS_RETURN_IF_ERROR(watch_leader(/*has_read_log=*/false));
-    status = take_over();
+    status = take_over(Takeover::kIfIdle);
   } else {
-    status = take_over();
+    status = take_over(Takeover::kForced);
     while (is_transient(status)) {
       log_warning("state log takeover failed, retrying: {}", get_message(status));
       report_error(status);
       if (!sleep_until(get_steady_time() + options_.poll_interval)) return absl::CancelledError();
-      status = take_over();
+      status = take_over(Takeover::kForced);
     }
   }
   // Until the first epoch, a permanent error is a configuration error.
   if (!status.ok() && !is_transient(status) && !is_fenced(status)) return status;
 
   while (true) {
+    const bool has_yielded = is_fenced(status);
     if (status.ok()) status = lead_epochs();
     if (is_fatal(status) || absl::IsCancelled(status)) return status;
     become_standby({.append_error = is_fenced(status) ? Status() : status});
-    log_warning("became standby: {}", get_message(status));
+    if (!has_yielded) log_warning("became standby: {}", get_message(status));
     RS_RETURN_IF_ERROR(watch_leader(/*has_read_log=*/true));
-    status = take_over();
+    status = take_over(Takeover::kIfIdle);
   }
 }
 
@@ -178,13 +179,13 @@ Status LogDriver::watch_leader(bool has_read_log) {
   }
 }
 
-Status LogDriver::take_over() {
+Status LogDriver::take_over(Takeover takeover) {
   {
     const MutexLock lock(&mutex_);
     write_start_time_ = get_steady_time();
   }
   RS_RETURN_IF_ERROR(inject_fault("coordinator.before_log.epoch"));
-  RS_RETURN_IF_ERROR(measure_write([&] { return log_.take_over(generate_random_id()); }));
+  RS_RETURN_IF_ERROR(measure_write([&] { return log_.take_over(generate_random_id(), takeover); }));
   return inject_fault("coordinator.after_log.epoch");
 }
 

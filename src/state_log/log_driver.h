@@ -78,7 +78,7 @@ class LogDriver {
 
   Status run_roles();
   Status watch_leader(bool has_read_log);
-  Status take_over();
+  Status take_over(Takeover takeover);
   Status lead_epochs();
   Result<Write> wait_for_write();
   void finish_write(size_t record_count, uint64_t confirmation);

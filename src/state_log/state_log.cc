@@ -126,13 +126,17 @@ Result<bool> StateLog::read_new_segments() {
   return head_.previous_checksum() != old_checksum;
 }
 
-Status StateLog::take_over(const std::string& epoch_id, uint64_t minimum_epoch) {
+Status StateLog::take_over(const std::string& epoch_id, Takeover takeover) {
   is_leader_ = false;
   pending_segment_.reset();
   queued_records_.clear();
   RS_RETURN_IF_ERROR(storage_->prepare_directory(directory_url_));
   std::optional<uint64_t> contested_epoch;
   for (int attempt_count = 0; attempt_count < kMaxTakeoverAttemptCount; ++attempt_count) {
+    if (attempt_count > 0 && takeover == Takeover::kIfIdle) {
+      return storage::make_storage_error(StatusCode::kAborted, directory_url_,
+                                         "another coordinator is appending");
+    }
     RS_RETURN_IF_ERROR(replay_log(/*verify_head=*/true));
     // A leader that appends without pause wins every race, so it is asked to stop.
     if (contested_epoch == head_.epoch()) {
@@ -140,7 +144,7 @@ Status StateLog::take_over(const std::string& epoch_id, uint64_t minimum_epoch) 
       RS_RETURN_IF_ERROR(storage::ignore_already_exists(storage_->create_if_absent(url, "")));
     }
     contested_epoch = head_.epoch();
-    const PendingSegment pending(make_epoch_segment(epoch_id, minimum_epoch));
+    const PendingSegment pending(make_epoch_segment(epoch_id, /*minimum_epoch=*/0));
     const uint64_t number = pending.segment.number();
     Status status = write_segment(pending);
     if (is_fenced(status)) continue;

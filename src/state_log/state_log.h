@@ -40,6 +40,12 @@ struct LogCompaction {
   std::string snapshot;
 };
 
+enum class Takeover : uint8_t {
+  kForced,  // Fences even a busy leader.
+  // Ends with is_fenced once another append wins: a cached listing makes a live leader look idle.
+  kIfIdle,
+};
+
 // Starts as a standby. Has no threads, clock or randomness; all calls block on `storage`. Not
 // thread-safe. kDataLoss, from any call, means that a segment is corrupt or missing, and
 // kFailedPrecondition that the log has an unsupported format version; both are fatal.
@@ -52,9 +58,9 @@ class StateLog {
   Result<bool> read_new_segments();
 
   // Creates the directory if needed, replays the log and appends an epoch that is above all
-  // earlier ones and at least `minimum_epoch`, which fences the previous leader, even a busy one.
-  // `epoch_id` is random (generate_random_id). On kUnavailable, call it again later.
-  Status take_over(const std::string& epoch_id, uint64_t minimum_epoch = 0);
+  // earlier ones, which fences the previous leader. `epoch_id` is random (generate_random_id). On
+  // kUnavailable, call it again later.
+  Status take_over(const std::string& epoch_id, Takeover takeover = Takeover::kForced);
 
   // For the leader: makes `records` durable as one segment; without records, renews the lease.
   //   OK          all records passed so far are durable.

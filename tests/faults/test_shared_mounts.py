@@ -102,6 +102,20 @@ def test_files_rewritten_within_the_resolution_of_their_times_are_sorted_again(c
     gated_job.run_to_success()
 
 
+def test_standby_with_a_cached_listing_does_not_fence_a_live_leader(cluster):
+    cluster.reserve_standby_address()
+    leader = cluster.start_coordinator()
+    cluster.start(1)
+    standby = cluster.start_coordinator(
+        "--standby", prefix=mount_storage(cluster, file_system="sshfs"),
+        faults="coordinator.before_log.epoch=sleep:0")
+    wait_until(lambda: standby.count_faults("coordinator.before_log.epoch") >= 2
+               or "became leader" in standby.read_log(), "the standby attempts two takeovers")
+    assert "became leader" not in standby.read_log()
+    leader.kill()
+    standby.wait_for_log("became leader")
+
+
 @pytest.mark.parametrize("is_mounted", [False, True], ids=["local", "fuse"])
 @pytest.mark.parametrize("point", ["publish.start", "publish.link"])
 def test_staged_file_replaced_after_the_decision_is_recomputed(cluster, job, is_mounted, point):
