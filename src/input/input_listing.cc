@@ -21,6 +21,7 @@
 #include "proto/late_files.h"
 #include "proto/pinned_inputs.h"
 #include "storage/extents.h"
+#include "storage/listing_cache.h"
 
 namespace rangesort::input {
 namespace {
@@ -224,6 +225,7 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
                       request.input_urls_size(), request.record_size(),
                       static_cast<int>(terminator));
   }
+  storage::wait_for_listing_caches(request, context.stop_token);
   RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request, context));
   storage::wait_for_version_resolution(selection.files);
   InputListing listing{.notices = std::move(selection.notices),

@@ -102,6 +102,18 @@ def test_files_rewritten_within_the_resolution_of_their_times_are_sorted_again(c
     gated_job.run_to_success()
 
 
+def test_file_that_a_cached_listing_lacks_is_sorted(cluster):
+    cluster.prefix = mount_storage(cluster, file_system="sshfs")
+    cluster.start(1)
+    files = DepotFiles(cluster, "raw.dat", file_count=1)
+    list_command = [*cluster.prefix, "ls", cluster.storage.get_url("input")]
+    names = subprocess.check_output(list_command)
+    files.write_file(1)
+    assert subprocess.check_output(list_command) == names
+    cluster.run_job(files.get_job())
+    check_output(files.get_job())
+
+
 def test_standby_with_a_cached_listing_does_not_fence_a_live_leader(cluster):
     cluster.reserve_standby_address()
     leader = cluster.start_coordinator()
