@@ -41,4 +41,13 @@ inline bool is_same_version_ignoring_inode(std::string_view pinned, std::string_
          current.ends_with(change_time);
 }
 
+// For versions from different hosts. An sshfs client sees only the second of a modification time,
+// and its server all of it. Listings are compared exactly, so the seal catches what this accepts.
+inline bool is_same_version_across_hosts(std::string_view pinned, std::string_view current) {
+  if (has_whole_second_times(pinned) == has_whole_second_times(current)) {
+    return is_same_version_ignoring_inode(pinned, current);
+  }
+  return current.starts_with(pinned.substr(0, pinned.find('.') + 1));
+}
+
 }  // namespace rangesort

@@ -26,6 +26,16 @@ TEST(FileVersionTest, IgnoresOnlyTheInode) {
   EXPECT_FALSE(is_same_version_ignoring_inode("9e107d", "9e107d-2"));
 }
 
+TEST(FileVersionTest, ComparesOnlySecondsIfOneHostSeesNoMore) {
+  const char* const coarse = "1.000000000:7:1.000000000";
+  EXPECT_TRUE(is_same_version_across_hosts(coarse, "1.5:42:2.5"));
+  EXPECT_TRUE(is_same_version_across_hosts("1.5:42:2.5", coarse));
+  EXPECT_FALSE(is_same_version_across_hosts(coarse, "11.5:42:2.5"));
+  EXPECT_FALSE(is_same_version_across_hosts("2.5:42:2.5", coarse));
+  EXPECT_FALSE(is_same_version_across_hosts(coarse, "1.000000000:7:2.000000000"));
+  EXPECT_FALSE(is_same_version_across_hosts("1.5:42:2.5", "1.5:42:2.6"));
+}
+
 TEST(FileVersionTest, RemovesOnlyTheChangeTime) {
   EXPECT_EQ(remove_change_time("1.5:42:2.5"), "1.5:42");
   EXPECT_EQ(remove_change_time("1.5:42"), "1.5:42");

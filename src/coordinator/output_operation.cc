@@ -84,7 +84,7 @@ Result<bool> is_intact(storage::OutputStorage& storage, const proto::JobRecord& 
     return file.size_bytes == expected.size_bytes &&
            (job.has_commit_decided()
                 ? storage::has_staged_version(file, expected.version)
-                : is_same_version_ignoring_inode(expected.version, file.version));
+                : is_same_version_across_hosts(expected.version, file.version));
   };
   const auto listed =
       std::ranges::lower_bound(listed_files, expected.url, {}, &storage::FileInfo::url);

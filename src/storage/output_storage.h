@@ -78,7 +78,7 @@ Result<OutputStorage*> get_output_storage(std::string_view url);
 // Returns whether a staged file is the one that was written with `version`. An earlier attempt to
 // publish it has updated its change time, and left a second link that a replacement lacks.
 inline bool has_staged_version(const FileInfo& current, std::string_view version) {
-  return is_same_version_ignoring_inode(
+  return is_same_version_across_hosts(
       current.link_count > 1 ? get_version_time_or_etag(version) : version, current.version);
 }
 

@@ -32,7 +32,7 @@ inline Status ignore_already_exists(const Status& status) {
 
 inline Status check_pinned_version(const FileInfo& pinned, const FileInfo& current) {
   if (pinned.size_bytes == current.size_bytes &&
-      is_same_version_ignoring_inode(pinned.version, current.version)) {
+      is_same_version_across_hosts(pinned.version, current.version)) {
     return {};
   }
   return make_storage_error(

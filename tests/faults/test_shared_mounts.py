@@ -88,6 +88,17 @@ def test_successor_on_another_mount_publishes_the_linked_files(cluster, job, fil
     check_output(job)
 
 
+@pytest.mark.parametrize("mounted_role", ["coordinator", "worker"])
+def test_job_on_an_sshfs_client_and_its_server_repeats_nothing(cluster, job, mounted_role):
+    prefix = mount_storage(cluster, options=["dir_cache=no"], file_system="sshfs")
+    cluster.start_coordinator(prefix=prefix if mounted_role == "coordinator" else ())
+    cluster.start(1, prefix=prefix if mounted_role == "worker" else ())
+    status = cluster.run_job(job)
+    check_output(job)
+    assert status["maps"]["reruns"] == status["reduces"]["reruns"] == 0
+    assert status["input_warning"] is None
+
+
 def test_files_rewritten_within_the_resolution_of_their_times_are_sorted_again(cluster):
     cluster.prefix = mount_storage(cluster, options=["dir_cache=no"], file_system="sshfs")
     gated_job = GatedJob(cluster, "map.start", 3, job=Job(cluster.storage, make_records(0)))
