@@ -261,15 +261,19 @@ void Dispatcher::advance_jobs() {
     } else if (execution_->is_prepared()) {
       end_job(execution_->get_job(), proto::PREPARED);
     } else if (execution_->needs_restart()) {
-      const proto::JobRecord& job = execution_->get_job();
-      JobExecution::InheritedMaps maps = execution_->take_maps();
-      execution_.reset();
-      execution_ = std::make_unique<JobExecution>(
-          context_, cluster_, job, get_or_add_details(job.job_id()), std::move(maps));
+      restart_execution();
     } else {
       return;
     }
   }
+}
+
+void Dispatcher::restart_execution() {
+  const proto::JobRecord& job = execution_->get_job();
+  JobExecution::InheritedMaps maps = execution_->take_maps();
+  execution_.reset();
+  execution_ = std::make_unique<JobExecution>(context_, cluster_, job,
+                                              get_or_add_details(job.job_id()), std::move(maps));
 }
 
 void Dispatcher::queue_job(const proto::JobRecord& job) {

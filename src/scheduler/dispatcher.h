@@ -27,6 +27,8 @@ class Dispatcher {
   void start_batch(RequestId request_id, const proto::BatchRequest& request);
   double compute_batch_progress(RequestId request_id) const;
   void abandon_batch(RequestId request_id) { batches_.erase(get_batch_id(request_id)); }
+  // Call after a change of the running job's input or plan. Maps that are still needed continue.
+  void restart_execution();
   // Ends the job's execution, if it has one. The job keeps its finished work.
   void queue_job(const proto::JobRecord& job);
   // Suspends the running job if a queued one has a higher priority.

@@ -224,17 +224,17 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
       request.compression() != job.request().compression() ||
       (has_failed && proto::has_code(job.error(), proto::ErrorCode::kPlanImpossible));
   const int64_t deadline_unix_ms = request.deadline_unix_ms();
-  dispatcher_.queue_job(job);
+  const bool is_running = job.state() == proto::RUNNING;
+  if (!is_running) dispatcher_.queue_job(job);
   update_request(job, std::move(request), deadline_unix_ms, discards_plan);
   if (!keeps_files) {
     replace_input(context_, job, *std::move(submission.inputs), std::move(submission.provenance),
                   submission.sorted_urls, /*change_count=*/0);
-    return &job;
-  }
-  if (!difference.is_empty() || !proto::is_sealed(job)) {
+  } else if (!difference.is_empty() || !proto::is_sealed(job)) {
     update_versions(context_, job, difference, /*change_count=*/0);
   }
-  update_late_files(job, job, submission);
+  if (keeps_files) update_late_files(job, job, submission);
+  if (is_running) dispatcher_.restart_execution();
   return &job;
 }
 

@@ -224,12 +224,14 @@ class CommitFixture : public testing::Test {
   std::optional<OutputOperation> operation;          // In flight.
   std::deque<proto::Task> tasks;                     // Assigned, and not yet taken.
   std::map<uint64_t, proto::StoredRun> stored_runs;  // The worker's, by name.
+  std::vector<std::string> aborted_attempt_ids;
 
  private:
   static constexpr SessionId kSessionId = 1;
 
   void deliver_message(const proto::CoordinatorMessage& message) {
     if (message.has_task()) tasks.push_back(message.task());
+    if (message.has_abort_attempt_id()) aborted_attempt_ids.push_back(message.abort_attempt_id());
     for (const uint64_t name : message.run_deletion().run_names()) stored_runs.erase(name);
     if (!message.job_context().requests_inventory()) return;
     proto::WorkerMessage reply;

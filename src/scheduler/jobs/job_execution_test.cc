@@ -1,0 +1,40 @@
+// What an execution inherits from the one that it replaces.
+
+#include <gmock/gmock.h>
+
+#include "scheduler/jobs/test_commit_fixture.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+using testing::IsEmpty;
+
+class JobExecutionTest : public CommitFixture {
+ protected:
+  // Returns the running maps of all three splits.
+  std::deque<proto::Task> start_preparation() {
+    get_job().mutable_request()->set_prepare(true);
+    get_job().set_phase(proto::MAP);
+    get_job().clear_mapped_splits();
+    get_job().clear_ranges();
+    get_job().clear_accepted_files();
+    start_epoch();
+    answer_operation(Kind::kPrepare);
+    return std::exchange(tasks, {});
+  }
+};
+
+TEST_F(JobExecutionTest, SubmissionDuringAPreparationKeepsTheMapsOfUnchangedFiles) {
+  max_task_count = 8;
+  const std::deque<proto::Task> maps = start_preparation();
+  ASSERT_EQ(maps.size(), 3);
+  get_job().mutable_request()->set_prepare(false);
+  ASSERT_EQ(submit_job({create_file(0, "listed"), create_file(1, "resent")}), proto::RUNNING);
+  answer_operation(Kind::kPrepare);
+  EXPECT_THAT(aborted_attempt_ids, testing::ElementsAre(maps[2].attempt().attempt_id()));
+  EXPECT_EQ(take_task(proto::MAP_TASK).map().extents(0).file().version(), "resent");
+  EXPECT_THAT(tasks, IsEmpty());
+}
+
+}  // namespace
+}  // namespace rangesort::scheduler
