@@ -13,15 +13,18 @@ JobExecution::JobExecution(Context& context, Cluster& cluster, const proto::JobR
       commit_(job_),
       planning_(job_),
       inherited_results_(std::move(maps.results)),
+      inherited_failures_(std::move(maps.input_failures)),
       inherited_group_id_(cluster.attempts.create_group()) {
   for (Attempt* attempt : maps.attempts)
     cluster.attempts.add_to_group(inherited_group_id_, *attempt);
 }
 
 JobExecution::InheritedMaps JobExecution::take_maps() {
+  const bool keeps_failures = maps_ && job_.needs_restart && job_.job.request().prepare();
   return {maps_ ? maps_->get_tasks().take_attempts()
                 : job_.cluster.attempts.take_attempts(inherited_group_id_),
-          std::move(inherited_results_)};
+          std::move(inherited_results_),
+          keeps_failures ? maps_->export_input_failures() : MapStage::FailuresByTaskHash()};
 }
 
 void JobExecution::advance_stages() {
@@ -54,7 +57,7 @@ void JobExecution::advance_mapping() {
   // A successor without the plan could not use the runs. The wait also lets the deletions of the
   // previous execution precede the inventories.
   if (!maps_ && job_.context.is_durable(plan_sequence_)) {
-    maps_.emplace(job_);
+    maps_.emplace(job_, std::exchange(inherited_failures_, {}));
     for (Attempt* attempt : job_.cluster.attempts.take_attempts(inherited_group_id_)) {
       if (!try_adopt_attempt(*attempt)) job_.cluster.attempts.abort_attempt(*attempt);
     }

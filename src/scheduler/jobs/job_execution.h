@@ -24,6 +24,8 @@ class JobExecution {
     AttemptTable::AttemptList attempts;  // They continue if still needed.
     // No inventory repeats the result of a map that found its runs already stored.
     std::vector<proto::MappedSplit> results;
+    // A preparation lists its input only when it is submitted, so these maps would fail again.
+    MapStage::FailuresByTaskHash input_failures;
   };
 
   JobExecution(Context& context, Cluster& cluster, const proto::JobRecord& job,
@@ -88,6 +90,7 @@ class JobExecution {
   std::optional<RebalanceStage> rebalancing_;
   std::optional<ReduceStage> reduces_;
   std::vector<proto::MappedSplit> inherited_results_;
+  MapStage::FailuresByTaskHash inherited_failures_;
   const GroupId inherited_group_id_;  // Has the running maps until maps_ exists.
   uint64_t plan_sequence_ = 0;        // Maps wait for this record.
   uint64_t seal_sequence_ = 0;        // Reduces wait for this record.

@@ -36,5 +36,22 @@ TEST_F(JobExecutionTest, SubmissionDuringAPreparationKeepsTheMapsOfUnchangedFile
   EXPECT_THAT(tasks, IsEmpty());
 }
 
+TEST_F(JobExecutionTest, OmittingABadFileFromAPreparationRepeatsNoMapOfAChangedFile) {
+  const std::deque<proto::Task> maps = start_preparation();
+  ASSERT_EQ(maps.size(), 3);
+  proto::TaskResult changed;
+  changed.mutable_failure()->set_cause(proto::TaskFailure::INPUT_CHANGED);
+  changed.mutable_failure()->set_path(create_file(0, "").url());
+  finish_task(maps[0], changed);
+  proto::TaskResult malformed;
+  malformed.mutable_failure()->set_cause(proto::TaskFailure::INPUT_MALFORMED);
+  malformed.mutable_failure()->add_bad_files()->set_url(create_file(1, "").url());
+  finish_task(maps[2], malformed);
+  ASSERT_EQ(get_job().provenance().bad_files_size(), 1);
+  answer_operation(Kind::kPrepare);
+  EXPECT_THAT(tasks, IsEmpty());
+  EXPECT_EQ(get_job().state(), proto::PREPARED);
+}
+
 }  // namespace
 }  // namespace rangesort::scheduler

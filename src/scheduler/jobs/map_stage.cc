@@ -19,7 +19,7 @@ constexpr uint64_t kScratchHeadroomFactor = 2;
 
 }  // namespace
 
-MapStage::MapStage(ExecutionContext& job)
+MapStage::MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failures)
     : job_(job),
       runs_(job.context, job.cluster),
       catalog_(job, runs_),
@@ -33,7 +33,9 @@ MapStage::MapStage(ExecutionContext& job)
   }
   for (uint32_t index = 0; index < catalog_.get_split_count(); ++index) {
     job.budget.add_task(catalog_.get_entry(index).size_bytes);
-    indexes_by_task_hash_[compute_task_hash(index)] = index;
+    const uint64_t task_hash = compute_task_hash(index);
+    indexes_by_task_hash_[task_hash] = index;
+    if (input_failures.contains(task_hash)) input_failures_[index] = input_failures.at(task_hash);
     update_need(index);
   }
   update_compression();
@@ -340,6 +342,12 @@ void MapStage::handle_input_failure(uint32_t index, const proto::TaskFailure& fa
       update_need(other);
     }
   }
+}
+
+MapStage::FailuresByTaskHash MapStage::export_input_failures() const {
+  FailuresByTaskHash failures;
+  for (const auto& [index, failure] : input_failures_) failures[compute_task_hash(index)] = failure;
+  return failures;
 }
 
 bool MapStage::has_read_all_splits() const {

@@ -21,8 +21,9 @@ class MapStage final : public Stage {
  public:
   // The final failure of each map whose files have changed or are bad. It does not run again.
   using InputFailures = std::map<uint32_t, proto::TaskFailure>;
+  using FailuresByTaskHash = std::map<uint64_t, proto::TaskFailure>;
 
-  explicit MapStage(ExecutionContext& job);
+  MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failures);
 
   TaskSet& get_tasks() { return tasks_; }
   TaskSet* find_tasks() override { return &tasks_; }
@@ -33,6 +34,7 @@ class MapStage final : public Stage {
 
   RunTable& get_runs() { return runs_; }
   const InputFailures& get_input_failures() const { return input_failures_; }
+  FailuresByTaskHash export_input_failures() const;
   const proto::Split& get_split(uint32_t index) const { return catalog_.get_entry(index).split; }
   // Whether every split has a result or an input failure.
   bool has_read_all_splits() const;
