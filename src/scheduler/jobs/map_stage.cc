@@ -32,7 +32,6 @@ MapStage::MapStage(ExecutionContext& job, const FailuresByTaskHash& input_failur
     if (worker.is_connected()) handle_worker_joined(job.cluster.workers.get_worker(worker.index));
   }
   for (uint32_t index = 0; index < catalog_.get_split_count(); ++index) {
-    job.budget.add_task(catalog_.get_entry(index).size_bytes);
     const uint64_t task_hash = compute_task_hash(index);
     indexes_by_task_hash_[task_hash] = index;
     if (input_failures.contains(task_hash)) input_failures_[index] = input_failures.at(task_hash);

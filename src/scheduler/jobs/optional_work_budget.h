@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <set>
 
 #include "scheduler/context.h"
 
@@ -18,14 +19,19 @@ class OptionalWorkBudget {
         reserved_bytes_(spent_bytes_) {}
 
   // Call with the size of each task, before any is charged.
-  void add_task(uint64_t size_bytes) { max_task_bytes_ = std::max(max_task_bytes_, size_bytes); }
+  void add_task(uint64_t size_bytes) { task_sizes_bytes_.insert(size_bytes); }
+  // Call once a task that was added with `estimated_bytes` turns out to have `size_bytes`.
+  void resize_task(uint64_t estimated_bytes, uint64_t size_bytes) {
+    task_sizes_bytes_.extract(estimated_bytes);
+    add_task(size_bytes);
+  }
 
   // Returns false, and charges nothing, if `size_bytes` exceeds what is left, or if the log has
   // yet to reserve it. The caller tries again at the next tick.
   bool try_charge(uint64_t size_bytes) {
     const uint64_t limit_bytes =
         std::max(static_cast<uint64_t>(job_.input_bytes() * kPolicy.optional_work_fraction),
-                 kPolicy.min_optional_task_count * max_task_bytes_);
+                 kPolicy.min_optional_task_count * *task_sizes_bytes_.rbegin());
     const uint64_t required_bytes = spent_bytes_ + size_bytes;
     if (required_bytes > limit_bytes) return false;
     if (context_.is_durable(reservation_sequence_)) reserved_bytes_ = job_.optional_bytes();
@@ -46,7 +52,7 @@ class OptionalWorkBudget {
 
   Context& context_;
   const proto::JobRecord& job_;
-  uint64_t max_task_bytes_ = 0;
+  std::multiset<uint64_t> task_sizes_bytes_;
   uint64_t spent_bytes_;
   uint64_t reserved_bytes_;  // Durably.
   uint64_t reservation_sequence_ = 0;

@@ -26,6 +26,7 @@ RunCatalog::RunCatalog(ExecutionContext& job, RunTable& runs)
       entry.size_bytes += partition::estimate_extent_bytes(extent);
       entry.is_size_estimated |= proto::is_compressed(extent.file());
     }
+    job.budget.add_task(entry.size_bytes);
     input_bytes_ += entry.size_bytes;
     estimated_count_ += entry.is_size_estimated ? 1 : 0;
   }
@@ -113,14 +114,15 @@ bool RunCatalog::try_add_result(const proto::MappedSplit& result) {
 void RunCatalog::set_result(uint32_t index, const proto::MappedSplit& result) {
   Entry& entry = entries_[index];
   std::map<RunName, uint64_t> provisional_runs = std::exchange(entry.stored_bytes_by_run, {});
-  input_bytes_ -= std::exchange(entry.size_bytes, 0);
+  const uint64_t estimated_bytes = std::exchange(entry.size_bytes, 0);
   for (const proto::RunSummary& run : result.runs()) {
     provisional_runs.erase(run.name());
     entry.stored_bytes_by_run[run.name()] = run.stored_bytes();
     entry.size_bytes += run.record_count() * job_.layout.get_record_size();
     indexes_by_run_[run.name()] = index;
   }
-  input_bytes_ += entry.size_bytes;
+  job_.budget.resize_task(estimated_bytes, entry.size_bytes);
+  input_bytes_ = input_bytes_ - estimated_bytes + entry.size_bytes;
   mapped_bytes_ += entry.size_bytes;
   estimated_count_ -= std::exchange(entry.is_size_estimated, false) ? 1 : 0;
   entry.is_mapped = true;
