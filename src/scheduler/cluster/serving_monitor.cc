@@ -9,7 +9,9 @@ void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& he
                     Duration(heartbeat.serving_busy_ms()),
                     int64_t{heartbeat.fetching_reduce_count()} - heartbeat.merging_reduce_count()};
   Holder& holder = holders_[index];
-  holder.is_probe_late = heartbeat.is_scratch_probe_late();
+  if (!std::exchange(holder.is_probe_late, heartbeat.is_scratch_probe_late())) {
+    holder.probe_late_since = last.time;
+  }
   std::deque<Sample>& samples = holder.samples;
   // After a gap, the whole worker or the coordinator may have been paused, so its timeouts restart.
   // Its samples stay: if late heartbeats hid saturated holders, the others would look slow.
@@ -100,6 +102,7 @@ void ServingMonitor::report_delay(WorkerIndex index, Instant start_time, bool is
   // The network or a backlog of writes may also delay a query, but the disk then answers its probe.
   const bool is_probe_late =
       holder.is_probe_late &&
+      context_.get_now() - holder.probe_late_since >= kPolicy.slow_confirmation_time &&
       context_.get_now() - holder.samples.back().time < kPolicy.recovery_period;
   if (stall_timer_.get_elapsed_time(start_time) <= timeout || !(is_stall || is_probe_late) ||
       !try_attribute_stall(start_time)) {

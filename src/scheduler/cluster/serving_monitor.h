@@ -56,6 +56,7 @@ class ServingMonitor {
     std::deque<Sample> samples;  // The oldest is at least one window old, once there is one.
     bool is_saturated = false;
     bool is_probe_late = false;
+    Instant probe_late_since;
     double rate = 0;             // Bytes per second of busy time, in the last window that had any.
     Instant last_delivery_time;  // Or the last time at which it had no request to serve.
     Instant last_normal_rate_time;  // When it was last not far slower than the others.

@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "scheduler/cluster/serving_monitor.h"
 #include "scheduler/test_scenario.h"
 
 namespace rangesort::scheduler {
@@ -516,6 +517,26 @@ TEST(ServingTest, StalledMajorityIsReplacedByTheRestOnlyAfterMinutes) {
   scenario.run_for(2min);
   EXPECT_EQ(scenario.get_worker_status(0).run_count(), 8);
   EXPECT_EQ(scenario.count_map_reruns(), 6);
+}
+
+TEST(ServingTest, LateQueryMakesAHolderSlowOnlyOnceItsDiskHasStalledForAsLong) {
+  Context context({}, {}, /*now_ms=*/1'800'000'000'000);
+  ServingMonitor serving(context);
+  const Instant query_start_time = context.get_now();
+  proto::Heartbeat heartbeat;
+  const auto report_delay_for = [&](Duration duration) {
+    for (; duration.count() > 0; duration -= kPolicy.heartbeat_interval) {
+      context.set_time(convert_to_unix_ms(context.get_now() + kPolicy.heartbeat_interval));
+      serving.add_heartbeat(0, heartbeat);
+      serving.report_delay(0, query_start_time, /*is_stall=*/false);
+    }
+  };
+  report_delay_for(10s);
+  heartbeat.set_is_scratch_probe_late(true);  // The disk stalled 2 s before.
+  report_delay_for(2s);
+  EXPECT_FALSE(serving.is_late(0));
+  report_delay_for(2s);
+  EXPECT_TRUE(serving.is_late(0));
 }
 
 }  // namespace
