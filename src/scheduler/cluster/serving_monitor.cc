@@ -86,6 +86,7 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
     const Duration duration =
         stall_timer_.get_elapsed_time(holder.last_normal_rate_time - kPolicy.serving_window);
     if (duration > kPolicy.serving_window + kPolicy.slow_confirmation_time &&
+        has_recent_heartbeat(holder) &&
         (holder.rate > 0 || try_attribute_stall(holder.last_delivery_time))) {
       mark_slow(holder,
                 {(served_bytes - holder.last_normal_rate_bytes) / behind_time.count(), duration});
@@ -103,13 +104,18 @@ void ServingMonitor::report_delay(WorkerIndex index, Instant start_time, bool is
   const bool is_probe_late =
       holder.is_probe_late &&
       context_.get_now() - holder.probe_late_since >= kPolicy.slow_confirmation_time &&
-      context_.get_now() - holder.samples.back().time < kPolicy.recovery_period;
+      has_recent_heartbeat(holder);
   if (stall_timer_.get_elapsed_time(start_time) <= timeout || !(is_stall || is_probe_late) ||
       !try_attribute_stall(start_time)) {
     return;
   }
   if (!is_stall) return mark_slow(holder, {.duration = context_.get_now() - start_time});
   holder.stalled_until = context_.get_now() + kPolicy.exclusion_duration;
+}
+
+// Otherwise the holder may have recovered since.
+bool ServingMonitor::has_recent_heartbeat(const Holder& holder) const {
+  return context_.get_now() - holder.samples.back().time < kPolicy.recovery_period;
 }
 
 void ServingMonitor::mark_slow(Holder& holder, Slowness slowness) {

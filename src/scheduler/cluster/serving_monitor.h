@@ -69,6 +69,7 @@ class ServingMonitor {
   };
 
   const Holder& get_holder(WorkerIndex index) const;
+  bool has_recent_heartbeat(const Holder& holder) const;
   void mark_slow(Holder& holder, Slowness slowness);
   bool try_attribute_stall(Instant start_time);
 

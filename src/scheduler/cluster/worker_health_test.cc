@@ -539,5 +539,18 @@ TEST(ServingTest, LateQueryMakesAHolderSlowOnlyOnceItsDiskHasStalledForAsLong) {
   EXPECT_TRUE(serving.is_late(0));
 }
 
+TEST(ServingTest, OutdatedHeartbeatDoesNotConfirmASlowHolder) {
+  Scenario scenario(20);
+  ScenarioWorker& holder = scenario.workers[0];
+  stall_disk(holder);
+  scenario.run_for(3600ms);
+  holder.heartbeat_interval = 1900ms;  // Too brief for a suspicion.
+  holder.busy_fraction = 0.1;
+  holder.serving_rate = scenario.workers[1].serving_rate;
+  scenario.run_for(20s);
+  EXPECT_EQ(scenario.count_events("worker_avoided"), 0);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+}
+
 }  // namespace
 }  // namespace rangesort::scheduler
