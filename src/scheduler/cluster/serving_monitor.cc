@@ -32,6 +32,9 @@ void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& he
   holder.is_saturated = busy_time >= window * kPolicy.saturated_busy_fraction;
   if (!holder.is_saturated) holder.last_delivery_time = last.time;
   const uint64_t served_bytes = last.served_bytes - first.served_bytes;
+  const double used_bytes = heartbeat.scratch_used_bytes();
+  const double stored_bytes = used_bytes - std::exchange(holder.used_bytes, used_bytes);
+  if (busy_time.count() > 0 && stored_bytes > 0) holder.writeback_bytes += stored_bytes;
   if (busy_time.count() > 0 || served_bytes > 0) {
     // Busy time is reported in whole milliseconds.
     holder.rate = served_bytes / std::max<decltype(busy_time)>(busy_time, Duration(1)).count();
@@ -71,13 +74,16 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
 
   for (const WorkerIndex index : holder_indexes) {
     Holder& holder = holders_[index];
+    const std::chrono::duration<double> interval =
+        now - std::exchange(holder.last_comparison_time, now);
     // It held no run meanwhile, so it was not compared with the others.
-    if (now - std::exchange(holder.last_comparison_time, now) > kPolicy.serving_window) {
+    if (interval > kPolicy.serving_window)
       holder.last_delivery_time = holder.last_normal_rate_time = now;
-    }
+    holder.writeback_bytes = std::max(holder.writeback_bytes - *median * interval.count(), 0.0);
     const bool is_behind = holder.is_saturated &&
                            (holder.rate == 0 || holder.rate * kPolicy.slow_rate_factor < *median);
-    if (!is_behind || !can_limit_job) holder.last_normal_rate_time = now;
+    if (!is_behind || !can_limit_job || holder.writeback_bytes > 0)
+      holder.last_normal_rate_time = now;
     const uint64_t served_bytes = holder.samples.empty() ? 0 : holder.samples.back().served_bytes;
     const std::chrono::duration<double> behind_time = now - holder.last_normal_rate_time;
     if (behind_time <= kPolicy.tick_interval) holder.last_normal_rate_bytes = served_bytes;

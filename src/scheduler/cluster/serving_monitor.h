@@ -62,6 +62,9 @@ class ServingMonitor {
     Instant last_normal_rate_time;  // When it was last not far slower than the others.
     Instant last_comparison_time;
     uint64_t last_normal_rate_bytes = 0;  // Served until then.
+    double used_bytes = 0;                // Of its scratch.
+    // Of the runs that it stored while serving, what a disk of the median rate has yet to write.
+    double writeback_bytes = 0;
     Slowness slowness;
     Instant slow_until;
     Instant late_until;

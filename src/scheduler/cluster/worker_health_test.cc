@@ -552,5 +552,16 @@ TEST(ServingTest, OutdatedHeartbeatDoesNotConfirmASlowHolder) {
   EXPECT_EQ(scenario.count_map_reruns(), 0);
 }
 
+TEST(ServingTest, HolderIsNotSlowWhileItWritesBackNewRuns) {
+  Scenario scenario(20);
+  ScenarioWorker& holder = scenario.workers[0];
+  holder.heartbeat.set_scratch_used_bytes(10 * holder.serving_rate);  // 10 s at the median rate.
+  stall_disk(holder);
+  scenario.run_for(12s);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+  scenario.run_for(5s);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+}
+
 }  // namespace
 }  // namespace rangesort::scheduler
