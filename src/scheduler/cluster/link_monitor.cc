@@ -49,8 +49,15 @@ std::map<WorkerIndex, LinkMonitor::Peers> LinkMonitor::attribute_failures(size_t
     add_peer(peers_by_holder[ends.second], ends.first);
     add_peer(peers_by_reducer[ends.first], ends.second);
   }
+  // By holder. A reducer that is in more failed connections is no evidence against it.
+  std::map<WorkerIndex, size_t> evidence_counts;
+  for (const auto& [ends, reports] : reports_) {
+    evidence_counts[ends.second] +=
+        peers_by_reducer[ends.first].count <= peers_by_holder[ends.second].count;
+  }
   for (auto& [ends, reports] : reports_) {
-    const Peers& reducers = peers_by_holder[ends.second];
+    Peers reducers = peers_by_holder[ends.second];
+    reducers.count = evidence_counts[ends.second];
     const Peers& holders = peers_by_reducer[ends.first];
     // A tie goes against the reducer, whose ranges are cheaper to move than a holder's runs. In a
     // partition that leaves no reducer, so the side with the lowest index is kept.

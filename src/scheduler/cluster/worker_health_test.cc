@@ -311,6 +311,20 @@ TEST(LinkTest, SecondReporterMovesTheFaultFromTheFirstToTheHolder) {
   EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("other workers cannot reach"));
 }
 
+TEST(LinkTest, ReducersThatReachNoHolderAreNoEvidenceAgainstOne) {
+  Scenario scenario(20);
+  // A finished reduce would clear the reports of the first three.
+  for (ScenarioWorker& worker : scenario.workers) worker.reduce_duration = Scenario::kNever;
+  for (size_t holder = 4; holder < 20; ++holder) {
+    for (const size_t reducer : {0, 1, 2})
+      scenario.workers[reducer].unreachable_holders.insert(holder);
+  }
+  scenario.workers[3].unreachable_holders = {4, 5, 6};  // It has the slices of the others.
+  scenario.run_for(20s);
+  EXPECT_EQ(scenario.count_events("worker_isolated"), 4);
+  EXPECT_EQ(scenario.count_map_reruns(), 0);
+}
+
 TEST(LinkTest, EvenPartitionKeepsOneSide) {
   Scenario scenario(8);
   for (size_t index = 0; index < 8; ++index) {
