@@ -160,7 +160,12 @@ bool JobExecution::try_adopt_attempt(Attempt& attempt) {
   Stage* stage = find_stage(attempt.identity.kind());
   const std::optional<uint32_t> index =
       stage == nullptr ? std::nullopt : stage->find_task(attempt.identity);
-  if (!index || stage->find_tasks()->get_need(*index) == Need::kNone) return false;
+  if (!index) return false;
+  if (attempt.identity.kind() == proto::MAP_TASK &&
+      !attempt.identity.attempt_id().starts_with(job_.context.get_options().epoch_id)) {
+    maps_->keep_rerun(*index);
+  }
+  if (stage->find_tasks()->get_need(*index) == Need::kNone) return false;
   attempt.identity.set_index(*index);
   stage->find_tasks()->adopt_attempt(attempt);
   job_.statistics.record_adoption(attempt);

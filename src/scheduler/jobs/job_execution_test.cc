@@ -53,5 +53,29 @@ TEST_F(JobExecutionTest, OmittingABadFileFromAPreparationRepeatsNoMapOfAChangedF
   EXPECT_EQ(get_job().state(), proto::PREPARED);
 }
 
+// The successor has yet to find out why: the holder of the run may be slow or unreachable.
+TEST_F(JobExecutionTest, RerunOfAPredecessorContinuesButIsNotRepeated) {
+  erase_accepted_file(1);
+  start_epoch();
+  answer_operation(Kind::kPrepare);
+  tasks.clear();
+  proto::WorkerMessage message;
+  message.mutable_runs_lost()->set_run_set_id(kRunSetId);
+  message.mutable_runs_lost()->add_run_names(get_run_name(2, kRecordedDigest));
+  send_message(message);
+  const proto::Task rerun = take_task(proto::MAP_TASK);
+
+  start_epoch({rerun});  // The inventory lists the run.
+  answer_operation(Kind::kPrepare);
+  EXPECT_THAT(aborted_attempt_ids, IsEmpty());
+  tasks.clear();
+  proto::TaskResult result;
+  result.mutable_failure()->set_cause(proto::TaskFailure::SCRATCH_FULL);
+  finish_task(rerun, result);
+  run_for(kPolicy.max_retry_delay);
+  EXPECT_THAT(tasks, IsEmpty());
+  EXPECT_EQ(get_job().optional_bytes(), 0);
+}
+
 }  // namespace
 }  // namespace rangesort::scheduler

@@ -440,6 +440,7 @@ void MapStage::update_need(uint32_t index) {
   }
   // Another attempt has succeeded, or a holder has returned.
   if (need == Need::kNone) input_failures_.erase(index);
+  if (inherited_rerun_indexes_.contains(index)) need = std::max(need, Need::kOptional);
   const bool has_input_failure = input_failures_.contains(index);
   tasks_.set_need(index, has_input_failure ? Need::kNone : need);
   if (tasks_.get_required_count() == 0) job_.shortage.clear();
@@ -451,8 +452,18 @@ void MapStage::update_need(uint32_t index) {
   }
 }
 
+void MapStage::keep_rerun(uint32_t index) {
+  if (!catalog_.get_entry(index).is_mapped) return;
+  inherited_rerun_indexes_.insert(index);
+  update_need(index);
+}
+
 void MapStage::update_needs() {
   std::set<uint32_t> indexes = catalog_.take_changed_splits();
+  std::erase_if(inherited_rerun_indexes_, [&](uint32_t index) {
+    if (!tasks_.is_running(index)) indexes.insert(index);
+    return !tasks_.is_running(index);
+  });
   for (const RunName name : runs_.take_changed_runs()) {
     if (const std::optional<uint32_t> index = catalog_.find_split_of_run(name))
       indexes.insert(*index);

@@ -29,6 +29,9 @@ class MapStage final : public Stage {
   TaskSet* find_tasks() override { return &tasks_; }
   void handle_tick() override;
   std::optional<uint32_t> find_task(const proto::Attempt& identity) const override;
+  void handle_success(const Attempt& attempt, const proto::TaskResult& /*result*/) override {
+    inherited_rerun_indexes_.erase(attempt.identity.index());
+  }
   bool handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
                       bool is_final) override;
 
@@ -51,6 +54,9 @@ class MapStage final : public Stage {
   void add_results(const std::vector<proto::MappedSplit>& results);
   void handle_run_lost(const Worker& worker, RunName name, const std::string& reason);
 
+  // Call before adopting a map from an earlier epoch. A rerun continues although its runs seem
+  // available, because this epoch has yet to find out which holders are slow or unreachable.
+  void keep_rerun(uint32_t index);
   // Decides which maps are needed.
   void update_needs();
   // True while a worker that may hold runs has not listed them.
@@ -94,6 +100,7 @@ class MapStage final : public Stage {
   InputFailures arena_failures_;  // The last ARENA_TOO_SMALL of each map.
   bool are_runs_required_ = true;
   std::set<uint32_t> delayed_indexes_;
+  std::set<uint32_t> inherited_rerun_indexes_;
   bool needs_compression_ = false;
   std::map<WorkerIndex, Instant> inventory_deadlines_;
   std::map<RunName, uint32_t> loss_counts_;  // Since a range was last accepted.
