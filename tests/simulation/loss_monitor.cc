@@ -252,9 +252,16 @@ void LossMonitor::record_attempt_losses(Node node, bool includes_maps) {
   }
 }
 
-void LossMonitor::record_run_losses(Node node) {
+void LossMonitor::record_inherited_losses(uint64_t run_set_id) {
+  for (Node node = 0; node < workers_.size(); ++node) {
+    if (has_lost_runs(node)) record_run_losses(node, run_set_id);
+  }
+}
+
+void LossMonitor::record_run_losses(Node node, std::optional<uint64_t> only_run_set_id) {
   std::set<uint64_t> split_ids;  // One attempt recomputes all runs of a split.
   for (const auto& [run_set_id, runs] : world_.workers[node]->get_disk().runs) {
+    if (only_run_set_id.value_or(run_set_id) != run_set_id) continue;
     for (const auto& [name, run] : runs) {
       if (split_ids.insert(run->description.split_id()).second)
         world_.waste.record_run_loss(run_set_id, name);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -36,6 +37,8 @@ class LossMonitor {
   void handle_isolated_reducer(Node node, int64_t duration_ms);
   // Each run of a slow holder counts as lost, once.
   void record_relocatable_runs(Node node);
+  // A job that finds the runs of a forgotten one has lost those whose holders have lost them.
+  void record_inherited_losses(uint64_t run_set_id);
 
   // Whether it is draining, or has been unreachable or stalled for the timeout.
   bool has_lost_runs(Node node) const { return workers_[node].has_lost_runs; }
@@ -76,7 +79,7 @@ class LossMonitor {
   void find_isolated_reducers();
   void find_stalled_attempts();
   void record_attempt_losses(Node node, bool includes_maps = true);
-  void record_run_losses(Node node);
+  void record_run_losses(Node node, std::optional<uint64_t> only_run_set_id = std::nullopt);
 
   World& world_;
   std::set<std::string> drained_incarnations_;

@@ -56,7 +56,9 @@ void WasteChecker::handle_assignment(Node node, const proto::Task& task,
   if (attempt.kind() != proto::MAP_TASK && !task.has_reduce()) return;
   const proto::JobRecord& record = *proto::find_job(state, attempt.job_id());
   const TaskKey key = {attempt.kind(), task.has_map() ? task.map().split_id() : attempt.index()};
-  job_ids_[record.run_set_id()] = attempt.job_id();
+  if (std::exchange(job_ids_[record.run_set_id()], attempt.job_id()) != attempt.job_id()) {
+    world_.losses.record_inherited_losses(record.run_set_id());
+  }
   attempts_[attempt.attempt_id()] = {attempt.job_id(), key};
   JobHistory& job = jobs_[attempt.job_id()];
   if (task.has_map()) handle_map(task, record, job);
