@@ -1,10 +1,10 @@
 #include "sort/duplicate_files.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <bit>
 #include <string>
 #include <tuple>
 
@@ -22,8 +22,8 @@ constexpr size_t kMaxCandidateCount = 256;
 
 using Hashes = absl::InlinedVector<uint32_t, kHeadRecordCount>;
 
-Hashes get_distinct_hashes(const proto::ContentDigest& digest) {
-  Hashes hashes(digest.head_hashes().begin(), digest.head_hashes().end());
+Hashes get_distinct_hashes(const auto& all_hashes) {
+  Hashes hashes(all_hashes.begin(), all_hashes.end());
   std::ranges::sort(hashes);
   hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
   return hashes;
@@ -35,12 +35,28 @@ size_t get_majority_count(const proto::ContentDigest& digest) {
   return std::max(2, digest.head_hashes_size() / 2 + 1);
 }
 
-bool is_overlapping(const proto::ContentDigest& left, const proto::ContentDigest& right) {
-  const size_t shared_count = std::ranges::count_if(get_distinct_hashes(left), [&](uint32_t hash) {
-    return std::ranges::count(right.head_hashes(), hash) > 0;
-  });
-  return shared_count >= std::min(get_majority_count(left), get_majority_count(right));
-}
+// Finds the hashes that are added twice, and at most one in eight of the others.
+class RepeatedHashFilter {
+ public:
+  explicit RepeatedHashFilter(size_t hash_count)
+      : mask_(std::bit_ceil(kSlotsPerHash * hash_count) - 1), slots_(mask_ / kSlotsPerWord + 1) {}
+
+  void add_hash(uint32_t hash) {
+    uint64_t& word = slots_[(hash & mask_) / kSlotsPerWord];
+    const uint64_t seen_bit = uint64_t{1} << (hash % kSlotsPerWord);
+    word |= seen_bit | (word & seen_bit) << kSlotsPerWord;
+  }
+  bool may_repeat(uint32_t hash) const {
+    return (slots_[(hash & mask_) / kSlotsPerWord] >> (kSlotsPerWord + hash % kSlotsPerWord)) & 1;
+  }
+
+ private:
+  static constexpr size_t kSlotsPerHash = 8;
+  static constexpr size_t kSlotsPerWord = 32;  // The low half is "seen", the high one "repeated".
+
+  const size_t mask_;
+  std::vector<uint64_t> slots_;
+};
 
 class SourceMatcher {
  public:
@@ -85,7 +101,7 @@ class SourceMatcher {
   }
 
   void match_contents() {
-    absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint32_t> first_indexes;
+    absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint32_t> first_indexes(sources_.size());
     for (uint32_t index = 0; index < sources_.size(); ++index) {
       if (!has_digest(index) || sources_[index].is_head_only) continue;
       const std::pair key(get_file(index).size_bytes(), get_digest(index).checksum());
@@ -111,35 +127,28 @@ class SourceMatcher {
   }
 
   // The earlier source stands for an equal one.
-  Hashes get_indexed_hashes(uint32_t index) const {
-    return matches_[index].relation == Relation::kEqual ? Hashes()
-                                                        : get_distinct_hashes(get_digest(index));
-  }
-
-  absl::flat_hash_set<uint32_t> find_shared_hashes() const {
-    std::vector<uint32_t> hashes;
-    hashes.reserve(sources_.size() * (kHeadRecordCount - 1));
-    for (uint32_t index = 0; index < sources_.size(); ++index) {
-      std::ranges::copy(get_indexed_hashes(index), std::back_inserter(hashes));
-    }
-    std::ranges::sort(hashes);
-    absl::flat_hash_set<uint32_t> shared_hashes;
-    for (size_t index = 1; index < hashes.size(); ++index) {
-      if (hashes[index - 1] == hashes[index]) shared_hashes.insert(hashes[index]);
-    }
-    return shared_hashes;
+  std::span<const uint32_t> get_indexed_hashes(uint32_t index) const {
+    const auto& hashes = get_digest(index).head_hashes();
+    return std::span(hashes.data(),
+                     matches_[index].relation == Relation::kEqual ? 0 : hashes.size());
   }
 
   void match_heads() {
-    const absl::flat_hash_set<uint32_t> shared_hashes = find_shared_hashes();
+    const size_t max_hash_count = sources_.size() * (kHeadRecordCount - 1);
+    RepeatedHashFilter filter(max_hash_count);
+    for (uint32_t index = 0; index < sources_.size(); ++index) {
+      for (const uint32_t hash : get_indexed_hashes(index)) filter.add_hash(hash);
+    }
     std::vector<uint32_t> indexes;
     std::vector<Posting> postings;
+    postings.reserve(max_hash_count);  // Unused capacity takes no memory, unlike doubling.
     for (uint32_t index = 0; index < sources_.size(); ++index) {
-      const size_t earlier_count = postings.size();
-      for (const uint32_t hash : get_indexed_hashes(index)) {
-        if (shared_hashes.contains(hash)) postings.push_back({hash, index});
-      }
-      if (postings.size() > earlier_count) indexes.push_back(index);
+      Hashes hashes;
+      std::ranges::copy_if(get_indexed_hashes(index), std::back_inserter(hashes),
+                           [&](uint32_t hash) { return filter.may_repeat(hash); });
+      hashes = get_distinct_hashes(hashes);
+      for (const uint32_t hash : hashes) postings.push_back({hash, index});
+      if (hashes.size() >= get_majority_count(get_digest(index))) indexes.push_back(index);
     }
     std::ranges::sort(postings);
     for (const uint32_t index : indexes) match_head(index, postings);
@@ -148,12 +157,17 @@ class SourceMatcher {
   // A source with a short head needs fewer shared records, so it looks for later sources too.
   void match_head(uint32_t index, Postings postings) {
     const proto::ContentDigest& digest = get_digest(index);
+    const Hashes hashes = get_distinct_hashes(digest.head_hashes());
+    const auto is_overlapping = [&](const proto::ContentDigest& other) {
+      const size_t shared_count = std::ranges::count_if(
+          hashes, [&](uint32_t hash) { return std::ranges::count(other.head_hashes(), hash) > 0; });
+      return shared_count >= std::min(get_majority_count(digest), get_majority_count(other));
+    };
     absl::InlinedVector<Postings, kHeadRecordCount> lists;
-    for (const uint32_t hash : get_distinct_hashes(digest)) {
+    for (const uint32_t hash : hashes) {
       lists.emplace_back(std::ranges::lower_bound(postings, hash, {}, &Posting::hash),
                          std::ranges::upper_bound(postings, hash, {}, &Posting::hash));
     }
-    if (lists.size() < get_majority_count(digest)) return;
     // A source that shares a majority is in one of the lists that remain without the longest.
     std::ranges::sort(lists, {}, &Postings::size);
     lists.resize(lists.size() - get_majority_count(digest) + 1);
@@ -172,7 +186,7 @@ class SourceMatcher {
           if (++candidate_count > kMaxCandidateCount) {
             return add_match(index, other_index, Relation::kUndecided);
           }
-          if (!is_overlapping(digest, get_digest(other_index))) continue;
+          if (!is_overlapping(get_digest(other_index))) continue;
           add_match(index, other_index, Relation::kOverlapping);
           if (!is_short) return;
         }
@@ -197,40 +211,49 @@ class SourceMatcher {
 
   // Relates two sources of several records if their keys are equal and either is selected.
   void match_keys(const auto& is_selected, Relation relation, const auto& get_key) {
-    absl::flat_hash_map<uint64_t, uint32_t> first_indexes;
+    const auto is_compared = [&](uint32_t index) {
+      return has_digest(index) && get_file(index).size_bytes() / record_size_ > 1;
+    };
     absl::flat_hash_map<uint64_t, uint32_t> first_selected_indexes;
     for (uint32_t index = 0; index < sources_.size(); ++index) {
-      if (!has_digest(index) || get_file(index).size_bytes() / record_size_ == 1) continue;
-      const uint64_t key = get_key(index);
-      const uint32_t first_index = first_indexes.try_emplace(key, index).first->second;
-      if (is_selected(index)) {
-        first_selected_indexes.try_emplace(key, index);
-        add_match(index, first_index, relation);
-      } else if (const auto entry = first_selected_indexes.find(key);
-                 entry != first_selected_indexes.end()) {
-        add_match(index, entry->second, relation);
+      if (is_compared(index) && is_selected(index)) {
+        first_selected_indexes.try_emplace(get_key(index), index);
       }
+    }
+    absl::flat_hash_map<uint64_t, uint32_t> first_indexes;
+    for (uint32_t index = 0; !first_selected_indexes.empty() && index < sources_.size(); ++index) {
+      if (!is_compared(index)) continue;
+      const auto selected = first_selected_indexes.find(get_key(index));
+      if (selected == first_selected_indexes.end()) continue;
+      const uint32_t first_index = first_indexes.try_emplace(selected->first, index).first->second;
+      if (selected->second > index) continue;
+      add_match(index, is_selected(index) ? first_index : selected->second, relation);
     }
   }
 
   // A file of one record, or with constant filler, may have grown if it starts alike under its
   // name.
   void match_names() {
-    using Key = std::pair<std::string_view, uint64_t>;
-    absl::flat_hash_map<Key, absl::InlinedVector<uint32_t, 1>> indexes_by_name;
+    std::vector<std::pair<size_t, uint32_t>> indexes_by_key;
+    indexes_by_key.reserve(sources_.size());
     for (uint32_t index = 0; index < sources_.size(); ++index) {
       if (!has_digest(index)) continue;
-      const auto& hashes = get_digest(index).head_hashes();
-      auto& indexes = indexes_by_name[Key(remove_compression_extension(get_file(index).url()),
-                                          get_digest(index).first_record_checksum())];
-      for (const uint32_t earlier_index : indexes) {
-        const auto& earlier_hashes = get_digest(earlier_index).head_hashes();
+      indexes_by_key.emplace_back(absl::HashOf(remove_compression_extension(get_file(index).url()),
+                                               get_digest(index).first_record_checksum()),
+                                  index);
+    }
+    std::ranges::sort(indexes_by_key);
+    for (auto first = indexes_by_key.begin(), later = first; later != indexes_by_key.end();
+         ++later) {
+      if (first->first != later->first) first = later;
+      for (auto earlier = first; earlier != later; ++earlier) {
+        const auto& hashes = get_digest(later->second).head_hashes();
+        const auto& earlier_hashes = get_digest(earlier->second).head_hashes();
         const auto [end, earlier_end] = std::ranges::mismatch(hashes, earlier_hashes);
         if (end == hashes.end() || earlier_end == earlier_hashes.end()) {
-          add_match(index, earlier_index, Relation::kUndecided);
+          add_match(later->second, earlier->second, Relation::kUndecided);
         }
       }
-      indexes.push_back(index);
     }
   }
 

@@ -36,7 +36,7 @@ struct SourceMatch {
 };
 
 // Returns for each of `sources` its closest relation to an earlier one. Takes O(n log n) time and
-// about 200 bytes for each source. Requires: group_index does not decrease.
+// 60 to 160 bytes for each source. Requires: group_index does not decrease.
 std::vector<SourceMatch> match_sources(std::span<const Source> sources, uint32_t record_size);
 
 // Adds a refusal that names both files. Requires: `relation` is not kDifferent.

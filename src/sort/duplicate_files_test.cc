@@ -76,6 +76,7 @@ TEST(DuplicateFilesTest, FindsEqualGrownCutAndCorrectedCopies) {
 }
 
 TEST(DuplicateFilesTest, HeaderTrailerAndFillerMatchNothing) {
+  EXPECT_EQ(relate_contents({0}, {0, 1}), Relation::kDifferent);
   EXPECT_EQ(relate_contents({0}, {0, 1, 2}), Relation::kDifferent);
   EXPECT_EQ(relate_contents({0, 9}, {0, 1, 9}), Relation::kDifferent);
   EXPECT_EQ(relate_contents({0, 1, 9}, {0, 2, 9}), Relation::kDifferent);
