@@ -19,8 +19,8 @@ void sort_entries(Entries& entries) {
   for (Entry& entry : entries) {
     if (entry.type == Type::kDirectory) entry.file.url += '/';
   }
-  std::ranges::sort(
-      entries, {}, [](const Entry& entry) -> const auto& { return entry.file.url; });
+  const auto get_url = [](const Entry& entry) -> const auto& { return entry.file.url; };
+  if (!std::ranges::is_sorted(entries, {}, get_url)) std::ranges::sort(entries, {}, get_url);
   for (Entry& entry : entries) {
     if (entry.type == Type::kDirectory) entry.file.url.pop_back();
   }

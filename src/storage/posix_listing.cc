@@ -1,6 +1,7 @@
 #include "storage/posix_listing.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/types/span.h>
 #include <fcntl.h>
 #include <xxhash.h>
 
@@ -23,6 +24,8 @@ using Type = DirectoryEntry::Type;
 constexpr int kMaxDirectoryReadCount = 16;
 // Starting a thread costs about as much as this many calls of lstat on a local disk.
 constexpr size_t kMinEntriesPerThread = 64;
+// The attributes of this many entries take 2 MB, and amortize the start of the threads.
+constexpr size_t kEntriesPerBatch = 16384;
 
 bool is_hidden(std::string_view name) { return name.starts_with('.') || name.starts_with('_'); }
 
@@ -61,19 +64,20 @@ class DirectoryWalker {
   std::set<FileIdentity> ancestors_;
 };
 
-}  // namespace
-
-DirectoryEntry inspect_path(std::string path) {
+Result<struct stat> read_attributes(const std::string& path) {
   struct stat attributes {};
-  Status error;
   if (stat_uncached(path, attributes, AT_SYMLINK_NOFOLLOW) != 0) {
-    error = make_errno_error(errno == ENOTDIR ? ENOENT : errno, "stat", path);
-  } else if (S_ISLNK(attributes.st_mode) && stat_uncached(path, attributes) != 0) {
-    error = errno == ENOENT || errno == ELOOP || errno == ENOTDIR
-                ? make_storage_error(StatusCode::kInvalidArgument, path, "broken symbolic link")
-                : make_errno_error(errno, "stat", path);
+    return make_errno_error(errno == ENOTDIR ? ENOENT : errno, "stat", path);
   }
-  if (!error.ok()) return {.file = {.url = std::move(path)}, .error = std::move(error)};
+  if (!S_ISLNK(attributes.st_mode) || stat_uncached(path, attributes) == 0) return attributes;
+  return errno == ENOENT || errno == ELOOP || errno == ENOTDIR
+             ? make_storage_error(StatusCode::kInvalidArgument, path, "broken symbolic link")
+             : make_errno_error(errno, "stat", path);
+}
+
+DirectoryEntry make_entry(std::string path, const Result<struct stat>& result) {
+  if (!result.ok()) return {.file = {.url = std::move(path)}, .error = result.status()};
+  const struct stat& attributes = *result;
   const FileIdentity identity(attributes.st_dev, attributes.st_ino);
   if (S_ISREG(attributes.st_mode)) {
     return {Type::kFile, make_file_info(std::move(path), attributes), identity};
@@ -85,34 +89,59 @@ DirectoryEntry inspect_path(std::string path) {
             {.url = std::move(path)},
             {attributes.st_dev, XXH3_64bits(real_path->data(), real_path->size())}};
   }
-  error = make_storage_error(StatusCode::kInvalidArgument, path, "not a regular file");
+  Status error = make_storage_error(StatusCode::kInvalidArgument, path, "not a regular file");
   return {Type::kSpecial, {.url = std::move(path)}, identity, std::move(error)};
+}
+
+// One call at a time would dominate a job on small files. The threads allocate nothing, because
+// they would contend for the coordinator's single malloc arena.
+Status add_entries(const std::string& path, absl::Span<const std::string> names,
+                   std::vector<DirectoryEntry>& entries) {
+  std::vector<std::string> paths;
+  paths.reserve(names.size());
+  for (const std::string& name : names) paths.push_back(join_url(path, name));
+  std::vector<Result<struct stat>> attributes(names.size(), Result<struct stat>(absl::in_place));
+  const size_t thread_count = std::min(names.size() / kMinEntriesPerThread, kStorageConcurrency);
+  RS_RETURN_IF_ERROR(run_in_parallel(names.size(), thread_count, [&](size_t index, size_t) {
+    attributes[index] = read_attributes(paths[index]);
+    return absl::OkStatus();
+  }));
+  for (size_t index = 0; index < names.size(); ++index) {
+    entries.push_back(make_entry(std::move(paths[index]), attributes[index]));
+  }
+  return {};
+}
+
+}  // namespace
+
+DirectoryEntry inspect_path(std::string path) {
+  const Result<struct stat> attributes = read_attributes(path);
+  return make_entry(std::move(path), attributes);
 }
 
 Result<std::vector<DirectoryEntry>> read_directory_entries(
     const std::string& path, const std::function<bool(const std::string& name)>& is_selected) {
   std::vector<DirectoryEntry> entries;
-  absl::flat_hash_set<std::string> visited_names;
   // An entry that vanishes may have been renamed or superseded, so the directory is read again.
   for (int read_count = 0; read_count < kMaxDirectoryReadCount; ++read_count) {
+    absl::flat_hash_set<std::string> visited_names;
+    for (const DirectoryEntry& entry : entries) visited_names.insert(get_base_name(entry.file.url));
     RS_ASSIGN_OR_RETURN(std::vector<std::string> names, read_directory(path));
+    // The entries are then allocated in the order in which callers read them.
+    std::ranges::sort(names);
+    names.erase(std::unique(names.begin(), names.end()), names.end());
     std::erase_if(names, [&](const std::string& name) {
-      return !visited_names.insert(name).second || !is_selected(name);
+      return visited_names.contains(name) || !is_selected(name);
     });
-    const size_t first_index = entries.size();
-    entries.resize(first_index + names.size());
-    // One call at a time would dominate a job on small files.
-    const size_t thread_count = std::min(names.size() / kMinEntriesPerThread, kStorageConcurrency);
-    RS_RETURN_IF_ERROR(run_in_parallel(names.size(), thread_count, [&](size_t index, size_t) {
-      entries[first_index + index] = inspect_path(join_url(path, names[index]));
-      return absl::OkStatus();
-    }));
+    entries.reserve(entries.size() + names.size());
+    for (size_t offset = 0; offset < names.size(); offset += kEntriesPerBatch) {
+      RS_RETURN_IF_ERROR(
+          add_entries(path, absl::MakeSpan(names).subspan(offset, kEntriesPerBatch), entries));
+    }
     bool is_complete = true;
     std::erase_if(entries, [&](const DirectoryEntry& entry) {
       if (!absl::IsNotFound(entry.error)) return false;
-      const std::string name = get_base_name(entry.file.url);
-      visited_names.erase(name);
-      is_complete = is_complete && is_hidden(name);
+      is_complete = is_complete && is_hidden(get_base_name(entry.file.url));
       return true;
     });
     if (is_complete) return entries;
