@@ -76,24 +76,23 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
                          std::string& warning, const std::stop_token& stop_token) {
   google::protobuf::Map<uint32_t, std::string> versions;
   const proto::PinnedInputs inputs(job);
-  std::vector<std::pair<uint32_t, proto::InputFile>> comparisons;  // With their current versions.
+  std::vector<uint32_t> file_indexes;
+  std::vector<proto::InputFile> files;  // Of file_indexes, with their current versions.
   uint64_t compared_bytes = 0;
   const auto compare_files = [&]() -> Status {
-    std::vector<const proto::InputFile*> files;
-    files.reserve(comparisons.size());
-    for (const auto& [file_index, file] : comparisons) files.push_back(&file);
     const uint32_t record_size = job.request().record_size();
     RS_ASSIGN_OR_RETURN(
         const auto contents,
         input::digest_files(files, record_size, compared_bytes + record_size, stop_token));
-    for (size_t index = 0; index < comparisons.size(); ++index) {
-      const auto& [file_index, file] = comparisons[index];
+    for (size_t index = 0; index < files.size(); ++index) {
+      const proto::InputFile& file = files[index];
       if (contents[index].ok() && contents[index]->size_bytes() == file.size_bytes() &&
           sort::is_same_content(contents[index]->digest(), file.digest())) {
-        versions[file_index] = file.version();
+        versions[file_indexes[index]] = file.version();
       }
     }
-    comparisons.clear();
+    file_indexes.clear();
+    files.clear();
     return {};
   };
   const scheduler::InputDifference difference(job, listed_files);
@@ -101,8 +100,9 @@ Status repin_equal_files(proto::JobRecord& job, std::span<const proto::InputFile
     const proto::InputFile& pinned = inputs.get_file(index);
     if (pinned.has_digest() && compared_bytes + pinned.size_bytes() <= kMaxComparedBytes) {
       compared_bytes += pinned.size_bytes();
-      comparisons.emplace_back(index, pinned).second.set_version(version);
-      if (comparisons.size() == input::kDigestBatchFileCount) RS_RETURN_IF_ERROR(compare_files());
+      file_indexes.push_back(index);
+      files.emplace_back(pinned).set_version(version);
+      if (files.size() == input::kDigestBatchFileCount) RS_RETURN_IF_ERROR(compare_files());
     } else if (is_same_version(remove_change_time(pinned.version()), version)) {
       versions[index] = version;
       warning = fmt::format(

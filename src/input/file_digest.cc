@@ -32,18 +32,19 @@ Result<proto::SourceFile> digest_file(const proto::InputFile& file, uint32_t rec
 
 }  // namespace
 
-Result<std::vector<Result<proto::SourceFile>>> digest_files(
-    std::span<const proto::InputFile* const> files, uint32_t record_size, uint64_t max_bytes,
-    const std::stop_token& stop_token) {
+Result<std::vector<Result<proto::SourceFile>>> digest_files(std::span<const proto::InputFile> files,
+                                                            uint32_t record_size,
+                                                            uint64_t max_bytes,
+                                                            const std::stop_token& stop_token) {
   std::vector<Result<proto::SourceFile>> sources(files.size());
   // A long read fills the zstd window, which has 128 MiB after `zstd --long`, so those are serial.
   for (const bool is_serial : {false, true}) {
     RS_RETURN_IF_ERROR(run_in_parallel(
         files.size(), is_serial ? 1 : kStorageConcurrency, [&](size_t index, size_t) {
           const bool fills_window =
-              max_bytes > kBufferBytes && files[index]->compression() == proto::COMPRESSION_ZSTD;
+              max_bytes > kBufferBytes && files[index].compression() == proto::COMPRESSION_ZSTD;
           if (fills_window != is_serial) return Status();
-          sources[index] = digest_file(*files[index], record_size, max_bytes, stop_token);
+          sources[index] = digest_file(files[index], record_size, max_bytes, stop_token);
           const Status& status = sources[index].status();
           return absl::IsUnavailable(status) || stop_token.stop_requested() ? status : Status();
         }));

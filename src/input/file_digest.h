@@ -17,8 +17,9 @@ inline constexpr size_t kDigestBatchFileCount = 16384;
 // Returns each of `files` with the size and the digest of its first `max_bytes`, or of all of it if
 // it is shorter. Fails as a whole only for an outage or a stop request.
 // Requires: `record_size` divides `max_bytes`.
-Result<std::vector<Result<proto::SourceFile>>> digest_files(
-    std::span<const proto::InputFile* const> files, uint32_t record_size, uint64_t max_bytes,
-    const std::stop_token& stop_token);
+Result<std::vector<Result<proto::SourceFile>>> digest_files(std::span<const proto::InputFile> files,
+                                                            uint32_t record_size,
+                                                            uint64_t max_bytes,
+                                                            const std::stop_token& stop_token);
 
 }  // namespace rangesort::input

@@ -54,9 +54,9 @@ Result<InheritedLateFiles> find_inherited_late_files(
     }
     origin_ends.push_back(listed_files.size());
   }
-  RS_ASSIGN_OR_RETURN(
-      const std::vector<FileMatch> matches,
-      match_files(listed_files, {&sources, 1}, record_size, ReadDepth::kCopies, context));
+  RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
+                      match_files(proto::PinnedInputs(listed_files), {&sources, 1}, record_size,
+                                  ReadDepth::kCopies, context));
   size_t begin_index = 0;
   for (const size_t end_index : origin_ends) {
     const bool has_source = std::ranges::any_of(
@@ -78,9 +78,9 @@ Result<std::optional<std::vector<proto::InputFile>>> find_corrected_input(
   RS_ASSIGN_OR_RETURN(const output::OutputSources sources,
                       output::read_sources(output_url, manifest));
   if (!sources.has_earlier_output) return std::nullopt;
-  RS_ASSIGN_OR_RETURN(
-      const std::vector<FileMatch> matches,
-      match_files(files, {&sources, 1}, manifest.record_size, ReadDepth::kCopies, context));
+  RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
+                      match_files(proto::PinnedInputs(files), {&sources, 1}, manifest.record_size,
+                                  ReadDepth::kCopies, context));
   std::vector<proto::InputFile> held_files;
   absl::flat_hash_set<const proto::SourceFile*> found_sources;
   for (size_t index = 0; index < files.size(); ++index) {

@@ -40,9 +40,9 @@ Status refuse_held_files(const proto::JobRequest& request,
                          std::span<const output::OutputSources> outputs, InputSelection& selection,
                          const ListingContext& context) {
   const std::vector<proto::InputFile>& files = selection.files;
-  RS_ASSIGN_OR_RETURN(
-      const std::vector<FileMatch> matches,
-      match_files(files, outputs, request.record_size(), ReadDepth::kHeads, context));
+  RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
+                      match_files(proto::PinnedInputs(files), outputs, request.record_size(),
+                                  ReadDepth::kHeads, context));
   const bool may_skip = request.input_options().duplicate_files() == proto::DUPLICATES_SKIP;
   for (size_t index = 0; index < files.size(); ++index) {
     const FileMatch& match = matches[index];

@@ -7,7 +7,6 @@
 
 #include "base/parallel.h"
 #include "base/refusal_reason.h"
-#include "base/runtime.h"
 #include "input/content_stream.h"
 #include "input/file_names.h"
 #include "input/input_errors.h"
@@ -187,14 +186,11 @@ void refuse_possible_prefixes(InputSelection& selection) {
 Result<InputSelection> select_files(const proto::JobRequest& request,
                                     const ListingContext& context) {
   InputSelection selection;
-  // The input lists come first, so that their text is freed before the listing takes memory.
-  RS_ASSIGN_OR_RETURN(const auto excluded_outputs, read_excluded_sources(request, selection));
-  if (!excluded_outputs.empty()) release_free_memory();
   RS_RETURN_IF_ERROR(expand_urls(request, selection, context));
   refuse_possible_prefixes(selection);
   RS_RETURN_IF_ERROR(identify_outputs(request.input_options(), selection));
   RS_RETURN_IF_ERROR(skip_headers(request.input_options(), selection, context));
-  RS_RETURN_IF_ERROR(exclude_sorted_files(request, excluded_outputs, selection, context));
+  RS_RETURN_IF_ERROR(exclude_sorted_files(request, selection, context));
   return selection;
 }
 

@@ -4,9 +4,11 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "base/compressed_name.h"
 #include "base/late_output.h"
+#include "base/runtime.h"
 #include "input/file_names.h"
 #include "input/source_matching.h"
 #include "proto/input_file.h"
@@ -16,7 +18,6 @@ namespace rangesort::input {
 namespace {
 
 using sort::Relation;
-using Outputs = std::span<const output::OutputSources>;
 
 // Returns the finished outputs named OUTPUT-late-*. Without them, the advice to exclude OUTPUT
 // would put a late file into a second output.
@@ -48,33 +49,76 @@ Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_ur
   return outputs;
 }
 
+// Without all of an output's sources, a file that it holds could be sorted again.
+Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::JobRequest& request,
+                                                                 InputSelection& selection) {
+  std::vector<ListedOutput> outputs;
+  RefusalList refusals;
+  // A shell pattern also matches the job's own output when the command is repeated.
+  absl::flat_hash_set<std::string> urls = {request.output_url()};
+  for (const std::string& url : request.input_options().excluded_output_urls()) {
+    if (!urls.insert(url).second) continue;
+    Result<output::Manifest> manifest = output::read_required_manifest(url);
+    if (absl::IsUnavailable(manifest.status())) return manifest.status();
+    if (manifest.ok()) {
+      outputs.push_back({url, *std::move(manifest)});
+    } else {
+      refusals.add_error(make_path_error(StatusCode::kInvalidArgument, url, "--exclude-sorted: {}",
+                                         get_message(manifest.status())));
+    }
+  }
+  for (size_t index = 0, named_count = outputs.size(); index < named_count; ++index) {
+    RS_ASSIGN_OR_RETURN(
+        std::vector<ListedOutput> late_outputs,
+        find_late_outputs(outputs[index].url, request.input_options().duplicate_files()));
+    for (ListedOutput& output : late_outputs) {
+      if (!urls.insert(output.url).second) continue;
+      selection.notices.push_back(
+          fmt::format("--exclude-sorted {} also covers its late files in output={}",
+                      outputs[index].url, output.url));
+      outputs.push_back(std::move(output));
+    }
+  }
+  RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
+                      read_all_sources(outputs, request.record_size(), refusals));
+  for (const output::OutputSources& sources : all_sources) {
+    if (sources.unknown_urls.empty()) continue;
+    refusals.add_refusal(sources.output_url,
+                         "--exclude-sorted needs its source files, but some are unknown: it holds "
+                         "records of {}, which was deleted, replaced or read only in part",
+                         sources.unknown_urls.front());
+  }
+  RS_RETURN_IF_ERROR(refusals.get_status());
+  return all_sources;
+}
+
 class SortedExclusion {
  public:
-  SortedExclusion(const proto::JobRequest& request, Outputs excluded_outputs,
-                  InputSelection& selection)
+  SortedExclusion(const proto::JobRequest& request, InputSelection& selection)
       : request_(request),
-        excluded_outputs_(excluded_outputs),
         selection_(selection),
         keeps_duplicates_(request.input_options().duplicate_files() == proto::DUPLICATES_KEEP) {}
 
   Status exclude_files(const ListingContext& context) {
-    RS_RETURN_IF_ERROR(find_held_outputs());
     std::vector<proto::InputFile>& files = selection_.files;
-    RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
-                        match_files(files, excluded_outputs_, request_.record_size(),
-                                    ReadDepth::kCopies, context, &selection_.provenance));
-    std::vector<bool> is_sorted(files.size());
-    for (size_t index = 0; index < files.size(); ++index) {
-      is_sorted[index] = apply_match(files[index], matches[index]);
+    // The listing and the sources together would exceed 1 KiB a file as messages.
+    const proto::InputSet packed = proto::pack_input_set(std::exchange(files, {}));
+    const proto::PinnedInputs listed_files(packed.packed_inputs());
+    release_free_memory();
+    RS_ASSIGN_OR_RETURN(excluded_outputs_, read_excluded_sources(request_, selection_));
+    release_free_memory();
+    RS_RETURN_IF_ERROR(find_held_outputs());
+    RS_ASSIGN_OR_RETURN(
+        const std::vector<FileMatch> matches,
+        match_files(listed_files, excluded_outputs_, request_.record_size(), ReadDepth::kCopies,
+                    context, selection_.provenance.mutable_copies()));
+    files.reserve(matches.size());  // unmatched_files_ points into it.
+    for (uint32_t index = 0; index < matches.size(); ++index) {
+      if (!apply_match(files.emplace_back(listed_files.get_file(index)), matches[index])) continue;
+      selection_.sorted_urls.push_back(files.back().url());
+      files.pop_back();
     }
     check_missing_sources();
-    for (size_t index = 0; proto::InputFile & file : std::exchange(files, {})) {
-      if (is_sorted[index++]) {
-        selection_.sorted_urls.push_back(std::move(*file.mutable_url()));
-      } else {
-        files.push_back(std::move(file));
-      }
-    }
     std::erase_if(selection_.outputs, [&](const ListedOutput& output) {
       return held_output_urls_.contains(output.url);
     });
@@ -135,7 +179,6 @@ class SortedExclusion {
       return held_output_urls_.contains(file.sorted_output_url());
     }
     const std::string& url = file.url();
-    const std::string_view name = remove_compression_extension(url);
     // A leftover upload is the start of the file that was sorted. check_files reports it.
     if (match.relation != Relation::kEqual && classify_file(file) == NameKind::kUpload)
       return false;
@@ -144,8 +187,10 @@ class SortedExclusion {
       file.set_is_refused(true);
     }
     if (match.relation == Relation::kDifferent) {
-      unmatched_files_[name] = &file;
-      return match.is_empty && !selection_.bad_files.contains(file.url());
+      const bool is_empty = match.is_empty && !selection_.bad_files.contains(url);
+      proto::InputFile& kept_file = is_empty ? empty_files_.emplace_back(file) : file;
+      unmatched_files_[remove_compression_extension(kept_file.url())] = &kept_file;
+      return is_empty;
     }
     found_contents_.insert(get_content_key(*match.source.file));
     const std::string& source_url = match.source.file->url();
@@ -153,7 +198,8 @@ class SortedExclusion {
       if (source_url != url) selection_.add_skipped_file(url, proto::SkippedFile::SORTED);
       return true;
     }
-    const bool has_same_name = remove_compression_extension(source_url) == name;
+    const bool has_same_name =
+        remove_compression_extension(source_url) == remove_compression_extension(url);
     // A truncated copy is a bad file, which check_files reports.
     const bool is_uneven = file.size_bytes() % request_.record_size() != 0;
     if (!has_same_name && !proto::is_compressed(file) && is_uneven) return false;
@@ -194,7 +240,7 @@ class SortedExclusion {
   }
 
   const proto::JobRequest& request_;
-  const Outputs excluded_outputs_;
+  std::vector<output::OutputSources> excluded_outputs_;
   InputSelection& selection_;
   const bool keeps_duplicates_;
   absl::flat_hash_set<std::string> held_output_urls_;
@@ -202,57 +248,15 @@ class SortedExclusion {
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> found_contents_;
   // By URL without .gz or .zst.
   absl::flat_hash_map<std::string_view, proto::InputFile*> unmatched_files_;
+  std::deque<proto::InputFile> empty_files_;
 };
 
 }  // namespace
 
-// Without all of an output's sources, a file that it holds could be sorted again.
-Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::JobRequest& request,
-                                                                 InputSelection& selection) {
-  std::vector<ListedOutput> outputs;
-  RefusalList refusals;
-  // A shell pattern also matches the job's own output when the command is repeated.
-  absl::flat_hash_set<std::string> urls = {request.output_url()};
-  for (const std::string& url : request.input_options().excluded_output_urls()) {
-    if (!urls.insert(url).second) continue;
-    Result<output::Manifest> manifest = output::read_required_manifest(url);
-    if (absl::IsUnavailable(manifest.status())) return manifest.status();
-    if (manifest.ok()) {
-      outputs.push_back({url, *std::move(manifest)});
-    } else {
-      refusals.add_error(make_path_error(StatusCode::kInvalidArgument, url, "--exclude-sorted: {}",
-                                         get_message(manifest.status())));
-    }
-  }
-  for (size_t index = 0, named_count = outputs.size(); index < named_count; ++index) {
-    RS_ASSIGN_OR_RETURN(
-        std::vector<ListedOutput> late_outputs,
-        find_late_outputs(outputs[index].url, request.input_options().duplicate_files()));
-    for (ListedOutput& output : late_outputs) {
-      if (!urls.insert(output.url).second) continue;
-      selection.notices.push_back(
-          fmt::format("--exclude-sorted {} also covers its late files in output={}",
-                      outputs[index].url, output.url));
-      outputs.push_back(std::move(output));
-    }
-  }
-  RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
-                      read_all_sources(outputs, request.record_size(), refusals));
-  for (const output::OutputSources& sources : all_sources) {
-    if (sources.unknown_urls.empty()) continue;
-    refusals.add_refusal(sources.output_url,
-                         "--exclude-sorted needs its source files, but some are unknown: it holds "
-                         "records of {}, which was deleted, replaced or read only in part",
-                         sources.unknown_urls.front());
-  }
-  RS_RETURN_IF_ERROR(refusals.get_status());
-  return all_sources;
-}
-
-Status exclude_sorted_files(const proto::JobRequest& request, Outputs excluded_outputs,
-                            InputSelection& selection, const ListingContext& context) {
+Status exclude_sorted_files(const proto::JobRequest& request, InputSelection& selection,
+                            const ListingContext& context) {
   if (request.input_options().excluded_output_urls().empty()) return absl::OkStatus();
-  return SortedExclusion(request, excluded_outputs, selection).exclude_files(context);
+  return SortedExclusion(request, selection).exclude_files(context);
 }
 
 }  // namespace rangesort::input

@@ -7,15 +7,10 @@
 
 namespace rangesort::input {
 
-// Returns the sources of the outputs in --exclude-sorted, or why some are unknown.
-Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::JobRequest& request,
-                                                                 InputSelection& selection);
-
 // Removes the files and outputs whose records the request's excluded outputs hold, and the empty
 // files. Adds a refusal for each one that they hold only in part or in an earlier version, and
 // finds the removed sources.
-Status exclude_sorted_files(const proto::JobRequest& request,
-                            std::span<const output::OutputSources> excluded_outputs,
-                            InputSelection& selection, const ListingContext& context);
+Status exclude_sorted_files(const proto::JobRequest& request, InputSelection& selection,
+                            const ListingContext& context);
 
 }  // namespace rangesort::input

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/container/inlined_vector.h>
 #include <absl/types/span.h>
 
 #include <algorithm>
@@ -13,7 +12,7 @@
 #include "base/s3_url.h"
 #include "input/file_digest.h"
 #include "proto/input_file.h"
-#include "proto/pinned_inputs.h"
+#include "sort/byte_hash.h"
 #include "sort/extent_digester.h"
 #include "storage/extents.h"
 
@@ -29,100 +28,135 @@ size_t hash_head(const proto::ContentDigest& digest) {
   return absl::HashOf(digest.first_record_checksum(), absl::MakeSpan(digest.head_hashes()));
 }
 
+uint64_t hash_identity(const proto::InputFile& file) {
+  return sort::hash_with_context(
+      std::as_bytes(std::span(file.url())),
+      {sort::hash_bytes(std::as_bytes(std::span(file.version()))), proto::get_stored_bytes(file)});
+}
+
+size_t hash_name(const auto& file) {
+  return absl::HashOf(remove_compression_extension(file.url()));
+}
+
+size_t hash_size_and_time(const auto& file) {
+  return absl::HashOf(file.size_bytes(), get_version_time_or_etag(file.version()));
+}
+
+bool has_version(const proto::InputFile& file, const proto::SourceFile& source,
+                 std::string_view version) {
+  return proto::get_stored_bytes(source) == proto::get_stored_bytes(file) &&
+         is_same_version(version, file.version());
+}
+
 class FileMatcher {
  public:
-  FileMatcher(std::span<const proto::InputFile> files,
-              std::span<const output::OutputSources> outputs, uint32_t record_size,
-              const ListingContext& context)
+  FileMatcher(const proto::PinnedInputs& files, std::span<const output::OutputSources> outputs,
+              uint32_t record_size, const ListingContext& context)
       : files_(files),
         record_size_(record_size),
         stop_token_(context.stop_token),
         mapped_files_(*context.job),
-        matches_(files.size()),
-        has_known_head_(files.size()) {
+        matches_(files.get_count()),
+        has_known_head_(files.get_count()) {
+    const proto::CopyList& copies = context.job->provenance().copies();
+    for (int index = 0; index < copies.checksums_size(); ++index) {
+      copy_checksums_[copies.identity_hashes(index)] = copies.checksums(index);
+    }
     for (const output::OutputSources& output : outputs) {
       for (const proto::SourceFile& file : output.files) {
-        by_name_[remove_compression_extension(file.url())].push_back(sources_.size());
-        by_size_[file.size_bytes()].push_back(sources_.size());
+        by_name_.emplace_back(hash_name(file), sources_.size());
+        by_content_.emplace_back(
+            file.has_digest() ? file.digest().checksum() : hash_size_and_time(file),
+            sources_.size());
+        source_sizes_.insert(file.size_bytes());
         head_hashes_.insert(hash_head(file.digest()));
         max_source_bytes_ = std::max(max_source_bytes_, file.size_bytes());
         sources_.push_back({.file = &file, .output_url = output.output_url});
       }
     }
-    for (const proto::SourceFile& file : context.job->provenance().compared_files()) {
-      compared_files_[file.url()] = &file;
-    }
+    std::ranges::sort(by_name_);
+    std::ranges::sort(by_content_);
     for (uint32_t index = 0; index < mapped_files_.get_count(); ++index) {
-      mapped_indexes_[absl::HashOf(mapped_files_.get_file(index).url())] = index;
+      mapped_indexes_[hash_identity(mapped_files_.get_file(index))] = index;
     }
   }
 
-  Result<std::vector<FileMatch>> match_files(ReadDepth depth, proto::Provenance* provenance) && {
-    std::vector<size_t> indexes;
-    for (size_t index = 0; index < files_.size(); ++index) {
-      if (!files_[index].sorted_output_url().empty()) continue;
-      if (!match_unchanged_file(index)) indexes.push_back(index);
+  Result<std::vector<FileMatch>> match_files(ReadDepth depth, proto::CopyList* copies) && {
+    std::vector<uint32_t> indexes;
+    for (uint32_t index = 0; index < files_.get_count(); ++index) {
+      if (!files_.get_file(index).sorted_output_url().empty()) continue;
+      if (!match_unchanged_file(index) && !match_known_copy(index)) indexes.push_back(index);
     }
-    RS_RETURN_IF_ERROR(match_contents(indexes, sort::kHeadRecordCount * record_size_, nullptr));
-    std::vector<size_t> copy_indexes;
-    for (const size_t index : indexes) {
-      const proto::InputFile& file = files_[index];
+    RS_RETURN_IF_ERROR(match_contents(indexes, sort::kHeadRecordCount * record_size_));
+    std::vector<uint32_t> copy_indexes;
+    for (const uint32_t index : indexes) {
+      const proto::InputFile& file = files_.get_file(index);
       const Relation relation = matches_[index].relation;
       if (relation == Relation::kDifferent && !has_known_head_[index]) {
         RS_RETURN_IF_ERROR(match_sources_without_digest(index));
       } else if (relation != Relation::kEqual && !match_renamed_file(index) &&
                  depth == ReadDepth::kCopies &&
-                 (proto::is_compressed(file) || by_size_.contains(file.size_bytes()))) {
+                 (proto::is_compressed(file) || source_sizes_.contains(file.size_bytes()))) {
         copy_indexes.push_back(index);
       }
     }
-    RS_RETURN_IF_ERROR(match_contents(
-        copy_indexes, (max_source_bytes_ / record_size_ + 1) * record_size_, provenance));
+    RS_RETURN_IF_ERROR(
+        match_contents(copy_indexes, (max_source_bytes_ / record_size_ + 1) * record_size_));
+    for (uint32_t index = 0; copies != nullptr && index < files_.get_count(); ++index) {
+      const proto::SourceFile* const source = matches_[index].source.file;
+      if (matches_[index].relation != Relation::kEqual || !source->has_digest() ||
+          has_version(files_.get_file(index), *source, source->version()))
+        continue;
+      copies->add_identity_hashes(hash_identity(files_.get_file(index)));
+      copies->add_checksums(source->digest().checksum());
+    }
     return std::move(matches_);
   }
 
  private:
-  template <typename Key>
-  using SourceIndex = absl::flat_hash_map<Key, absl::InlinedVector<uint32_t, 2>>;
+  // Sorted pairs of a 64-bit hash and an index in sources_. A map would take five times the memory.
+  using SourceIndex = std::vector<std::pair<uint64_t, uint32_t>>;
 
   // Matches a file with the first of the sources under `key` that satisfies `is_match`.
-  template <typename Key>
-  bool match_first(size_t index, const SourceIndex<Key>& sources,
-                   const std::type_identity_t<Key>& key, Relation relation, const auto& is_match) {
-    const auto entry = sources.find(key);
-    if (entry == sources.end()) return false;
-    for (const uint32_t source_index : entry->second) {
-      if (!is_match(*sources_[source_index].file)) continue;
-      matches_[index] = {relation, sources_[source_index]};
+  bool match_first(uint32_t index, const SourceIndex& sources, uint64_t key, Relation relation,
+                   const auto& is_match) {
+    for (auto entry = std::ranges::lower_bound(sources, std::pair(key, 0U));
+         entry != sources.end() && entry->first == key; ++entry) {
+      if (!is_match(*sources_[entry->second].file)) continue;
+      matches_[index] = {.relation = relation, .source = sources_[entry->second]};
       return true;
     }
     return false;
   }
 
-  bool match_unchanged_file(size_t index) {
-    const proto::InputFile& file = files_[index];
-    return match_first(index, by_name_, remove_compression_extension(file.url()), Relation::kEqual,
-                       [&](const proto::SourceFile& source) {
-                         return proto::get_stored_bytes(source) == proto::get_stored_bytes(file) &&
-                                is_same_version(source.version(), file.version());
-                       });
+  bool match_unchanged_file(uint32_t index) {
+    const proto::InputFile& file = files_.get_file(index);
+    return match_first(index, by_name_, hash_name(file), Relation::kEqual, [&](const auto& source) {
+      return has_version(file, source, source.version());
+    });
+  }
+
+  bool match_known_copy(uint32_t index) {
+    const auto entry = copy_checksums_.find(hash_identity(files_.get_file(index)));
+    return entry != copy_checksums_.end() &&
+           match_first(index, by_content_, entry->second, Relation::kEqual,
+                       std::mem_fn(&proto::SourceFile::has_digest));
   }
 
   // A rename or a chmod keeps the inode and the modification time, or the ETag.
-  bool match_renamed_file(size_t index) {
-    const proto::InputFile& file = files_[index];
+  bool match_renamed_file(uint32_t index) {
     if (matches_[index].relation == Relation::kDifferent) return false;
     const proto::SourceFile& source = *matches_[index].source.file;
-    const bool is_renamed = proto::get_stored_bytes(source) == proto::get_stored_bytes(file) &&
-                            is_same_version(remove_change_time(source.version()), file.version());
+    const bool is_renamed =
+        has_version(files_.get_file(index), source, remove_change_time(source.version()));
     if (is_renamed) matches_[index].relation = Relation::kEqual;
     return is_renamed;
   }
 
   // Release 1.0 recorded no digest. Different files can have one modification time, so that
   // suggests a rename only if the source has gone.
-  Status match_sources_without_digest(size_t index) {
-    const proto::InputFile& file = files_[index];
+  Status match_sources_without_digest(uint32_t index) {
+    const proto::InputFile& file = files_.get_file(index);
     const bool is_object = is_s3_url(file.url());
     Status status;
     const auto is_moved = [&](const proto::SourceFile& source) {
@@ -130,71 +164,54 @@ class FileMatcher {
       if (!is_object) status = storage::pin_file(source.url()).status();
       return is_object || !status.ok();
     };
-    if (!match_first(index, by_name_, remove_compression_extension(file.url()),
-                     Relation::kUndecided,
+    if (!match_first(index, by_name_, hash_name(file), Relation::kUndecided,
                      [](const proto::SourceFile& source) { return !source.has_digest(); })) {
-      match_first(index, by_size_, file.size_bytes(),
+      match_first(index, by_content_, hash_size_and_time(file),
                   is_object ? Relation::kEqual : Relation::kUndecided, is_moved);
     }
     return keep_outage(status);
   }
 
-  std::optional<proto::SourceFile> find_known_digest(const proto::InputFile& file) const {
-    std::optional<proto::SourceFile> known;
-    if (const auto entry = compared_files_.find(file.url()); entry != compared_files_.end()) {
-      known = *entry->second;
-    }
-    if (const auto entry = mapped_indexes_.find(absl::HashOf(file.url()));
-        entry != mapped_indexes_.end()) {
-      known = proto::make_source_file(mapped_files_.get_file(entry->second));
-    }
-    const bool is_current = known && known->has_digest() && known->url() == file.url() &&
-                            proto::get_stored_bytes(*known) == proto::get_stored_bytes(file) &&
-                            is_same_version(known->version(), file.version());
-    return is_current ? known : std::nullopt;
-  }
-
   // Compares up to `max_bytes` of each of these files with the sources.
-  Status match_contents(absl::Span<const size_t> indexes, uint64_t max_bytes,
-                        proto::Provenance* provenance) {
+  Status match_contents(absl::Span<const uint32_t> indexes, uint64_t max_bytes) {
     const size_t batch_size =
         std::max(kDigestBatchFileCount, sources_.size() / kMaxSourcesPerBatchFile);
     for (size_t offset = 0; offset < indexes.size(); offset += batch_size) {
-      RS_RETURN_IF_ERROR(match_batch(indexes.subspan(offset, batch_size), max_bytes, provenance));
+      RS_RETURN_IF_ERROR(match_batch(indexes.subspan(offset, batch_size), max_bytes));
     }
     return {};
   }
 
-  Status match_batch(absl::Span<const size_t> indexes, uint64_t max_bytes,
-                     proto::Provenance* provenance) {
+  Status match_batch(absl::Span<const uint32_t> indexes, uint64_t max_bytes) {
     std::vector<Result<proto::SourceFile>> contents(indexes.size());
-    std::vector<const proto::InputFile*> unknown_files;
+    std::vector<proto::InputFile> unknown_files;
     for (size_t index = 0; index < indexes.size(); ++index) {
-      if (auto known = find_known_digest(files_[indexes[index]])) {
-        contents[index] = *std::move(known);
+      const proto::InputFile& file = files_.get_file(indexes[index]);
+      const auto entry = mapped_indexes_.find(hash_identity(file));
+      if (entry != mapped_indexes_.end() && mapped_files_.get_file(entry->second).has_digest()) {
+        contents[index] = proto::make_source_file(mapped_files_.get_file(entry->second));
       } else {
-        unknown_files.push_back(&files_[indexes[index]]);
+        unknown_files.push_back(file);
       }
     }
-    RS_ASSIGN_OR_RETURN(auto digests,
-                        digest_files(unknown_files, record_size_, max_bytes, stop_token_));
+    RS_ASSIGN_OR_RETURN(auto digests, digest_files(std::exchange(unknown_files, {}), record_size_,
+                                                   max_bytes, stop_token_));
     auto digest = digests.begin();
-    std::vector<sort::Source> sources = sources_;
+    const size_t source_count = sources_.size();
     for (size_t index = 0; index < indexes.size(); ++index) {
       Result<proto::SourceFile>& content = contents[index];
       if (!content.ok()) content = std::move(*digest++);
-      const bool is_head_only = content.ok() && content->size_bytes() == max_bytes;
-      if (provenance != nullptr && content.ok() && !is_head_only) {
-        *provenance->add_compared_files() = *content;
-      }
       matches_[indexes[index]] = {.is_empty = content.ok() && content->size_bytes() == 0,
                                   .error = content.status()};
       if (!content.ok()) content = proto::SourceFile();
-      sources.push_back({.file = &*content, .group_index = 1, .is_head_only = is_head_only});
+      sources_.push_back({.file = &*content,
+                          .group_index = 1,
+                          .is_head_only = content->size_bytes() == max_bytes});
     }
-    const std::vector<sort::SourceMatch> matches = sort::match_sources(sources, record_size_);
+    const std::vector<sort::SourceMatch> matches = sort::match_sources(sources_, record_size_);
+    sources_.resize(source_count);
     for (size_t index = 0; index < indexes.size(); ++index) {
-      const auto [relation, source_index] = matches[sources_.size() + index];
+      const auto [relation, source_index] = matches[source_count + index];
       matches_[indexes[index]].relation = relation;
       has_known_head_[indexes[index]] = contents[index]->size_bytes() > 0 &&
                                         head_hashes_.contains(hash_head(contents[index]->digest()));
@@ -204,15 +221,16 @@ class FileMatcher {
     return {};
   }
 
-  const std::span<const proto::InputFile> files_;
+  const proto::PinnedInputs& files_;
   const uint32_t record_size_;
   const std::stop_token stop_token_;
   const proto::PinnedInputs mapped_files_;
-  absl::flat_hash_map<size_t, uint32_t> mapped_indexes_;  // By the hash of the URL.
-  absl::flat_hash_map<std::string_view, const proto::SourceFile*> compared_files_;
+  absl::flat_hash_map<uint64_t, uint32_t> mapped_indexes_;  // By hash_identity.
+  absl::flat_hash_map<uint64_t, uint64_t> copy_checksums_;  // By hash_identity.
   std::vector<sort::Source> sources_;
-  SourceIndex<std::string_view> by_name_;  // By URL without .gz or .zst.
-  SourceIndex<uint64_t> by_size_;
+  SourceIndex by_name_;
+  SourceIndex by_content_;  // By checksum, or without a digest by hash_size_and_time.
+  absl::flat_hash_set<uint64_t> source_sizes_;
   uint64_t max_source_bytes_ = 0;
   absl::flat_hash_set<size_t> head_hashes_;
   std::vector<FileMatch> matches_;
@@ -221,12 +239,11 @@ class FileMatcher {
 
 }  // namespace
 
-Result<std::vector<FileMatch>> match_files(std::span<const proto::InputFile> files,
+Result<std::vector<FileMatch>> match_files(const proto::PinnedInputs& files,
                                            std::span<const output::OutputSources> outputs,
                                            uint32_t record_size, ReadDepth depth,
-                                           const ListingContext& context,
-                                           proto::Provenance* provenance) {
-  return FileMatcher(files, outputs, record_size, context).match_files(depth, provenance);
+                                           const ListingContext& context, proto::CopyList* copies) {
+  return FileMatcher(files, outputs, record_size, context).match_files(depth, copies);
 }
 
 }  // namespace rangesort::input

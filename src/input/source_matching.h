@@ -8,7 +8,7 @@
 
 #include "base/status.h"
 #include "output/sources.h"
-#include "proto/state.pb.h"
+#include "proto/pinned_inputs.h"
 #include "sort/duplicate_files.h"
 
 namespace rangesort::input {
@@ -16,15 +16,14 @@ namespace rangesort::input {
 // What a listing uses besides its request.
 struct ListingContext {
   std::stop_token stop_token;
-  // No file is read for a comparison if its version has a digest in this job's packed_inputs or
-  // compared_files.
+  // No file is read whose version has a digest in its packed_inputs, or is in its copies.
   const proto::JobRecord* job = &proto::JobRecord::default_instance();
 };
 
 struct FileMatch {
   sort::Relation relation = sort::Relation::kDifferent;
-  sort::Source source;    // Unless the relation is kDifferent.
   bool is_empty = false;  // The file has no bytes after its header.
+  sort::Source source;    // Unless the relation is kDifferent.
   Status error;           // Why the file is malformed or unreadable. The relation is then unknown.
 };
 
@@ -32,12 +31,12 @@ struct FileMatch {
 enum class ReadDepth : uint8_t { kHeads, kCopies };
 
 // Returns one match for each of `files`, among the sources of `outputs`. Reads neither a range of
-// an output nor a file that still has a source's URL and version. Adds the files that it has
-// compared whole to `provenance`, unless that is null. Fails only for an outage or a stop request.
-Result<std::vector<FileMatch>> match_files(std::span<const proto::InputFile> files,
+// an output nor a file that still has a source's URL and version. Adds the other files that equal a
+// source to `copies`, unless that is null. Fails only for an outage or a stop request.
+Result<std::vector<FileMatch>> match_files(const proto::PinnedInputs& files,
                                            std::span<const output::OutputSources> outputs,
                                            uint32_t record_size, ReadDepth depth,
                                            const ListingContext& context,
-                                           proto::Provenance* provenance = nullptr);
+                                           proto::CopyList* copies = nullptr);
 
 }  // namespace rangesort::input

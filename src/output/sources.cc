@@ -9,6 +9,7 @@
 #include "base/file_version.h"
 #include "output/input_list.h"
 #include "proto/input_file.h"
+#include "proto/pinned_inputs.h"
 #include "sort/duplicate_files.h"
 #include "storage/extents.h"
 #include "storage/url.h"
@@ -24,17 +25,23 @@ class SourceReader {
   explicit SourceReader(OutputSources& sources) : sources_(sources) {}
 
   Status add_output(const std::string& output_url, const Manifest& manifest, int generation) {
-    RS_ASSIGN_OR_RETURN(InputList list, read_input_list(output_url, manifest));
+    RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
+    // The files stay packed until the text of the list is freed, which takes as much as they do.
+    proto::InputPacker packer;
+    RS_ASSIGN_OR_RETURN(InputList list,
+                        read_input_list(*storage, output_url, manifest,
+                                        std::bind_front(&proto::InputPacker::add_file, &packer)));
+    const proto::InputSet packed = std::move(packer).finish_set();
+    const proto::PinnedInputs files(packed.packed_inputs());
     RS_RETURN_IF_ERROR(count_entry(output_url));
-    add_origins(manifest, list);
+    add_origins(manifest, list, files);
     sources_.group_starts.push_back(sources_.files.size());
     sources_.has_earlier_output |=
         generation > 0 || (list.provenance && !list.provenance->inherited_sources().empty());
-    if (!list.provenance) return add_unmarked_files(list.files, manifest, generation);
-    sources_.files.reserve(list.files.size() + list.provenance->inherited_sources_size());
-    for (proto::InputFile& file : list.files) {
-      if (!file.sorted_output_url().empty()) continue;
-      RS_RETURN_IF_ERROR(add_file(proto::InputFile(std::move(file))));
+    if (!list.provenance) return add_unmarked_files(files.copy_files(), manifest, generation);
+    sources_.files.reserve(files.get_count() + list.provenance->inherited_sources_size());
+    for (const proto::InputFile& file : files.get_files()) {
+      if (file.sorted_output_url().empty()) RS_RETURN_IF_ERROR(add_file(file));
     }
     for (proto::SourceFile& source : *list.provenance->mutable_inherited_sources()) {
       RS_RETURN_IF_ERROR(add_source(std::move(source)));
@@ -48,7 +55,8 @@ class SourceReader {
  private:
   using Files = std::vector<const proto::InputFile*>;
 
-  void add_origins(const Manifest& manifest, const InputList& list) {
+  void add_origins(const Manifest& manifest, const InputList& list,
+                   const proto::PinnedInputs& files) {
     if (list.provenance) {
       std::ranges::copy(list.provenance->origins(), std::back_inserter(sources_.origins));
     }
@@ -56,7 +64,7 @@ class SourceReader {
     if (!list.options.excluded_output_urls().empty()) return;
     absl::flat_hash_set<std::string_view> urls(manifest.input_urls.begin(),
                                                manifest.input_urls.end());
-    for (const proto::InputFile& file : list.files) {
+    for (const proto::InputFile& file : files.get_files()) {
       urls.erase(file.url());
       urls.erase(file.sorted_output_url());
     }

@@ -268,7 +268,7 @@ void release_job(JobRecord& job) {
   provenance.clear_skipped_files();
   provenance.clear_origins();
   provenance.clear_dropped_sources();
-  provenance.clear_compared_files();
+  provenance.clear_copies();
   job.clear_splits();
   job.clear_mapped_splits();
   job.clear_partitioning();

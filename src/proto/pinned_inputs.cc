@@ -85,6 +85,7 @@ void set_pinned_versions(JobRecord& job,
 
 const InputFile& PinnedInputs::get_file(uint32_t index) const {
   RS_CHECK(index < get_count());
+  if (!files_.empty()) return files_[index];
   if (block_index_ != index / kFilesPerBlock) {
     block_index_ = index / kFilesPerBlock;
     decode_block(packed_.blocks(static_cast<int>(*block_index_)), block_);

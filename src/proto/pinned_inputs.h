@@ -8,6 +8,7 @@
 #include <boost/range/iterator_range_core.hpp>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "proto/state.pb.h"
@@ -47,8 +48,11 @@ class PinnedInputs {
  public:
   explicit PinnedInputs(const PackedInputs& packed) : packed_(packed) {}
   explicit PinnedInputs(const JobRecord& job) : PinnedInputs(job.packed_inputs()) {}
+  // Gives the same access to files that are not packed.
+  explicit PinnedInputs(std::span<const InputFile> files)
+      : packed_(PackedInputs::default_instance()), files_(files) {}
 
-  uint32_t get_count() const { return packed_.file_count(); }
+  uint32_t get_count() const { return packed_.file_count() + files_.size(); }
   // The result is valid until the next call.
   const InputFile& get_file(uint32_t index) const;
   // Returns get_file of each index, for one pass.
@@ -60,6 +64,7 @@ class PinnedInputs {
 
  private:
   const PackedInputs& packed_;
+  const std::span<const InputFile> files_;
   mutable std::optional<uint32_t> block_index_;
   mutable InputFileList block_;
 };

@@ -126,8 +126,7 @@ std::optional<OutputResult> Context::poll_output_operation(
   }
   if (kind == OutputOperation::Kind::kListInput) {
     *operation.job.mutable_packed_inputs() = job.packed_inputs();
-    *operation.job.mutable_provenance()->mutable_compared_files() =
-        job.provenance().compared_files();
+    *operation.job.mutable_provenance()->mutable_copies() = job.provenance().copies();
   }
   const bool compares_files =
       (kind == OutputOperation::Kind::kListInput || kind == OutputOperation::Kind::kCheck) &&

@@ -75,7 +75,7 @@ struct OutputOperation {
   Kind kind;
   // kCheck and kPublish get all but mapped_splits. The others get job_id, state, phase, request,
   // staging_url, commit_decided and committed_url_hashes; kListInput also packed_inputs and
-  // compared_files. packed_inputs has the digests for kPublish, and for --exclude-sorted.
+  // provenance.copies. packed_inputs has the digests for kPublish, and for --exclude-sorted.
   proto::JobRecord job;
   std::optional<SteadyTime> listing_expiry_time;  // For kPublish: that of the preceding kCheck.
 };

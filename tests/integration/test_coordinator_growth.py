@@ -1,6 +1,7 @@
 """The coordinator's memory and log grow by a small constant for each range, run and file."""
 
 import tempfile
+from collections import defaultdict
 
 import numpy as np
 import pytest
@@ -47,7 +48,8 @@ def test_memory_and_log_are_bounded_for_each_range_and_run(cluster, storage, ran
 
 
 def test_memory_is_bounded_for_each_input_file(cluster, storage):
-    """Covers a job and its repeated command, which also reads the published input list."""
+    """Covers a job and its repeated command, which also reads the published input list, and
+    --exclude-sorted without late files, with one, and with all files sent again."""
     # A disk can take minutes to delete this many files.
     input_directory = cluster.enter_context(tempfile.TemporaryDirectory(dir="/tmp"))
     namespace = cluster.enter_context(Namespace("mount"))
@@ -55,21 +57,41 @@ def test_memory_is_bounded_for_each_input_file(cluster, storage):
     cluster.prefix = namespace.prefix
     coordinator = cluster.start_coordinator()
     cluster.start(1, memory="256MiB")
-    file_counts, peak_rss_bytes = (10_000, 50_000), []
+    file_counts, peak_rss_bytes = (10_000, 50_000), defaultdict(list)
     # A file of 16 records has a whole head, and so the largest digest.
-    contents = make_records(16 * file_counts[-1]).reshape(file_counts[-1], 16, -1)
-    for file_count in file_counts:
-        for index in range(file_count):
+    contents = make_records(16 * (file_counts[-1] + 1)).reshape(file_counts[-1] + 1, 16, -1)
+
+    def write_files(indexes):
+        for index in indexes:
             path = f"{input_directory}/{index:06}".ljust(URL_BYTES, "x")
             namespace.resolve_path(path).write_bytes(contents[index].tobytes())
-        job = Job(storage, np.vstack(contents[:file_count]), inputs=(input_directory,),
-                  output=f"output-{file_count}")
-        assert cluster.run_job(job)["job_id"] == cluster.run_job(job)["job_id"]
-        peak_rss_bytes.append(coordinator.get_peak_rss_bytes())
+
+    def record_peak_and_restart(command_name):
+        peak_rss_bytes[command_name].append(coordinator.get_peak_rss_bytes())
         coordinator.kill()
         storage.delete_directory("state")
         coordinator.start()
         cluster.wait_for_workers()
+
+    for file_count in file_counts:
+        write_files(range(file_count))
+        job = Job(storage, np.vstack(contents[:file_count]), inputs=(input_directory,),
+                  output=f"output-{file_count}")
+        assert cluster.run_job(job)["job_id"] == cluster.run_job(job)["job_id"]
+        record_peak_and_restart("job")
+        late_job = Job(storage, contents[file_count], inputs=(input_directory,),
+                       output=f"late-{file_count}",
+                       options=("--exclude-sorted", storage.get_url(job.output)))
+        assert "has no records that" in (
+            cluster.run_job(late_job, expected_status=2)["error"]["message"])
+        record_peak_and_restart("no late file")
+        for command_name, first_index in (("one late file", file_count), ("all sent again", 0)):
+            write_files(range(first_index, file_count + 1))
+            cluster.run_job(late_job)
+            check_output(late_job)
+            record_peak_and_restart(command_name)
+            storage.delete_directory(late_job.output)
     check_output(job)
-    bytes_per_file = (peak_rss_bytes[1] - peak_rss_bytes[0]) / (file_counts[1] - file_counts[0])
-    assert bytes_per_file <= MAX_RSS_BYTES_PER_FILE
+    bytes_per_file = {command_name: (peaks[1] - peaks[0]) / (file_counts[1] - file_counts[0])
+                      for command_name, peaks in peak_rss_bytes.items()}
+    assert max(bytes_per_file.values()) <= MAX_RSS_BYTES_PER_FILE, bytes_per_file

@@ -84,7 +84,7 @@ Status inject_fault(std::string_view point, std::string_view /*path*/) {
 
 // Gives the digests that a modelled map would.
 Result<std::vector<Result<proto::SourceFile>>> input::digest_files(
-    std::span<const proto::InputFile* const> files, uint32_t record_size, uint64_t max_bytes,
+    std::span<const proto::InputFile> files, uint32_t record_size, uint64_t max_bytes,
     const std::stop_token& /*stop_token*/) {
   World& world = *World::current;
   const auto digest_file = [&](const proto::InputFile& file) -> Result<proto::SourceFile> {
@@ -102,8 +102,8 @@ Result<std::vector<Result<proto::SourceFile>>> input::digest_files(
     return source;
   };
   std::vector<Result<proto::SourceFile>> sources;
-  for (const proto::InputFile* const file : files) {
-    const Status& status = sources.emplace_back(digest_file(*file)).status();
+  for (const proto::InputFile& file : files) {
+    const Status& status = sources.emplace_back(digest_file(file)).status();
     if (absl::IsUnavailable(status)) return status;
   }
   return sources;
