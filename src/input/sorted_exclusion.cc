@@ -142,15 +142,15 @@ class SortedExclusion {
                                                       selection_.refusals));
     if (all_sources.empty()) return absl::OkStatus();
     std::vector<sort::Source> sources;
-    for (const output::OutputSources& output : excluded_outputs_) {
-      for (const proto::SourceFile& file : output.files)
-        sources.push_back({&file, 0, output.output_url});
-    }
+    const auto add_sources = [&](const auto& outputs, uint32_t group_index) {
+      for (const output::OutputSources& output : outputs) {
+        for (const auto& file : output.files)
+          sources.push_back({&file, group_index, output.output_url});
+      }
+    };
+    add_sources(excluded_outputs_, 0);
     size_t source_index = sources.size();
-    for (const output::OutputSources& output : all_sources) {
-      for (const proto::SourceFile& file : output.files)
-        sources.push_back({&file, 1, output.output_url});
-    }
+    add_sources(all_sources, 1);
     const std::vector<sort::SourceMatch> matches =
         sort::match_sources(sources, request_.record_size());
     for (size_t index = 0; index < all_sources.size(); ++index) {
@@ -196,6 +196,7 @@ class SortedExclusion {
     const std::string& source_url = match.source.file->url();
     if (match.relation == Relation::kEqual) {
       if (source_url != url) selection_.add_skipped_file(url, proto::SkippedFile::SORTED);
+      selection_.bad_files.erase(url);  // Its --header-prefix may have been unreadable.
       return true;
     }
     const bool has_same_name =

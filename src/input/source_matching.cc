@@ -90,6 +90,7 @@ class FileMatcher {
     RS_RETURN_IF_ERROR(match_contents(indexes, sort::kHeadRecordCount * record_size_));
     std::vector<uint32_t> copy_indexes;
     for (const uint32_t index : indexes) {
+      if (!matches_[index].error.ok() && match_unchanged_file(index)) continue;
       const proto::InputFile& file = files_.get_file(index);
       const Relation relation = matches_[index].relation;
       if (relation == Relation::kDifferent && !has_known_head_[index]) {
@@ -129,10 +130,13 @@ class FileMatcher {
     return false;
   }
 
+  // A chmod changes the version. Only the file's head could show that the content has changed too.
   bool match_unchanged_file(uint32_t index) {
     const proto::InputFile& file = files_.get_file(index);
+    const bool is_unreadable = absl::IsPermissionDenied(matches_[index].error);
     return match_first(index, by_name_, hash_name(file), Relation::kEqual, [&](const auto& source) {
-      return has_version(file, source, source.version());
+      return has_version(file, source, source.version()) ||
+             (is_unreadable && has_version(file, source, remove_change_time(source.version())));
     });
   }
 

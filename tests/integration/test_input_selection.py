@@ -8,7 +8,7 @@ import urllib.parse
 
 import pytest
 
-from support.checker import check_output
+from support.checker import check_output, read_manifest
 from support.gated_job import GatedJob
 from support.inputs import InputTree, read_input_list
 from support.namespace import Namespace
@@ -197,6 +197,25 @@ def test_unrelated_unfinished_upload_does_not_prevent_resuming(cluster):
     worker.restart()
     assert gated.resume_to_success()["late_files"] == [
         cluster.storage.get_url("input/other.dat.part")]
+
+
+@pytest.mark.parametrize("header_options", [(), ("--header-bytes", 7, "--header-prefix", "HEADER")])
+def test_unreadable_file_counts_as_sorted_unless_it_was_written(cluster, header_options):
+    tree = InputTree(cluster)
+    tree.write_files("in/sorted.dat", "in/rewritten.dat")
+    # Without capabilities, even root cannot read the files.
+    namespace = cluster.enter_context(Namespace("mount"))
+    cluster.prefix = (*namespace.prefix, "setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    cluster.start(1)
+    tree.sort(["in"], "day", ["in/rewritten.dat", "in/sorted.dat"], header_options)
+    tree.write_files("in/late.dat", "in/rewritten.dat")
+    for path in ("in/sorted.dat", "in/rewritten.dat"):
+        (cluster.storage.root / path).chmod(0)
+    job = tree.sort(["in"], "late", ["in/late.dat"], (
+        *header_options, "--exclude-sorted", tree.get_url("day"), "--max-bad-files", 1))
+    manifest = read_manifest(job)
+    assert [file["url"] for file in manifest["omitted_files"]] == [tree.get_url("in/rewritten.dat")]
+    assert manifest["late_files"] == manifest["removed_sources"] == []
 
 
 def test_hidden_directories_are_skipped_without_being_read(cluster):
