@@ -143,27 +143,35 @@ void Leader::run_in_background(std::function<Continuation()> work) {
 bool Leader::try_record_observation(const std::string& output_url, uint64_t observation_index) {
   uint64_t& newest_index = newest_observations_[output_url];
   newest_index = std::max(newest_index, observation_index);
-  return newest_index == observation_index;
+  const bool is_newest = newest_index == observation_index;
+  uint64_t oldest_index = UINT64_MAX;
+  for (const auto& [request_id, pending] : pending_requests_) {
+    oldest_index = std::min(oldest_index, pending.observation_index.value_or(UINT64_MAX));
+  }
+  std::erase_if(newest_observations_,
+                [&](const auto& entry) { return entry.second < oldest_index; });
+  return is_newest;
 }
 
 void Leader::start_inspections() {
-  size_t running_count = std::ranges::count_if(
-      pending_requests_, [](const auto& entry) { return entry.second.is_inspecting; });
+  size_t running_count = std::ranges::count_if(pending_requests_, [](const auto& entry) {
+    return entry.second.observation_index.has_value();
+  });
   for (auto& [request_id, pending] : pending_requests_) {
     if (running_count == kMaxInspectionCount) return;
-    if (!pending.job_request || pending.is_inspecting) continue;
-    pending.is_inspecting = true;
+    if (!pending.job_request || pending.observation_index) continue;
+    pending.observation_index = ++observation_count_;
     ++running_count;
     run_in_background([request_id = request_id, request = *pending.job_request,
-                       is_dry_run = pending.is_dry_run, stop_token = pending.inspection.get_token(),
-                       index = ++observation_count_]() -> Continuation {
+                       is_dry_run = pending.is_dry_run,
+                       stop_token = pending.inspection.get_token()]() -> Continuation {
       auto submission =
           std::make_shared<Result<scheduler::Submission>>(inspect_submission(request, stop_token));
       Result<std::string> sampled_keys = std::string();
       if (submission->ok() && is_dry_run && !stop_token.stop_requested())
         sampled_keys = sample_dry_run_input(**submission);
       return [=](Leader& leader) {
-        leader.finish_inspection(request_id, std::move(*submission), sampled_keys, index);
+        leader.finish_inspection(request_id, std::move(*submission), sampled_keys);
         leader.start_inspections();
       };
     });
@@ -172,11 +180,10 @@ void Leader::start_inspections() {
 
 void Leader::finish_inspection(scheduler::RequestId request_id,
                                Result<scheduler::Submission> submission,
-                               const Result<std::string>& sampled_keys,
-                               uint64_t observation_index) {
+                               const Result<std::string>& sampled_keys) {
   if (!pending_requests_.contains(request_id)) return;
   PendingRequest& pending = pending_requests_.at(request_id);
-  pending.is_inspecting = false;
+  const uint64_t observation_index = std::exchange(pending.observation_index, {}).value();
   // An outdated inspection is repeated: the scheduler would pin its earlier input, or take its
   // "no manifest" for a deleted output.
   if (submission.ok() && !pending.is_dry_run &&
@@ -226,7 +233,7 @@ void Leader::send_interim_replies() {
   for (const auto& [request_id, pending] : pending_requests_) {
     proto::ClientReply reply;
     reply.set_is_interim(true);
-    if (pending.is_inspecting) reply.set_storage_error(storage::get_storage_retry_error());
+    if (pending.observation_index) reply.set_storage_error(storage::get_storage_retry_error());
     reply.set_batch_progress(scheduler_.compute_batch_progress(request_id));
     services_.server.send_frame(pending.session_id, make_reply_frame(std::move(reply), log_error_));
   }

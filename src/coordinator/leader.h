@@ -55,8 +55,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
 
   struct PendingRequest {
     scheduler::SessionId session_id;
-    bool fails_over = false;     // Ends with kUnavailable if the state log is blocked.
-    bool is_inspecting = false;  // The submission's input and output are being listed.
+    bool fails_over = false;  // Ends with kUnavailable if the state log is blocked.
+    std::optional<uint64_t> observation_index;  // While the input and output are being listed.
     bool is_dry_run = false;
     std::optional<proto::JobRequest> job_request;  // Until its inspection has finished.
     std::stop_source inspection;
@@ -82,7 +82,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // Returns false if a newer observation for `output_url` has already ended.
   bool try_record_observation(const std::string& output_url, uint64_t observation_index);
   void finish_inspection(scheduler::RequestId request_id, Result<scheduler::Submission> submission,
-                         const Result<std::string>& sampled_keys, uint64_t observation_index);
+                         const Result<std::string>& sampled_keys);
   // Plans the job and asks every worker to probe its storage. Requires: the request is pending.
   Status start_dry_run(scheduler::RequestId request_id, const scheduler::Submission& submission,
                        const Result<std::string>& sampled_keys);
@@ -108,7 +108,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // Inspections and output operations observe storage, and are numbered in the order of their
   // start.
   uint64_t observation_count_ = 0;
-  std::map<std::string, uint64_t> newest_observations_;  // By output URL; of those that have ended.
+  // By output URL; of those that have ended, and are newer than a running inspection.
+  std::map<std::string, uint64_t> newest_observations_;
 
   uint64_t emitted_sequence_ = 0;
   uint64_t durable_sequence_ = 0;
