@@ -86,11 +86,15 @@ class UrlExpander {
   // Reads only the directories that the patterns lead to, not the whole tree.
   Status add_matches(const std::string& directory_url, Patterns patterns) {
     const std::string& pattern = patterns.front();
+    if (pattern == ".") {
+      expansion_.directory_urls.push_back(directory_url);
+      return absl::OkStatus();
+    }
     const bool is_last = patterns.size() == 1;
     const bool selects_ranges =
         is_last ||
         (patterns.size() == 2 && matches_pattern(patterns[1], output::format_range_name(0, 1)));
-    RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, pattern, is_last));
+    RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, patterns));
     find_possible_prefixes(entries);
     for (Entry& entry : entries) {
       if (!is_last && (entry.type == Type::kFile || entry.type == Type::kSpecial)) continue;
@@ -111,11 +115,13 @@ class UrlExpander {
   }
 
   // A name that exists is no pattern. Also returns the staging directories of matching outputs.
-  Result<Entries> find_matches(const std::string& directory_url, const std::string& pattern,
-                               bool is_last) {
+  Result<Entries> find_matches(const std::string& directory_url, Patterns patterns) {
+    const std::string& pattern = patterns.front();
+    const bool is_last = patterns.size() == 1;
     const std::string literal_url = storage::join_url(directory_url, pattern);
     if (pattern.find_first_of(kGlobCharacters) == std::string::npos) {
-      return is_last ? reader_.find_entries(literal_url) : reader_.find_directory(literal_url);
+      return is_last || patterns[1] == "." ? reader_.find_entries(literal_url)
+                                           : reader_.find_directory(literal_url);
     }
     const bool matches_itself = fnmatch(pattern.c_str(), pattern.c_str(), 0) == 0;
     // A list of many names with brackets must not read the directory for each.
@@ -334,20 +340,6 @@ void UrlExpansion::add_skipped_file(const std::string& url, proto::SkippedFile::
   proto::SkippedFile& file = skipped_files.emplace_back();
   file.set_url(url);
   file.set_reason(reason);
-}
-
-std::vector<std::string> find_unlisted_urls(const std::string& output_url,
-                                            const output::Manifest& manifest,
-                                            std::span<const storage::FileInfo> listing) {
-  absl::flat_hash_set<std::string_view> listed_paths;
-  for (const output::ManifestRange& range : manifest.ranges) listed_paths.insert(range.path);
-  const size_t path_offset = storage::join_url(output_url, "").size();
-  std::vector<std::string> urls;
-  for (const storage::FileInfo& file : listing) {
-    const std::string_view path = std::string_view(file.url).substr(path_offset);
-    if (!is_hidden_name(path) && !listed_paths.contains(path)) urls.push_back(file.url);
-  }
-  return urls;
 }
 
 }  // namespace rangesort::input

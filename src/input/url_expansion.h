@@ -1,7 +1,6 @@
 // Finds the files that one input URL names. See docs/input.md.
 #pragma once
 
-#include <span>
 #include <string>
 #include <vector>
 
@@ -33,14 +32,9 @@ struct UrlExpansion {
 };
 
 // One walk serves names, directories and globs, so all three skip and refuse the same entries. A
-// URL that matches nothing is no error. An S3 URL with a final slash names no object. Errors mean
-// that the listing could not be completed.
+// URL that matches nothing is no error. An S3 URL with a final slash names no object. GLOB/. gives
+// only directory_urls, and reads none of them. Errors mean that the listing is incomplete.
 Result<UrlExpansion> expand_url(const std::string& url, const proto::JobRequest& request,
                                 ListingBudget& budget);
-
-// Returns the files in the listing of an output that are neither hidden nor in its manifest.
-std::vector<std::string> find_unlisted_urls(const std::string& output_url,
-                                            const output::Manifest& manifest,
-                                            std::span<const storage::FileInfo> listing);
 
 }  // namespace rangesort::input

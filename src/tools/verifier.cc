@@ -9,8 +9,8 @@
 
 #include "base/parallel.h"
 #include "base/s3_url.h"
+#include "input/file_names.h"
 #include "input/input_listing.h"
-#include "input/url_expansion.h"
 #include "output/block_checksums.h"
 #include "output/input_list.h"
 #include "output/manifest.h"
@@ -147,7 +147,13 @@ Status check_unlisted_files(const std::string& output_url, const output::Manifes
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> listing,
                       storage->list_files(output_url));
-  for (const std::string& url : input::find_unlisted_urls(output_url, manifest, listing)) {
+  std::set<std::string_view> listed_paths;
+  for (const output::ManifestRange& range : manifest.ranges) listed_paths.insert(range.path);
+  const size_t path_offset = storage::join_url(output_url, "").size();
+  for (const storage::FileInfo& file : listing) {
+    const std::string& url = file.url;
+    const std::string_view path = std::string_view(url).substr(path_offset);
+    if (input::is_hidden_name(path) || listed_paths.contains(path)) continue;
     const bool is_range_name = storage::get_parent_url(url) == output_url &&
                                storage::get_base_name(url).starts_with("part-");
     (is_range_name ? report.problems : report.notices)
