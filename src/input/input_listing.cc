@@ -1,6 +1,5 @@
 #include "input/input_listing.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -8,7 +7,6 @@
 #include <iterator>
 #include <string_view>
 
-#include "base/file_version.h"
 #include "base/refusal_reason.h"
 #include "input/file_checks.h"
 #include "input/file_names.h"
@@ -267,19 +265,8 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
   RS_ASSIGN_OR_RETURN(const InputSelection selection, select_inputs(job.request(), {.job = &job}));
   RS_RETURN_IF_ERROR(selection.omissions.get_status());
   const std::vector<proto::InputFile>& files = selection.files;
-  absl::flat_hash_map<std::string_view, const proto::InputFile*> files_by_url(files.size());
-  for (const proto::InputFile& file : files) files_by_url[file.url()] = &file;
   InputChanges changes;
-  const proto::PinnedInputs inputs(job);
-  for (const proto::InputFile& pinned : inputs.get_files()) {
-    const auto entry = files_by_url.find(pinned.url());
-    if (entry != files_by_url.end() &&
-        (proto::get_stored_bytes(*entry->second) != proto::get_stored_bytes(pinned) ||
-         !is_same_version(pinned.version(), entry->second->version()))) {
-      changes.modified_files.push_back(*entry->second);
-    }
-  }
-  changes.late_urls = proto::find_late_urls(job, files);
+  changes.late_urls = proto::find_late_urls(job, files, &changes.modified_files);
   RS_ASSIGN_OR_RETURN(
       InheritedLateFiles late,
       find_inherited_late_files(job.provenance(), files, job.request().record_size(), {}));

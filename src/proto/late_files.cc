@@ -11,7 +11,8 @@
 
 namespace rangesort::proto {
 
-std::vector<std::string> find_late_urls(const JobRecord& job, std::span<const InputFile> files) {
+std::vector<std::string> find_late_urls(const JobRecord& job, std::span<const InputFile> files,
+                                        std::vector<InputFile>* modified_files) {
   absl::flat_hash_map<std::string_view, const InputFile*> unknown_files(files.size());
   for (const InputFile& file : files) unknown_files[file.url()] = &file;
   // A rename keeps the inode and the modification time, or the ETag.
@@ -21,7 +22,14 @@ std::vector<std::string> find_late_urls(const JobRecord& job, std::span<const In
   absl::flat_hash_set<std::pair<uint64_t, std::string>> removed_files;
   const PinnedInputs inputs(job);
   for (const InputFile& file : inputs.get_files()) {
-    if (unknown_files.erase(file.url()) == 0) removed_files.insert(get_identity(file));
+    const auto listed = unknown_files.extract(file.url());
+    if (listed.empty()) {
+      removed_files.insert(get_identity(file));
+    } else if (modified_files != nullptr &&
+               (get_stored_bytes(*listed.mapped()) != get_stored_bytes(file) ||
+                !is_same_version(file.version(), listed.mapped()->version()))) {
+      modified_files->push_back(*listed.mapped());
+    }
   }
   for (const BadFile& file : job.provenance().bad_files()) unknown_files.erase(file.url());
   for (const SkippedFile& file : job.provenance().skipped_files()) {
@@ -32,6 +40,7 @@ std::vector<std::string> find_late_urls(const JobRecord& job, std::span<const In
     }
   }
   std::vector<std::string> urls;
+  if (unknown_files.empty()) return urls;
   for (const InputFile& file : files) {
     if (unknown_files.erase(file.url()) > 0 && removed_files.erase(get_identity(file)) == 0) {
       urls.push_back(file.url());

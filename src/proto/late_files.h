@@ -11,6 +11,8 @@ namespace rangesort::proto {
 
 // Returns the URLs of those of `files`, in their order, that `job` has not pinned. A bad file, a
 // skipped duplicate that still has its version, and a pinned file under a new name are not late.
-std::vector<std::string> find_late_urls(const JobRecord& job, std::span<const InputFile> files);
+// Adds those with another size or version than the pinned one to `modified_files`, if given.
+std::vector<std::string> find_late_urls(const JobRecord& job, std::span<const InputFile> files,
+                                        std::vector<InputFile>* modified_files = nullptr);
 
 }  // namespace rangesort::proto
