@@ -30,6 +30,7 @@ StatusCode get_status_code(int error_number) {
       return StatusCode::kResourceExhausted;
     case EMFILE:
     case ENFILE:
+    case ENOMEM:
     case ESTALE:
     case ETIMEDOUT:
       return StatusCode::kUnavailable;

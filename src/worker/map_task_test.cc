@@ -42,7 +42,7 @@ class MapTaskTest : public TaskTest {
 
   std::set<uint64_t> read_stored_names() {
     std::set<uint64_t> names;
-    for (const run::RunSummary& run : runs_->read_inventory(kRunSetId, plan_))
+    for (const run::RunSummary& run : runs_->read_inventory(kRunSetId, plan_).runs)
       names.insert(run.name);
     return names;
   }
@@ -146,7 +146,7 @@ TEST_F(MapTaskTest, OnlyTheLastRunOfAVerifiedStreamHoldsTheSplit) {
   const proto::MappedSplit split = run_task(map).split();
   EXPECT_EQ(split.version_hash(), 9U);
   ASSERT_EQ(split.runs_size(), 2);
-  for (const run::RunSummary& summary : runs_->read_inventory(kRunSetId, plan_)) {
+  for (const run::RunSummary& summary : runs_->read_inventory(kRunSetId, plan_).runs) {
     const proto::StoredRun run = describe_stored_run(summary);
     EXPECT_EQ(run.split_id(), split.split_id());
     EXPECT_EQ(run.split().SerializeAsString(),

@@ -103,23 +103,25 @@ std::vector<uint64_t> RunStore::get_run_set_ids() const {
   return run_set_ids;
 }
 
-std::vector<run::RunSummary> RunStore::read_inventory(
-    uint64_t run_set_id, const std::shared_ptr<const run::RunPlan>& plan) {
+RunStore::Inventory RunStore::read_inventory(uint64_t run_set_id,
+                                             const std::shared_ptr<const run::RunPlan>& plan) {
   std::map<uint64_t, std::string> paths;
   if (const MutexLock lock(&mutex_); sets_.contains(run_set_id)) {
     for (const auto& [name, file] : sets_.at(run_set_id).files) paths[name] = file.get_path();
   }
-  std::vector<run::RunSummary> summaries;
+  Inventory inventory;
   for (const auto& [name, path] : paths) {
     const auto reader = run::RunReader::open(path, plan, {name}, index_cache_);
     if (reader.ok()) {
-      if (summaries.empty()) ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
-      summaries.push_back((*reader)->get_summary());
-    } else if (!absl::IsUnavailable(reader.status())) {
+      if (inventory.runs.empty()) ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
+      inventory.runs.push_back((*reader)->get_summary());
+    } else if (absl::IsUnavailable(reader.status())) {
+      inventory.transient_error = reader.status();
+    } else {
       discard_copy(run_set_id, name, path, reader.status());
     }
   }
-  return summaries;
+  return inventory;
 }
 
 Status RunStore::add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file) {

@@ -50,6 +50,11 @@ class RunStore final : public fetch::RunSource {
   };
   using RemovedRuns = std::vector<RemovedRun>;
 
+  struct Inventory {
+    std::vector<run::RunSummary> runs;
+    Status transient_error;  // Such as EMFILE. If not OK, `runs` lacks a run that may be complete.
+  };
+
   // Adopts the runs that earlier processes left in `scratch`, which must outlive the store.
   RunStore(ScratchSpace& scratch, Options options);
   ~RunStore() override;
@@ -64,8 +69,7 @@ class RunStore final : public fetch::RunSource {
 
   // Returns the complete runs of a set, and deletes its other files. A later process counts the
   // retention of the set from this call.
-  std::vector<run::RunSummary> read_inventory(uint64_t run_set_id,
-                                              const std::shared_ptr<const run::RunPlan>& plan);
+  Inventory read_inventory(uint64_t run_set_id, const std::shared_ptr<const run::RunPlan>& plan);
 
   // Stores `file`, replacing any copy of the run. Returns kCancelled unless the set is active.
   Status add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file);

@@ -167,7 +167,7 @@ class RunStoreTest : public ScratchSpaceTest {
 
   Names read_names(uint64_t run_set_id) {
     Names names;
-    for (const run::RunSummary& run : store_->read_inventory(run_set_id, plan_))
+    for (const run::RunSummary& run : store_->read_inventory(run_set_id, plan_).runs)
       names.push_back(run.name);
     return names;
   }

@@ -28,6 +28,9 @@ constexpr std::chrono::seconds kMaintenancePeriod(1);
 constexpr std::chrono::milliseconds kMinIdleDuration(500);
 // An hour is short beside the default retention of three days.
 constexpr uint64_t kPeriodsPerDirectoryScan = 3600;
+// One in each period. The last reports the readable runs within the coordinator's
+// inventory_timeout of 10 s, after which it would recompute those too.
+constexpr uint32_t kMaxInventoryAttemptCount = 8;
 // Holds the key indexes of about 400 MB of the smallest runs. Below 80 MiB of --memory, part of it
 // is in the allowance above that.
 constexpr uint64_t kMinIndexCacheBytes = 4 * kMiB;
@@ -157,6 +160,7 @@ Status WorkerService::serve_coordinator(const std::stop_token& stop_token) {
 }
 
 void WorkerService::maintain_scratch() {
+  try_send_inventory();
   const auto cutoff = std::chrono::system_clock::now() - options_.run_retention;
   runs_->delete_unused_runs(cutoff);
   if (++maintenance_count_ % kPeriodsPerDirectoryScan == 0) {
@@ -255,7 +259,7 @@ Status WorkerService::apply_context(const proto::JobContext& context) {
   }
   runs_->activate_set({run_set_->get_id(), plan_, job_ ? job_->ranks : nullptr});
   run_set_->set_plan(context.has_partitioning() ? plan_ : nullptr);
-  if (context.requests_inventory()) send_inventory();
+  if (context.requests_inventory()) request_inventory();
   return absl::OkStatus();
 }
 
@@ -283,15 +287,31 @@ void WorkerService::deactivate_run_set() {
   job_.reset();
 }
 
-void WorkerService::send_inventory() {
-  maintenance_thread_->post_work([this, run_set_id = run_set_->get_id(), plan = plan_] {
-    proto::WorkerMessage message;
-    message.mutable_inventory()->set_run_set_id(run_set_id);
-    for (const run::RunSummary& run : runs_->read_inventory(run_set_id, plan)) {
-      *message.mutable_inventory()->add_runs() = describe_stored_run(run);
-    }
-    outbox_.add_message(std::move(message));
+void WorkerService::request_inventory() {
+  maintenance_thread_->post_work([this, request = InventoryRequest{run_set_->get_id(), plan_}] {
+    inventory_request_ = request;
+    try_send_inventory();
   });
+}
+
+// The coordinator recomputes every run that the reply lacks.
+void WorkerService::try_send_inventory() {
+  if (!inventory_request_) return;
+  InventoryRequest& request = *inventory_request_;
+  const RunStore::Inventory inventory = runs_->read_inventory(request.run_set_id, request.plan);
+  if (!inventory.transient_error.ok()) {
+    ++request.attempt_count;
+    log_warning("inventory_incomplete attempt_count={}: {}", request.attempt_count,
+                get_message(inventory.transient_error));
+    if (request.attempt_count < kMaxInventoryAttemptCount) return;
+  }
+  proto::WorkerMessage message;
+  message.mutable_inventory()->set_run_set_id(request.run_set_id);
+  for (const run::RunSummary& run : inventory.runs) {
+    *message.mutable_inventory()->add_runs() = describe_stored_run(run);
+  }
+  outbox_.add_message(std::move(message));
+  inventory_request_.reset();
 }
 
 // Runs before the session closes, so the host can be removed as soon as it is listed as drained.

@@ -26,6 +26,12 @@ class WorkerService final : private SessionHandler {
   Status serve_coordinator(const std::stop_token& stop_token);
 
  private:
+  struct InventoryRequest {
+    uint64_t run_set_id = 0;
+    std::shared_ptr<const run::RunPlan> plan;
+    uint32_t attempt_count = 0;
+  };
+
   WorkerService(WorkerOptions options, net::ClusterSecret secret);
 
   Status parse_addresses();
@@ -40,7 +46,8 @@ class WorkerService final : private SessionHandler {
   Status apply_context(const proto::JobContext& context);
   Status apply_ranks(const proto::RunRanks& ranks);
   void deactivate_run_set();
-  void send_inventory();
+  void request_inventory();
+  void try_send_inventory();
   void delete_scratch_data();
   void delete_runs(const proto::RunDeletion& deletion);
 
@@ -60,6 +67,7 @@ class WorkerService final : private SessionHandler {
 
   // Used only by the maintenance thread.
   uint64_t maintenance_count_ = 0;
+  std::optional<InventoryRequest> inventory_request_;  // Until its reply is sent.
 
   // Until its first probe, a worker is no evidence that other disks work.
   std::atomic<std::chrono::steady_clock::time_point> probe_time_{};

@@ -4,6 +4,7 @@ One-byte records give the most runs for the least data, since sort entries fill 
 """
 
 import mmap
+import resource
 import shutil
 import tempfile
 from pathlib import Path
@@ -46,6 +47,20 @@ def test_more_runs_than_file_descriptors(cluster, size_bytes, min_run_count):
     cluster.start(1)
     assert sort_bytes(cluster, size_bytes)["maps"]["total"] >= min_run_count
     assert "Too many open files" not in cluster.read_logs()
+
+
+def test_runs_survive_an_inventory_without_free_file_descriptors(cluster):
+    job = create_byte_job(cluster.storage, SMALL_INPUT_BYTES)
+    [worker] = cluster.start(1, faults="map.start=sleep:0")
+    map_count = cluster.run_job(job.replace(options=("--prepare",)))["maps"]["total"]
+    limits = resource.prlimit(worker.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(worker.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    job_id = cluster.submit_job(job)
+    worker.wait_for_log("inventory_incomplete .*EMFILE")
+    resource.prlimit(worker.pid, resource.RLIMIT_NOFILE, limits)
+    cluster.wait_for_job(job_id)
+    check_byte_output(job)
+    assert worker.count_faults("map.start") == map_count
 
 
 def test_more_local_workers_than_file_descriptors_are_refused(cluster):
