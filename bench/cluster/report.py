@@ -42,6 +42,7 @@ def summarize_usage(hosts: list[Counters]) -> dict[str, str]:
         "read MB/s": format_mean("disk_read_bytes", "seconds", MB),
         "write MB/s": format_mean("disk_written_bytes", "seconds", MB),
         "scratch reads/s": format_mean("scratch_read_count", "seconds", 1),
+        "mean KiB": format_mean("scratch_read_bytes", "scratch_read_count", KIB),
         "cache MiB": format_mean("cache_byte_seconds", "seconds", MIB)}
 
 
@@ -71,7 +72,10 @@ def compute_figures(job: dict[str, Any], usage: dict[str, list[Counters]],
         "peak_rss_mib": job["peak_rss_bytes"] // MIB,
         "worker_cpu_seconds_per_gb": total["worker_cpu_seconds"] / (status["input_bytes"] / GB),
         "host_cpu_seconds_per_gb": total["busy_cpu_seconds"] / (status["input_bytes"] / GB),
+        "huge_page_failures": total["huge_page_failure_count"],
         "scratch_read_gb": total["scratch_read_bytes"] / GB,
+        "max_host_scratch_reads": max(sum(counters["scratch_read_count"] for counters in phases)
+                                      for phases in zip(*usage.values())),
         "mean_scratch_read_kib":
             divide_or_zero(total["scratch_read_bytes"], total["scratch_read_count"]) / KIB}
 

@@ -86,6 +86,9 @@ class UsageRecorder:
             "disk_written_bytes": int(disk[6]) * SECTOR_BYTES,
             "scratch_read_count": read_count,
             "scratch_read_bytes": read_bytes,
+            # Without huge pages, the kernel divides a read of 2 MiB into four requests.
+            "huge_page_failure_count": sum(map(int, re.findall(
+                r"thp_fault_fallback (\d+)", Path("/proc/vmstat").read_text()))),
             "cache_byte_seconds": previous["cache_byte_seconds"] + (
                 seconds - previous["seconds"]) * self._cgroups.read_page_cache_bytes()})
 

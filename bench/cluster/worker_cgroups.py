@@ -10,6 +10,9 @@ from machine import create_cgroup
 
 # The kernel counts a cgroup's reads only on a disk that has a limit; no disk reaches this one.
 UNREACHABLE_READS_PER_SECOND = 10**9
+# Each worker's thread of this name reads one block a second, to detect a stalled disk.
+PROBE_THREAD_NAME = "maintenance"
+PROBE_BYTES = 4096
 
 
 def find_disk(directory: Path) -> Path:
@@ -27,6 +30,8 @@ class WorkerCgroups(contextlib.ExitStack):
         self._cgroups = {controller: self.enter_context(create_cgroup(controller))
                          for controller in ("cpuacct", "memory", "blkio")}
         self.callback(self._kill_processes)
+        self._thread_names: dict[str, str] = {}
+        self._probe_bytes_by_thread: dict[str, int] = {}
         self._device = (find_disk(directory) / "dev").read_text().strip()
         (self._cgroups["blkio"] / "blkio.throttle.read_iops_device").write_text(
             f"{self._device} {reads_per_second or UNREACHABLE_READS_PER_SECOND}")
@@ -43,10 +48,24 @@ class WorkerCgroups(contextlib.ExitStack):
         return int((self._cgroups["cpuacct"] / "cpuacct.usage").read_text()) / 1e9
 
     def read_disk_reads(self) -> tuple[int, int]:
-        """Returns the number of read requests to the disk, and their size in bytes."""
-        return (self._read_counter("blkio", "blkio.throttle.io_serviced", f"{self._device} Read"),
-                self._read_counter("blkio", "blkio.throttle.io_service_bytes",
-                                   f"{self._device} Read"))
+        """Returns the number and the bytes of the disk's read requests, without the probes."""
+        count, size_bytes = (
+            self._read_counter("blkio", f"blkio.throttle.{name}", f"{self._device} Read")
+            for name in ("io_serviced", "io_service_bytes"))
+        probe_count = self.read_probe_count()
+        return count - probe_count, size_bytes - probe_count * PROBE_BYTES
+
+    def read_probe_count(self) -> int:
+        """For a worker that has exited, it counts the probes until the previous call."""
+        for thread_id in (self._cgroups["blkio"] / "tasks").read_text().split():
+            directory = Path("/proc", thread_id, "task", thread_id)
+            with contextlib.suppress(OSError):
+                if thread_id not in self._thread_names:
+                    self._thread_names[thread_id] = (directory / "comm").read_text().strip()
+                if self._thread_names[thread_id] == PROBE_THREAD_NAME:
+                    self._probe_bytes_by_thread[thread_id] = int(
+                        (directory / "io").read_text().split("read_bytes:")[1].split()[0])
+        return sum(self._probe_bytes_by_thread.values()) // PROBE_BYTES
 
     def read_page_cache_bytes(self) -> int:
         return self._read_counter("memory", "memory.stat", "cache")

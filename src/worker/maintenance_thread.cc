@@ -1,5 +1,7 @@
 #include "worker/maintenance_thread.h"
 
+#include <pthread.h>
+
 #include <utility>
 
 namespace rangesort::worker {
@@ -28,6 +30,7 @@ std::function<void()> MaintenanceThread::take_work(std::chrono::steady_clock::ti
 }
 
 void MaintenanceThread::run_work(const std::stop_token& stop_token) {
+  ::pthread_setname_np(::pthread_self(), "maintenance");  // Benchmarks count its disk probes.
   auto deadline = std::chrono::steady_clock::now() + period_;
   while (true) {
     if (const std::function<void()> work = take_work(deadline, stop_token)) {

@@ -12,6 +12,7 @@ import pytest
 
 from support.checker import check_output
 from support.gated_job import GatedJob
+from support.process import wait_until
 from support.records import Job, create_job, make_records, read_records
 
 
@@ -85,6 +86,15 @@ def test_rebalancing_reads_at_most_2_percent_of_evicted_runs(cluster, distributi
     assert count_read_bytes([worker]) - initial_bytes <= 0.02 * stored_bytes
     gated.run_to_success()
     assert count_read_bytes([worker]) - initial_bytes > 0.9 * stored_bytes
+
+
+def test_disk_probes_are_counted_for_the_maintenance_thread(cluster):
+    """bench/cluster/worker_cgroups.py subtracts that thread's reads from those of the runs."""
+    [worker] = cluster.start(1, faults="scratch.probe=sleep:0")
+    wait_until(lambda: worker.count_faults("scratch.probe") > 2, "two probes have finished")
+    [thread] = [path for path in Path(f"/proc/{worker.pid}/task").iterdir()
+                if (path / "comm").read_text() == "maintenance\n"]
+    assert int((thread / "io").read_text().split("read_bytes:")[1].split()[0]) >= 2 * 4096
 
 
 def test_runs_are_not_mapped(cluster):
