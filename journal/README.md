@@ -32,6 +32,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [batches-and-sweep](batches-and-sweep.md): fewer requests and larger disk reads. Its use of the page cache is **replaced** by read-cache.
 - [read-cache](read-cache.md): the worker's own cache for runs on disk.
 - [read-cache-size](read-cache-size.md): lending an idle arena to that cache.
+- [read-cache-probes](read-cache-probes.md): why the mean scratch read looked small, and ranges of one batch.
 - [holder-count](holder-count.md): fewer holders at 1,000 workers. Its timeouts are **replaced** by failure-policy.
 - [cluster-data-path](cluster-data-path.md): task and request sizes on VMs.
 - [idle-time](idle-time.md): where the main job waits on VMs, and dividing the last ranges among hosts.

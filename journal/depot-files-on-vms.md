@@ -24,7 +24,8 @@ during the first run of each case and the runs with a loss. It was 93 s afterwar
 - **Preparations** have about 70 maps each, which went to the same workers: one held 22 runs, and the runs
   were read 3.7 times in reads of 29 KiB. Maps now prefer the workers with the least scratch in use.
 - **A lost store server** stalls PUTs, for 45 to 62 s in a trial on 32 VMs. Stalled ranges are not restarted.
-- The mean scratch read is 90 to 150 KiB, against 1.1 to 1.7 MiB in 1.1. The cause is not established.
+- The mean scratch read is 90 to 150 KiB, against 1.1 to 1.7 MiB in 1.1. That figure counts
+  disk probes: see [read-cache-probes.md](read-cache-probes.md).
 
 ## 10 and 40 TB
 

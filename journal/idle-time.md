@@ -74,5 +74,5 @@ their store caches differed, so the wall times cannot be compared.
 | bfa6256 | Warm | 93.1 | 37.1 | 51.3 | 6.2 | 34 GB | 140 KiB |
 | 5bb761d | Cold | 109.8 | 52.3 | 50.5 | 1.8 | 18.5 GB | 112 KiB |
 
-The larger read cache (`read-cache-size.md`) therefore did not raise the mean read on VMs. The cause is not
-established.
+The larger read cache (`read-cache-size.md`) therefore did not raise the mean read on VMs. Half of those reads
+were disk probes: `read-cache-probes.md`.

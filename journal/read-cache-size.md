@@ -2,9 +2,9 @@
 
 ## Problem
 
-On 128 VMs the mean scratch read was 90 to 150 KiB, where 1.1 had 1.1 to 1.7 MiB. The figure is real:
-those VMs evict idle page cache, and the hosts that lost their runs read each byte 3 to 6 times and
-delayed every reducer. It also counts a few reads of program pages and footers.
+On 128 VMs the mean scratch read was 90 to 150 KiB, where 1.1 had 1.1 to 1.7 MiB. Those VMs evict idle
+page cache, and the hosts that lost their runs read each byte 3 to 6 times and delayed every reducer.
+We took the figure for one of runs only, which was wrong: see [read-cache-probes.md](read-cache-probes.md).
 
 `sweep_benchmark` had missed this, because two of its constants were wrong.
 
@@ -57,5 +57,6 @@ bytes, and wall times within 7% in single runs.
 
 - A holder that also reduces keeps the small cache: 36 MiB for a worker of 256 MiB. That is every
   worker below 64 workers, or with fewer than three workers for each CPU.
-- Ranges of two batches still read incompressible runs two to three times.
+- Ranges of two batches read incompressible runs two to three times. The seal now divides them:
+  [read-cache-probes.md](read-cache-probes.md).
 - Exact rebalancing of 2,000 ranges of 4 MB read uncached runs four times, before and after.

@@ -34,6 +34,11 @@ constexpr uint64_t kMinEfficientTaskBytes = 128'000'000;
 // Disks read the runs again for each further batch of a range. So a range is one batch even beyond
 // kMaxDefaultRangeCount, unless its file would be smaller than this.
 constexpr uint64_t kMinSingleBatchRangeBytes = 512 * kMiB;
+// Smaller ranges are divided at the seal if their runs compress too little for one batch
+// (journal/read-cache-probes.md). The parts must fill one S3 request,
+constexpr uint64_t kMinDividedRangeBytes = 64 * kMiB;
+// and this factor keeps the default at 8,000 files.
+constexpr uint64_t kMaxRangeDivisor = 4;
 // The number of slices grows with the square of the number of slots that the input fills. Beyond
 // this many, a worker gets fewer and larger slots.
 constexpr uint64_t kPreferredChunkCount = 20'000;
@@ -218,6 +223,22 @@ uint64_t count_single_batch_ranges(uint64_t record_count, uint64_t window_capaci
              : divide_rounding_up(record_count * 11 / 10, window_capacity);
 }
 
+// Returns into how many ranges of one batch each of `range_count` is divided. A whole number keeps
+// the boundaries at which the runs' blocks end.
+uint64_t choose_range_divisor(uint64_t range_count, uint64_t record_count, uint32_t record_size,
+                              uint64_t stored_bytes, uint64_t window_capacity) {
+  // A batch of several windows has half of the memory for their stored blocks.
+  const uint64_t single_batch_count =
+      std::min(count_single_batch_ranges(record_count, window_capacity),
+               count_single_batch_ranges(2 * stored_bytes / record_size, window_capacity));
+  const uint64_t divisor = divide_rounding_up(single_batch_count, range_count);
+  const uint64_t part_record_count = record_count / range_count / divisor;
+  const bool is_allowed = divisor <= kMaxRangeDivisor && range_count * divisor <= kMaxRangeCount &&
+                          part_record_count >= kMinBalancedRecordCount &&
+                          part_record_count * record_size >= kMinDividedRangeBytes;
+  return is_allowed ? divisor : 1;
+}
+
 // `preferred_count` is 0 if there is no preference.
 Result<uint64_t> choose_range_count(const proto::JobRequest& request, uint64_t record_count,
                                     uint64_t window_count, uint64_t window_capacity,
@@ -264,9 +285,11 @@ Result<uint64_t> choose_range_count(const proto::JobRequest& request, uint64_t r
   return range_count;
 }
 
+// `stored_bytes` is the size of the runs, or 0 if it is unknown.
 Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::RecordLayout& layout,
                                 const ClusterCapacity& cluster, uint64_t record_count,
-                                uint64_t run_count, uint64_t preferred_range_count) {
+                                uint64_t run_count, uint64_t stored_bytes,
+                                uint64_t preferred_range_count) {
   const uint32_t record_size = layout.get_record_size();
   const uint64_t input_bytes = record_count * record_size;
   uint64_t window_capacity =
@@ -278,9 +301,13 @@ Result<proto::Plan> create_plan(const proto::JobRequest& request, const sort::Re
                       input_bytes, run_count, cluster.min_memory_bytes);
   }
   uint64_t window_count = choose_window_count(record_count, window_capacity, layout);
-  RS_ASSIGN_OR_RETURN(const uint64_t range_count,
+  RS_ASSIGN_OR_RETURN(uint64_t range_count,
                       choose_range_count(request, record_count, window_count, window_capacity,
                                          cluster, preferred_range_count));
+  if (request.range_count() == 0 && request.range_size_bytes() == 0) {
+    range_count *=
+        choose_range_divisor(range_count, record_count, record_size, stored_bytes, window_capacity);
+  }
   if (range_count >= count_single_batch_ranges(record_count, window_capacity)) {
     window_count = range_count;
   } else {
@@ -362,9 +389,10 @@ Result<proto::PlanChange> plan_job(const proto::JobRecord& job, const sort::Reco
   change.mutable_added_splits()->Add(splits.begin(), splits.end());
   if (keeps_plan(job)) return change;
   splits.insert(splits.end(), job.splits().begin(), job.splits().end());
-  RS_ASSIGN_OR_RETURN(*change.mutable_plan(),
-                      create_plan(job.request(), layout, cluster, record_count,
-                                  estimate_run_count(job, splits), /*preferred_range_count=*/0));
+  RS_ASSIGN_OR_RETURN(
+      *change.mutable_plan(),
+      create_plan(job.request(), layout, cluster, record_count, estimate_run_count(job, splits),
+                  /*stored_bytes=*/0, /*preferred_range_count=*/0));
   change.mutable_plan()->set_merge_fan_in(merge_fan_in);
   return change;
 }
@@ -380,7 +408,7 @@ Result<proto::Plan> complete_plan(const proto::JobRecord& job, const sort::Recor
   RS_ASSIGN_OR_RETURN(
       proto::Plan plan,
       create_plan(job.request(), layout, get_capacity(job, workers, true), record_count, run_count,
-                  keeps_ranges ? planned.range_count() : 0));
+                  job.shuffle_bytes(), keeps_ranges ? planned.range_count() : 0));
   plan.set_merge_fan_in(planned.merge_fan_in());
   return plan;
 }

@@ -179,6 +179,46 @@ TEST(PlannerTest, SeveralRunsFitInAScratchOfTwoMegabytes) {
   for (const proto::Split& split : job.splits()) EXPECT_LE(split.size_bytes(), 500'000);
 }
 
+TEST(PlannerTest, SealDividesDefaultRangesThatWouldNeedSeveralBatches) {
+  struct TestCase {
+    std::string_view name;
+    uint64_t input_bytes;
+    uint64_t memory_bytes;
+    double stored_fraction;
+    uint32_t requested_range_count;
+    uint32_t expected_range_count;
+  };
+  constexpr uint64_t kGB = 1'000'000'000;
+  const TestCase test_cases[] = {
+      {"incompressible", 500 * kGB, 256 * kMiB, 1, 0, 4000},
+      {"half compressible", 500 * kGB, 256 * kMiB, 0.5, 0, 4000},
+      {"one batch as stored", 500 * kGB, 256 * kMiB, 0.2, 0, 2000},
+      {"requested count", 500 * kGB, 256 * kMiB, 1, 2000, 2000},
+      {"parts below the least size", 200 * kGB, 96 * kMiB, 1, 0, 2000},
+      {"too many parts", 2000 * kGB, 256 * kMiB, 1, 0, 2000},
+  };
+  for (const TestCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    std::vector<partition::WorkerCapacity> workers;
+    workers.reserve(1000);
+    for (int index = 0; index < 1000; ++index) {
+      workers.push_back({test_case.memory_bytes, 1, index % 8 < 2, index % 8 < 4});
+    }
+    const uint64_t record_count = test_case.input_bytes / kRecordSize;
+    proto::JobRecord job = make_job({record_count});
+    job.mutable_request()->set_range_count(test_case.requested_range_count);
+    ASSERT_TRUE(add_plan(job, workers).ok());
+    job.set_shuffle_bytes(static_cast<uint64_t>(test_case.stored_fraction * test_case.input_bytes));
+    for (int seal_count = 0; seal_count < 2; ++seal_count) {
+      *job.mutable_plan() =
+          partition::complete_plan(job, make_layout(), workers, record_count, job.splits_size())
+              .value();
+      EXPECT_EQ(job.plan().range_count(), test_case.expected_range_count);
+      EXPECT_EQ(job.plan().partitions_per_range() == 1, test_case.expected_range_count == 4000);
+    }
+  }
+}
+
 TEST(PlannerTest, SealKeepsTheRangesUnlessTheEstimateWasFarOff) {
   const std::vector<partition::WorkerCapacity> workers(8, {256 * kMiB, 1});
   proto::JobRecord job = make_job({100'000'000});

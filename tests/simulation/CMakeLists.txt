@@ -24,3 +24,8 @@ foreach(name calibration-small-workers calibration-large-workers calibration-cap
              validation-raw validation-gzip validation-40tb)
   add_test(NAME projection/${name} COMMAND projection --measured ${name})
 endforeach()
+# Ranges of two batches would read these runs five times. The measured time is another job's.
+add_test(NAME projection/incompressible-runs-are-read-once
+         COMMAND projection --measured calibration-capped-cache --stored-fraction 1)
+set_tests_properties(projection/incompressible-runs-are-read-once PROPERTIES
+                     PASS_REGULAR_EXPRESSION "SUCCEEDED.*sweep_amplification\":1\\.[0-4]")
