@@ -28,9 +28,11 @@ inline std::string_view get_version_time_or_etag(std::string_view version) {
   return version.substr(0, version.find(kVersionSeparator));
 }
 
-// Whether the file system keeps times in whole seconds. `touch` cannot set a change time.
+// Whether the file system keeps times in whole seconds. `touch` cannot set a change time, so the
+// modification time decides only for a version without one.
 inline bool has_whole_second_times(std::string_view version) {
-  return version.ends_with(".000000000");
+  const bool has_change_time = version.find(kVersionSeparator) != version.rfind(kVersionSeparator);
+  return (has_change_time ? version : get_version_time_or_etag(version)).ends_with(".000000000");
 }
 
 // For versions from different mounts or times. FUSE and CIFS mounts may number their inodes

@@ -30,6 +30,7 @@ TEST(FileVersionTest, ComparesOnlySecondsIfOneHostSeesNoMore) {
   const char* const coarse = "1.000000000:7:1.000000000";
   EXPECT_TRUE(is_same_version_across_hosts(coarse, "1.5:42:2.5"));
   EXPECT_TRUE(is_same_version_across_hosts("1.5:42:2.5", coarse));
+  EXPECT_TRUE(is_same_version_across_hosts(remove_change_time(coarse), "1.5:42:2.5"));
   EXPECT_FALSE(is_same_version_across_hosts(coarse, "11.5:42:2.5"));
   EXPECT_FALSE(is_same_version_across_hosts("2.5:42:2.5", coarse));
   EXPECT_FALSE(is_same_version_across_hosts(coarse, "1.000000000:7:2.000000000"));

@@ -97,6 +97,8 @@ def test_job_on_an_sshfs_client_and_its_server_repeats_nothing(cluster, job, mou
     check_output(job)
     assert status["maps"]["reruns"] == status["reduces"]["reruns"] == 0
     assert status["input_warning"] is None
+    cluster.prefix = prefix if mounted_role == "coordinator" else ()
+    cluster.run_client("verify", cluster.storage.get_url(job.output))
 
 
 def test_files_rewritten_within_the_resolution_of_their_times_are_sorted_again(cluster):
