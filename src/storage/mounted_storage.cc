@@ -1,5 +1,7 @@
 #include "storage/mounted_storage.h"
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "storage/posix_storage.h"
@@ -9,6 +11,8 @@ namespace {
 
 // As long as an S3 request is retried. A damaged file fails its job this much later.
 constexpr std::chrono::seconds kMaxOutageDuration{30};
+// A FUSE mount whose daemon has ended gives ECONNABORTED and then ENOTCONN; CIFS gives EHOSTDOWN.
+constexpr std::array kOutageErrorNumbers = {EIO, ENOTCONN, ECONNABORTED, EHOSTDOWN};
 
 // Wraps PosixStorage instead of extending it, so that an unclassified operation does not compile.
 class MountedStorage final : public OutputStorage {
@@ -96,7 +100,8 @@ class MountedStorage final : public OutputStorage {
 }  // namespace
 
 Status IoErrorClassifier::classify_error(Status status, Clock::time_point now) {
-  if (!has_error_number(status, EIO)) return status;
+  const auto is_reported = [&](int error_number) { return has_error_number(status, error_number); };
+  if (std::ranges::none_of(kOutageErrorNumbers, is_reported)) return status;
   const MutexLock lock(&mutex_);
   if (now > last_error_time_ + kMaxOutageDuration) first_error_time_ = now;
   last_error_time_ = now;

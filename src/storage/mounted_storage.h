@@ -14,7 +14,7 @@ class IoErrorClassifier {
  public:
   using Clock = std::chrono::steady_clock;
 
-  // Returns `status`, but as kUnavailable if it is an EIO and such errors began only recently.
+  // Returns `status`, but as kUnavailable if an outage may cause it and began only recently.
   Status classify_error(Status status, Clock::time_point now);
 
  private:

@@ -21,6 +21,9 @@ TEST(IoErrorClassifierTest, TreatsOnlyTheStartOfEachOutageAsTransient) {
   for (const auto time : {1s, 20s, 31s}) EXPECT_TRUE(is_transient(EIO, time));
   for (const auto time : {32s, 60s}) EXPECT_FALSE(is_transient(EIO, time));
   EXPECT_TRUE(is_transient(EIO, 91s));
+  for (const int error_number : {ENOTCONN, ECONNABORTED, EHOSTDOWN}) {
+    EXPECT_TRUE(is_transient(error_number, 92s)) << error_number;
+  }
 }
 
 }  // namespace
