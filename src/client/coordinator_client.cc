@@ -29,6 +29,11 @@ Status extract_error(const proto::ClientReply& reply) {
   return attach_reason(attach_path(error, reply.error_path()), reply.error_reason());
 }
 
+// A successor may have continued such a job, so a stale reply does not show its outcome.
+bool is_resumable(const proto::JobStatus& job) {
+  return job.state() == proto::FAILED || job.state() == proto::PREPARED;
+}
+
 }  // namespace
 
 Result<CoordinatorClient> CoordinatorClient::create(const ClientOptions& options,
@@ -57,7 +62,12 @@ Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest 
     std::optional<proto::ClientReply> stale_reply;
     for (size_t attempt = 0; attempt < addresses_.size(); ++attempt) {
       Result<proto::ClientReply> reply = send_to_current_address(request);
-      const Status error = reply.ok() ? extract_error(*reply) : reply.status();
+      Status error = reply.ok() ? extract_error(*reply) : reply.status();
+      if (error.ok() && reply->may_be_stale() && request.has_wait() && addresses_.size() > 1 &&
+          std::ranges::any_of(reply->jobs(), is_resumable)) {
+        error = make_error(StatusCode::kUnavailable, "coordinator={} may have been replaced",
+                           net::format_address(addresses_[address_index_]));
+      }
       if (error.ok()) {
         if (!reply->may_be_stale()) return reply;
         stale_reply = *std::move(reply);

@@ -24,7 +24,7 @@ Status JobMonitor::submit_job(const proto::JobRequest& request) {
 
 Status JobMonitor::attach_to_job(const std::string& job_id) {
   proto::ClientRequest request;
-  request.set_status_job_id(job_id);
+  request.mutable_wait()->set_job_id(job_id);
   return update_job(request);
 }
 

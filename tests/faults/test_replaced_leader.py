@@ -48,6 +48,23 @@ def test_replaced_leader_does_not_deny_a_job_of_its_successor(cluster):
     assert "cannot write its log" in result.stderr
 
 
+def test_replaced_leader_does_not_end_the_wait_for_a_job_that_its_successor_finished(cluster):
+    log_gate = start_leader(cluster)
+    cluster.start(1)
+    job = create_job(cluster.storage, make_records(100))
+    job_id = cluster.run_client("submit", "--prepare", *job.get_options())["job_id"]
+    cluster.sync_state_log()
+    log_gate.close()
+    successor = cluster.start_coordinator()
+    cluster.run_job(job)
+    cluster.workers[0].kill()  # It would tell the replaced leader of the higher epoch.
+    successor.kill()
+    assert cluster.get_status(job_id)["state"] == "prepared"
+    cluster.run_client("wait", job_id, "--connect-timeout", "100ms", expected_status=3)
+    successor.start()
+    assert cluster.wait_for_job(job_id)["state"] == "succeeded"
+
+
 def test_leader_without_a_successor_keeps_its_workers_and_reports_the_outage(cluster):
     log_gate = start_leader(cluster)
     gated = GatedJob(cluster)
