@@ -32,6 +32,8 @@ using scheduler::OutputResult;
 // unknown. S3 lists 1,000 files in a request of about 200 ms.
 constexpr std::chrono::seconds kMinInputListingTimeout{10};
 constexpr std::chrono::milliseconds kInputListingTimeoutPerFile{1};
+// The timeout is counted in steps, so that a pause of this process takes only one of them.
+constexpr std::chrono::milliseconds kInputListingTimeoutStep{1000};
 
 Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
   RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
@@ -252,7 +254,11 @@ OutputResult run_output_operation(
   const std::chrono::milliseconds timeout =
       kMinInputListingTimeout +
       kInputListingTimeoutPerFile * proto::PinnedInputs(operation->job).get_count();
-  result.input_changes = input_changes.take_value(timeout).value_or(make_error(
+  std::optional<Result<InputChanges>> changes;
+  for (auto rest = timeout; !changes && rest.count() > 0; rest -= kInputListingTimeoutStep) {
+    changes = input_changes.take_value(std::min(rest, kInputListingTimeoutStep));
+  }
+  result.input_changes = std::move(changes).value_or(make_error(
       StatusCode::kDeadlineExceeded, "the listing exceeded timeout_ms={}", timeout.count()));
   return result;
 }

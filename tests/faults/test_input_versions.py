@@ -2,6 +2,7 @@
 
 import math
 import os
+import time
 
 import numpy as np
 import pytest
@@ -206,6 +207,23 @@ def test_manifest_says_that_the_last_listing_failed(cluster):
     cluster.run_job(job)
     assert coordinator.count_faults("coordinator.late_files") == 1
     assert "late files are unknown" in read_manifest(job)["input_warning"]
+
+
+def test_pause_of_the_coordinator_does_not_use_up_the_timeout_of_the_last_listing(cluster):
+    listing_timeout_seconds = 10
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.late_files"))
+    cluster.start(1)
+    job = create_job(cluster.storage, make_records(100))
+    job_id = cluster.submit_job(job)
+    coordinator.wait_for_fault("coordinator.late_files")
+    cluster.sync_state_log()
+    coordinator.pause()
+    time.sleep(listing_timeout_seconds + 1)
+    coordinator.resume()
+    cluster.sync_state_log()
+    gate.open()
+    assert cluster.wait_for_job(job_id)["input_warning"] is None
 
 
 @pytest.mark.all_storages
