@@ -109,6 +109,11 @@ struct FailurePolicy {
   // An attempt is overdue after both of these. Shorter delays are scheduling noise.
   Duration min_overdue_age = Seconds(2);
   double overdue_duration_factor = 1.5;
+  // If no attempt has succeeded and only one worker's has run for `trial_delay`, and needs as long
+  // again, it gets a backup as a trial. Unless that is clearly faster, it is aborted after
+  // `trial_duration`: several progress windows, and at most a sixth of the task's duration.
+  Duration trial_delay = Seconds(30);
+  Duration trial_duration = Seconds(10);
   // The speed of an attempt is measured over one to two of these windows.
   Duration progress_window = Seconds(2);
   // The median duration is that of this many recent attempts, so that it follows the load.

@@ -286,9 +286,9 @@ void drain_holder_of_renamed_file(World& world) {
   request_drain(world, *world.workers[1]);
 }
 
-void write_large_stream(World& world) {
+void write_large_stream(World& world, int64_t map_count = 10) {
   world.input.write_file(fmt::format("{}/stream.dat.zst", kInputUrl),
-                         {world.input.draw_records(10 * kRecordsPerMap)});
+                         {world.input.draw_records(map_count * kRecordsPerMap)});
 }
 
 void add_large_stream(World& world) {
@@ -299,11 +299,53 @@ void add_large_stream(World& world) {
                                 "a stream was read twice");
 }
 
-bool is_any_map_running(World& world) {
-  return std::ranges::any_of(world.workers, [](const auto& worker) {
-    return std::ranges::any_of(worker->get_tasks(),
-                               [](const ModelTask& task) { return task.get_task().has_map(); });
+std::vector<ModelWorker*> find_mappers(World& world) {
+  std::vector<ModelWorker*> workers = get_all_workers(world);
+  std::erase_if(workers, [](ModelWorker* worker) {
+    return std::ranges::none_of(worker->get_tasks(),
+                                [](const ModelTask& task) { return task.get_task().has_map(); });
   });
+  return workers;
+}
+
+bool is_any_map_running(World& world) { return !find_mappers(world).empty(); }
+
+// No other map shows how long the stream should take.
+void slow_mapper_of_sole_stream(World& world) {
+  write_large_stream(world, 20);
+  wait_for_event(world, "MAP_TASK");
+  world.loop.sleep_for(100);
+  find_mappers(world).at(0)->get_hardware().processor.set_slowdown(50);
+  wait_for_event(world, "input_sealed");
+  check_event_count(world, "MAP_TASK", 2);
+}
+
+void slow_all_processors_under_sole_stream(World& world) {
+  write_large_stream(world, 20);
+  for (const auto& worker : world.workers) worker->get_hardware().processor.set_slowdown(20);
+  wait_for_event(world, "MAP_TASK", 2);
+  world.loop.sleep_for(11'000);
+  world.checker.check_condition(find_mappers(world).size() == 1, "the trial was not aborted");
+  wait_for_event(world, "input_sealed");
+  check_event_count(world, "MAP_TASK", 2);
+}
+
+// The slow workers store the fewest runs, and so would be the first to get any other map.
+void slow_most_workers_under_stream(World& world) {
+  write_large_stream(world, 60);
+  for (const auto& worker : world.workers) worker->get_hardware().processor.set_slowdown(20);
+  wait_for_event(world, "MAP_TASK", 2 * world.workers.size());
+  world.loop.sleep_for(100);
+  const auto is_stream_map = [](const ModelTask& task) {
+    return task.get_task().has_map() && task.get_task().attempt().index() == 0;
+  };
+  const auto maps_stream = [&](const auto& worker) {
+    return std::ranges::any_of(worker->get_tasks(), is_stream_map);
+  };
+  const auto& fast_worker = *std::ranges::find_if_not(world.workers, maps_stream);
+  fast_worker->get_hardware().processor.set_slowdown(1);
+  while (std::ranges::count_if(world.workers, maps_stream) < 2) world.loop.sleep_for(100);
+  world.checker.check_condition(maps_stream(fast_worker), "the backup runs on a slow worker");
 }
 
 // The holder of the stream answers its query last, because it has far more to write.
@@ -578,6 +620,21 @@ std::span<const Scenario> get_scenarios() {
        .shape = make_shape(16, 32),
        .inject_faults = add_large_stream,
        .max_seconds = 12},
+      {.name = "slow-sole-stream",
+       .description = "The input is one stream, and its worker's processor is 50 times slower",
+       .shape = make_shape(4, 0),
+       .inject_faults = slow_mapper_of_sole_stream,
+       .max_seconds = 58},
+      {.name = "long-sole-stream",
+       .description = "The input is one stream, and all 4 processors are 20 times slower",
+       .shape = make_shape(4, 0),
+       .inject_faults = slow_all_processors_under_sole_stream,
+       .max_seconds = 166},
+      {.name = "stream-on-slow-majority",
+       .description = "3 of 4 processors are 20 times slower, and one of them maps a stream",
+       .shape = make_shape(4, 30),
+       .inject_faults = slow_most_workers_under_stream,
+       .max_seconds = 175},
       {.name = "renamed-input",
        .description = "All 60 files are renamed in the map phase",
        .shape = make_file_shape(4, 60, 1),

@@ -62,8 +62,8 @@ TaskSet::Policy MapStage::create_policy() {
                 if (is_rerun || is_backup) attempt.repeated_bytes = entry.size_bytes;
               },
           .try_charge_budget =
-              [this](uint32_t index) {
-                return job_.budget.try_charge(catalog_.get_entry(index).size_bytes);
+              [this](uint32_t index, bool is_trial) {
+                return job_.budget.try_charge(catalog_.get_entry(index).size_bytes, is_trial);
               },
           // A stream is one map, however large it is.
           .get_relative_size =

@@ -27,13 +27,14 @@ class OptionalWorkBudget {
   }
 
   // Returns false, and charges nothing, if `size_bytes` exceeds what is left, or if the log has
-  // yet to reserve it. The caller tries again at the next tick.
-  bool try_charge(uint64_t size_bytes) {
+  // yet to reserve it. The caller tries again at the next tick. A trial has no evidence of a fault,
+  // so it must leave half of the budget.
+  bool try_charge(uint64_t size_bytes, bool is_trial = false) {
     const uint64_t limit_bytes =
         std::max(static_cast<uint64_t>(job_.input_bytes() * kPolicy.optional_work_fraction),
                  kPolicy.min_optional_task_count * *task_sizes_bytes_.rbegin());
     const uint64_t required_bytes = spent_bytes_ + size_bytes;
-    if (required_bytes > limit_bytes) return false;
+    if (required_bytes > (is_trial ? limit_bytes / 2 : limit_bytes)) return false;
     if (context_.is_durable(reservation_sequence_)) reserved_bytes_ = job_.optional_bytes();
     if (required_bytes > job_.optional_bytes()) {
       proto::LogRecord record;

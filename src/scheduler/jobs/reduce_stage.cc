@@ -76,7 +76,9 @@ TaskSet::Policy ReduceStage::create_policy() {
                 }
               },
           .try_charge_budget =
-              [this](uint32_t index) { return job_.budget.try_charge(get_range_bytes(index)); },
+              [this](uint32_t index, bool is_trial) {
+                return job_.budget.try_charge(get_range_bytes(index), is_trial);
+              },
           .balances_hosts = true};
 }
 

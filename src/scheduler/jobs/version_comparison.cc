@@ -76,7 +76,9 @@ TaskSet::Policy VersionComparison::create_policy() {
                 attempt.repeated_bytes = get_size_bytes(attempt.identity.index());
               },
           .try_charge_budget =
-              [this](uint32_t index) { return job_.budget.try_charge(get_size_bytes(index)); }};
+              [this](uint32_t index, bool is_trial) {
+                return job_.budget.try_charge(get_size_bytes(index), is_trial);
+              }};
 }
 
 void VersionComparison::handle_success(const Attempt& attempt, const proto::TaskResult& result) {

@@ -37,21 +37,22 @@ ClientTaskGroup::ClientTaskGroup(Context& context, Cluster& cluster, std::string
 }
 
 TaskSet::Policy ClientTaskGroup::create_policy() {
-  return {.job_id = batch_id_,
-          .kind = proto::BATCH_TASK,
-          .fill_task =
-              [this](proto::Task& task) {
-                const auto index = static_cast<int>(task.attempt().index());
-                task.MergeFrom(request_.tasks(targets_.empty() ? index : 0));
-              },
-          .rate_worker =
-              [this](const Worker&, uint32_t) {
-                return targets_.empty() ? Rating::kPreferred : Rating::kUnable;
-              },
-          .occupies_host_cpus = [](const Worker&) { return true; },
-          // Two attempts to generate a file write the same name, and a store may lose the winner's
-          // object when the loser is aborted.
-          .try_charge_budget = [this](uint32_t) { return !request_.tasks(0).has_generate(); }};
+  return {
+      .job_id = batch_id_,
+      .kind = proto::BATCH_TASK,
+      .fill_task =
+          [this](proto::Task& task) {
+            const auto index = static_cast<int>(task.attempt().index());
+            task.MergeFrom(request_.tasks(targets_.empty() ? index : 0));
+          },
+      .rate_worker =
+          [this](const Worker&, uint32_t) {
+            return targets_.empty() ? Rating::kPreferred : Rating::kUnable;
+          },
+      .occupies_host_cpus = [](const Worker&) { return true; },
+      // Two attempts to generate a file write the same name, and a store may lose the winner's
+      // object when the loser is aborted.
+      .try_charge_budget = [this](uint32_t, bool) { return !request_.tasks(0).has_generate(); }};
 }
 
 void ClientTaskGroup::store_result(uint32_t index, const Worker& worker,

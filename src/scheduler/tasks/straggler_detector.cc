@@ -2,10 +2,22 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 namespace rangesort::scheduler {
 
+void StragglerDetector::record_trial(const Attempt& original, const Attempt& backup) {
+  trial_ = {original.identity.index(), original.identity.attempt_id(), backup.identity.attempt_id(),
+            original.progress.fraction};
+}
+
+double StragglerDetector::get_completed_work(WorkerIndex index) const {
+  const auto match = completed_work_.find(index);
+  return match == completed_work_.end() ? 0 : match->second;
+}
+
 void StragglerDetector::record_success(const Attempt& attempt) {
+  completed_work_[attempt.worker_index] += attempt.relative_size;
   // Its duration would include a wait that the next attempts need not have.
   if (attempt.start_time < clock_start_time_ && median_duration_) return;
   recent_durations_.push_back(std::chrono::round<Duration>(
@@ -31,11 +43,30 @@ bool StragglerDetector::is_late(const Attempt& attempt) const {
 
 // Progress made before a worker slowed down says nothing about the remaining time, so this uses the
 // recent speed: remaining time = window * remaining fraction / fraction done in the window.
-bool StragglerDetector::is_backup_faster(const Attempt& attempt) const {
+double StragglerDetector::estimate_remaining_ms(const Attempt& attempt) const {
   const double recent_fraction = attempt.progress.fraction - attempt.older_progress.fraction;
+  if (recent_fraction <= 0) return std::numeric_limits<double>::infinity();
   const Duration window = context_.get_now() - attempt.older_progress.time;
-  return window * (1 - attempt.progress.fraction) >=
-         median_duration_.value_or(Duration()) * attempt.relative_size * recent_fraction;
+  return static_cast<double>(window.count()) * (1 - attempt.progress.fraction) / recent_fraction;
+}
+
+// Compares the remaining times of both attempts, at their speeds since the trial began.
+Attempt* StragglerDetector::find_needless_trial(const AttemptTable::Group& attempts) const {
+  const auto task = trial_ ? attempts.find(trial_->task_index) : attempts.end();
+  if (task == attempts.end() || task->second.size() != 2) return nullptr;
+  const Attempt& original = *task->second.front();
+  Attempt& backup = *task->second.back();
+  if (original.identity.attempt_id() != trial_->original_id ||
+      backup.identity.attempt_id() != trial_->backup_id || original.is_stalled ||
+      !cluster_.is_responsive(original.worker_index) ||
+      get_time_since(backup.start_time) < kPolicy.trial_duration) {
+    return nullptr;
+  }
+  const double original_gain = original.progress.fraction - trial_->original_start_fraction;
+  const bool is_needless =
+      (1 - original.progress.fraction) * backup.progress.fraction <
+      (1 - backup.progress.fraction) * original_gain * kPolicy.overdue_duration_factor;
+  return is_needless ? &backup : nullptr;
 }
 
 bool StragglerDetector::has_stalled(const Attempt& attempt) const {
@@ -55,7 +86,7 @@ bool StragglerDetector::is_widespread(const std::set<WorkerIndex>& worker_indexe
   for (const Worker& worker : cluster_.workers.get_workers()) {
     if (!cluster_.is_responsive(worker.index)) continue;
     ++responsive_count;
-    active_count += worker_indexes_.count(worker.index);
+    active_count += completed_work_.count(worker.index);
   }
   return is_majority(worker_indexes.size(),
                      count_comparable_workers(active_count, responsive_count));
@@ -63,7 +94,8 @@ bool StragglerDetector::is_widespread(const std::set<WorkerIndex>& worker_indexe
 
 StragglerDetector::Stragglers StragglerDetector::inspect_attempts(
     const AttemptTable::Group& attempts) {
-  Stragglers stragglers;
+  Stragglers stragglers{.needless_trial = find_needless_trial(attempts)};
+  double longest_remaining_ms = kPolicy.trial_delay.count();
   std::set<WorkerIndex> late_workers;
   std::set<WorkerIndex> idle_workers;
   for (const auto& [task_index, task_attempts] : attempts) {
@@ -75,13 +107,24 @@ StragglerDetector::Stragglers StragglerDetector::inspect_attempts(
           idle_workers.insert(attempt->worker_index);
         if (has_stalled(*attempt)) stragglers.stalled.push_back(attempt);
       }
-      if (!is_late(*attempt)) continue;
+      const bool is_unmeasured =
+          !median_duration_ && get_time_since(attempt->start_time) > kPolicy.trial_delay;
+      if (!is_unmeasured && !is_late(*attempt)) continue;
       late_workers.insert(attempt->worker_index);
-      if (is_backup_faster(*attempt)) stragglers.overdue.push_back(attempt);
+      const double remaining_ms = estimate_remaining_ms(*attempt);
+      if (median_duration_) {
+        if (remaining_ms >= (*median_duration_ * attempt->relative_size).count())
+          stragglers.overdue.push_back(attempt);
+      } else if (!trial_ && remaining_ms > longest_remaining_ms) {
+        longest_remaining_ms = remaining_ms;
+        stragglers.unmeasured = attempt;
+      }
     }
   }
   // The median then predates a general slowdown, which a backup would share.
   if (is_widespread(late_workers)) stragglers.overdue.clear();
+  // The fastest of several workers will give a median at no cost.
+  if (late_workers.size() > 1) stragglers.unmeasured = nullptr;
   stall_timer_.set_widespread(is_widespread(idle_workers));
   std::erase_if(stragglers.stalled, [&](const Attempt* attempt) { return !has_stalled(*attempt); });
   for (const Attempt* attempt : stragglers.stalled) ++stall_counts_[attempt->identity.index()];

@@ -1,6 +1,7 @@
 #include "scheduler/tasks/task_set.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace rangesort::scheduler {
 namespace {
@@ -70,6 +71,7 @@ void TaskSet::update_queues(uint32_t task_index) {
   required_queue_.erase(task_index);
   optional_queue_.erase(task_index);
   relocation_queue_.erase(task_index);
+  backup_queue_.erase(task_index);
   if (needs_required_attempt(task_index)) {
     required_queue_.insert(task_index);
   } else if (needs_[task_index] == Need::kRelocation && !attempts_.contains(task_index) &&
@@ -126,14 +128,15 @@ void TaskSet::assign_tasks() {
   });
   std::map<uint32_t, Rating> best_ratings;
   if (policy_.balances_hosts) balancer_.update_shares(attempts_, required_queue_.size());
-  while (!candidates.empty()) {
-    std::erase_if(candidates, [&](const Worker* worker) {
+  for (std::vector<const Worker*> remaining = candidates; !remaining.empty();) {
+    std::erase_if(remaining, [&](const Worker* worker) {
       const bool is_assigned = try_assign_optional_task(*worker, relocation_queue_) ||
                                try_assign_required_task(*worker, best_ratings) ||
                                try_assign_optional_task(*worker, optional_queue_);
       return !is_assigned || !slots_.has_free_slot(*worker);
     });
   }
+  assign_backups(candidates);
   searched_capacity_version_ = cluster_.capacity_version;
 }
 
@@ -180,11 +183,46 @@ bool TaskSet::try_assign_optional_task(const Worker& worker, const std::set<uint
   for (const uint32_t task_index : queue) {
     if (++considered_count > kMaxTasksConsidered) break;
     if (rate_worker(worker, task_index) != Rating::kPreferred) continue;
-    if (needs_[task_index] != Need::kRelocation && !policy_.try_charge_budget(task_index)) break;
+    if (needs_[task_index] != Need::kRelocation) {
+      if (!policy_.try_charge_budget(task_index, /*is_trial=*/false)) break;
+      has_used_optional_attempt_[task_index] = true;
+    }
     start_attempt(worker, task_index, /*is_optional=*/true);
     return true;
   }
   return false;
+}
+
+// A task gets only one backup, so its worker must not be slow too. Among the least loaded workers,
+// it prefers another host, and then the worker that has completed the most work.
+void TaskSet::assign_backups(const std::vector<const Worker*>& candidates) {
+  size_t skipped_count = 0;
+  for (const uint32_t task_index : std::set(backup_queue_)) {
+    const Attempt& original = *get_attempts(task_index).front();
+    const uint32_t host_index = cluster_.workers.get_worker(original.worker_index).host_index;
+    const auto get_rank = [&](const Worker& worker) {
+      return std::tuple(cluster_.attempts.get_attempts_on(worker.index).size(),
+                        worker.host_index == host_index,
+                        -stragglers_.get_completed_work(worker.index));
+    };
+    const Worker* best = nullptr;
+    for (const Worker* worker : candidates) {
+      if ((best == nullptr || get_rank(*worker) < get_rank(*best)) &&
+          slots_.has_free_slot(*worker) && rate_worker(*worker, task_index) == Rating::kPreferred) {
+        best = worker;
+      }
+    }
+    if (best == nullptr && ++skipped_count == kMaxTasksConsidered) return;
+    if (best == nullptr) continue;
+    const bool is_trial = trial_index_ == task_index;
+    if (!policy_.try_charge_budget(task_index, is_trial)) return;
+    start_attempt(*best, task_index, /*is_optional=*/true);
+    if (is_trial) {
+      stragglers_.record_trial(original, *get_attempts(task_index).back());
+    } else {
+      has_used_optional_attempt_[task_index] = true;
+    }
+  }
 }
 
 // Keeps a further attempt within max_attempts_per_task. On a tie the newest is aborted, so that the
@@ -211,8 +249,6 @@ void TaskSet::start_attempt(const Worker& worker, uint32_t task_index, bool is_o
   const bool is_backup = attempts_.contains(task_index);
   Attempt& attempt = cluster_.attempts.start_attempt(group_id_, worker, std::move(task));
   attempt.is_optional = is_optional;
-  if (is_optional && needs_[task_index] != Need::kRelocation)
-    has_used_optional_attempt_[task_index] = true;
   track_attempt(attempt);
   policy_.handle_start(attempt, is_backup);
 }
@@ -224,7 +260,8 @@ void TaskSet::abort_isolated_attempts() {
       if (!attempt->awaits_budget_for_abort) continue;
       attempt->awaits_budget_for_abort =
           cluster_.health.get_health(attempt->worker_index).is_isolated;
-      if (attempt->awaits_budget_for_abort && policy_.try_charge_budget(task_index)) {
+      if (attempt->awaits_budget_for_abort &&
+          policy_.try_charge_budget(task_index, /*is_trial=*/false)) {
         charged_attempts.push_back(attempt);
       }
     }
@@ -246,21 +283,27 @@ void TaskSet::handle_tick() {
     cluster_.health.mark_slow(attempt->worker_index, kPolicy.exclusion_duration);
     update_queues(attempt->identity.index());
   }
-  std::erase_if(optional_queue_, [&](uint32_t index) { return needs_[index] == Need::kRequired; });
+  if (stragglers.needless_trial != nullptr) {
+    cluster_.attempts.abort_attempt(*stragglers.needless_trial);
+    update_queues(stragglers.needless_trial->identity.index());
+  }
+  backup_queue_.clear();
+  trial_index_.reset();
   // A backup would take the slot of a task that has not started at all.
   if (!required_queue_.empty()) return;
   const auto queue_backup = [&](const Attempt& attempt) {
     const uint32_t index = attempt.identity.index();
-    if (needs_[index] == Need::kRequired && get_attempts(index).size() == 1 &&
-        !has_used_optional_attempt_[index]) {
-      optional_queue_.insert(index);
-    }
+    return needs_[index] == Need::kRequired && get_attempts(index).size() == 1 &&
+           !has_used_optional_attempt_[index] && backup_queue_.insert(index).second;
   };
   for (const Attempt* attempt : stragglers.overdue) queue_backup(*attempt);
   for (const auto& [task_index, attempts] : attempts_) {
     if (cluster_.health.get_health(attempts[0]->worker_index).attempts == Availability::kAtRisk) {
       queue_backup(*attempts[0]);
     }
+  }
+  if (stragglers.unmeasured != nullptr && queue_backup(*stragglers.unmeasured)) {
+    trial_index_ = stragglers.unmeasured->identity.index();
   }
 }
 
@@ -370,6 +413,7 @@ void TaskSet::check_invariants() const {
   for (const uint32_t index : optional_queue_) {
     RS_CHECK(needs_[index] != Need::kNone && !has_used_optional_attempt_[index]);
   }
+  for (const uint32_t index : backup_queue_) RS_CHECK(get_attempts(index).size() == 1);
   for (const auto& [index, attempts] : attempts_) RS_CHECK(needs_[index] != Need::kNone);
 }
 

@@ -31,7 +31,8 @@ enum class Need : uint8_t {
 };
 
 // Runs the tasks of one kind. The owner says which tasks are needed. A required task gets attempts
-// until it has one that is neither stalled nor lost, and at most one optional backup.
+// until it has one that is neither stalled nor lost, and at most one optional backup
+// besides a trial; see StragglerDetector.
 class TaskSet {
  public:
   struct Policy {
@@ -47,7 +48,9 @@ class TaskSet {
     std::function<bool(const Worker&)> occupies_host_cpus;
     std::function<void(Attempt&, bool is_backup)> handle_start = [](auto&, bool) {};
     // Returns false if the budget does not cover an optional attempt, and otherwise charges it.
-    std::function<bool(uint32_t task_index)> try_charge_budget = [](uint32_t) { return true; };
+    std::function<bool(uint32_t task_index, bool is_trial)> try_charge_budget = [](uint32_t, bool) {
+      return true;
+    };
     // If set, each task runs only on this worker, even if it drains, and takes no slot.
     std::function<WorkerIndex(uint32_t task_index)> find_required_worker;
     std::function<double(uint32_t task_index)> get_relative_size = [](uint32_t) { return 1.0; };
@@ -67,9 +70,7 @@ class TaskSet {
     return task_index < needs_.size() ? needs_[task_index] : Need::kNone;
   }
   bool is_running(uint32_t task_index) const { return attempts_.contains(task_index); }
-  bool is_awaiting_backup(uint32_t task_index) const {
-    return optional_queue_.contains(task_index);
-  }
+  bool is_awaiting_backup(uint32_t task_index) const { return backup_queue_.contains(task_index); }
   size_t get_required_count() const { return required_count_; }
   proto::TaskKind get_kind() const { return policy_.kind; }
   // Returns the sum of the progress fractions of the running tasks, each times its weight.
@@ -77,7 +78,8 @@ class TaskSet {
     return 1;
   }) const;
   bool has_queued_tasks() const {
-    return !required_queue_.empty() || !optional_queue_.empty() || !relocation_queue_.empty();
+    return !required_queue_.empty() || !optional_queue_.empty() || !relocation_queue_.empty() ||
+           !backup_queue_.empty();
   }
   StragglerDetector& get_stragglers() { return stragglers_; }
 
@@ -128,6 +130,7 @@ class TaskSet {
   void assign_tasks_to_required_workers();
   bool try_assign_required_task(const Worker& worker, std::map<uint32_t, Rating>& best_ratings);
   bool try_assign_optional_task(const Worker& worker, const std::set<uint32_t>& queue);
+  void assign_backups(const std::vector<const Worker*>& candidates);
   void abort_isolated_attempts();
   void abort_least_advanced_attempt(uint32_t task_index);
   bool has_failed_on_all_workers(uint32_t task_index) const;
@@ -145,6 +148,8 @@ class TaskSet {
   std::set<uint32_t> required_queue_;
   std::set<uint32_t> optional_queue_;
   std::set<uint32_t> relocation_queue_;
+  std::set<uint32_t> backup_queue_;
+  std::optional<uint32_t> trial_index_;  // The task in backup_queue_ whose backup is a trial.
   std::set<uint32_t> failed_relocations_;
   std::vector<bool> has_used_optional_attempt_;
   std::vector<bool> is_oversubscribed_;  // By worker. Valid until the next tick or a new worker.

@@ -84,6 +84,93 @@ TEST(BackupTest, ReducersThatWaitForARunGetNoBackup) {
   EXPECT_EQ(scenario.count_backups(), 2);
 }
 
+TEST(BackupTest, BackupRunsOnTheWorkerThatHasCompletedMostWork) {
+  Scenario scenario(4, 2, 20);
+  scenario.workers[3].reduce_duration = 1s;
+  while (scenario.get_status().reduces().attempts() < 80) scenario.run_for(50ms);
+  ASSERT_FALSE(scenario.workers[0].tasks.empty());
+  scenario.workers[0].reduce_duration = 600s;
+  while (scenario.count_backups() == 0) scenario.run_for(50ms);
+  EXPECT_FALSE(scenario.workers[3].tasks.empty());
+}
+
+// Returns the worker that runs the job's first map, after the loss of one run.
+ScenarioWorker& start_sole_map(Scenario& scenario) {
+  scenario.lose_run(0);
+  scenario.run_for(200ms);
+  return *std::ranges::find_if(scenario.workers, has_map);
+}
+
+TEST(TrialTest, FasterTrialReplacesTheFirstAttemptOfAStage) {
+  Scenario scenario(4);
+  set_all_workers(scenario, &ScenarioWorker::map_duration, 50s);
+  start_sole_map(scenario).map_duration = 1000s;
+  scenario.run_for(29s);
+  EXPECT_EQ(scenario.count_backups(), 0);
+  scenario.run_for(53s);
+  EXPECT_EQ(scenario.count_backups(), 1);
+  EXPECT_EQ(std::ranges::count_if(scenario.workers, has_map), 0);
+}
+
+TEST(TrialTest, TrialThatIsHardlyFasterIsAbortedAndNotRepeated) {
+  Scenario scenario(4, 40);
+  set_all_workers(scenario, &ScenarioWorker::map_duration, 300s);
+  ScenarioWorker& mapper = start_sole_map(scenario);
+  mapper.map_duration = 400s;
+  scenario.run_for(39s);
+  EXPECT_EQ(std::ranges::count_if(scenario.workers, has_map), 2);
+  scenario.run_for(2s);
+  EXPECT_EQ(std::ranges::count_if(scenario.workers, has_map), 1);
+  EXPECT_TRUE(has_map(mapper));
+  scenario.run_for(360s);
+  EXPECT_EQ(scenario.count_backups(), 1);
+}
+
+TEST(TrialTest, AttemptThatEndsSoonGetsNoTrial) {
+  Scenario scenario(4);
+  set_all_workers(scenario, &ScenarioWorker::map_duration, 55s);
+  start_sole_map(scenario);
+  scenario.run_for(1min);
+  EXPECT_EQ(scenario.count_backups(), 0);
+}
+
+TEST(TrialTest, AttemptsOnSeveralWorkersGetNoTrial) {
+  Scenario scenario(20);
+  set_all_workers(scenario, &ScenarioWorker::map_duration, 400s);
+  scenario.kill_worker(0);
+  scenario.run_for(1min);
+  EXPECT_EQ(std::ranges::count_if(scenario.workers, has_map), 2);
+  EXPECT_EQ(scenario.count_backups(), 0);
+}
+
+TEST(TrialTest, TaskKeepsItsBackupAfterATrial) {
+  Scenario scenario(4);
+  set_all_workers(scenario, &ScenarioWorker::map_duration, 400s);
+  ScenarioWorker& mapper = start_sole_map(scenario);
+  scenario.run_for(1min);
+  ASSERT_EQ(scenario.count_backups(), 1);
+  // Another map gives a median, by which the first is overdue.
+  set_all_workers(scenario, &ScenarioWorker::map_duration, 1s);
+  mapper.map_duration = 400s;
+  scenario.lose_run(1);
+  scenario.run_for(5s);
+  EXPECT_EQ(scenario.count_backups(), 2);
+}
+
+TEST(TrialTest, TrialLeavesHalfOfTheBudget) {
+  Scenario scenario(4, 1);
+  set_all_workers(scenario, &ScenarioWorker::map_duration, 400s);
+  scenario.workers[1].is_silent = true;
+  scenario.run_for(3s);
+  scenario.workers[1].is_silent = false;
+  scenario.run_for(2s);
+  ASSERT_EQ(scenario.count_map_reruns(), 1);  // Optional, and half of the budget.
+  const int64_t backup_count = scenario.count_backups();
+  start_sole_map(scenario);
+  scenario.run_for(1min);
+  EXPECT_EQ(scenario.count_backups(), backup_count);
+}
+
 TEST(StallTest, StalledAttemptsAreReplacedBeyondTheBudget) {
   Scenario scenario = create_short_job(20);
   for (size_t index = 0; index < 9; ++index) {
