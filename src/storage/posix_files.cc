@@ -101,7 +101,9 @@ Status write_new_file(const std::string& path, std::string_view content) {
 
 Status link_file(const std::string& source_path, const std::string& target_path) {
   if (::link(source_path.c_str(), target_path.c_str()) == 0) return {};
-  const int error_number = errno;
+  int error_number = errno;
+  // SFTP has no code for EEXIST, so sshfs reports a lost race as EPERM.
+  if (error_number == EPERM && read_file_info(target_path).ok()) error_number = EEXIST;
   if (error_number == EPERM || error_number == EOPNOTSUPP || error_number == ENOSYS) {
     return make_path_error(StatusCode::kInvalidArgument, target_path,
                            "{}; outputs and state need a file system with hard links",

@@ -141,6 +141,22 @@ def test_standby_with_a_cached_listing_does_not_fence_a_live_leader(cluster):
     standby.wait_for_log("became leader")
 
 
+def test_coordinator_survives_eperm_for_a_segment_that_another_has_linked(cluster):
+    """sshfs gives that error if the name appears between the kernel's lookup and the link."""
+    cluster.reserve_standby_address()
+    gate = cluster.create_gate()
+    trace_path = cluster.directory / "logs/system_calls.txt"
+    loser = cluster.start_coordinator(faults=gate.make_rule("create.link"), prefix=(
+        "strace", "--follow-forks", "--seccomp-bpf", "-o", trace_path, "--trace=link",
+        "--inject=link:error=EPERM:when=1"))
+    loser.wait_for_fault("create.link")
+    cluster.start_coordinator().wait_for_log("became leader")
+    gate.open()
+    loser.wait_for_log("became leader|hard links")
+    assert "hard links" not in loser.read_log()
+    assert "(INJECTED)" in trace_path.read_text()
+
+
 @pytest.mark.parametrize("is_mounted", [False, True], ids=["local", "fuse"])
 @pytest.mark.parametrize("point", ["publish.start", "publish.link"])
 def test_staged_file_replaced_after_the_decision_is_recomputed(cluster, job, is_mounted, point):
