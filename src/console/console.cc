@@ -124,11 +124,8 @@ nlohmann::ordered_json convert_error_to_json(const Status& status) {
   error.set_message(get_message(status));
   error.set_path(get_attached_path(status));
   error.set_retryable(get_exit_status(status) == ExitStatus::kUnknown);
-  nlohmann::ordered_json object = error;
-  if (const std::string reason = get_attached_reason(status); !reason.empty()) {
-    object["reason"] = reason;
-  }
-  return object;
+  error.set_reason(get_attached_reason(status));
+  return error;
 }
 
 ExitStatus report_error(const Status& status, bool json) {

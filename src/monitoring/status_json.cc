@@ -40,6 +40,7 @@ void to_json(Json& json, const JobError& error) {
           {"path", convert_empty_to_null(error.path())},
           {"worker", convert_empty_to_null(error.worker())},
           {"retryable", error.retryable()}};
+  if (!error.reason().empty()) json["reason"] = error.reason();
 }
 
 void to_json(Json& json, const JobStatus& status) {

@@ -62,6 +62,22 @@ def test_files_of_other_nights_are_not_sorted_again(nights):
     nights.check_outputs()
 
 
+@pytest.mark.parametrize("is_late", [False, True], ids=["skipped", "late"])
+def test_copy_with_reordered_records_needs_no_action(nights, is_late):
+    nights.options = ("--duplicate-files", "skip")
+    records = nights.deliver_file(DAYS[0], "a.dat")
+    if is_late:
+        nights.sort_day(DAYS[0])
+    nights.storage.write_file(f"scans/{DAYS[0]}/copy.dat", records[::-1].tobytes())
+    nights.deliver_file(DAYS[1], "b.dat")
+    for day in (DAYS[0], DAYS[0], DAYS[1]):
+        assert "no longer exists" not in nights.sort_day(day).stderr
+    assert nights.list_outputs() == DAYS[:2]
+    nights.check_outputs()
+    jobs = nights.cluster.run_client("status")["jobs"]
+    assert {job["state"] for job in jobs} == {"succeeded", "cancelled"}
+
+
 def test_night_sorts_the_late_files_of_the_three_preceding_nights(nights):
     for day in DAYS[:4]:
         nights.deliver_file(day, "a.dat")

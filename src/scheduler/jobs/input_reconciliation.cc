@@ -132,12 +132,19 @@ InputDifference::InputDifference(const proto::JobRecord& job,
   }
 }
 
-Status InputDifference::describe_first(const proto::JobRecord& job) const {
+Status InputDifference::describe_first(const proto::JobRecord& job,
+                                       const proto::Provenance& listed_provenance) const {
   const auto describe_file = [&](uint32_t index, std::string_view change) {
     const std::string url = proto::PinnedInputs(job).get_file(index).url();
     return make_path_error(StatusCode::kAborted, url, "path={} {}", url, change);
   };
-  if (!missing_indexes.empty()) return describe_file(missing_indexes[0], "no longer exists");
+  if (!missing_indexes.empty()) {
+    const bool is_omitted =
+        OmittedNames(listed_provenance)
+            .contains_file(proto::PinnedInputs(job).get_file(missing_indexes[0]).url());
+    return describe_file(missing_indexes[0],
+                         is_omitted ? "is now skipped or a bad file" : "no longer exists");
+  }
   if (!resized_indexes.empty())
     return describe_file(resized_indexes[0], "has a different size, header or checksum");
   if (!refused_indexes.empty()) return describe_file(refused_indexes[0], "is refused");

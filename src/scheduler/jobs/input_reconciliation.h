@@ -24,7 +24,8 @@ struct InputDifference {
     return missing_indexes.empty() && resized_indexes.empty() && refused_indexes.empty();
   }
   // Describes the first difference, and attaches its path. Requires: !is_empty().
-  Status describe_first(const proto::JobRecord& job) const;
+  Status describe_first(const proto::JobRecord& job,
+                        const proto::Provenance& listed_provenance) const;
 
   std::vector<uint32_t> missing_indexes;
   std::vector<uint32_t> resized_indexes;  // Or with another header or manifest checksum.

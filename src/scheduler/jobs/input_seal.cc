@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/refusal_list.h"
+#include "base/refusal_reason.h"
 #include "partition/mapped_input.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
@@ -20,10 +21,25 @@ bool is_range_file(const proto::InputFile& file) {
   return !file.sorted_output_url().empty() || file.checksum() != 0;
 }
 
+bool are_all_listed(const proto::JobRecord& job, std::span<const std::string> urls) {
+  const std::set<std::string_view> listed_urls(urls.begin(), urls.end());
+  const proto::PinnedInputs inputs(job);
+  return std::ranges::all_of(inputs.get_files(), [&](const proto::InputFile& file) {
+    return listed_urls.contains(file.url());
+  });
+}
+
 proto::JobError create_change_error(const Status& change, std::string_view remark = {}) {
   return proto::create_job_error(ErrorCode::kInputChanged,
                                  fmt::format("input changed: {}{}", get_message(change), remark),
                                  get_attached_path(change));
+}
+
+proto::JobError create_listing_error(const Status& cause) {
+  return proto::create_job_error(
+      ErrorCode::kInputUnreadable,
+      "the input cannot be listed to confirm what was read: " + get_message(cause),
+      get_attached_path(cause));
 }
 
 proto::JobError create_bad_file_error(const std::vector<proto::BadFile>& bad_files) {
@@ -88,9 +104,7 @@ void InputSeal::advance() {
   // Only a later listing can explain a later failure.
   if (std::exchange(listed_failure_count_, std::nullopt) != failure_count) return advance();
   if (result->status.ok()) return handle_listing(std::move(result->listing));
-  job_.error = proto::convert_to_job_error(ErrorCode::kInputUnreadable, result->status);
-  *job_.error->mutable_message() =
-      "the input cannot be listed to confirm what was read: " + job_.error->message();
+  job_.error = create_listing_error(result->status);
 }
 
 std::vector<proto::BadFile> InputSeal::list_bad_files() const {
@@ -131,9 +145,16 @@ void InputSeal::handle_listing(input::InputListing listing) {
 
 void InputSeal::follow_listing(input::InputListing listing, const InputDifference& difference) {
   const proto::JobRecord& job = job_.job;
-  const Status change = difference.describe_first(job);
+  const Status change = difference.describe_first(job, listing.provenance);
   const bool keeps_files = can_keep_files(job, difference);
-  if (!keeps_files && !listing.refusal.ok()) {
+  if (!listing.is_complete && !difference.missing_indexes.empty()) {
+    job_.error = create_listing_error(listing.refusal);
+  } else if (get_attached_reason(listing.refusal) == kReasonAllSorted &&
+             are_all_listed(job, listing.sorted_urls)) {
+    // Only its digest shows that a file with reordered records is a copy.
+    job_.error = proto::convert_to_job_error(ErrorCode::kInputDuplicate, listing.refusal);
+    job_.error->set_reason(kReasonAllSorted);
+  } else if (!keeps_files && !listing.refusal.ok()) {
     job_.error = create_change_error(change, ", and now: " + get_message(listing.refusal));
   } else if (const auto url = find_lost_file(job, difference, listing.files, listing.provenance)) {
     job_.error = create_change_error(make_path_error(

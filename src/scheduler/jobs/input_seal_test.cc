@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/refusal_reason.h"
 #include "scheduler/jobs/test_commit_fixture.h"
 
 namespace rangesort::scheduler {
@@ -188,6 +189,44 @@ TEST_F(InputSealTest, RefusedListingRemovesNothing) {
   EXPECT_THAT(get_job().error().message(), HasSubstr("broken link"));
   EXPECT_TRUE(get_job().error().retryable());
   EXPECT_EQ(stored_runs.size(), 3);
+}
+
+TEST_F(InputSealTest, FileInAnUnreadableDirectoryIsNotReportedAsRemoved) {
+  start_maps(3);
+  answer_operation(Kind::kListInput,
+                   {.listing = {.files = {file_0},
+                                .refusal = absl::InvalidArgumentError("opendir: EACCES"),
+                                .is_complete = false}});
+  EXPECT_EQ(get_job().error().code(), "input_unreadable");
+  EXPECT_EQ(get_job().error().message(),
+            "the input cannot be listed to confirm what was read: opendir: EACCES");
+  EXPECT_EQ(stored_runs.size(), 3);
+}
+
+TEST_F(InputSealTest, SkippedFileIsNotReportedAsRemoved) {
+  start_maps(3);
+  OutputResult result = {
+      .listing = {.files = {file_0},
+                  .refusal = absl::InvalidArgumentError("record_count differs")}};
+  result.listing.provenance.add_skipped_files()->set_url(file_1.url());
+  answer_operation(Kind::kListInput, result);
+  EXPECT_THAT(get_job().error().message(), HasSubstr(file_1.url() + " is now skipped"));
+}
+
+TEST_F(InputSealTest, JobCancelsItselfOnlyIfEachOfItsFilesIsSorted) {
+  const Status refusal = attach_reason(absl::InvalidArgumentError("no records"), kReasonAllSorted);
+  start_maps(3);
+  answer_operation(Kind::kListInput,
+                   {.listing = {.sorted_urls = {file_0.url()}, .refusal = refusal}});
+  EXPECT_EQ(get_job().state(), proto::FAILED);
+  EXPECT_EQ(get_job().error().code(), "input_changed");
+
+  get_job().set_state(proto::RUNNING);
+  start_maps(3);
+  answer_operation(Kind::kListInput,
+                   {.listing = {.sorted_urls = {file_0.url(), file_1.url()}, .refusal = refusal}});
+  EXPECT_EQ(get_job().state(), proto::CANCELLED);
+  EXPECT_EQ(get_job().error().reason(), kReasonAllSorted);
 }
 
 TEST_F(InputSealTest, ResentFileIsComparedAndKeepsItsRunAndTheRanges) {

@@ -118,7 +118,8 @@ std::string compare_input(const proto::JobRecord& job, const Submission& submiss
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
   if (files == nullptr) return {};
   const InputDifference difference(job, *files);
-  return difference.is_empty() ? "" : get_message(difference.describe_first(job));
+  return difference.is_empty() ? ""
+                               : get_message(difference.describe_first(job, submission.provenance));
 }
 
 bool has_same_ranges(const proto::JobRequest& left, const proto::JobRequest& right) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/late_output.h"
+#include "base/refusal_reason.h"
 #include "partition/mapped_input.h"
 #include "proto/job_error.h"
 #include "proto/persistent_state.h"
@@ -96,12 +97,15 @@ void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
                                     "the output may or may not be published: " + error->message(),
                                     error->path());
   }
+  // A job without any new record has nothing to resume, and must raise no alert.
+  if (error && error->reason() == kReasonAllSorted) state = proto::CANCELLED;
   proto::StateChange change;
   change.set_state(state);
   change.set_end_unix_ms(convert_to_unix_ms(context_.get_now()));
   if (error) {
-    context_.record_event(job, LifecycleEvent::kFailed,
-                          fmt::format("{}: {}", error->code(), error->message()));
+    context_.record_event(
+        job, state == proto::FAILED ? LifecycleEvent::kFailed : LifecycleEvent::kCancelled,
+        fmt::format("{}: {}", error->code(), error->message()));
     *change.mutable_error() = *std::move(error);
   } else {
     const LifecycleEvent event = state == proto::SUCCEEDED  ? LifecycleEvent::kSucceeded

@@ -73,7 +73,11 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   // A start or a resumption promises nothing, so it need not be durable to be shown.
   const proto::JobState state = proto::is_unfinished(job.state()) ? job.state() : durable_state;
   status.set_state(state);
-  if (state == proto::FAILED && job.has_error()) *status.mutable_error() = job.error();
+  // A job that is cancelled by a user may still hold the error of an earlier failure.
+  const bool has_cancelled_itself = state == proto::CANCELLED && !job.error().reason().empty();
+  if ((state == proto::FAILED && job.has_error()) || has_cancelled_itself) {
+    *status.mutable_error() = job.error();
+  }
   const proto::Phase phase = job.phase();
   status.set_phase(phase == proto::DONE && proto::is_unfinished(state) ? proto::COMMIT : phase);
   const int64_t end_ms = proto::is_unfinished(job.state()) ? now_ms : job.end_unix_ms();
