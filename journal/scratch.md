@@ -27,3 +27,9 @@ Inventory, deletion and `statvfs` run on a maintenance thread. Heartbeats read c
   time. But a queued job is planned before the workers are told to delete: two 100 MB jobs on a
   150 MB limit ended in `scratch_exhausted` for the second. Admission now counts stored runs as
   free. If they belong to a failed job and stay, the shortage is found by the maps instead.
+
+## Runs of a bad file
+
+A stream is known to be bad only at its end, and its runs stayed until all maps had finished. So a job with `--max-bad-files` failed with `scratch_exhausted` although its good files fitted.
+
+Deleting the runs when their map fails was rejected. It misses a stream that fills scratch before its end, and the finished splits of a raw file. Instead, where the shortage would fail a job that may omit files, the remaining maps read their files and store nothing. A bad file is then omitted as usual, which deletes its runs and restarts the maps. Without one, the job fails as before. The cost is one read of the remaining input, only in a job that would have failed.

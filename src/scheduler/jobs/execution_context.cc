@@ -20,10 +20,14 @@ Duration ExecutionContext::get_membership_age() const {
          std::max(workers.get_last_join_time(), workers.get_last_departure_time());
 }
 
-void ExecutionContext::report_shortage(proto::JobError cause) {
+bool ExecutionContext::may_get_more_workers() const {
   const size_t expected_count = job.request().expected_worker_count();
-  if ((expected_count > 0 && cluster.workers.get_connected_count() >= expected_count) ||
-      get_membership_age() >= kPolicy.shortage_timeout) {
+  return (expected_count == 0 || cluster.workers.get_connected_count() < expected_count) &&
+         get_membership_age() < kPolicy.shortage_timeout;
+}
+
+void ExecutionContext::report_shortage(proto::JobError cause) {
+  if (!may_get_more_workers()) {
     error = std::move(cause);
   } else {
     shortage = "waiting for more workers, memory or scratch: " + cause.message();
