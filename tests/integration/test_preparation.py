@@ -97,6 +97,9 @@ def test_prepared_job_does_not_hold_the_queue_and_expires(cluster):
     cluster.run_job(other_job)
     cluster.wait_for_events(job_id, "job_expired")
     wait_until(lambda: not worker.list_run_files(), "the runs are deleted")
+    assert cluster.get_status(job_id)["state"] == "cancelled"
+    assert cluster.run_job(files.get_job())["job_id"] != job_id
+    check_output(files.get_job())
 
 
 @pytest.mark.parametrize("point", ["map.start", "reduce.start"])

@@ -193,6 +193,12 @@ void JobRegistry::maintain_jobs() {
         continue;
       }
       context_.record_event(job, LifecycleEvent::kExpired, "its runs and staged files are deleted");
+      if (job.state() == proto::PREPARED) {
+        proto::StateChange change;
+        change.set_state(proto::CANCELLED);
+        change.set_end_unix_ms(job.end_unix_ms());
+        set_job_state(job, std::move(change));
+      }
       release_job(job);
     }
     std::erase_if(durable_states_, [&](const auto& entry) {
