@@ -196,6 +196,9 @@ void declare_sort(OptionSet& set, CommandOptions& options) {
   set.add_integer({"--workers", "N", "Worker processes (default: by CPU count and memory)"},
                   options.worker_count, 1, kMaxLocalWorkerCount);
   declare_worker_resources(set, options, " (default: beside --output)");
+  // Lets `sort` read a --config of `submit`; the empty group hides them from --help.
+  set.add_flag("--prepare", "", options.job.prepare)->group("");
+  set.add_value({"--priority", "N", ""}, options.job.priority, parse_priority)->group("");
   declare_json(set, options);
 }
 

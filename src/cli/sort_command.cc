@@ -152,6 +152,10 @@ class LocalSort {
 }  // namespace
 
 Result<console::ExitStatus> run_sort(const CommandOptions& options) {
+  if (options.job.prepare) {
+    return absl::InvalidArgumentError(
+        "prepare=true needs a running cluster; use `rangesort submit`");
+  }
   RS_ASSIGN_OR_RETURN(proto::JobRequest request, client::make_job_request(options.job));
   request.set_expected_worker_count(options.worker_count);
   request.set_stops_with_client(true);

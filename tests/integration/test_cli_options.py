@@ -125,6 +125,13 @@ def test_config_and_input_list(cluster, storage, encoding):
     assert status["deadline"] == "2099-01-02T02:04:05.000Z"
 
 
+def test_sort_reads_a_config_with_the_job_options_of_submit(cluster, storage):
+    job = create_job(storage, make_records(100))
+    storage.write_file("job.toml", b"prepare = false\npriority = 1\nworkers = 1")
+    cluster.run_command("sort", "--config", "job.toml", *job.get_options())
+    check_output(job)
+
+
 def test_command_line_overrides_config(cluster, storage):
     job = create_job(storage, make_records(3000), "--ranges", "010")
     storage.write_file("job.toml", b'input = ["a", "b"]\noutput = "c"\nrange_size = "1GB"\n'
@@ -136,6 +143,7 @@ def test_command_line_overrides_config(cluster, storage):
 
 @pytest.mark.parametrize("option, content, expected_message", [
     ("--config", b"stabel = true", 'file: unknown key "stabel"'),
+    ("--config", b"prepare = true", "use `rangesort submit`"),
     ("--config", b"\nmemory = 1GB", "file:2: invalid TOML"),
     ("--config", b"[job]\nranges = 2", "file:1: job must be a top-level key"),
     ("--config", b"ranges = -2", 'file: --ranges: "-2"'),
