@@ -6,6 +6,7 @@ set -euo pipefail
 readonly EXIT_USAGE=2 EXIT_UNKNOWN=3 EXIT_INCOMPLETE=4
 # A further job is needed only if files arrive during the previous one, which may never stop.
 readonly MAX_LATE_JOB_COUNT=3
+readonly LATE_OUTPUT_PATTERN='-late-[0-9]+$'
 
 exit_with_error() {
   echo "$2" >&2
@@ -75,12 +76,26 @@ shift_date() {
   fi
 }
 
+# Messages about the files that an output lacks, which persist after a later output has sorted them.
+readonly LACKING_FILES_PATTERN='^warning: ([0-9]+ more )?(omitted|late) file|'\
+'^warning: output=.* lacks the records of (omitted|late)_files: |'\
+'^  next step +(repair the omitted files|run rangesort-nightly again)'
+hides_lacking_files=false
+
+run_rangesort() {
+  if $hides_lacking_files; then
+    { rangesort "$@" 2>&1 >&3 | LC_ALL=C sed -uE "/$LACKING_FILES_PATTERN/d" >&2; } 3>&1
+  else
+    rangesort "$@"
+  fi
+}
+
 # Runs `rangesort` until its outcome is known, and sets `reply` to its standard output.
 run_with_retries() {
   local attempt exit_status
   for ((attempt = 1; ; ++attempt)); do
     exit_status=0
-    reply=$(rangesort "$@") || exit_status=$?
+    reply=$(run_rangesort "$@") || exit_status=$?
     ((exit_status == EXIT_UNKNOWN && attempt < max_attempt_count)) || return "$exit_status"
     echo "$1: outcome unknown after attempt $attempt of $max_attempt_count; retrying" >&2
     sleep "$retry_delay_seconds"
@@ -192,6 +207,8 @@ sort_late_files() {
 
 count_outputs 0
 was_published=$((output_counts[0] > 0))
+# The check for late files reports what the night's outputs lack now.
+if ((was_published)) && [[ ! $output_url =~ $LATE_OUTPUT_PATTERN ]]; then hides_lacking_files=true; fi
 exit_status=0
 submit_job 0 0 "${submit_options[@]}" || exit_status=$?
 printf '%s\n' "$reply"
@@ -213,7 +230,8 @@ else
   check_output "$output_url"
 fi
 
-if [[ $output_url =~ -late-[0-9]+$ ]]; then
+hides_lacking_files=false
+if [[ $output_url =~ $LATE_OUTPUT_PATTERN ]]; then
   # Only the command of the night's first output knows all its other outputs.
   if has_elements late_files || has_elements omitted_files; then
     report_incomplete "output=$output_url lacks files: run this command for ${output_url%-late-*}"
@@ -227,7 +245,6 @@ fi
 for ((day_offset = -window_days; day_offset < 0; ++day_offset)); do
   ((output_counts[$day_offset] == 0)) || sort_late_files "$day_offset"
 done
-# The warnings of the first output remain after a later one has sorted its files.
 ((final_status != 0)) || echo "input=$input_url is complete: each file is in one of" \
   "output_count=${output_counts[0]} outputs, or is excluded, or repeats a sorted file" >&2
 exit "$final_status"

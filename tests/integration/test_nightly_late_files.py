@@ -174,6 +174,24 @@ def test_repaired_file_is_sorted_on_the_next_night(nights):
     nights.check_outputs()
 
 
+@pytest.mark.parametrize("name", ["cut.dat", "cut.dat.gz"])
+def test_warnings_of_the_first_output_end_with_the_repair(nights, name):
+    nights.options = ("--max-bad-files", 1)
+    nights.deliver_file(DAYS[0], "a.dat")
+    nights.deliver_file(DAYS[0], name)
+    path = f"scans/{DAYS[0]}/{name}"
+    content = nights.storage.read_file(path)
+    nights.storage.write_file(path, content[:-30])
+    for _ in range(2):
+        assert path in nights.sort_day(DAYS[0], expected_status=4).stderr
+    nights.storage.write_file(path, content)
+    for _ in range(2):
+        messages = nights.sort_day(DAYS[0]).stderr
+        assert "warning:" not in messages and "omitted" not in messages
+        assert "run rangesort-nightly again" not in messages and "succeeded" in messages
+    nights.check_outputs()
+
+
 def test_leftover_upload_is_a_bad_file_that_delays_no_other(nights):
     path = f"scans/{DAYS[0]}/a.dat.part"
     nights.storage.write_file(path, nights.deliver_file(DAYS[0], "a.dat")[:100].tobytes())
