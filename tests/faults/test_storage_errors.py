@@ -75,6 +75,22 @@ def test_job_outlasts_io_errors_of_a_shared_mount(cluster, storage, point):
     assert cluster.count_faults(point) == error_count
 
 
+def test_verify_has_no_verdict_if_an_outage_hides_the_input_options(cluster, storage):
+    job = create_job(storage, make_records(1000), "--exclude", "other.dat")
+    storage.write_file("input/other.dat", make_records(10, seed=7).tobytes())
+    cluster.start(1)
+    cluster.run_job(job)
+    arguments = ("verify", storage.get_url("output"), "--input", storage.get_url("input"))
+    cluster.run_command(*arguments)
+    trace_path = cluster.directory / "logs/system_calls.txt"
+    cluster.prefix = ("strace", "--follow-forks", "-o", trace_path, "--trace=openat",
+                      f"--trace-path={storage.get_url('output/_inputs.json')}",
+                      "--inject=openat:error=EIO:when=1")
+    result = cluster.run_command(*arguments, expected_status=3,
+                                 environment={"ASAN_OPTIONS": "detect_leaks=0"})
+    assert "_inputs.json" in result.stderr and "(INJECTED)" in trace_path.read_text()
+
+
 def test_attributes_bypass_the_caches_of_a_shared_mount(cluster, job):
     """NFS may remember that the output directory was absent until it asks about its parent."""
     cluster.start(1)
