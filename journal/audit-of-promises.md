@@ -38,23 +38,26 @@ Its failure is the same seed in which MinIO went away.
 
 | | Defect | Now |
 |---|---|---|
-| 1 | After 30 s of `EIO` on all workers, `--max-bad-files` omitted 4 of 12 intact files, with exit status 0. | `EIO` in several files fails the job. |
+| 1 | After 30 s of `EIO` on all workers, `--max-bad-files` omitted 4 of 12 intact files, with exit status 0. | See 6. |
 | 2 | After a job with `--duplicate-files keep`, `skip` and `refuse` reported its doubled output as success. So did `keep` after `skip`. | Refused if the records differ |
 | 3 | A truncated raw file blocked all late files once its whole copy was sorted under another name. | It stays a bad file. |
 | 4 | As 2, for a merge of outputs | Refused |
 | 5 | Found by reading: a denied listing of `OUTPUT-late-*` gave only a notice, so a late file could be sorted twice. | Refused, unless with `keep` |
+| 6 | After the fix of 1, an outage that hit one unread file still omitted it, and two files with bad sectors failed the job. | [Another file must be readable](storage-errors.md#an-outage-or-an-unreadable-file). |
+| 7 | A skipped copy with reordered records gave the nightly script exit status 4 on every repetition. Its job said that the file no longer exists, as for an unreadable directory. | The job cancels itself with the reason `all_sorted`. The directory gives `input_unreadable`. |
+| 8 | A bad stream's runs exhausted scratch that sufficed for the good files. | [The job looks for bad files first](scratch.md#runs-of-a-bad-file). |
+| 9 | An expired preparation kept the state `prepared`. | `cancelled` |
+| 10 | `sort --config` refused `prepare = false` and `priority`. | Accepted |
+| 11 | After a repair, the nightly script printed the first output's warnings. | It reports only what all outputs lack. |
+| 12 | `--exclude-sorted` listed a sorted file as omitted once it was unreadable. | It counts as sorted. |
 
-4 and 5 were fixed after the last histories, and have only their own tests.
+4 to 12 were fixed after the last histories, and have only their own tests.
 
 ## Open
 
-- An outage that hits only one unread file still omits it, and two files with bad sectors need `--exclude`. Reading a
-  good file again would tell the cases apart.
-- A skipped copy with reordered records gives the nightly script exit status 4 on every repetition. Its job fails with
-  `input_changed`, and wrongly says that the file no longer exists. An unreadable directory gets the same words.
-- A bad stream's provisional runs can exhaust scratch that suffices for the good files.
-- `--exclude-sorted` lists a sorted file as omitted once it is unreadable.
-- An expired preparation keeps the state `prepared`. `sort --config` refuses `prepare = false`.
+- An outage of one server of a striped file system can look like bad sectors, if the reference file is on another.
+- Each nightly command that covers a reordered copy maps it again, and leaves a cancelled job. The head of such a copy
+  matches no source, and reading every file of a source's size would be slow where all files have one size.
 
 Not exercised: uploads that stall for over 15 s, network partitions, several hosts, power loss, input above 400 MB, and the read cache under memory
 pressure. The histories do not bound repeated work.
