@@ -143,10 +143,14 @@ class SourceMatcher {
     std::vector<Posting> postings;
     postings.reserve(max_hash_count);  // Unused capacity takes no memory, unlike doubling.
     for (uint32_t index = 0; index < sources_.size(); ++index) {
-      Hashes hashes;
-      std::ranges::copy_if(get_indexed_hashes(index), std::back_inserter(hashes),
-                           [&](uint32_t hash) { return filter.may_repeat(hash); });
-      hashes = get_distinct_hashes(hashes);
+      // Without a branch, the cache misses of one source overlap.
+      Hashes hashes(get_indexed_hashes(index).size());
+      size_t count = 0;
+      for (const uint32_t hash : get_indexed_hashes(index)) {
+        hashes[count] = hash;
+        count += static_cast<size_t>(filter.may_repeat(hash));
+      }
+      hashes = get_distinct_hashes(std::span(hashes.data(), count));
       for (const uint32_t hash : hashes) postings.push_back({hash, index});
       if (hashes.size() >= get_majority_count(get_digest(index))) indexes.push_back(index);
     }

@@ -107,19 +107,29 @@ void add_removed_sources(const proto::JobRecord& job, std::span<const proto::Inp
 
 InputDifference::InputDifference(const proto::JobRecord& job,
                                  std::span<const proto::InputFile> listed_files, Inodes inodes) {
-  absl::flat_hash_map<std::string_view, const proto::InputFile*> files_by_url(listed_files.size());
-  for (const proto::InputFile& file : listed_files) files_by_url[file.url()] = &file;
+  absl::flat_hash_map<std::string_view, const proto::InputFile*> files_by_url;
+  // An unchanged listing needs no map, which would block the event loop for 1 s per million files.
+  const auto find_file = [&](uint32_t index, const std::string& url) {
+    if (index < listed_files.size() && listed_files[index].url() == url)
+      return &listed_files[index];
+    if (files_by_url.empty()) {
+      files_by_url.reserve(listed_files.size());
+      for (const proto::InputFile& file : listed_files) files_by_url[file.url()] = &file;
+    }
+    const auto entry = files_by_url.find(url);
+    return entry == files_by_url.end() ? nullptr : entry->second;
+  };
   const auto is_pinned_version =
       inodes == Inodes::kIgnored ? is_same_version_ignoring_inode : is_same_version;
   const proto::PinnedInputs inputs(job);
   for (uint32_t index = 0; index < inputs.get_count(); ++index) {
     const proto::InputFile& pinned = inputs.get_file(index);
-    const auto listed = files_by_url.find(pinned.url());
-    if (listed == files_by_url.end()) {
+    const proto::InputFile* const listed = find_file(index, pinned.url());
+    if (listed == nullptr) {
       missing_indexes.push_back(index);
       continue;
     }
-    const proto::InputFile& file = *listed->second;
+    const proto::InputFile& file = *listed;
     if (file.is_refused()) refused_indexes.push_back(index);
     const bool has_same_size = proto::get_stored_bytes(file) == proto::get_stored_bytes(pinned);
     if (has_same_size && is_pinned_version(pinned.version(), file.version())) continue;
