@@ -36,20 +36,55 @@ characters. The 16 files of 150 MB are from `zstd --long=27`. A re-sent file has
 
 | Command | Small files: 1.1, MiB | Now, MiB | Now, bytes a file | 16 zstd files: 1.1, MiB | Now, MiB |
 |---|---|---|---|---|---|
-| `--dry-run` | 412 | 336 | 706 | 1,002 | 39 |
-| A job | 443 | 412 | 864 | 32 | 36 |
-| The same command again | 395 | 288 | 605 | 13 | 14 |
-| The same, all files re-sent | 549 | 402 | 842 | 2,008 | 143 |
-| `--exclude-sorted`, nothing late | 702 | 550 | 1,153 | 10 | 11 |
-| `--exclude-sorted`, one late file | 827 | 657 | 1,378 | 11 | 12 |
-| `--exclude-sorted`, all files re-sent | 703 | 916 | 1,921 | 2,048 | 142 |
+| `--dry-run` | 412 | 336 | 705 | 1,002 | 39 |
+| A job | 443 | 382 | 803 | 32 | 36 |
+| The same command again | 395 | 283 | 594 | 13 | 14 |
+| The same, all files re-sent | 549 | 413 | 866 | 2,008 | 143 |
+| `--exclude-sorted`, nothing late | 702 | 366 | 768 | 10 | 11 |
+| `--exclude-sorted`, one late file | 827 | 388 | 814 | 11 | 12 |
+| `--exclude-sorted`, all files re-sent | 703 | 458 | 961 | 2,048 | 142 |
+| The output and one late file as input | 1,465 | 1,258 | 2,638 | | |
 
 The two rows with re-sent small files took 897 and 1,191 MiB before their digests were compared in batches. The zstd
-figures predate that change, and have one batch.
+figures predate that change, and have one batch. If the first seven records of all files are equal, the seventh row is 987 bytes.
 
-`--exclude-sorted` misses the goal of 1 KiB a file, because it holds the sources and the listing as messages at once. With
-re-sent files it also keeps their digests for the seal, and takes more than 1.1. The coordinator, not a worker, still
-reads re-sent files; [duplicate-files](duplicate-files.md) says why.
+The three rows of `--exclude-sorted` were 1,153, 1,378 and 1,921 bytes, because it held the sources and the listing as
+messages at once, and the job kept a digest of each re-sent file.
+
+| Change | Bytes a file afterwards |
+|---|---|
+| The listing is packed before the sources are read. Their indexes are sorted vectors, not maps. | 1,015 and 1,016 in the first two rows |
+| The input list is packed while its text is in memory | 803 in the second; the peak had been the parse |
+| With both, a re-sent file is remembered by 16 bytes: a hash of its URL, size and version, and its source's checksum | 977 in the third |
+
+I first meant to pack the sources. But a renamed copy needs random access to them, whereas the listing is read in order.
+
+The last row still misses the goal of 1 KiB. The inherited sources are messages of 425 bytes in the job, in the log's
+replica and in each operation. Packing them would not suffice, by my estimate: the seal reads them again, and the commit
+also lists their directory. Those two would have to work on packed lists as well.
+
+The coordinator, not a worker, still reads re-sent files; [duplicate-files](duplicate-files.md) says why.
+
+## CPU time with 500,000 files
+
+A job of 500,000 files of 2 KB on a tmpfs, with two workers of two threads, and a status request every 50 ms. Three
+alternating runs at a load average of 34 to 47, so wall times are left out.
+
+| | Coordinator, CPU s | Workers, CPU s | Slowest status, s |
+|---|---|---|---|
+| 1.1 | 14.7, 16.2, 19.6 | 16.8, 16.5, 17.9 | 0.4, 1.2, 1.0 |
+| Before | 37.7, 33.7, 39.8 | 21.4, 20.7, 23.2 | 5.9, 3.2, 4.9 |
+| Now | 25.2, 26.7, 26.4 | 23.1, 23.9, 23.1 | 2.0, 2.1, 1.7 |
+
+| Cause | Share of the profile | Change |
+|---|---|---|
+| The 16 threads of a listing contended for the single malloc arena | About 22% of the coordinator, in futexes and the scheduler | They only call `statx`. One thread allocates the entries, in name order. |
+| A sort of 7.5 million head hashes | 3% | A filter of two bits for each slot |
+| Maps by URL, to compare a listing with the pinned files | 0.65 s of the seal's stall | None for an unchanged listing, and one instead of two at the commit |
+| 15 regex searches for each file's signature | 2% of the workers, and their allocations | Only after the magic number; the gain is below the noise |
+
+Turning off malloc's fast bins gave nothing. The rest of the coordinator's profile is flat. It lists the input once more than
+1.1, at the seal, and handles each file's head hashes. The workers run 977 maps instead of 180, each with its own reader threads.
 
 ## Many ranges
 

@@ -26,11 +26,33 @@ Each file is compared with those that share its rarest hashes, at most 256; with
 | 1,400,000 | 6 | 19 | 258 |
 | 1,400,000 | 9, so all overlap | 13 | 259 |
 
-These figures predate the index of only the shared hashes (6c3fa59). It runs on the coordinator's event loop, which is too long at a million files.
+These figures predate the index of only the shared hashes (6c3fa59). It runs on the coordinator's event loop. The slowest status
+of a job of 500,000 files of 20 records, at a load average of 35 to 57:
+
+| Heads | With a sort of all hashes, s | With a filter, s | And without a map of the listing, s |
+|---|---|---|---|
+| Distinct | 4.7 | 2.7 | 1.7 to 2.1 |
+| The first 7 records equal | 5.9 | 3.2, 3.9 | |
+| All 16 equal, so refused | 3.5 | 3.3 | |
+| 15 records drawn from 400,000 values | | 69 | |
+
+The last row is near the worst case: each file has up to 150 candidates, and none matches. The limit of 256 keeps it linear.
+Workers disconnect after 4 s, and the job succeeded once they had rejoined. A background thread would remove the stall, but
+the seal would then have to prove that no map result has changed meanwhile.
+
+Each late file was also compared with every source of its size, in case that was from release 1.0. That was quadratic.
+Those sources are now indexed by size and time.
 
 ## Heads are not enough for `--exclude-sorted`
 
 A file that is sent again has a source's head and size, and so has one with a correction in the middle. Skipping both loses the correction; refusing both stops every night on which a depot repeats an upload. Mapping such files and dropping them at the seal would move the reads to workers, but "no late files" would then be a failed job instead of a refusal. The coordinator therefore streams just these files, without a budget, and zstd files one at a time.
+
+Moving these reads to workers needs no new task, because a map without runs returns a digest. But a submission would wait for
+workers, which the repeated command of a finished job does not need today. The listing is a blocking call, so it would need a channel
+to the scheduler, or have to be split in two. I estimate 150 lines, and did not build it.
+
+A `chmod` changes a file's version. If its head then cannot be read, its name, size, inode and modification time count as proof
+that it is sorted. A rewrite that restores the time is thus missed while the file is unreadable.
 
 The first version held a process-wide lock during a zstd read. That deadlocked the simulator, whose threads are fibers. The reads are now serial within one call.
 
@@ -57,7 +79,7 @@ among about 35,000 samples. Kernel and allocator time of the listings is not att
 | The same as lines of text, so that each is checked | 0.74, 0.73, 0.74 |
 
 The maps' record checksums take another 2.7 to 3.2%. They are not counted, because the output's verification needs them
-without the duplicate rule. The goal of 1% does not hold for tiny files: on a loaded machine, a job of 500,000 files of 2 KB took 20 s, and 10 s with 1.1.
+without the duplicate rule. The goal of 1% does not hold for tiny files: see [their CPU time](coordinator-memory.md#cpu-time-with-500000-files).
 
 ## Coordinator memory
 

@@ -51,4 +51,4 @@ unknown option. `RANGESORT_BINARY` selects the binary. Tests marked *large* need
 - On tmpfs, 1.1 exceeds the test's 12 MiB, but not the documented 32.
 - The test of the blocked task requires a backup, but no time bound, so that it does not depend on speed.
 - No test mounts CIFS, which the test kernel lacks. A misaligned buffer stands in for its refusal of direct writes.
-- `--exclude-sorted` still exceeds [1 KiB a file](coordinator-memory.md#each-command-with-500000-files).
+- A job with an earlier output as input still exceeds [1 KiB a file](coordinator-memory.md#each-command-with-500000-files).
