@@ -253,6 +253,7 @@ void Dispatcher::advance_jobs() {
       registry_.start_job(*next);
     }
     if (!execution_) return;
+    if (try_suspend_job()) continue;
     execution_->advance_stages();
     if (execution_->is_published()) {
       end_job(execution_->get_job(), proto::SUCCEEDED);
@@ -282,12 +283,20 @@ void Dispatcher::queue_job(const proto::JobRecord& job) {
 }
 
 void Dispatcher::apply_priorities() {
-  if (!execution_) return;
+  may_be_outranked_ = true;
+  if (execution_) try_suspend_job();
+}
+
+bool Dispatcher::try_suspend_job() {
   const proto::JobRecord& job = execution_->get_job();
   // A commit takes seconds, and its publisher must learn the outcome.
-  if (job.phase() == proto::COMMIT || !registry_.is_outranked(job)) return;
+  if (job.phase() == proto::COMMIT || !std::exchange(may_be_outranked_, false) ||
+      !registry_.is_outranked(job)) {
+    return false;
+  }
   context_.record_event(job, "job_suspended", "a job with a higher priority runs first");
   queue_job(job);
+  return true;
 }
 
 void Dispatcher::end_job(const proto::JobRecord& job, proto::JobState state,

@@ -31,7 +31,8 @@ class Dispatcher {
   void restart_execution();
   // Ends the job's execution, if it has one. The job keeps its finished work.
   void queue_job(const proto::JobRecord& job);
-  // Suspends the running job if a queued one has a higher priority.
+  // Suspends the running job if a queued one has a higher priority. A job in its commit is
+  // suspended only if it returns to an earlier phase.
   void apply_priorities();
   // Ends the job's execution, if it has one, and then the job.
   void end_job(const proto::JobRecord& job, proto::JobState state,
@@ -56,6 +57,7 @@ class Dispatcher {
   void check_session(Worker& worker);
   void remove_worker(Worker& worker, std::string_view reason);
   void report_worker_event(std::string type, std::string message, bool is_routine = false);
+  bool try_suspend_job();
   void advance_jobs();
   proto::JobDetails& get_or_add_details(const std::string& job_id);
 
@@ -65,6 +67,7 @@ class Dispatcher {
   std::deque<std::pair<std::string, proto::JobDetails>> recent_details_;
   std::unique_ptr<JobExecution> execution_;
   std::map<std::string, PendingBatch> batches_;
+  bool may_be_outranked_ = true;  // Spares each event a scan of all jobs.
   Instant last_tick_time_;
   Instant reconnections_end_time_;  // Until then, sessions close because of a long pause.
 };

@@ -187,6 +187,14 @@ TEST_F(OutputCommitTest, DamagedRangeIsRecomputedAndCheckedAgain) {
   EXPECT_TRUE(get_job().commit_decided());
 }
 
+TEST_F(OutputCommitTest, OutrankedJobIsSuspendedOnceARangeIsRevoked) {
+  add_queued_job(/*priority=*/1);
+  run_to_check();
+  EXPECT_EQ(get_job().state(), proto::RUNNING);
+  answer_operation(Kind::kCheck, {.damaged_range_indexes = {1}});
+  EXPECT_EQ(get_job().state(), proto::QUEUED);
+}
+
 TEST_F(OutputCommitTest, RangeThatIsLostEachTimeFailsTheJob) {
   run_to_check();
   for (size_t count = 0; count < kPolicy.max_revocations_per_range; ++count) {

@@ -109,6 +109,15 @@ class CommitFixture : public testing::Test {
   // A replay of all records appended so far.
   proto::JobRecord& get_job() { return *state_.mutable_jobs(0); }
 
+  // Call before start_epoch.
+  void add_queued_job(int32_t priority) {
+    proto::JobRecord& job = *state_.add_jobs();
+    job.set_job_id("queued");
+    job.set_state(proto::QUEUED);
+    *job.mutable_request() = get_job().request();
+    job.mutable_request()->set_priority(priority);
+  }
+
   void erase_accepted_file(uint32_t range_index) {
     get_job().mutable_accepted_files()->erase(range_index);
     get_job().set_phase(proto::REDUCE);
