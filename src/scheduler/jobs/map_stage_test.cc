@@ -32,8 +32,9 @@ TEST(RunLossTest, RepeatedLossesWithoutAnAcceptedRangeFailTheJob) {
   EXPECT_EQ(scenario.get_status().error().code(), "scratch_failed");
 }
 
-TEST(MapBudgetTest, TrueSizeOfAStreamReplacesItsEstimate) {
+TEST(MapBudgetTest, StreamCountsWithTheSmallerOfItsEstimatedAndTrueSize) {
   constexpr uint32_t kRecordSize = 100;
+  constexpr uint64_t kEstimatedCount = 1000;
   for (const uint64_t record_count : {10, 10'000}) {
     proto::PersistentState state;
     proto::JobRecord& job = *state.add_jobs();
@@ -44,7 +45,7 @@ TEST(MapBudgetTest, TrueSizeOfAStreamReplacesItsEstimate) {
     job.set_job_id("job");
     proto::InputFile file;
     file.set_compression(proto::COMPRESSION_ZSTD);
-    file.set_size_bytes(1000 * kRecordSize);
+    file.set_size_bytes(kEstimatedCount * kRecordSize);
     proto::set_pinned_inputs(job, {file});
     job.add_splits()->set_file_count(1);
     Context context({}, state, /*now_ms=*/0);
@@ -65,7 +66,8 @@ TEST(MapBudgetTest, TrueSizeOfAStreamReplacesItsEstimate) {
       context.handle_log_durable(context.get_last_sequence());  // Of the reservation.
       return execution.budget.try_charge(size_bytes);
     };
-    EXPECT_TRUE(try_charge(kPolicy.min_optional_task_count * record_count * kRecordSize));
+    EXPECT_TRUE(try_charge(kPolicy.min_optional_task_count *
+                           std::min(record_count, kEstimatedCount) * kRecordSize));
     EXPECT_FALSE(try_charge(1));
   }
 }

@@ -21,9 +21,10 @@ class OptionalWorkBudget {
   // Call with the size of each task, before any is charged.
   void add_task(uint64_t size_bytes) { task_sizes_bytes_.insert(size_bytes); }
   // Call once a task that was added with `estimated_bytes` turns out to have `size_bytes`.
+  // It never raises the budget: other tasks would spend it, for almost no gain in time.
   void resize_task(uint64_t estimated_bytes, uint64_t size_bytes) {
     task_sizes_bytes_.extract(estimated_bytes);
-    add_task(size_bytes);
+    add_task(std::min(estimated_bytes, size_bytes));
   }
 
   // Returns false, and charges nothing, if `size_bytes` exceeds what is left, or if the log has
