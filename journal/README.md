@@ -76,6 +76,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 ## Testing and measurement
 
 - [simulator](simulator.md): the real coordinator under modelled load.
+- [budget-seeds](budget-seeds.md): simulator seeds that repeated too much work, and their causes.
 - [audit](audit.md): checking client histories against the guarantees.
 - [audit-of-promises](audit-of-promises.md): histories under faults, checked from outside.
 - [checks](checks.md): sanitizers and CI time.

@@ -1,0 +1,68 @@
+# Seeds that exceeded the budget for repeated work
+
+## Problem
+
+Sixteen simulator seeds failed the checks on repeated work ([simulator](simulator.md)). All reproduced
+on 61e9e48. Each was traced with every assignment's need, the checker's count of losses for its task,
+each charge of the budget, and the inputs of the serving and link monitors.
+
+Any change shifts the timing, so a seed that passes proves little. Each fix of the product has a unit
+test that fails without it.
+
+## Causes
+
+| Seeds | Attempts beyond the budget, and why they started | Outcome |
+|---|---|---|
+| 13005129 | A submission to a running preparation queued the job again, which aborted all maps. One had just finished without storing a run, so its split was read again. | Fixed in 8fb3984: the execution restarts and adopts its maps. |
+| 14009394, 14010150 | A preparation omitted a bad file. The restart forgot that another file had changed, and attempted its splits again with the stale version. | Fixed in abe4692: it keeps those failures. |
+| 13029849 | Six backups. The budget was twice a stream's estimate of 147 MiB, although its map had finished and the whole input was 79 MiB. | Fixed in ab0cad9: a smaller true size replaces the estimate. |
+| 13022050, 14005598 | Moves of a holder's runs, 3.5 s into a stall of its disk. The network had delayed its query for the rest of the 5 s. | Fixed in 776d04f: the probe must stay late for 3 s. |
+| 13044973 | The same moves, 1.1 s after the disk had recovered. The confirmation ran on while heartbeats were delayed. | Fixed in 6bc085c: a verdict needs a heartbeat of the last 0.8 s. |
+| 13022698 | The same moves, with all disks equally slow. The holder's reads waited behind the writeback of two reruns. | Fixed in 6c9e9e4: it is not compared until a disk of the median rate would have written them. |
+| 13011026 | Reruns for three healthy holders. Of four reducers on a cut-off host, two had reported up to 32 holders, and two only the three whose slices they lacked. Four reducers outnumbered three holders. | Fixed in d245e45: a reducer that is in more failed connections than a holder is no evidence against it. |
+| 413785, 12044056, 13025476 | A new leader aborted the moves of a slow holder's runs, and began them again. | Fixed in 9788ccf: a predecessor's reruns finish. |
+| 14008138 | Reruns for a holder that had been unreachable for 40 s. The log was lost meanwhile, and the checker had credited the loss to the forgotten job, whose runs the new one adopted. | The checker's; corrected in 4e313f6. |
+| 12049960, 15010692 | A leader that was being replaced began the moves for a stalled holder, and they failed on a changed file. Its successor read the new version, skipped the stored runs, and moved them once it had found the holder slow itself. | Stays: the cost of a takeover beside a slow machine. The file's change only makes the first move fail. |
+| 401005 | One of two workers was 2 s late at the onset of CPU saturation. | Stays: the cost of a machine that seems paused. The 2 reruns are within the budget, but above 1%. |
+| 12021528 | After all disks slowed down fivefold, idle holders kept their earlier rates, and two busy ones seemed slow. | Stays: the cost of slow machines. The seed passes now, but only because its timing has shifted. |
+
+## What each change costs
+
+Sums over seeds 1 to 2,000; each row includes those above it. Optional work is repeated work for which
+the checker knows no loss.
+
+| Change | Simulated seconds | Optional MiB | All repeated MiB |
+|---|---|---|---|
+| Before (61e9e48) | 61,801 | 2,943 | 150,523 |
+| A submission keeps running maps | 61,670 | 3,412 | 137,190 |
+| A preparation keeps its failures | 61,653 | 3,489 | 137,059 |
+| A stream's true size replaces its estimate | 61,604 | 3,752 | 137,240 |
+| The probe stays late for 3 s | 61,593 | 3,750 | 137,202 |
+| A recent heartbeat | 61,593 | 3,750 | 137,202 |
+| Time for writeback | 61,598 | 3,750 | 136,978 |
+| Cut-off reducers are no evidence | 61,597 | 3,750 | 136,962 |
+| A predecessor's reruns finish | 61,602 | 3,750 | 136,980 |
+| Unrelated changes of dispatch and input (4e313f6) | 61,896 | 3,656 | 132,726 |
+| Only a smaller true size replaces the estimate | 61,823 | 3,403 | 132,208 |
+
+The first change saves 9% of all repeated work. Optional work rises with it, probably because the
+checker no longer counts every running map as lost at such a submission, which had hidden later backups.
+
+## Wrong guesses and rejected options
+
+- **Raising the budget for an underestimated stream.** The first fix used the true size either way. That
+  added 7% of optional work and saved no time, and in the new seed 15010303 small maps could spend 29% of
+  the input.
+- **Letting every started rerun finish** had added 11% of optional work. Keeping only those of an earlier
+  epoch adds none: a leader that started a rerun itself knows when its reason has ended.
+- **Dropping the old reports of cut-off reducers** was rejected on paper. With one range left and half of
+  the holders unreachable, only those reports ever add up against the holders.
+- **Treating no delivery as slow only with a late probe**, as for queries, was rejected on paper: a slow
+  disk with large reads also delivers nothing for 2 s.
+
+## Limits
+
+- A slow holder that receives a rerun is found later, by the run's size divided by the median serving
+  rate. The 30 s without a byte still apply. None of these rules has run on VMs.
+- A move has no backup. In 413785 it went to a worker whose disk then stalled, and it waits for that disk
+  with or without a takeover.
