@@ -54,6 +54,7 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
     blocked_count += holder.is_saturated && holder.rate == 0 ? 1 : 0;
   }
   is_delaying_reducers_ = false;
+  has_several_workers_ = worker_indexes.size() > 1;
   if (rates.empty()) return;
   const auto median = rates.begin() + std::ssize(rates) / 2;
   std::ranges::nth_element(rates, median);
@@ -68,7 +69,7 @@ void ServingMonitor::update_health_states(const std::vector<WorkerIndex>& worker
   stall_timer_.set_widespread(is_majority(blocked_count, holder_indexes.size()) ||
                               is_majority(late_probe_count, worker_indexes.size()));
   // Otherwise replacing any one holder would gain little.
-  const bool can_limit_job = fetching_surplus > 0 && worker_indexes.size() > 1 &&
+  const bool can_limit_job = fetching_surplus > 0 && has_several_workers_ &&
                              !stall_timer_.is_widespread() &&
                              !is_majority(saturated_count, holder_indexes.size());
 
@@ -111,8 +112,8 @@ void ServingMonitor::report_delay(WorkerIndex index, Instant start_time, bool is
       holder.is_probe_late &&
       context_.get_now() - holder.probe_late_since >= kPolicy.slow_confirmation_time &&
       has_recent_heartbeat(holder);
-  if (stall_timer_.get_elapsed_time(start_time) <= timeout || !(is_stall || is_probe_late) ||
-      !try_attribute_stall(start_time)) {
+  if (stall_timer_.get_elapsed_time(start_time) <= timeout ||
+      !(is_stall || (is_probe_late && has_several_workers_)) || !try_attribute_stall(start_time)) {
     return;
   }
   if (!is_stall) return mark_slow(holder, {.duration = context_.get_now() - start_time});

@@ -82,6 +82,7 @@ class ServingMonitor {
   // Of the first attributed stall since any holder last delivered.
   std::optional<Instant> unconfirmed_stall_time_;
   bool is_delaying_reducers_ = false;
+  bool has_several_workers_ = false;  // Slowness is relative.
 };
 
 }  // namespace rangesort::scheduler
