@@ -451,7 +451,11 @@ void MapStage::update_need(uint32_t index) {
   bool has_lost_run = false;
   for (const auto& [name, stored_bytes] : entry.stored_bytes_by_run) {
     const Need run_need = compute_run_need(name, tasks_.is_running(index));
-    if (run_need != Need::kNone) missing_names.push_back(name);
+    // A map that must read the split anyway saves the later move of a run that is at risk.
+    if (run_need != Need::kNone ||
+        (!entry.is_mapped && runs_.get_availability(name) == Availability::kAtRisk)) {
+      missing_names.push_back(name);
+    }
     need = std::max(need, run_need);
     const std::optional<WorkerIndex> holder = runs_.find_best_holder(name);
     has_lost_run |= runs_.get_availability(name) == Availability::kLost;

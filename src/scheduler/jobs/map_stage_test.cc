@@ -32,22 +32,67 @@ TEST(RunLossTest, RepeatedLossesWithoutAnAcceptedRangeFailTheJob) {
   EXPECT_EQ(scenario.get_status().error().code(), "scratch_failed");
 }
 
+constexpr uint32_t kRecordSize = 100;
+
+// The job has one split, without a result.
+proto::PersistentState create_stream_job(uint64_t estimated_record_count) {
+  proto::PersistentState state;
+  proto::JobRecord& job = *state.add_jobs();
+  job.set_job_id("job");
+  job.mutable_request()->set_key("0:10");
+  job.mutable_request()->set_record_size(kRecordSize);
+  job.mutable_plan()->set_slot_bytes(kMiB);
+  job.set_phase(proto::MAP);
+  proto::InputFile file;
+  file.set_compression(proto::COMPRESSION_ZSTD);
+  file.set_size_bytes(estimated_record_count * kRecordSize);
+  proto::set_pinned_inputs(job, {file});
+  job.add_splits()->set_file_count(1);
+  return state;
+}
+
+TEST(MapTaskTest, MapThatMustReadItsSplitSkipsNoRunOfASlowHolder) {
+  for (const bool is_holder_slow : {false, true}) {
+    Context context({}, create_stream_job(10), /*now_ms=*/1'800'000'000'000);
+    Cluster cluster(context);
+    for (const SessionId session_id : {1, 2}) {
+      proto::Hello hello;
+      hello.set_worker_id(std::to_string(session_id));
+      cluster.health.handle_connected(cluster.workers.connect_worker(session_id, hello));
+    }
+    const Instant query_start_time = context.get_now();
+    for (int count = 0; count < 20; ++count) {
+      context.set_time(convert_to_unix_ms(context.get_now() + kPolicy.heartbeat_interval));
+      for (const Worker& worker : cluster.workers.get_workers()) {
+        proto::WorkerMessage message;
+        message.mutable_heartbeat()->set_is_scratch_probe_late(is_holder_slow && worker.index == 0);
+        cluster.health.handle_message(worker, message);
+      }
+      cluster.health.get_serving().report_delay(0, query_start_time, /*is_stall=*/false);
+      cluster.health.update_states([](WorkerIndex) { return true; });
+    }
+    ASSERT_EQ(cluster.health.get_health(0).state == HealthState::kSlow, is_holder_slow);
+
+    proto::JobDetails details;
+    ExecutionContext execution(context, cluster, context.get_state().jobs(0), details);
+    MapStage maps(execution, {});
+    proto::WorkerMessage message;
+    message.mutable_inventory()->add_runs()->set_name(1);
+    maps.handle_worker_message(cluster.workers.get_worker(0), message);
+    maps.update_needs();
+    maps.get_tasks().start_attempt(cluster.workers.get_worker(1), 0);
+    const std::vector<Effect> effects = context.take_effects();
+    const proto::Task& task = std::get<SendMessage>(effects.back()).message->task();
+    ASSERT_TRUE(task.has_map());
+    EXPECT_EQ(task.map().skipped_run_names().empty(), is_holder_slow);
+  }
+}
+
 TEST(MapBudgetTest, StreamCountsWithTheSmallerOfItsEstimatedAndTrueSize) {
-  constexpr uint32_t kRecordSize = 100;
   constexpr uint64_t kEstimatedCount = 1000;
   for (const uint64_t record_count : {10, 10'000}) {
-    proto::PersistentState state;
-    proto::JobRecord& job = *state.add_jobs();
-    job.mutable_request()->set_key("0:10");
-    job.mutable_request()->set_record_size(kRecordSize);
-    job.mutable_plan()->set_slot_bytes(kMiB);
-    job.set_phase(proto::MAP);
-    job.set_job_id("job");
-    proto::InputFile file;
-    file.set_compression(proto::COMPRESSION_ZSTD);
-    file.set_size_bytes(kEstimatedCount * kRecordSize);
-    proto::set_pinned_inputs(job, {file});
-    job.add_splits()->set_file_count(1);
+    const proto::PersistentState state = create_stream_job(kEstimatedCount);
+    const proto::JobRecord& job = state.jobs(0);
     Context context({}, state, /*now_ms=*/0);
     Cluster cluster(context);
     proto::JobDetails details;
