@@ -238,6 +238,7 @@ void LossMonitor::update_absence(Node node) {
     if (absence_ms + kSampleIntervalMs < kWorkLossTimeoutMs) continue;
     worker.absent_epochs.insert(epoch);
     if (previous_epochs.contains(epoch)) continue;
+    world_.waste.handle_session_end(node);  // Results that are still in transit are lost alike.
     record_attempt_losses(node);
     record_run_losses(node);
   }
