@@ -15,16 +15,34 @@ test that fails without it.
 |---|---|---|
 | 13005129 | A submission to a running preparation queued the job again, which aborted all maps. One had just finished without storing a run, so its split was read again. | Fixed in 8fb3984: the execution restarts and adopts its maps. |
 | 14009394, 14010150 | A preparation omitted a bad file. The restart forgot that another file had changed, and attempted its splits again with the stale version. | Fixed in abe4692: it keeps those failures. |
-| 13029849 | Six backups. The budget was twice a stream's estimate of 147 MiB, although its map had finished and the whole input was 79 MiB. | Fixed in ab0cad9: a smaller true size replaces the estimate. |
+| 13029849 | Six backups. The budget was twice a stream's estimate of 147 MiB, although its map had finished and the whole input was 79 MiB. | Fixed in ab0cad9 and 2c93dc8: a smaller true size replaces the estimate. |
 | 13022050, 14005598 | Moves of a holder's runs, 3.5 s into a stall of its disk. The network had delayed its query for the rest of the 5 s. | Fixed in 776d04f: the probe must stay late for 3 s. |
 | 13044973 | The same moves, 1.1 s after the disk had recovered. The confirmation ran on while heartbeats were delayed. | Fixed in 6bc085c: a verdict needs a heartbeat of the last 0.8 s. |
 | 13022698 | The same moves, with all disks equally slow. The holder's reads waited behind the writeback of two reruns. | Fixed in 6c9e9e4: it is not compared until a disk of the median rate would have written them. |
 | 13011026 | Reruns for three healthy holders. Of four reducers on a cut-off host, two had reported up to 32 holders, and two only the three whose slices they lacked. Four reducers outnumbered three holders. | Fixed in d245e45: a reducer that is in more failed connections than a holder is no evidence against it. |
 | 413785, 12044056, 13025476 | A new leader aborted the moves of a slow holder's runs, and began them again. | Fixed in 9788ccf: a predecessor's reruns finish. |
 | 14008138 | Reruns for a holder that had been unreachable for 40 s. The log was lost meanwhile, and the checker had credited the loss to the forgotten job, whose runs the new one adopted. | The checker's; corrected in 4e313f6. |
-| 12049960, 15010692 | A leader that was being replaced began the moves for a stalled holder, and they failed on a changed file. Its successor read the new version, skipped the stored runs, and moved them once it had found the holder slow itself. | Stays: the cost of a takeover beside a slow machine. The file's change only makes the first move fail. |
+| 12049960 | A leader began the moves for a stalled holder, and they failed on a changed file. Its successor read the new version, skipped the stored runs, and moved them once it had found the holder slow itself. | Stays: the cost of a takeover beside a slow machine. The file's change only makes the first move fail. |
 | 401005 | One of two workers was 2 s late at the onset of CPU saturation. | Stays: the cost of a machine that seems paused. The 2 reruns are within the budget, but above 1%. |
 | 12021528 | After all disks slowed down fivefold, idle holders kept their earlier rates, and two busy ones seemed slow. | Stays: the cost of slow machines. The seed passes now, but only because its timing has shifted. |
+
+## New seeds
+
+Three runs during these changes had 60,000 seeds, no wrong output, and 8 failures: 15,000 from 15000000,
+30,000 from 16000000, and on 4fcb8ff 15,000 from 17000000. Seeds 4601, 15021310, 15039451 and 15059807 are
+from other runs.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 15010303 | The first fix of 13029849; see the wrong guesses | Fixed in 2c93dc8 |
+| 16027136 | All disks stalled. The only responsive worker was found slow for a late query, and its runs moved when the other returned. | Fixed in 41e4521 |
+| 16008754 | A file was read again, and its maps skipped the runs of a holder that was known to be slow. Their moves read it once more. | Fixed in 4fcb8ff: those maps store them. |
+| 15039451, 15059807 | A map that stored nothing finished on a worker that was cut off from the coordinator. The checker knew the loss of such a result with a session, but not after 6 s of absence. | The checker's; corrected in 21bd65a. |
+| 15010692, 15021310, 16025567 | As 12049960 | Stay: the cost of a takeover beside a slow machine |
+| 16016521 | A holder was unreachable for 5.4 s, and again 0.3 s later. The reports add the two up, and the checker does not. | Stays: the cost of a cut-off machine |
+| 4601 | A rerun ended on a slow holder just after its disk had improved from 20 to 4 times slower, and moved while the verdict lasted. | Stays: the cost of a slow machine |
+| 17004423 | Scratch stayed full, and the job was resumed three times. Before each failure, it read all unmapped splits to look for bad files (0bc2528). | Stays: one read of those splits for each resumption. It concerns neither a machine nor an input change. |
+| 17006330 | Not the budget: still reducing after 900 s, on disks that stay 20 times slower. It also fails on 61e9e48. | Stays: the cost of slow machines |
 
 ## What each change costs
 
@@ -44,6 +62,8 @@ the checker knows no loss.
 | A predecessor's reruns finish | 61,602 | 3,750 | 136,980 |
 | Unrelated changes of dispatch and input (4e313f6) | 61,896 | 3,656 | 132,726 |
 | Only a smaller true size replaces the estimate | 61,823 | 3,403 | 132,208 |
+| The only worker is never slow for a query | 61,824 | 3,403 | 132,208 |
+| A new version's map stores a slow holder's runs | 61,824 | 3,403 | 132,208 |
 
 The first change saves 9% of all repeated work. Optional work rises with it, probably because the
 checker no longer counts every running map as lost at such a submission, which had hidden later backups.
