@@ -534,29 +534,26 @@ TEST(ServingTest, StalledMajorityIsReplacedByTheRestOnlyAfterMinutes) {
 }
 
 TEST(ServingTest, LateQueryMakesAHolderSlowOnlyAfterAsLongAStallAndBesideAnotherWorker) {
-  Context context({}, {}, /*now_ms=*/1'800'000'000'000);
-  ServingMonitor serving(context);
-  const Instant query_start_time = context.get_now();
-  proto::Heartbeat heartbeat;
-  std::vector<WorkerIndex> worker_indexes = {0, 1};
-  const auto report_delay_for = [&](Duration duration) {
-    for (; duration.count() > 0; duration -= kPolicy.heartbeat_interval) {
-      context.set_time(convert_to_unix_ms(context.get_now() + kPolicy.heartbeat_interval));
-      serving.add_heartbeat(0, heartbeat);
-      serving.update_health_states(worker_indexes, {0});
-      serving.report_delay(0, query_start_time, /*is_stall=*/false);
-    }
-  };
-  report_delay_for(10s);
-  heartbeat.set_is_scratch_probe_late(true);  // The disk stalled 2 s before.
-  report_delay_for(2s);
-  EXPECT_FALSE(serving.is_late(0));
-  worker_indexes = {0};  // The only worker is never slow.
-  report_delay_for(2s);
-  EXPECT_FALSE(serving.is_late(0));
-  worker_indexes = {0, 1};
-  report_delay_for(kPolicy.heartbeat_interval);
-  EXPECT_TRUE(serving.is_late(0));
+  for (const std::vector<WorkerIndex>& worker_indexes : {std::vector<WorkerIndex>{0}, {0, 1}}) {
+    Context context({}, {}, /*now_ms=*/1'800'000'000'000);
+    ServingMonitor serving(context);
+    const Instant query_start_time = context.get_now();
+    proto::Heartbeat heartbeat;
+    const auto report_delay_for = [&](Duration duration) {
+      for (; duration.count() > 0; duration -= kPolicy.heartbeat_interval) {
+        context.set_time(convert_to_unix_ms(context.get_now() + kPolicy.heartbeat_interval));
+        serving.add_heartbeat(0, heartbeat);
+        serving.update_health_states(worker_indexes, {0});
+        serving.report_delay(0, query_start_time, /*is_stall=*/false);
+      }
+    };
+    report_delay_for(10s);
+    heartbeat.set_is_scratch_probe_late(true);  // The disk stalled 2 s before.
+    report_delay_for(2s);
+    EXPECT_FALSE(serving.is_late(0));
+    report_delay_for(2s);
+    EXPECT_EQ(serving.is_late(0), worker_indexes.size() > 1);
+  }
 }
 
 TEST(ServingTest, OutdatedHeartbeatDoesNotConfirmASlowHolder) {
