@@ -45,7 +45,7 @@ Its failure is the same seed in which MinIO went away.
 | 5 | Found by reading: a denied listing of `OUTPUT-late-*` gave only a notice, so a late file could be sorted twice. | Refused, unless with `keep` |
 | 6 | After the fix of 1, an outage that hit one unread file still omitted it, and two files with bad sectors failed the job. | [Another file must be readable](storage-errors.md#an-outage-or-an-unreadable-file). |
 | 7 | A skipped copy with reordered records gave the nightly script exit status 4 on every repetition. Its job said that the file no longer exists, as for an unreadable directory. | The job cancels itself with the reason `all_sorted`. The directory gives `input_unreadable`. |
-| 8 | A bad stream's runs exhausted scratch that sufficed for the good files. | [The job looks for bad files first](scratch.md#runs-of-a-bad-file). |
+| 8 | A bad stream's runs exhausted scratch that sufficed for the good files. | It stays [a limit](scratch.md#runs-of-a-bad-file); the fix was reverted. |
 | 9 | An expired preparation kept the state `prepared`. | `cancelled` |
 | 10 | `sort --config` refused `prepare = false` and `priority`. | Accepted |
 | 11 | After a repair, the nightly script printed the first output's warnings. | It reports only what all outputs lack. |

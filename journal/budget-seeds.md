@@ -41,7 +41,7 @@ from other runs.
 | 15010692, 15021310, 16025567 | As 12049960 | Stay: the cost of a takeover beside a slow machine |
 | 16016521 | A holder was unreachable for 5.4 s, and again 0.3 s later. The reports add the two up, and the checker does not. | Stays: the cost of a cut-off machine |
 | 4601 | A rerun ended on a slow holder just after its disk had improved from 20 to 4 times slower, and moved while the verdict lasted. | Stays: the cost of a slow machine |
-| 17004423 | Scratch stayed full, and the job was resumed three times. Before each failure, it read all unmapped splits to look for bad files (0bc2528). | Stays: one read of those splits for each resumption. It concerns neither a machine nor an input change. |
+| 17004423 | Scratch stayed full, and the job was resumed three times. Before each failure, it read all unmapped splits to look for bad files (0bc2528). | Fixed: that commit was [reverted](scratch.md#runs-of-a-bad-file). |
 | 17006330 | Not the budget: still reducing after 900 s, on disks that stay 20 times slower. It also fails on 61e9e48. | Stays: the cost of slow machines |
 
 ## What each change costs

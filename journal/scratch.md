@@ -30,6 +30,8 @@ Inventory, deletion and `statvfs` run on a maintenance thread. Heartbeats read c
 
 ## Runs of a bad file
 
-A stream is known to be bad only at its end, and its runs stayed until all maps had finished. So a job with `--max-bad-files` failed with `scratch_exhausted` although its good files fitted.
+A stream is known to be bad only at its end, and its runs stay until all maps have finished. So a job with `--max-bad-files` can fail with `scratch_exhausted` although its good files fit.
 
-Deleting the runs when their map fails was rejected. It misses a stream that fills scratch before its end, and the finished splits of a raw file. Instead, where the shortage would fail a job that may omit files, the remaining maps read their files and store nothing. A bad file is then omitted as usual, which deletes its runs and restarts the maps. Without one, the job fails as before. The cost is one read of the remaining input, only in a job that would have failed.
+Deleting the runs when their map fails was rejected. It misses a stream that fills scratch before its end, and the finished splits of a raw file.
+
+0bc2528 built the alternative, with its tests: before the shortage fails a job that may omit files, the remaining maps read their files and store nothing. It was **reverted**. Where scratch is simply too small, the operator learnt that only after a read of all remaining input, and again after each resumption, which exceeded the budget in simulator seed 17004423. So scratch must hold the runs of all listed files, bad ones included.

@@ -7,7 +7,6 @@ import pytest
 
 from support.checker import check_no_output, check_output, read_manifest
 from support.inputs import InputTree
-from support.records import RECORD_SIZE, make_random_records
 from support.s3_proxy import insert_s3_proxy, make_error_action
 
 on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
@@ -88,26 +87,3 @@ def test_two_files_with_bad_sectors_are_omitted(cluster, tree):
     job = tree.sort(["in"], "day", PATHS[2:], OPTIONS)
     assert list_omitted_urls(job) == bad_urls
     assert "(INJECTED)" in trace_path.read_text()
-
-
-@pytest.mark.parametrize("stream_megabytes, is_truncated", [(15, True), (40, True), (40, False)],
-                         ids=["fits_alone", "exceeds_scratch", "intact"])
-def test_scratch_must_hold_only_the_good_files(cluster, stream_megabytes, is_truncated):
-    tree = InputTree(cluster)
-    good_count = 12 * 10**6 // RECORD_SIZE
-    records = make_random_records(good_count + stream_megabytes * 10**6 // RECORD_SIZE)
-    tree.write_records("in/good.dat", records[:good_count])
-    tree.write_records("in/stream.dat.zst", records[good_count:])
-    if is_truncated:
-        content = tree.storage.read_file("in/stream.dat.zst")
-        tree.storage.write_file("in/stream.dat.zst", content[:-30])
-    job = tree.create_job(["in"], paths=["in/good.dat"], options=OPTIONS).replace(key="0:10")
-    result = cluster.run_command(
-        "sort", *job.get_options(), "--json", "--workers", 1, "--memory", "32MiB",
-        "--scratch-limit", "20MB", expected_status=0 if is_truncated else 1)
-    if is_truncated:
-        check_output(job)
-        assert list_omitted_urls(job) == [tree.get_url("in/stream.dat.zst")]
-    else:
-        assert json.loads(result.stdout)["error"]["code"] == "scratch_exhausted"
-        check_no_output(job)

@@ -20,14 +20,10 @@ Duration ExecutionContext::get_membership_age() const {
          std::max(workers.get_last_join_time(), workers.get_last_departure_time());
 }
 
-bool ExecutionContext::may_get_more_workers() const {
-  const size_t expected_count = job.request().expected_worker_count();
-  return (expected_count == 0 || cluster.workers.get_connected_count() < expected_count) &&
-         get_membership_age() < kPolicy.shortage_timeout;
-}
-
 void ExecutionContext::report_shortage(proto::JobError cause) {
-  if (!may_get_more_workers()) {
+  const size_t expected_count = job.request().expected_worker_count();
+  if ((expected_count > 0 && cluster.workers.get_connected_count() >= expected_count) ||
+      get_membership_age() >= kPolicy.shortage_timeout) {
     error = std::move(cause);
   } else {
     shortage = "waiting for more workers, memory or scratch: " + cause.message();

@@ -16,7 +16,6 @@ struct ExecutionContext {
   ExecutionContext(Context& context, Cluster& cluster, const proto::JobRecord& job,
                    proto::JobDetails& details);
 
-  bool may_get_more_workers() const;
   // Fails the job if more workers are not to be expected. Otherwise only sets `shortage`, and the
   // caller reports it again while it lasts.
   void report_shortage(proto::JobError cause);

@@ -371,35 +371,6 @@ TEST_F(InputSealTest, PossibleOutageOmitsNothing) {
   }
 }
 
-TEST_F(InputSealTest, FullScratchFailsTheJobOnceACheckHasFoundNoBadFile) {
-  get_job().mutable_request()->mutable_input_options()->set_max_bad_file_count(1);
-  get_job().mutable_request()->set_expected_worker_count(1);
-  start_maps(2);
-  fail_attempts(proto::MAP_TASK, proto::TaskFailure::SCRATCH_FULL);
-  const proto::Task check = take_task(proto::MAP_TASK);
-  EXPECT_TRUE(check.map().writes_no_runs());
-  proto::TaskResult result;
-  *result.mutable_split() = create_result(check.map().split_id(), kRecordedDigest);
-  result.mutable_split()->set_version_hash(check.map().version_hash());
-  finish_task(check, result);
-  EXPECT_EQ(get_job().error().code(), "scratch_exhausted");
-  EXPECT_EQ(get_job().mapped_splits_size(), 2);
-}
-
-TEST_F(InputSealTest, FullScratchDeletesTheRunsOfABadFileAndMapsContinue) {
-  get_job().mutable_request()->mutable_input_options()->set_max_bad_file_count(1);
-  get_job().mutable_request()->set_expected_worker_count(1);
-  start_maps(1);
-  fail_map(proto::TaskFailure::INPUT_MALFORMED);
-  fail_attempts(proto::MAP_TASK, proto::TaskFailure::SCRATCH_FULL);
-  finish_task(take_task(proto::MAP_TASK), {});
-  answer_listing({file_0, file_1});
-  answer_operation(Kind::kPrepare);
-  run_for(kPolicy.max_retry_delay);
-  EXPECT_THAT(stored_runs, IsEmpty());
-  EXPECT_FALSE(take_task(proto::MAP_TASK).map().writes_no_runs());
-}
-
 TEST_F(InputSealTest, RerunWithTheSealedRecordsNeedsNoVersion) {
   start_rerun();
   const proto::Task task = take_task(proto::MAP_TASK);

@@ -112,9 +112,7 @@ void MapStage::fill_task(proto::Task& task) const {
   task.mutable_attempt()->set_task_hash(compute_task_hash(index));
   proto::MapTask& map = *task.mutable_map();
   map = job_.create_map_task(entry.split, catalog_.get_extents(index));
-  // A check must not be logged as a result, whose runs would have no stored sizes.
-  map.set_version_hash(scratch_error_ ? 0 : entry.version_hash);
-  map.set_writes_no_runs(scratch_error_.has_value());
+  map.set_version_hash(entry.version_hash);
   map.set_ignores_versions(proto::is_sealed(job_.job));
   map.set_needs_compression(needs_compression_);
   for (const std::string& url : task_states_[index].reference_urls) map.add_reference_urls(url);
@@ -290,13 +288,6 @@ bool MapStage::has_other_host(uint32_t index) const {
   });
 }
 
-void MapStage::handle_success(const Attempt& attempt, const proto::TaskResult& /*result*/) {
-  inherited_rerun_indexes_.erase(attempt.identity.index());
-  if (!scratch_error_) return;
-  task_states_[attempt.identity.index()].is_checked = true;
-  update_need(attempt.identity.index());
-}
-
 bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
                               bool is_final) {
   const uint32_t index = attempt.identity.index();
@@ -330,23 +321,11 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
     if (cause == Failure::INPUT_UNREADABLE) job_.cluster.health.clear_histories(proto::MAP_TASK);
     handle_input_failure(index, failure);
   } else if (cause == Failure::SCRATCH_FULL) {
-    handle_full_scratch(proto::convert_to_job_error(failure, worker.get_id()));
+    job_.report_shortage(proto::convert_to_job_error(failure, worker.get_id()));
   } else {
     return true;
   }
   return false;
-}
-
-void MapStage::handle_full_scratch(proto::JobError error) {
-  if (scratch_error_) return;
-  const proto::JobRequest& request = job_.job.request();
-  const bool may_omit_files = request.prepare() || request.input_options().max_bad_file_count() > 0;
-  if (!may_omit_files || proto::is_sealed(job_.job) || job_.may_get_more_workers()) {
-    return job_.report_shortage(std::move(error));
-  }
-  job_.shortage = "looking for bad files, whose runs may fill scratch: " + error.message();
-  scratch_error_ = std::move(error);
-  for (uint32_t index = 0; index < task_states_.size(); ++index) update_need(index);
 }
 
 void MapStage::handle_input_failure(uint32_t index, const proto::TaskFailure& failure) {
@@ -371,7 +350,6 @@ MapStage::FailuresByTaskHash MapStage::export_input_failures() const {
 }
 
 bool MapStage::has_read_all_splits() const {
-  if (scratch_error_) return tasks_.get_required_count() == 0;
   return catalog_.get_unmapped_count() <= input_failures_.size() &&
          std::cmp_equal(catalog_.get_unmapped_count(),
                         std::ranges::count_if(input_failures_, [&](const auto& entry) {
@@ -468,8 +446,7 @@ void MapStage::update_need(uint32_t index) {
   if (need == Need::kNone) input_failures_.erase(index);
   if (inherited_rerun_indexes_.contains(index)) need = std::max(need, Need::kOptional);
   const bool has_input_failure = input_failures_.contains(index);
-  const bool is_checked = scratch_error_ && (entry.is_mapped || task_states_[index].is_checked);
-  tasks_.set_need(index, has_input_failure || is_checked ? Need::kNone : need);
+  tasks_.set_need(index, has_input_failure ? Need::kNone : need);
   if (tasks_.get_required_count() == 0) job_.shortage.clear();
   if (has_input_failure && has_lost_run && job_.job.phase() == proto::REDUCE &&
       !job_.needs_restart) {
@@ -500,11 +477,6 @@ void MapStage::update_needs() {
     for (uint32_t index = 0; index < task_states_.size(); ++index) indexes.insert(index);
   }
   for (const uint32_t index : indexes) update_need(index);
-  const auto has_bad_file = [](const auto& entry) { return !entry.second.bad_files().empty(); };
-  if (scratch_error_ && has_read_all_splits() &&
-      std::ranges::none_of(input_failures_, has_bad_file)) {
-    job_.error = scratch_error_;
-  }
 }
 
 }  // namespace rangesort::scheduler

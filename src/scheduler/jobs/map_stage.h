@@ -16,8 +16,6 @@ namespace rangesort::scheduler {
 // Gets a result for every split, and keeps every run available until all ranges are accepted. A map
 // is required while its split has no result, or one of its runs has only lost copies. It relocates
 // runs from a draining or slow holder, and is optional if a run's one copy is at risk.
-// Before full scratch fails a job that may omit bad files, the remaining maps only check their
-// files, since the good ones may fit.
 // Requires: the job has a plan, and its splits stay the same.
 class MapStage final : public Stage {
  public:
@@ -31,7 +29,9 @@ class MapStage final : public Stage {
   TaskSet* find_tasks() override { return &tasks_; }
   void handle_tick() override;
   std::optional<uint32_t> find_task(const proto::Attempt& identity) const override;
-  void handle_success(const Attempt& attempt, const proto::TaskResult& result) override;
+  void handle_success(const Attempt& attempt, const proto::TaskResult& /*result*/) override {
+    inherited_rerun_indexes_.erase(attempt.identity.index());
+  }
   bool handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
                       bool is_final) override;
 
@@ -39,7 +39,7 @@ class MapStage final : public Stage {
   const InputFailures& get_input_failures() const { return input_failures_; }
   FailuresByTaskHash export_input_failures() const;
   const proto::Split& get_split(uint32_t index) const { return catalog_.get_entry(index).split; }
-  // Whether every split has a result or an input failure, or has been checked.
+  // Whether every split has a result or an input failure.
   bool has_read_all_splits() const;
   // Returns the share of the input's bytes that have been mapped.
   double compute_progress() const;
@@ -71,7 +71,6 @@ class MapStage final : public Stage {
     std::vector<RunName> missing_names;  // Increasing: the known runs that it must store.
     std::set<uint32_t> unreadable_host_indexes;
     std::vector<std::string> reference_urls;  // For the last file that was unreadable.
-    bool is_checked = false;  // An attempt has succeeded since scratch_error_ was set.
   };
 
   TaskSet::Policy create_policy();
@@ -84,7 +83,6 @@ class MapStage final : public Stage {
   void handle_result(const Worker& worker, const proto::TaskResult& result);
   bool has_other_host(uint32_t index) const;
   void handle_input_failure(uint32_t index, const proto::TaskFailure& failure);
-  void handle_full_scratch(proto::JobError error);
   void check_arena_sizes();
   bool has_available_copy(RunName name) const;
   bool is_rerun_faster_than_waiting(WorkerIndex holder);
@@ -100,8 +98,6 @@ class MapStage final : public Stage {
   std::map<uint64_t, uint32_t> indexes_by_task_hash_;
   InputFailures input_failures_;
   InputFailures arena_failures_;  // The last ARENA_TOO_SMALL of each map.
-  // Once set, maps store no runs. It fails the job unless they find a bad file.
-  std::optional<proto::JobError> scratch_error_;
   bool are_runs_required_ = true;
   std::set<uint32_t> delayed_indexes_;
   std::set<uint32_t> inherited_rerun_indexes_;
