@@ -576,3 +576,38 @@ All rows of the fifth audit's table "The restored checks" still hold, by reading
 | `test_each_record_is_merged_once…` | Six listings fail | Stricter: it asserts each fault. |
 | Four fuzzers | More structures and checks | Stricter |
 | `ScanAndSamplesMatchWrittenRecords`, `ChecksumStagingTest`, `JsonDocumentTest`, `test_map_side_merge_is_stable` | Follow an interface | Yes |
+
+## Tenth audit: 0da8ffd, and the commits from 61e9e48 to df3575d
+
+A model that wrote none of them read each change to an existing test, and the product changes for
+wrong results, hangs and wrong fencing. The restoration is its own.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `lost-host` (70d6168) | Always host 1; the limit is 17 reruns instead of 16 | Stricter: the reruns must equal that host's runs, which are 17 in seed 21. |
+| Simulator: inherited losses (4e313f6) | A job that adopts a run set is credited with its lost runs | Looser, justified: those reruns are required. The credit repeats if a run set returns to an earlier job, which happened once in 4,000 seeds. |
+| Simulator: results without runs (21bd65a) | Also lost after 6 s of absence | Looser, justified: only for a result that was never logged, at the timeout that loses all other work. |
+| `InputSealTest`, two tests of EIO (49d2978) | Follow the new rule | Stricter: an outage that hits one file must omit nothing. |
+| `test_shared_mounts.py` | Two tests also run on sshfs | Stricter. The unionfs options are the same. |
+| `test_memory_is_bounded_for_each_input_file`, the expired preparation | More commands within the same bound; the state | Stricter |
+| `MapBudgetTest` (2c93dc8) | A smaller budget | Stricter |
+| `LateQueryMakesAHolderSlow…` (41e4521) | Expected the verdict one heartbeat later | Looser, not justified. Restored. |
+| Three tests of 0bc2528 (df3575d) | Deleted | Justified: their feature was reverted, and the runbook states the limit. |
+| Three scenario helpers, `read_inventory`, `digest_files` | Follow an interface | As strict |
+
+With both new credits, `tests/planted_bugs/run.sh` detected all 12 planted bugs on 1aebf4a.
+
+The product changes showed no defect:
+
+| Change | Why it is safe |
+|---|---|
+| A standby yields (ee88f33) | It retries after the next idle period, which a dead or blocked leader cannot interrupt. |
+| EPERM as EEXIST (b8049cf) | Only if the target exists. The log then compares the content. |
+| Versions across hosts (0508b93, 818eb39) | Only the second is compared if one side has no more. The seal compares listings exactly. |
+| Hashes in `--exclude-sorted` (44708ed) | Each has 64 bits, and a known copy needs the same URL, version and size. |
+| A denied file counts as sorted (f6bc1c9) | It misses only a rewrite that keeps the size, inode and modification time, and is unreadable. The manual lacked the rule. |
+| A restart at a submission (8fb3984, abe4692) | A running job always has an execution. Inherited maps and failures are matched by split and version. |
+| Divided ranges (8f6eb11) | Only a seal with another hash sets a plan, and that clears the accepted ranges. No fault test is large enough to divide. With a divisor of 2 forced for small jobs, 245 process tests and 6,000 seeds gave no new failure; 4,000 of those seeds divided 139 times. |
+
+The new process tests passed 4 times at normal load, and 3 times with 4 at once on 2 cores. The 35 short
+cases passed 6 more times with 8 at once on 2 cores.
