@@ -308,6 +308,8 @@ uniform overloads, 5 of 213,127 maps reran.
 
 ## The seeds that stayed
 
+[Budget seeds](budget-seeds.md) has the later outcome of those that stay here.
+
 | Seeds | Cause | Outcome |
 |---|---|---|
 | 12014628 | A slow submission replaced a stopped job's input by its older listing. On real processes, the output then lacked a file that a preparation had sorted, and the job reported it as removed. | Fixed in 9c845d8: an inspection that a newer listing has overtaken is repeated, as it already was after a publication |
@@ -318,9 +320,8 @@ uniform overloads, 5 of 213,127 maps reran.
 | 12021528 | Idle holders keep their rates from before a general slowdown | Stays: behind one slow holder, the others are idle too |
 
 `paused-inventory` passed 1,000 seeds. `lost-host` failed 7 of 200, each with 17 reruns against its limit
-of 16. In six, the destroyed host held 17 runs, so the scenario now picks a host with 16. Seeds 100 and
-156 still have 17. In seed 100, one rerun never arrived: it was assigned while three of the dead host's
-workers were not yet suspect. Seed 156 was not traced again.
+of 16. In six, the destroyed host held 17 runs. In seed 100, one rerun never arrived: it was assigned while
+three of the dead host's workers were not yet suspect. [Both are resolved](#dispatch-and-backups).
 
 ## Removing rules
 
@@ -344,19 +345,94 @@ should go only after a comparison on VMs.
 
 ## Seeds 13000000 to 13049999
 
-On bbf2e8e they had no wrong output, and 10 failures, none of which is fixed. In the seeds with only
+On bbf2e8e they had no wrong output, and 10 failures. The next section treats the three timeouts, and
+[budget seeds](budget-seeds.md) the others. In the seeds with only
 uniform overloads, none of 224,758 maps reran. `tests/planted_bugs/run.sh` detected all 12 bugs in one run
 of the same commit. Seven of the seeds also fail on ebebd32; 13022050, 13025476 and 13046440 do not.
 
 | Seeds | Check | Cause, as far as known |
 |---|---|---|
 | 13004145 | 900 s to finish | Still reducing on slow disks. With a longer timeout it succeeds at 1,017 s. |
-| 13011416 | The same | One map, probably a stream, and its backup ran behind links that stay 20 times slower. It succeeds at 1,911 s. |
+| 13011416 | The same | A stream and its backup both ran on processors that stay 20 times slower. It succeeds at 1,911 s. |
 | 13046440 | The same | One of two maps ran on a slowed worker, and the other failed. Without a finished map there is no median, and so no backup. It succeeds at 5,388 s. |
 | 13025476 | Budget | Probably as 413785: two takeovers during the moves |
 | 13022050, 13022698, 13044973 | Budget | A holder was found slow, and the checker did not count its runs as lost. Which of them is right is not known. |
 | 13011026 | Budget | Reruns for holders that were found unreachable; not diagnosed |
 | 13005129, 13029849 | Budget | Repeated maps after input changes; not diagnosed. In the second, the log had reserved 13 times the checker's budget. |
 
-Seeds 14000000 to 14029999 on 91e7027 had no wrong output and no timeout. Four exceeded the budget, and are
-not diagnosed: 14005598, 14008138, 14009394 and 14010150.
+Seeds 14000000 to 14029999 on 91e7027 had no wrong output and no timeout. Four [exceeded the
+budget](budget-seeds.md): 14005598, 14008138, 14009394 and 14010150.
+
+## Dispatch and backups
+
+The sums are over seeds 1 to 2,000: simulated seconds until all jobs have succeeded, and the bytes that the
+checker counts as optional. Any change shifts the later faults of a seed, which alone moves the first by
+a few tenths of a percent and the second by several percent. None of these seeds failed.
+
+| Scheduler | Seeds that changed | Seconds | Optional GB | Seed 13046440 | Seed 13011416 |
+|---|---|---|---|---|---|
+| 61e9e48 | | 61,801 | 3.09 | 5,388 s | 1,911 s |
+| No task for a worker with a late heartbeat (a79a961) | 306 | 61,702 | 3.15 | 5,388 s | 1,911 s |
+| That, and trials | 110 | 61,513 | 3.13 | 334 s | 1,911 s |
+| That, and backups on fast workers instead | 259 | 61,884 | 2.99 | 5,388 s | 579 s |
+| All three (3b4aa81, before its rebase) | 263 | 61,869 | 2.99 | 334 s | 579 s |
+| Before and after suspension at a revocation (01c650d) | 0 | 61,761 | 3.69 | 334 s | 579 s |
+
+The third row was measured before trials were limited to a sole worker, which did not change the fifth. It
+also has the new order of backups after optional reruns. The last row includes other changes of main.
+
+**A rerun on the dead host.** A host's workers become suspect up to 400 ms apart. A worker whose heartbeat
+is 600 ms old now gets no task. Rating it as avoided worked too, but after a short pause of the coordinator
+all workers would tie with those that oversubscribe their hosts. `lost-host` destroys host 1 again, and
+asserts that exactly its 14 to 17 runs are recomputed. It and `paused-inventory` pass seeds 1 to 1,000.
+
+**No median** (13046440). The map took 1,000 s on its slow worker, and reducing from that holder over 4,000 s.
+
+| Option | Result |
+|---|---|
+| Extrapolate a median from running and failed attempts | Not built. It leaves the commonest case: one stream, or one late file of a prepared job. |
+| A backup as a trial (chosen) | After 30 s, if 30 s more are expected. It is aborted after 10 s unless the original needs 1.5 times as long to finish. |
+| The same for up to three workers | Two unit tests failed: two equally long reruns got a third. One of them will give a median anyway. |
+
+`slow-sole-stream` takes 45 s, where its map alone took 277 s. On real processes, with one gzip file of 300 MB
+and every scratch write of one worker delayed, the job took 37 s instead of over 150 s. With both workers
+delayed, the trial was aborted after 11 MB. That is the cost for a healthy job with one long task: one
+backup in its timeline. The budget is charged the whole task, so a trial must leave half of it, and the
+task keeps its regular backup. In seeds 2,001 to 8,000, three trials on streams thus raised the optional bytes
+from 11.2 to 14.1 GB; the time was 1.001 times as long.
+
+Still without a backup: attempts that are all slow on several workers, and a sole attempt in a job that has
+spent half of its budget. A trial that a takeover adopts is not aborted.
+
+**A backup on a slow worker** (13011416). The links had recovered; the first diagnosis was wrong. Maps prefer
+the worker with the least scratch in use, and that is the slowest. A backup now goes to the least loaded
+worker, then to another host, and then to the one that has completed the most work
+(`stream-on-slow-majority`). The duration of a worker's last attempt would be misleading: the last maps are
+the smallest.
+
+**Seed 13004145 still fails**, at 1,014 s. On 61e9e48, 37 of 38 disks stay at 1.5 MB/s and 4 ms a slice. One
+stream gives 146 runs of 315 MB in all, and the output has 912 ranges.
+
+| Work of the stream's disk | Seconds |
+|---|---|
+| Writing 315 MB | 210 |
+| Reading them | 210 |
+| Seeking to 146 × 912 slices | 533 |
+| Sum; the job took 1,005 s after its faults | 953 |
+
+So no schedule meets 900 s while one slow disk holds the stream. The limit allows for the seeks, but not for
+the bytes. Two other schedules would meet it. Worker 0 had recovered, but ran no map afterwards, so nothing
+showed that. Recomputing half of the runs on a second slow disk is a rerun under equal slowness, which the
+1% limit forbids.
+
+### Seeds from 15000000
+
+Seeds 15000000 to 15059999 ran on 3b4aa81 before its last rebase, and 15060000 to 15099999 on 01c650d. They had no
+wrong output and no timeout, and 12 failures.
+
+| Seeds | Check | Outcome |
+|---|---|---|
+| 15024255 | A job with a higher priority waited | It was submitted during another job's commit, which then revoked ranges. Priorities were compared only at a submission. Fixed in 01c650d. |
+| 15010692 | Budget | See [budget seeds](budget-seeds.md) |
+| 15021310, 15039247, 15039451, 15059807, 15070695, 15071484, 15076068 | Budget | Not diagnosed |
+| 15069759, 15071286, 15097515 | 1% limit, by one rerun | In the last two, the rerun of a deleted run became overdue during a general overload, and got a backup. One late attempt is no majority. The first two also fail on 61e9e48. Not fixed. |
