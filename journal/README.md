@@ -79,6 +79,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [budget-seeds](budget-seeds.md): simulator seeds that repeated too much work, and their causes.
 - [audit](audit.md): checking client histories against the guarantees.
 - [audit-of-promises](audit-of-promises.md): histories under faults, checked from outside.
+- [audit-of-environments](audit-of-environments.md): histories on sshfs, partitioned networks and other stores.
 - [checks](checks.md): sanitizers and CI time.
 - [test-races](test-races.md): finding and removing races in the tests.
 - [baseline](baseline.md): the first complete version, for comparisons.

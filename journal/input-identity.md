@@ -74,3 +74,4 @@ previous write kept their versions. In 5 of 12 runs the job then succeeded with 
 
 sshfs also answers listings from a cache for 20 s. With it, a mapped file that was renamed over an unmapped one
 failed the job as a duplicate, and a new file went unreported, as one does that arrives after the job.
+[The audit in real environments](audit-of-environments.md) has the fix.
