@@ -20,11 +20,17 @@ JobExecution::JobExecution(Context& context, Cluster& cluster, const proto::JobR
 }
 
 JobExecution::InheritedMaps JobExecution::take_maps() {
-  const bool keeps_failures = maps_ && job_.needs_restart && job_.job.request().prepare();
+  MapStage::FailuresByTaskHash failures =
+      maps_ ? maps_->export_input_failures() : std::move(inherited_failures_);
+  // A job that restarts itself has listed its input after these failures, unless it is a
+  // preparation. A submission retries bad files, but its listing may precede a change.
+  std::erase_if(failures, [&](const auto& entry) {
+    return job_.needs_restart ? !job_.job.request().prepare()
+                              : entry.second.cause() != proto::TaskFailure::INPUT_CHANGED;
+  });
   return {maps_ ? maps_->get_tasks().take_attempts()
                 : job_.cluster.attempts.take_attempts(inherited_group_id_),
-          std::move(inherited_results_),
-          keeps_failures ? maps_->export_input_failures() : MapStage::FailuresByTaskHash()};
+          std::move(inherited_results_), std::move(failures)};
 }
 
 void JobExecution::advance_stages() {

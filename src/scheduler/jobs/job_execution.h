@@ -24,8 +24,7 @@ class JobExecution {
     AttemptTable::AttemptList attempts;  // They continue if still needed.
     // No inventory repeats the result of a map that found its runs already stored.
     std::vector<proto::MappedSplit> results;
-    // A preparation lists its input only when it is submitted, so these maps would fail again.
-    MapStage::FailuresByTaskHash input_failures;
+    MapStage::FailuresByTaskHash input_failures;  // With the same versions, they would fail again.
   };
 
   JobExecution(Context& context, Cluster& cluster, const proto::JobRecord& job,

@@ -53,6 +53,26 @@ TEST_F(JobExecutionTest, OmittingABadFileFromAPreparationRepeatsNoMapOfAChangedF
   EXPECT_EQ(get_job().state(), proto::PREPARED);
 }
 
+// The listing of a submission may precede a change that a map has already found.
+TEST_F(JobExecutionTest, SubmissionRepeatsTheMapsOfAChangedFileOnlyWithAnotherVersion) {
+  max_task_count = 8;
+  const std::deque<proto::Task> maps = start_preparation();
+  ASSERT_EQ(maps.size(), 3);
+  proto::TaskResult changed;
+  changed.mutable_failure()->set_cause(proto::TaskFailure::INPUT_CHANGED);
+  changed.mutable_failure()->set_path(create_file(0, "").url());
+  finish_task(maps[0], changed);
+  ASSERT_THAT(aborted_attempt_ids, testing::ElementsAre(maps[1].attempt().attempt_id()));
+  ASSERT_EQ(submit_job({create_file(0, "listed"), create_file(1, "listed")}), proto::RUNNING);
+  answer_operation(Kind::kPrepare);
+  EXPECT_THAT(tasks, IsEmpty());
+
+  ASSERT_EQ(submit_job({create_file(0, "resent"), create_file(1, "listed")}), proto::RUNNING);
+  answer_operation(Kind::kPrepare);
+  ASSERT_EQ(tasks.size(), 2);
+  EXPECT_EQ(tasks[0].map().extents(0).file().version(), "resent");
+}
+
 // The successor has yet to find out why: the holder of the run may be slow or unreachable.
 TEST_F(JobExecutionTest, RerunOfAPredecessorContinuesButIsNotRepeated) {
   erase_accepted_file(1);
