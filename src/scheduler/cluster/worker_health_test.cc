@@ -447,6 +447,24 @@ TEST(ServingTest, SlowHoldersRunsMoveOnceEachBeyondTheBudget) {
   EXPECT_EQ(scenario.count_map_reruns(), 20);
 }
 
+// The commit may revoke a range, whose reduce would wait for the slow holder again.
+TEST(ServingTest, RunningMovesContinueDuringTheCommitAndNoOtherStarts) {
+  Scenario scenario(4, 10, /*ranges_per_worker=*/6);  // The last reduces are half done.
+  for (ScenarioWorker& worker : scenario.workers)
+    worker.map_duration = worker.reduce_duration = 20s;
+  stall_disk(scenario.workers[0]);
+  scenario.run_for(15s);
+  ASSERT_EQ(scenario.get_status().phase(), proto::COMMIT);
+  const uint64_t move_count = scenario.count_map_reruns();
+  ASSERT_GT(move_count, 0);
+  ASSERT_LT(move_count, 10);
+  size_t running_count = 0;
+  for (const ScenarioWorker& worker : scenario.workers) running_count += worker.tasks.size();
+  EXPECT_EQ(running_count, move_count);
+  scenario.run_for(1min);
+  EXPECT_EQ(scenario.count_map_reruns(), move_count);
+}
+
 TEST(ServingTest, OneStalledHolderIsSlowAndThenLosesItsRunsAfterTheStallTimeout) {
   Scenario scenario(4, 10);
   stall_disk(scenario.workers[0]);

@@ -398,11 +398,13 @@ bool MapStage::is_rerun_faster_than_waiting(WorkerIndex holder) {
 }
 
 Need MapStage::compute_run_need(RunName name, bool is_running) {
+  const Availability availability = runs_.get_availability(name);
   if (!are_runs_required_) {
     // A running rerun continues, because the commit may revoke a range and need the run again.
-    return is_running && !has_available_copy(name) ? Need::kOptional : Need::kNone;
+    const bool has_healthy_copy =
+        availability == Availability::kAvailable && has_available_copy(name);
+    return is_running && !has_healthy_copy ? Need::kOptional : Need::kNone;
   }
-  const Availability availability = runs_.get_availability(name);
   if (availability == Availability::kLost) return Need::kRequired;
   if (!has_available_copy(name)) return Need::kRelocation;
   const auto is_at_risk = [&](WorkerIndex holder) {
