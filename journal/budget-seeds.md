@@ -44,6 +44,36 @@ from other runs.
 | 17004423 | Scratch stayed full, and the job was resumed three times. Before each failure, it read all unmapped splits to look for bad files (0bc2528). | Fixed: that commit was [reverted](scratch.md#runs-of-a-bad-file). |
 | 17006330 | Not the budget: still reducing after 900 s, on disks that stay 20 times slower. It also fails on 61e9e48. | Stays: the cost of slow machines |
 
+## Seeds from 18000000
+
+| Commit | Seeds | Wrong output or timeout | Failures | Reruns in seeds with only uniform overloads |
+|---|---|---|---|---|
+| 5917466 | 50,000 from 18000000 | 0 | 3 | 0 of 218,242 maps |
+| 156517e | 20,000 from 19000000 | 0 | 0 | 0 of 83,139 maps |
+
+The table also has the remaining seeds of the [run from 15000000](simulator.md#seeds-from-15000000).
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 18025554 | An input change. A map found a file changed, which aborted the file's other maps. 5 ms later, a submission whose listing preceded the change restarted the preparation. It forgot the failures, and attempted those splits with the stale version. | Fixed in 7c7a704: failures on a changed file outlast a submission of the same version. |
+| 15076068 | The commit aborted the moves of a slow holder's runs, and revoked 15 ranges 145 ms later. The moves began again. | Fixed in 156517e: they continue, like the reruns of lost runs. |
+| 18009998 | A worker joined and got two maps 8 ms before the leader crashed. The successor's log lacked its arrival, so it did not wait, and repeated the maps 4.1 s after the crash, before the worker had reconnected. | Stays: the cost of a takeover |
+| 18030220 | One of two workers received 14 reruns while all disks became 20 times slower. It then delivered nothing for 9 s, behind their writeback, and its runs moved. The time allowed for writeback counts only runs that arrive while a holder serves, at the last measured rate. | Stays: the cost of slow machines |
+| 15069759, 15071286, 15097515 | The rerun of a deleted run became overdue under saturated processors, or in 15071286 a slow store, and got one backup. That is within the budget, but above 1% of 37 to 58 maps. | Stay: the cost of a machine that seems slow |
+| 15039247 | As 16008754 | Fixed in 4fcb8ff |
+| 15070695 | As 17004423 | Fixed in df3575d |
+| 15071484 | As 15010303: a stream's true size raised the budget to 109 MB, against the checker's 33 MB. | Fixed in 2c93dc8 |
+
+The last three fail on 01c650d, and each passes there with only its fix applied. Their traces are equal
+until the fixed rule applies, so these passes are not due to shifted timing.
+
+Two fixes were rejected on paper:
+
+- **No task before a worker's arrival is durable** (18009998). A worker that reconnects would be idle for
+  as long as the state volume is full, to save the tasks that start within one log write.
+- **No backup for a sole late rerun.** Only one worker is late, so nothing tells a general overload from a
+  slow worker, and in the reduce phase all reducers wait for that rerun.
+
 ## What each change costs
 
 Sums over seeds 1 to 2,000; each row includes those above it. Optional work is repeated work for which

@@ -355,10 +355,10 @@ of the same commit. Seven of the seeds also fail on ebebd32; 13022050, 13025476 
 | 13004145 | 900 s to finish | Still reducing on slow disks. With a longer timeout it succeeds at 1,017 s. |
 | 13011416 | The same | A stream and its backup both ran on processors that stay 20 times slower. It succeeds at 1,911 s. |
 | 13046440 | The same | One of two maps ran on a slowed worker, and the other failed. Without a finished map there is no median, and so no backup. It succeeds at 5,388 s. |
-| 13025476 | Budget | Probably as 413785: two takeovers during the moves |
-| 13022050, 13022698, 13044973 | Budget | A holder was found slow, and the checker did not count its runs as lost. Which of them is right is not known. |
-| 13011026 | Budget | Reruns for holders that were found unreachable; not diagnosed |
-| 13005129, 13029849 | Budget | Repeated maps after input changes; not diagnosed. In the second, the log had reserved 13 times the checker's budget. |
+| 13025476 | Budget | As 413785: takeovers during the moves. Fixed. |
+| 13022050, 13022698, 13044973 | Budget | A holder was wrongly found slow. Fixed. |
+| 13011026 | Budget | Cut-off reducers made healthy holders seem unreachable. Fixed. |
+| 13005129, 13029849 | Budget | A submission aborted running maps, and a stream's estimate inflated the budget. Fixed. |
 
 Seeds 14000000 to 14029999 on 91e7027 had no wrong output and no timeout. Four [exceeded the
 budget](budget-seeds.md): 14005598, 14008138, 14009394 and 14010150.
@@ -433,6 +433,7 @@ wrong output and no timeout, and 12 failures.
 | Seeds | Check | Outcome |
 |---|---|---|
 | 15024255 | A job with a higher priority waited | It was submitted during another job's commit, which then revoked ranges. Priorities were compared only at a submission. Fixed in 01c650d. |
-| 15010692 | Budget | See [budget seeds](budget-seeds.md) |
-| 15021310, 15039247, 15039451, 15059807, 15070695, 15071484, 15076068 | Budget | Not diagnosed |
-| 15069759, 15071286, 15097515 | 1% limit, by one rerun | In the last two, the rerun of a deleted run became overdue during a general overload, and got a backup. One late attempt is no majority. The first two also fail on 61e9e48. Not fixed. |
+| 15010692, 15021310 | Budget | Stay: the cost of a takeover beside a slow machine; see [budget seeds](budget-seeds.md#new-seeds) |
+| 15039451, 15059807 | Budget | The checker's; corrected in 21bd65a |
+| 15039247, 15070695, 15071484, 15076068 | Budget | [Four causes](budget-seeds.md#seeds-from-18000000), all fixed |
+| 15069759, 15071286, 15097515 | 1% limit, by one rerun | The rerun of a deleted run became overdue during a general overload, and got a backup. One late attempt is no majority. The first two also fail on 61e9e48. [They stay](budget-seeds.md#seeds-from-18000000). |
