@@ -86,6 +86,13 @@ alternating runs at a load average of 34 to 47, so wall times are left out.
 Turning off malloc's fast bins gave nothing. The rest of the coordinator's profile is flat. It lists the input once more than
 1.1, at the seal, and handles each file's head hashes. The workers run 977 maps instead of 180, each with its own reader threads.
 
+## A peak that varied
+
+With one late file, the test of memory for each file usually measured 740 to 810 bytes, but 860 to 1,047 in 5 of 44
+runs. glibc raises its threshold for `mmap` when such a block is freed, so a later listing's vectors come from the
+heap. With the threshold fixed at 256 KiB, 80 runs gave 696 to 795 bytes, and at most 940 with all files sent again.
+The price is 7% more CPU time of the coordinator in a job of 10,000 tiny ranges: 2.7 s instead of 2.5, in three pairs under load.
+
 ## Many ranges
 
 At 40 TB the coordinator grew to 6 GiB. Reducers derived the range count from a field that the

@@ -108,6 +108,10 @@ Status run_coordinator(const CoordinatorOptions& options) {
   // A listing is allocated by other threads than the work that follows it. With an arena for each,
   // that work could not reuse its memory; see journal/coordinator-memory.md.
   ::mallopt(M_ARENA_MAX, 1);
+  // glibc would raise this after the first listing, and the next one's vectors would fragment the
+  // heap. It is above the buffers of a connection, and below a vector of 10,000 files.
+  constexpr int kMinMappedAllocationBytes = 256 * 1024;
+  ::mallopt(M_MMAP_THRESHOLD, kMinMappedAllocationBytes);
   RS_ASSIGN_OR_RETURN(storage::Storage * state_storage, storage::get_storage(options.state_url));
   Server server(options, state_storage);
   const StopSignalHandler signal_handler([&](int /*signal_number*/) { server.request_stop(); });
