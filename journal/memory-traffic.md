@@ -118,3 +118,17 @@ sort of a new input; the first was verified. These are scan events, because 1.0 
 
 `all-cores` has 1.24 times the speed of 1.0. 1,000 workers take 1.30 times as long as 32, and the target is 1.25.
 At the medians they lose 0.6 s in the maps and 0.8 s in the reduces.
+
+42f6605 against 61e9e48, on another idle machine with a slower disk; medians (worst) of wall seconds in alternating runs.
+
+| `bench/run.py` | Runs | 61e9e48 | 42f6605 |
+|---|---|---|---|
+| `depot-raw`, 10 GB in tmpfs | 3 | 2.45 (2.60) | 2.39 (2.41) |
+| `depot-gzip`, 5 GB in tmpfs | 3 | 3.20 (3.52) | 3.21 (3.40) |
+| `many-workers` | 3 | 8.97 (9.53) | 10.33 (14.09) |
+| | 6, unverified | 9.69 (10.16) | 9.57 (10.12) |
+| The same on 32 workers of 256 MiB | 3 | 7.66 (7.84) | 8.36 (8.49) |
+| | 6, unverified | 7.22 (8.14) | 7.80 (8.02) |
+
+The paired ratios of the six runs are 0.96 ± 0.03 and 1.04 ± 0.02, at equal CPU time. The two worker counts did not
+alternate with each other, so their ratio of 1.23 does not replace the 1.30 above.
