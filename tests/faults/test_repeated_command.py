@@ -265,8 +265,8 @@ def test_skipped_duplicate_is_dropped_after_its_map(cluster):
     assert files.count_maps() <= FILE_COUNT + 1
 
 
-@pytest.mark.parametrize("is_cancelled", [False, True])
-def test_decided_commit_settles_after_its_files_and_its_input_are_lost(cluster, is_cancelled):
+def make_decided_commit_unpublishable(cluster):
+    """Leaves the coordinator killed, a staged file and all runs lost, and the input changed."""
     files = DepotFiles(cluster, "gzip.gz")
     coordinator = cluster.start_coordinator(faults="publish.rename=kill")
     [worker] = cluster.start(1)
@@ -275,6 +275,12 @@ def test_decided_commit_settles_after_its_files_and_its_input_are_lost(cluster, 
     next(cluster.storage.root.glob(".output.rangesort-*/part-*")).unlink()
     worker.destroy()
     files.append_record(3)
+    return files, coordinator, job_id
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_decided_commit_settles_after_its_files_and_its_input_are_lost(cluster, is_cancelled):
+    files, coordinator, job_id = make_decided_commit_unpublishable(cluster)
     coordinator.start()
     cluster.wait_for_events(job_id, "range_revoked")
     if is_cancelled:
@@ -289,14 +295,7 @@ def test_decided_commit_settles_after_its_files_and_its_input_are_lost(cluster, 
 
 
 def test_decided_commit_is_withdrawn_during_io_errors_of_a_shared_mount(cluster):
-    files = DepotFiles(cluster, "gzip.gz")
-    coordinator = cluster.start_coordinator(faults="publish.rename=kill")
-    [worker] = cluster.start(1)
-    job_id = cluster.submit_job(files.get_job())
-    coordinator.wait_for_kill("publish.rename")
-    next(cluster.storage.root.glob(".output.rangesort-*/part-*")).unlink()
-    worker.destroy()
-    files.append_record(3)
+    files, coordinator, job_id = make_decided_commit_unpublishable(cluster)
     error_count = 5
     coordinator.start(faults=",".join(["cleanup.delete=eio@1"] * error_count))
     cluster.start(1)
