@@ -35,7 +35,8 @@ Status make_window_error(const proto::InputFile& file, std::string_view message,
 
 std::optional<uint64_t> get_required_decoder_bytes(const Status& status) {
   const auto payload = status.GetPayload(kWindowPayload);
-  return payload ? std::optional(std::stoull(std::string(*payload))) : std::nullopt;
+  if (!payload) return std::nullopt;
+  return std::stoull(std::string(*payload));
 }
 
 std::string_view get_input_error_cause(const Status& status, const proto::InputFile& file) {

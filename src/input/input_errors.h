@@ -10,11 +10,13 @@
 
 namespace rangesort::input {
 
-// The content is not records. Returns kInvalidArgument with "input=URL: `message`" and the path.
+// The content is not records. Returns kInvalidArgument with the message "input=URL: `message`" and
+// the path.
 Status make_malformed_error(const proto::InputFile& file, std::string_view message);
 bool is_malformed_input(const Status& status);
 
-// As above, but kResourceExhausted: a zstd window needs a workspace of `decoder_bytes`.
+// A zstd window needs a workspace of `decoder_bytes`. Returns kResourceExhausted, otherwise as
+// above.
 Status make_window_error(const proto::InputFile& file, std::string_view message,
                          uint64_t decoder_bytes);
 // Returns nothing for any other status.
