@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/file_io.h"
+#include "base/s3_url.h"
 #include "base/sizes.h"
 #include "storage/posix_listing.h"
 #include "storage/storage.h"
@@ -18,7 +19,7 @@ constexpr uint64_t kHeadBytes = 2 * kMiB;
 
 // Names the bucket or the file system of a file. Empty if its attributes cannot be read.
 std::string find_storage_id(const std::string& url) {
-  if (!url.starts_with('/')) return url.substr(0, url.find('/', url.find("//") + 2));
+  if (is_s3_url(url)) return url.substr(0, url.find('/', url.find("//") + 2));
   const DirectoryEntry entry = inspect_path(url);
   return entry.error.ok() ? std::to_string(entry.identity.first) : "";
 }
@@ -28,7 +29,7 @@ Status read_head(const std::string& url, uint64_t max_bytes) {
   RS_ASSIGN_OR_RETURN(Storage* const storage, get_storage(url));
   RS_ASSIGN_OR_RETURN(const FileInfo file, storage->get_file_info(url));
   if (file.size_bytes == 0) return absl::OutOfRangeError("an empty file needs no read");
-  if (url.starts_with('/')) {
+  if (!is_s3_url(url)) {
     // The page cache would answer during an outage.
     if (const Result<FileDescriptor> descriptor = open_file(url, O_RDONLY | O_NONBLOCK);
         descriptor.ok()) {
