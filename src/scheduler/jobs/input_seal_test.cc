@@ -26,15 +26,8 @@ class InputSealTest : public CommitFixture {
 
   // The job is sealed, lacks one range, and has lost the run of file 1.
   void start_rerun() {
-    erase_accepted_file(1);
-    start_epoch();
-    answer_operation(Kind::kPrepare);
-    tasks.clear();
-    proto::WorkerMessage message;
-    message.mutable_runs_lost()->set_run_set_id(kRunSetId);
-    message.mutable_runs_lost()->add_run_names(get_run_name(2, kRecordedDigest));
+    report_lost_run();
     stored_runs.erase(get_run_name(2, kRecordedDigest));
-    send_message(message);
   }
 
   void finish_map(const proto::Task& task, uint64_t digest) {

@@ -22,6 +22,13 @@ class JobExecutionTest : public CommitFixture {
     answer_operation(Kind::kPrepare);
     return std::exchange(tasks, {});
   }
+
+  void report_changed_file(const proto::Task& map) {
+    proto::TaskResult result;
+    result.mutable_failure()->set_cause(proto::TaskFailure::INPUT_CHANGED);
+    result.mutable_failure()->set_path(map.map().extents(0).file().url());
+    finish_task(map, result);
+  }
 };
 
 TEST_F(JobExecutionTest, SubmissionDuringAPreparationKeepsTheMapsOfUnchangedFiles) {
@@ -39,10 +46,7 @@ TEST_F(JobExecutionTest, SubmissionDuringAPreparationKeepsTheMapsOfUnchangedFile
 TEST_F(JobExecutionTest, OmittingABadFileFromAPreparationRepeatsNoMapOfAChangedFile) {
   const std::deque<proto::Task> maps = start_preparation();
   ASSERT_EQ(maps.size(), 3);
-  proto::TaskResult changed;
-  changed.mutable_failure()->set_cause(proto::TaskFailure::INPUT_CHANGED);
-  changed.mutable_failure()->set_path(create_file(0, "").url());
-  finish_task(maps[0], changed);
+  report_changed_file(maps[0]);
   proto::TaskResult malformed;
   malformed.mutable_failure()->set_cause(proto::TaskFailure::INPUT_MALFORMED);
   malformed.mutable_failure()->add_bad_files()->set_url(create_file(1, "").url());
@@ -58,10 +62,7 @@ TEST_F(JobExecutionTest, SubmissionRepeatsTheMapsOfAChangedFileOnlyWithAnotherVe
   max_task_count = 8;
   const std::deque<proto::Task> maps = start_preparation();
   ASSERT_EQ(maps.size(), 3);
-  proto::TaskResult changed;
-  changed.mutable_failure()->set_cause(proto::TaskFailure::INPUT_CHANGED);
-  changed.mutable_failure()->set_path(create_file(0, "").url());
-  finish_task(maps[0], changed);
+  report_changed_file(maps[0]);
   ASSERT_THAT(aborted_attempt_ids, testing::ElementsAre(maps[1].attempt().attempt_id()));
   ASSERT_EQ(submit_job({create_file(0, "listed"), create_file(1, "listed")}), proto::RUNNING);
   answer_operation(Kind::kPrepare);
@@ -75,14 +76,7 @@ TEST_F(JobExecutionTest, SubmissionRepeatsTheMapsOfAChangedFileOnlyWithAnotherVe
 
 // The successor has yet to find out why: the holder of the run may be slow or unreachable.
 TEST_F(JobExecutionTest, RerunOfAPredecessorContinuesButIsNotRepeated) {
-  erase_accepted_file(1);
-  start_epoch();
-  answer_operation(Kind::kPrepare);
-  tasks.clear();
-  proto::WorkerMessage message;
-  message.mutable_runs_lost()->set_run_set_id(kRunSetId);
-  message.mutable_runs_lost()->add_run_names(get_run_name(2, kRecordedDigest));
-  send_message(message);
+  report_lost_run();
   const proto::Task rerun = take_task(proto::MAP_TASK);
 
   start_epoch({rerun});  // The inventory lists the run.

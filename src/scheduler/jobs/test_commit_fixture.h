@@ -118,6 +118,19 @@ class CommitFixture : public testing::Test {
     job.mutable_request()->set_priority(priority);
   }
 
+  // Starts an epoch that lacks one range, and reports the run of file 1 as lost. Later inventories
+  // still list that run.
+  void report_lost_run() {
+    erase_accepted_file(1);
+    start_epoch();
+    answer_operation(Kind::kPrepare);
+    tasks.clear();
+    proto::WorkerMessage message;
+    message.mutable_runs_lost()->set_run_set_id(kRunSetId);
+    message.mutable_runs_lost()->add_run_names(get_run_name(2, kRecordedDigest));
+    send_message(message);
+  }
+
   void erase_accepted_file(uint32_t range_index) {
     get_job().mutable_accepted_files()->erase(range_index);
     get_job().set_phase(proto::REDUCE);
