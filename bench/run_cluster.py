@@ -28,7 +28,7 @@ from typing import Any
 
 from cluster.cases import CASES
 from cluster.datasets import Datasets
-from cluster.faults import Fault, parse_fault
+from cluster.faults import Fault, parse_faults
 from cluster.host_group import HostGroup
 from cluster.job import measure_job
 from cluster.report import compute_figures, format_values, print_job
@@ -78,13 +78,15 @@ def parse_arguments() -> argparse.Namespace:
     add("--worker-hosts", type=int, help="only this many hosts, the last ones, run workers")
     add("--page-cache", type=parse_size, help="caps the page cache of one host's workers")
     add("--scratch-reads", type=int, help="caps the disk reads per second of one host's workers")
-    add("--fault", type=parse_fault, action="append", metavar="ACTION:PROGRESS[:WORKERS[:HOSTS]]",
+    add("--fault", type=parse_faults, action="append", metavar="ACTION:PROGRESS[:WORKERS[:HOSTS]]",
         help="from the job's PROGRESS on (reduce starts at 0.45), WORKERS workers on each of the "
              "last HOSTS hosts are killed with their scratch (kill), paused (pause) or slowed "
-             "20-fold (slow); or all workers of those hosts are cut off and killed (lose-workers), "
-             "and their store servers are cut off too (lose-host); or a leader on the last host is "
-             "cut off and killed, with a standby (lose-leader); repeat to alternate faults, with "
-             "`none` for no fault")
+             "20-fold (slow); or all workers of those hosts read their disk at 2 MiB/s "
+             "(slow-disk), send nothing to other hosts' workers (partition), or are cut off and "
+             "killed (lose-workers), and their store servers are cut off too (lose-host); or all "
+             "workers pause for 5 s (pause-all); or a leader on the last host is cut off and "
+             "killed, with a standby (lose-leader); `+` joins the faults of one job, each on "
+             "other hosts; repeat the option to alternate, with `none` for no fault")
     add("--allow-lost-hosts", action="store_true",
         help="continues without a host that disappears, other than the first")
     add = parser.add_argument_group("overrides of every case").add_argument
@@ -96,7 +98,7 @@ def parse_arguments() -> argparse.Namespace:
     options = parser.parse_args()
     options.directory = options.directory.resolve()
     options.worker_hosts = options.worker_hosts or len(options.hosts)
-    options.fault = options.fault or [None]
+    options.fault = options.fault or [[]]
     overrides = {name: value
                  for name in ("distribution", "output_compression", "workers", "memory", "threads")
                  if (value := getattr(options, name)) is not None}
@@ -104,7 +106,8 @@ def parse_arguments() -> argparse.Namespace:
                     for name in options.case or ["raw"]}
     if len(options.hosts) < 2 or not 0 <= options.host_index < len(options.hosts):
         parser.error("at least two hosts are required, and --host-index must select one of them")
-    if any(fault and fault.host_count > options.worker_hosts for fault in options.fault):
+    if any(sum(fault.host_count for fault in faults) > options.worker_hosts
+           for faults in options.fault):
         parser.error("--fault names more hosts than --worker-hosts")
     return options
 
@@ -141,9 +144,9 @@ class Benchmark:
 
     def measure_rounds(self) -> None:
         options = self._options
-        for index, case_name, fault, build in itertools.product(
+        for index, case_name, faults, build in itertools.product(
                 range(options.rounds), options.case, options.fault, options.build):
-            self._measure_build(case_name, build, fault, index)
+            self._measure_build(case_name, build, faults, index)
         self._store.delete_prefix(TEMPORARY_PREFIX)
         for case_name, results in self.results.items():
             floor_seconds = self._compute_floor_seconds(case_name)
@@ -161,18 +164,18 @@ class Benchmark:
         return compute_floor_seconds(self._rates, len(self._group.hosts), self._options.size,
                                      dataset["shuffle_bytes"])
 
-    def _measure_build(self, case_name: str, build: Build, fault: Fault | None,
+    def _measure_build(self, case_name: str, build: Build, faults: list[Fault],
                        round_index: int) -> None:
         case = self._options.case[case_name]
         dataset = self._datasets.get_dataset(case)
-        name = f"{build.name} {fault}" if fault else build.name
+        name = " ".join([build.name, *map(str, faults)])
         is_prepared = case.is_prepared and "--prepare" in run_command(
             [build.binary, "submit", "--help"])
         if case.is_prepared and not is_prepared:
             name += " unprepared"
+        has_standby = any(fault.action == "lose-leader" for fault in faults)
         with Services(self._options, case, self._group, self._store, build.binary,
-                      f"{case_name} {name} {round_index}",
-                      has_standby=bool(fault and fault.action == "lose-leader")) as services:
+                      f"{case_name} {name} {round_index}", has_standby) as services:
             job, usage = measure_job(
                 self._options, self._group, self._store, services,
                 ["--input", dataset["url"], "--key", dataset["key"], "--stable",
@@ -180,7 +183,7 @@ class Benchmark:
                  "--record-size", dataset["record_size"], "--timeout", self._options.timeout,
                  # 1.0 does not know the option.
                  *(["--compression", "zstd"] if case.output_compression == "zstd" else []),
-                 *build.submit_options], fault, is_prepared)
+                 *build.submit_options], faults, is_prepared)
         if self._group.index == 0:
             self._record_job(case_name, name, job, usage)
 

@@ -13,17 +13,30 @@ from pathlib import Path
 
 from cluster.services import COORDINATOR_PORT, Services
 from cluster.store import STORE_PORT
-from machine import run_command
+from machine import prepare_cache, run_command
+from workloads import MIB
 
 POLL_INTERVAL_SECONDS = 0.3
 # A slow worker runs for a twentieth of each period.
 SLOW_STOP_SECONDS = 0.095
 SLOW_RUN_SECONDS = 0.005
-WORKER_PORTS = f"{COORDINATOR_PORT}-{COORDINATOR_PORT + 99}"
-WORKER_PACKETS = [f"sport {WORKER_PORTS}", f"dport {WORKER_PORTS}"]
-# These actions drop all these packets, so peers see what a destroyed host shows them.
-DROPPED_PACKETS = {"lose-leader": [f"sport {COORDINATOR_PORT}"], "lose-workers": WORKER_PACKETS,
-                   "lose-host": [*WORKER_PACKETS, f"sport {STORE_PORT}", f"dport {STORE_PORT}"]}
+# A failing disk, on which one host's share of the job would take minutes.
+SLOW_DISK_BYTES_PER_SECOND = 2 * MIB
+# Long enough for every worker to become suspect, and too short for its work to count as lost.
+COMMON_PAUSE_SECONDS = 5
+
+
+def select_packets(first_port: int, last_port: int) -> list[str]:
+    return [f"{direction} {first_port}-{last_port}" for direction in ("sport", "dport")]
+
+
+FETCH_PACKETS = select_packets(COORDINATOR_PORT + 1, COORDINATOR_PORT + 99)
+WORKER_PACKETS = select_packets(COORDINATOR_PORT, COORDINATOR_PORT + 99)
+# With the `lose-` actions, peers see what a destroyed host shows them.
+DROPPED_PACKETS = {"partition": FETCH_PACKETS, "lose-leader": [f"sport {COORDINATOR_PORT}"],
+                   "lose-workers": WORKER_PACKETS,
+                   "lose-host": WORKER_PACKETS + select_packets(STORE_PORT, STORE_PORT)}
+ACTIONS = ("kill", "pause", "slow", "slow-disk", "pause-all", *DROPPED_PACKETS)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -39,14 +52,24 @@ class Fault:
         return ":".join(map(str, dataclasses.astuple(self)))
 
 
-def parse_fault(text: str) -> Fault | None:
-    if text == "none":
-        return None
-    match = re.fullmatch(r"(kill|pause|slow|lose-workers|lose-host|lose-leader):(0\.\d+)"
-                         r"(?::([1-9]\d*))?(?::([1-9]\d*))?", text)
-    if not match:
-        raise ValueError(f"fault={text} is not none or ACTION:PROGRESS[:WORKERS[:HOSTS]]")
+def parse_fault(text: str) -> Fault:
+    match = re.fullmatch(r"([a-z-]+):(0\.\d+)(?::([1-9]\d*))?(?::([1-9]\d*))?", text)
+    if not match or match[1] not in ACTIONS:
+        raise ValueError(f"fault={text} is not ACTION:PROGRESS[:WORKERS[:HOSTS]]")
     return Fault(match[1], float(match[2]), int(match[3] or 1), int(match[4] or 1))
+
+
+def parse_faults(text: str) -> list[Fault]:
+    """Returns the faults of one job."""
+    return [] if text == "none" else list(map(parse_fault, text.split("+")))
+
+
+def select_host_faults(faults: list[Fault], later_host_count: int) -> Iterator[Fault]:
+    """The first fault has the last hosts, and each further one the hosts before those."""
+    for fault in faults:
+        if fault.action == "pause-all" or 0 <= later_host_count < fault.host_count:
+            yield fault
+        later_host_count -= fault.host_count
 
 
 def get_job_progress(services: Services) -> float:
@@ -65,9 +88,13 @@ def drop_packets(selectors: list[str]) -> Iterator[None]:
         yield
 
 
-def send_signal(process_ids: list[int], signal_number: int) -> None:
-    for process_id in process_ids:
-        os.kill(process_id, signal_number)
+@contextlib.contextmanager
+def stop_processes(process_ids: list[int]) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+            stack.callback(os.kill, process_id, signal.SIGCONT)
+        yield
 
 
 def get_scratch_directory(process_id: int) -> Path:
@@ -100,33 +127,35 @@ class FaultInjector(contextlib.ExitStack):
         self.callback(self._has_job_ended.set)
 
     def _apply_fault(self) -> None:
-        fault, services = self._fault, self._services
-        while get_job_progress(services) < fault.progress:
+        action, services = self._fault.action, self._services
+        while get_job_progress(services) < self._fault.progress:
             if self._has_job_ended.wait(POLL_INTERVAL_SECONDS):
                 return
-        selectors = DROPPED_PACKETS.get(fault.action, [])
-        if fault.action == "lose-leader":
-            with drop_packets(selectors):
-                os.kill(services.coordinator_id, signal.SIGKILL)
-                self.start_unix_seconds = time.time()
-                self._has_job_ended.wait()
-            return
         worker_ids = sorted(set(services.cgroups.list_process_ids()) - {services.supervisor_id},
                             key=count_runs, reverse=True)
-        if not selectors:
-            del worker_ids[fault.worker_count:]
-        kills_workers = fault.action not in ("pause", "slow")
-        # A stopped supervisor does not replace the killed workers.
-        stopped_ids = [services.supervisor_id] if kills_workers else worker_ids
-        with drop_packets(selectors):
-            send_signal(stopped_ids, signal.SIGSTOP)
+        if action in ("kill", "pause", "slow"):
+            del worker_ids[self._fault.worker_count:]
+        if action == "slow-disk":
+            services.cgroups.limit_read_bandwidth(SLOW_DISK_BYTES_PER_SECOND)
+            prepare_cache(services.scratch_directory, "cold")
+        with drop_packets(DROPPED_PACKETS.get(action, [])):
             self.start_unix_seconds = time.time()
-            if kills_workers:
-                for process_id in worker_ids:
-                    kill_worker(process_id)
-            while not self._has_job_ended.wait(SLOW_STOP_SECONDS):
-                if fault.action == "slow":
-                    send_signal(worker_ids, signal.SIGCONT)
-                    time.sleep(SLOW_RUN_SECONDS)
-                    send_signal(worker_ids, signal.SIGSTOP)
-        send_signal(stopped_ids, signal.SIGCONT)
+            if action == "lose-leader":
+                os.kill(services.coordinator_id, signal.SIGKILL)
+            elif action == "pause-all":
+                with stop_processes(worker_ids):
+                    time.sleep(COMMON_PAUSE_SECONDS)
+            elif action == "pause":
+                with stop_processes(worker_ids):
+                    self._has_job_ended.wait()
+            elif action == "slow":
+                while not self._has_job_ended.wait(SLOW_RUN_SECONDS):
+                    with stop_processes(worker_ids):
+                        time.sleep(SLOW_STOP_SECONDS)
+            elif action in ("kill", "lose-workers", "lose-host"):
+                # A stopped supervisor does not replace the killed workers.
+                with stop_processes([services.supervisor_id]):
+                    for process_id in worker_ids:
+                        kill_worker(process_id)
+                    self._has_job_ended.wait()
+            self._has_job_ended.wait()

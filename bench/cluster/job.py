@@ -9,7 +9,7 @@ import time
 from typing import Any
 
 from cluster.coordinator_figures import STATUS_INTERVAL_SECONDS, CoordinatorObserver
-from cluster.faults import Fault, FaultInjector
+from cluster.faults import Fault, FaultInjector, select_host_faults
 from cluster.host_group import HostGroup
 from cluster.services import Services
 from cluster.store import Store
@@ -79,7 +79,7 @@ def verify_output(services: Services, output_url: str, job: dict[str, Any]) -> N
 
 
 def measure_job(options: argparse.Namespace, group: HostGroup, store: Store, services: Services,
-                submit_arguments: list[object], fault: Fault | None,
+                submit_arguments: list[object], faults: list[Fault],
                 is_prepared: bool) -> tuple[dict[str, Any], dict[str, list[Counters]]]:
     """Returns the job's figures, which only host 0 has, and each phase's counters by host.
 
@@ -88,9 +88,8 @@ def measure_job(options: argparse.Namespace, group: HostGroup, store: Store, ser
     output_url = f"{services.temporary_url}/output"
     arguments = [*submit_arguments, "--output", output_url]
     job: dict[str, Any] = {}
-    injector = None
     hour_count = HOURS_PER_DAY if is_prepared else 0
-    fault_hour = hour_count // 2 if fault and fault.progress == 0 else hour_count
+    fault_hour = hour_count // 2 if any(fault.progress == 0 for fault in faults) else hour_count
     with contextlib.ExitStack() as stack:
         if options.page_cache is not None:
             stack.enter_context(call_periodically(
@@ -98,8 +97,8 @@ def measure_job(options: argparse.Namespace, group: HostGroup, store: Store, ser
         if group.index == 0:
             prepare_job(services, arguments, range(fault_hour), job)
         group.wait_for_all()
-        if fault and group.index >= len(group.hosts) - fault.host_count:
-            injector = stack.enter_context(FaultInjector(fault, services))
+        injectors = [stack.enter_context(FaultInjector(fault, services))
+                     for fault in select_host_faults(faults, len(group.hosts) - 1 - group.index)]
         if group.index == 0:
             prepare_job(services, arguments, range(fault_hour, hour_count), job)
         group.wait_for_all()
@@ -116,9 +115,9 @@ def measure_job(options: argparse.Namespace, group: HostGroup, store: Store, ser
     job["busy_cpu_fractions"] = group.gather_values(recorder.list_busy_cpu_fractions(
         max((end_seconds for _, end_seconds in phases.values()), default=0)))
     fault_times = list(itertools.chain(
-        *group.gather_values([injector.start_unix_seconds] if injector else [])))
+        *group.gather_values([injector.start_unix_seconds for injector in injectors])))
     if None in fault_times:
-        job.setdefault("error", f"the job ended before fault={fault}")
+        job.setdefault("error", "the job ended before one of its faults")
     elif fault_times and "start_unix_seconds" in job:
         job["fault_seconds"] = min(fault_times) - job["start_unix_seconds"]
     if group.index == 0 and "error" not in job and not options.skip_verify:

@@ -39,6 +39,7 @@ class Services(contextlib.ExitStack):
         self._binary = binary
         self._log_directory = options.directory / "logs" / name.replace(" ", "-")
         self.coordinator_log_path = self._log_directory / "coordinator.log"
+        self.scratch_directory = options.directory / "scratch"
         self.http_token = secrets.token_hex(16)
         self._coordinator_indexes = [len(group.hosts) - 1, 0] if has_standby else [0]
         self._address = ",".join(f"{group.hosts[index]}:{COORDINATOR_PORT}"
@@ -69,8 +70,7 @@ class Services(contextlib.ExitStack):
     def _start_processes(self, stack: contextlib.ExitStack) -> None:
         options, case = self._options, self._case
         self._log_directory.mkdir(parents=True, exist_ok=True)
-        scratch_directory = options.directory / "scratch"
-        stack.callback(shutil.rmtree, scratch_directory, ignore_errors=True)
+        stack.callback(shutil.rmtree, self.scratch_directory, ignore_errors=True)
         # Charges the program's pages to this process, so that they do not count as scratch reads.
         self._binary.read_bytes()
         if self._group.index in self._coordinator_indexes:
@@ -89,7 +89,7 @@ class Services(contextlib.ExitStack):
         if self.has_workers:
             self.supervisor_id = stack.enter_context(start_process(
                 [self._binary, "cluster", "--directory", self._log_directory,
-                 "--scratch", scratch_directory, "--coordinator", self._address,
+                 "--scratch", self.scratch_directory, "--coordinator", self._address,
                  "--workers", case.workers, "--memory", case.memory,
                  *(["--threads", case.threads] if case.threads else []),
                  "--first-worker-port", COORDINATOR_PORT + 1],

@@ -41,6 +41,10 @@ class WorkerCgroups(contextlib.ExitStack):
         for cgroup in self._cgroups.values():
             (cgroup / "cgroup.procs").write_text(str(os.getpid()))
 
+    def limit_read_bandwidth(self, bytes_per_second: int) -> None:
+        (self._cgroups["blkio"] / "blkio.throttle.read_bps_device").write_text(
+            f"{self._device} {bytes_per_second}")
+
     def list_process_ids(self) -> list[int]:
         return list(map(int, (self._cgroups["cpuacct"] / "cgroup.procs").read_text().split()))
 
