@@ -68,8 +68,8 @@ struct FailurePolicy {
   // A failed connection counts once it has been reported for this long. Other reducers can then
   // report the same holder, and the handshakes at the start of a reduce phase have finished.
   Duration link_confirmation_time = Seconds(3);
-  // While a holder delivers to most workers, a failed connection to it counts only once it has been
-  // reported for this long: under load, handshakes fail until the connection is replaced.
+  // While a holder delivers to most reducers, a failed connection to it counts only once it has
+  // been reported for this long: under load, handshakes fail until the connection is replaced.
   Duration busy_holder_timeout = Seconds(8);
   // Attribution takes time linear in the number of reports, which can reach workers times holders.
   Duration attribution_interval{250};

@@ -48,14 +48,14 @@ class Scenario {
   static constexpr uint64_t kRecordsPerRun = 1'000'000;
 
   explicit Scenario(size_t worker_count, uint32_t runs_per_worker = 2,
-                    uint32_t ranges_per_worker = 1000)
+                    uint32_t ranges_per_worker = 1000, size_t workers_per_host = SIZE_MAX)
       : workers(worker_count),
         job_(create_job(worker_count * runs_per_worker, worker_count * ranges_per_worker)),
         scheduler_({.epoch_id = "epoch"}, create_state(), kStartUnixMs) {
     for (size_t index = 0; index < worker_count; ++index) {
       proto::Hello& hello = workers[index].hello;
       hello.set_worker_id(std::to_string(index));
-      hello.set_host("host");
+      hello.set_host("host" + std::to_string(index / workers_per_host));
       hello.set_host_cpu_count(worker_count);
       hello.set_memory_bytes(kMinWorkerMemoryBytes);
       hello.set_thread_count(1);

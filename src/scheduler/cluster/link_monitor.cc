@@ -72,7 +72,8 @@ std::map<WorkerIndex, LinkMonitor::Peers> LinkMonitor::attribute_failures(size_t
   return peers_by_holder;
 }
 
-void LinkMonitor::update_health_states(size_t worker_count, size_t holder_count) {
+void LinkMonitor::update_health_states(size_t worker_count, size_t holder_count,
+                                       size_t reducer_count) {
   const Instant now = context_.get_now();
   if (now - last_update_time_ < kPolicy.attribution_interval) return;
   last_update_time_ = now;
@@ -98,7 +99,7 @@ void LinkMonitor::update_health_states(size_t worker_count, size_t holder_count)
   for (auto& [ends, reports] : reports_) {
     const Peers& reducers = peers_by_holder.at(ends.second);
     const bool is_holder_busy =
-        !is_majority(reducers.count, worker_count) && serving_.is_delivering(ends.second);
+        !is_majority(reducers.count, reducer_count) && serving_.is_delivering(ends.second);
     const bool is_confirmed =
         reducers.longest_duration >=
         (is_holder_busy ? kPolicy.busy_holder_timeout : kPolicy.link_confirmation_time);

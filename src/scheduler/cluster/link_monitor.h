@@ -30,7 +30,8 @@ class LinkMonitor {
   // A reduce that began at `start_time` has reached every holder, so older reports that are
   // attributed to their reducer no longer count against a holder.
   void handle_reduce_success(Instant start_time);
-  void update_health_states(size_t worker_count, size_t holder_count);
+  // Of `worker_count` responsive workers, `holder_count` have runs and `reducer_count` run reduces.
+  void update_health_states(size_t worker_count, size_t holder_count, size_t reducer_count);
 
   State get_state(WorkerIndex index) const;
   // Whether most holders are unreachable.

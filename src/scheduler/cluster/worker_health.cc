@@ -116,6 +116,23 @@ void WorkerHealth::update_silence() {
   }
 }
 
+void WorkerHealth::update_degraded_hosts() {
+  degraded_host_indexes_.clear();
+  for (const Worker& worker : workers_.get_workers()) {
+    const Health& health = get_health(worker.index);
+    if (health.state >= HealthState::kSlow && health.is_responsive())
+      degraded_host_indexes_.insert(worker.host_index);
+  }
+  size_t responsive_count = 0;
+  size_t affected_count = 0;
+  for (const Worker& worker : workers_.get_workers()) {
+    if (!get_health(worker.index).is_responsive()) continue;
+    ++responsive_count;
+    affected_count += is_host_degraded(worker.host_index);
+  }
+  if (is_majority(affected_count, responsive_count)) degraded_host_indexes_.clear();
+}
+
 Health WorkerHealth::compute_health(WorkerIndex index) const {
   if (!workers_.get_worker(index).is_connected()) return {};
   const Instant now = context_.get_now();
@@ -156,17 +173,21 @@ std::vector<WorkerHealth::Change> WorkerHealth::update_states(
   update_silence();
   std::vector<WorkerIndex> responsive_indexes;
   std::vector<WorkerIndex> holder_indexes;
+  size_t reducer_count = 0;
   for (WorkerIndex index = 0; index < records_.size(); ++index) {
     if (!get_health(index).is_responsive()) continue;
     responsive_indexes.push_back(index);
     if (holds_runs(index)) holder_indexes.push_back(index);
+    const proto::Heartbeat& heartbeat = workers_.get_worker(index).heartbeat;
+    reducer_count += heartbeat.fetching_reduce_count() + heartbeat.merging_reduce_count() > 0;
   }
-  links_.update_health_states(responsive_indexes.size(), holder_indexes.size());
+  links_.update_health_states(responsive_indexes.size(), holder_indexes.size(), reducer_count);
   serving_.update_health_states(responsive_indexes, holder_indexes);
   std::vector<Change> changes;
   for (WorkerIndex index = 0; index < records_.size(); ++index) {
     if (const std::optional<Change> change = update_state(index)) changes.push_back(*change);
   }
+  update_degraded_hosts();
   return changes;
 }
 

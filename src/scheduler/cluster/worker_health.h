@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -69,6 +70,11 @@ class WorkerHealth {
   bool is_heartbeat_late(WorkerIndex index) const { return is_late(get_silence(index)); }
   // Returns why the worker is avoided or gets no tasks, or an empty string.
   std::string describe_problem(WorkerIndex index) const;
+  // Whether a worker of the host has a fault of its disk or its network, which the others may
+  // share.
+  bool is_host_degraded(uint32_t host_index) const {
+    return degraded_host_indexes_.contains(host_index);
+  }
   const LinkMonitor& get_links() const { return links_; }
   ServingMonitor& get_serving() { return serving_; }
 
@@ -112,6 +118,7 @@ class WorkerHealth {
   Duration get_suspicion_timeout() const;
   bool is_late(Duration gap) const;
   void update_silence();
+  void update_degraded_hosts();
   Health compute_health(WorkerIndex index) const;
   std::optional<Change> update_state(WorkerIndex index);
 
@@ -121,6 +128,7 @@ class WorkerHealth {
   LinkMonitor links_;
   FaultTimer silence_timer_;
   std::vector<Record> records_;
+  std::set<uint32_t> degraded_host_indexes_;
   Duration longest_gap_{};  // Between two messages of one worker.
   Instant longest_gap_time_;
   bool is_lateness_widespread_ = false;

@@ -288,6 +288,20 @@ TEST(LinkTest, BriefFailuresToReachAHolderThatDeliversCountAgainstNobody) {
   }
 }
 
+// It may deliver only to the reducers of its own host.
+TEST(LinkTest, WorkersWithoutReducesAreNoEvidenceThatAHolderDelivers) {
+  Scenario scenario(20);
+  for (size_t index = 1; index < 20; ++index) {
+    if (index < 8) {
+      scenario.workers[index].unreachable_holders = {0};
+    } else {
+      scenario.workers[index].heartbeat.set_fetching_reduce_count(0);
+    }
+  }
+  scenario.run_for(6s);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+}
+
 TEST(LinkTest, BriefFailuresOfChangingReducersLoseNoRuns) {
   Scenario scenario(20, 10);  // The budget is 10 of 200 runs.
   scenario.workers[0].busy_fraction = 0;
@@ -445,6 +459,22 @@ TEST(ServingTest, SlowHoldersRunsMoveOnceEachBeyondTheBudget) {
   scenario.workers[1].serving_rate /= 50;
   scenario.run_for(1min);
   EXPECT_EQ(scenario.count_map_reruns(), 20);
+}
+
+TEST(HostTest, RerunsAvoidTheHostOfASlowOrUnreachableHolderUnlessItHasMostWorkers) {
+  for (const bool is_slow : {false, true}) {
+    for (const size_t workers_per_host : {2, 3}) {
+      Scenario scenario(4, 10, 1000, workers_per_host);
+      if (is_slow) {
+        stall_disk(scenario.workers[0]);
+      } else {
+        cut_off_holder(scenario, 0);
+      }
+      scenario.run_for(20s);
+      EXPECT_EQ(scenario.count_map_reruns(), 10);
+      EXPECT_EQ(scenario.get_worker_status(1).run_count() == 10, workers_per_host == 2);
+    }
+  }
 }
 
 // The commit may revoke a range, whose reduce would wait for the slow holder again.

@@ -151,7 +151,10 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
       [](const Attempt* attempt) { return attempt->identity.kind() == proto::MAP_TASK; });
   const bool lacks_scratch =
       worker.heartbeat.scratch_free_bytes() < (running_count + 1) * get_run_bytes(index);
-  const bool is_avoided = lacks_scratch || task.unreadable_host_indexes.contains(worker.host_index);
+  const bool is_avoided = lacks_scratch ||
+                          task.unreadable_host_indexes.contains(worker.host_index) ||
+                          (catalog_.get_entry(index).is_mapped &&
+                           job_.cluster.health.is_host_degraded(worker.host_index));
   return is_avoided ? Rating::kAvoided : Rating::kPreferred;
 }
 
