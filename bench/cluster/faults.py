@@ -159,3 +159,5 @@ class FaultInjector(contextlib.ExitStack):
                         kill_worker(process_id)
                     self._has_job_ended.wait()
             self._has_job_ended.wait()
+        # A killed worker cannot exit until its reads have finished.
+        services.cgroups.limit_read_bandwidth(0)

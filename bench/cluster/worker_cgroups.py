@@ -42,6 +42,7 @@ class WorkerCgroups(contextlib.ExitStack):
             (cgroup / "cgroup.procs").write_text(str(os.getpid()))
 
     def limit_read_bandwidth(self, bytes_per_second: int) -> None:
+        """0 removes the limit."""
         (self._cgroups["blkio"] / "blkio.throttle.read_bps_device").write_text(
             f"{self._device} {bytes_per_second}")
 
