@@ -10,6 +10,7 @@ void LinkMonitor::add_report(WorkerIndex reducer, WorkerIndex holder) {
   Reports& reports = reports_[{reducer, holder}];
   if (!is_current(reports)) reports.first_time = context_.get_now();
   reports.last_time = context_.get_now();
+  reports.is_new = true;
 }
 
 void LinkMonitor::remove_worker(WorkerIndex index) {
@@ -56,6 +57,9 @@ std::map<WorkerIndex, LinkMonitor::Peers> LinkMonitor::attribute_failures(size_t
         peers_by_reducer[ends.first].count <= peers_by_holder[ends.second].count;
   }
   for (auto& [ends, reports] : reports_) {
+    // Once a holder is replaced, its reports expire one by one, and the last is no tie.
+    if (!std::exchange(reports.is_new, false) && reports.is_holder_at_fault && is_current(reports))
+      continue;
     Peers reducers = peers_by_holder[ends.second];
     reducers.count = evidence_counts[ends.second];
     const Peers& holders = peers_by_reducer[ends.first];

@@ -41,6 +41,7 @@ class LinkMonitor {
   struct Reports {
     Instant first_time;
     Instant last_time;
+    bool is_new = false;  // One has arrived since the last attribution.
     bool is_holder_at_fault = false;
     // The reducer then has no range to repeat its reports for, so they stay as evidence.
     bool has_isolated_reducer = false;

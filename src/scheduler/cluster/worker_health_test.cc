@@ -245,6 +245,20 @@ TEST(LinkTest, HolderThatManyCannotReachLosesItsRuns) {
   EXPECT_EQ(scenario.count_events("worker_isolated"), 0);
 }
 
+TEST(LinkTest, LastReporterOfAHolderIsIsolatedOnlyIfItKeepsFailingAlone) {
+  for (const auto& [extra_duration, expected_count] : {std::pair(1s, 0), std::pair(5s, 1)}) {
+    Scenario scenario(20);
+    cut_off_holder(scenario, 0);
+    scenario.run_for(10s);
+    for (size_t index = 2; index < 20; ++index) scenario.workers[index].unreachable_holders = {};
+    scenario.run_for(extra_duration);
+    scenario.workers[1].unreachable_holders = {};
+    scenario.run_for(5s);
+    EXPECT_EQ(scenario.count_events("holder_degraded"), 1);
+    EXPECT_EQ(scenario.count_events("worker_isolated"), expected_count);
+  }
+}
+
 TEST(LinkTest, BriefCutCostsOnlyOptionalReruns) {
   Scenario scenario(4, 10);
   cut_off_holder(scenario, 0);
