@@ -98,6 +98,7 @@ void Dispatcher::handle_hello(SessionId session_id, const proto::Hello& hello) {
 void Dispatcher::handle_result(Worker& worker, const proto::TaskResult& result) {
   const proto::Attempt& identity = result.attempt();
   end_attempt(worker, identity.attempt_id(), &result);
+  delete_dropped_runs(context_, cluster_.workers, worker.index, result);
   if (identity.kind() != proto::REDUCE_TASK) return;
   registry_.get_cleanup().repeat_cleanup(identity.job_id());
   if (result.has_failure()) return;

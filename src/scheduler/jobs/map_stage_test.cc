@@ -88,6 +88,41 @@ TEST(MapTaskTest, MapThatMustReadItsSplitSkipsNoRunOfASlowHolder) {
   }
 }
 
+TEST(MapTaskTest, LateRunOfAPreparedJobIsDeletedOnlyIfItsSplitWasDropped) {
+  constexpr uint64_t kDroppedSplitId = 7;
+  proto::PersistentState state = create_stream_job(10);
+  state.mutable_jobs(0)->set_state(proto::PREPARED);
+  Scheduler scheduler({.epoch_id = "epoch"}, state, /*now_ms=*/0);
+  proto::WorkerMessage message;
+  proto::Hello& hello = *message.mutable_hello();
+  hello.set_worker_id("worker");
+  hello.set_memory_bytes(kMinWorkerMemoryBytes);
+  hello.set_thread_count(1);
+  hello.set_max_task_count(1);
+  scheduler.handle_worker_message(1, message);
+  message.mutable_result()->mutable_attempt()->set_job_id("job");
+  for (const uint64_t split_id : {state.jobs(0).splits(0).id(), kDroppedSplitId}) {
+    proto::StoredRun& run = *message.mutable_result()->add_stored_runs();
+    run.set_split_id(split_id);
+    run.set_name(split_id);
+  }
+  scheduler.handle_worker_message(1, message);
+
+  std::vector<uint64_t> deleted_names;
+  for (auto effects = scheduler.take_effects(); !effects.empty();
+       effects = scheduler.take_effects()) {
+    for (const Effect& effect : effects) {
+      if (const auto* append = std::get_if<AppendRecord>(&effect)) {
+        scheduler.handle_log_durable(append->sequence);
+      } else if (const auto* send = std::get_if<SendMessage>(&effect)) {
+        std::ranges::copy(send->message->run_deletion().run_names(),
+                          std::back_inserter(deleted_names));
+      }
+    }
+  }
+  EXPECT_EQ(deleted_names, std::vector{kDroppedSplitId});
+}
+
 TEST(MapBudgetTest, StreamCountsWithTheSmallerOfItsEstimatedAndTrueSize) {
   constexpr uint64_t kEstimatedCount = 1000;
   for (const uint64_t record_count : {10, 10'000}) {

@@ -14,7 +14,32 @@ std::optional<uint32_t> find_index(const std::map<uint64_t, uint32_t>& indexes, 
   return match == indexes.end() ? std::nullopt : std::optional(match->second);
 }
 
+// The log must first hold the record that rules the runs out.
+void delete_runs(Context& context, WorkerTable& workers, const proto::JobRecord& job,
+                 WorkerIndex holder, const std::vector<RunName>& names) {
+  if (names.empty()) return;
+  proto::CoordinatorMessage message;
+  message.mutable_run_deletion()->set_run_set_id(job.run_set_id());
+  message.mutable_run_deletion()->mutable_run_names()->Add(names.begin(), names.end());
+  context.run_when_durable([&context, &workers, session_id = workers.get_worker(holder).session_id,
+                            message = std::move(message)] {
+    if (workers.find_by_session(session_id) != nullptr) context.send_message(session_id, message);
+  });
+}
+
 }  // namespace
+
+void delete_dropped_runs(Context& context, WorkerTable& workers, WorkerIndex holder,
+                         const proto::TaskResult& result) {
+  const proto::JobRecord* job = proto::find_job(context.get_state(), result.attempt().job_id());
+  if (job == nullptr || !proto::is_stopped(job->state())) return;
+  std::vector<RunName> names;
+  for (const proto::StoredRun& run : result.stored_runs()) {
+    if (std::ranges::count(job->splits(), run.split_id(), &proto::Split::id) == 0)
+      names.push_back(run.name());
+  }
+  delete_runs(context, workers, *job, holder, names);
+}
 
 RunCatalog::RunCatalog(ExecutionContext& job, RunTable& runs)
     : job_(job), runs_(runs), inputs_(job.job) {
@@ -81,7 +106,7 @@ size_t RunCatalog::add_stored_runs(
     indexes_by_run_[run.name()] = *index;
     runs_.add_copy(run.name(), holder.index);
   }
-  delete_runs(holder.index, unused_names);
+  delete_runs(job_.context, job_.cluster.workers, job_.job, holder.index, unused_names);
   for (const proto::StoredRun& run : runs) {
     if (run.has_split()) try_add_result(run.split());
   }
@@ -132,22 +157,9 @@ void RunCatalog::set_result(uint32_t index, const proto::MappedSplit& result) {
     indexes_by_run_.erase(name);
     for (const WorkerIndex holder : std::vector(runs_.get_holders(name))) {
       runs_.remove_copy(name, holder);
-      delete_runs(holder, {name});
+      delete_runs(job_.context, job_.cluster.workers, job_.job, holder, {name});
     }
   }
-}
-
-// The log must first hold the record that rules the runs out.
-void RunCatalog::delete_runs(WorkerIndex holder, const std::vector<RunName>& names) {
-  if (names.empty()) return;
-  proto::CoordinatorMessage message;
-  message.mutable_run_deletion()->set_run_set_id(job_.job.run_set_id());
-  message.mutable_run_deletion()->mutable_run_names()->Add(names.begin(), names.end());
-  job_.context.run_when_durable([&context = job_.context, &workers = job_.cluster.workers,
-                                 session_id = job_.cluster.workers.get_worker(holder).session_id,
-                                 message = std::move(message)] {
-    if (workers.find_by_session(session_id) != nullptr) context.send_message(session_id, message);
-  });
 }
 
 void RunCatalog::log_input_size() {

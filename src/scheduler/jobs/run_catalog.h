@@ -51,7 +51,6 @@ class RunCatalog {
 
  private:
   void set_result(uint32_t index, const proto::MappedSplit& result);
-  void delete_runs(WorkerIndex holder, const std::vector<RunName>& names);
   void log_input_size();
 
   ExecutionContext& job_;
@@ -66,5 +65,10 @@ class RunCatalog {
   uint64_t input_bytes_ = 0;
   uint64_t mapped_bytes_ = 0;
 };
+
+// An aborted map may store one more run after its job has stopped, and so has no RunCatalog.
+// Deletes such runs of `result` if the job has dropped their split.
+void delete_dropped_runs(Context& context, WorkerTable& workers, WorkerIndex holder,
+                         const proto::TaskResult& result);
 
 }  // namespace rangesort::scheduler
