@@ -73,12 +73,6 @@ const ScratchFile* RunStore::find_file(uint64_t run_set_id, uint64_t run_name) c
   return file == set->second.files.end() ? nullptr : &file->second;
 }
 
-std::string RunStore::find_path(uint64_t run_set_id, uint64_t run_name) const {
-  const MutexLock lock(&mutex_);
-  const ScratchFile* file = find_file(run_set_id, run_name);
-  return file == nullptr ? "" : file->get_path();
-}
-
 void RunStore::extract_run(uint64_t run_set_id, uint64_t run_name, RemovedRuns& removed) {
   if (find_file(run_set_id, run_name) == nullptr) return;
   removed.push_back({std::move(sets_.at(run_set_id).files.extract(run_name).mapped())});

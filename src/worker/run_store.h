@@ -74,9 +74,6 @@ class RunStore final : public fetch::RunSource {
   // Stores `file`, replacing any copy of the run. Returns kCancelled unless the set is active.
   Status add_run(uint64_t run_set_id, const run::RunSummary& summary, ScratchFile file);
 
-  // Returns an empty string for an absent run.
-  std::string find_path(uint64_t run_set_id, uint64_t run_name) const;
-
   // Returns the key index that add_run kept in memory, if it is still there.
   std::optional<run::KeyIndexReader> find_key_index(uint64_t seal_hash, uint32_t run_id) const;
 

@@ -152,9 +152,6 @@ Status WorkerService::create_components() {
 Status WorkerService::start_fetch_server(const net::Address& address) {
   server_options_.listen_address = address;
   RS_ASSIGN_OR_RETURN(fetch_server_, fetch::FetchServer::start(server_options_, secret_, *sweep_));
-  if (std::getenv("RANGESORT_COPY_FROM_BYTES") != nullptr) {
-    copier_.emplace(secret_, *scratch_, *runs_, outbox_, fetch_server_->get_address());
-  }
   return absl::OkStatus();
 }
 
@@ -236,9 +233,6 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
       break;
     case Message::kRunDeletion:
       delete_runs(message.run_deletion());
-      break;
-    case Message::kRunCopy:
-      if (copier_) copier_->start_copy(message.run_copy());
       break;
     case Message::kExit:
       delete_scratch_data();

@@ -10,7 +10,6 @@
 #include "fetch/fetch_server.h"
 #include "worker/coordinator_link.h"
 #include "worker/maintenance_thread.h"
-#include "worker/run_copier.h"
 #include "worker/task_executor.h"
 #include "worker/worker.h"
 
@@ -83,7 +82,6 @@ class WorkerService final : private SessionHandler {
   std::unique_ptr<fetch::FetchClient> fetch_client_;
   std::unique_ptr<TaskExecutor> executor_;
   std::unique_ptr<MaintenanceThread> maintenance_thread_;
-  std::optional<RunCopier> copier_;
 };
 
 }  // namespace rangesort::worker

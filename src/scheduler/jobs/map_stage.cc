@@ -233,28 +233,6 @@ void MapStage::handle_worker_message(const Worker& worker, const proto::WorkerMe
   }
 }
 
-// Off by default: see journal/run-replication.md. The variable is the least size of a copied split.
-void MapStage::request_copies(const Worker& worker, const proto::TaskResult& result) {
-  const char* const min_bytes = std::getenv("RANGESORT_COPY_FROM_BYTES");
-  const std::optional<uint32_t> index = catalog_.find_split(result.split().split_id());
-  if (min_bytes == nullptr || !index || proto::is_sealed(job_.job) ||
-      catalog_.get_entry(*index).size_bytes < std::stoull(min_bytes)) {
-    return;
-  }
-  const WorkerTable& workers = job_.cluster.workers;
-  // A worker of the next host that neither maps nor reduces.
-  const auto target = std::ranges::find_if(workers.get_workers(), [&](const Worker& other) {
-    return other.host_index == (worker.host_index + 1) % workers.get_host_count() &&
-           other.index_on_host == worker.index_on_host + worker.hello.host_cpu_count();
-  });
-  if (target == workers.get_workers().end()) return;
-  proto::CoordinatorMessage message;
-  message.mutable_run_copy()->set_run_set_id(job_.job.run_set_id());
-  *message.mutable_run_copy()->mutable_runs() = result.stored_runs();
-  message.mutable_run_copy()->set_address(target->hello.address());
-  job_.context.send_message(worker.session_id, std::move(message));
-}
-
 void MapStage::handle_result(const Worker& worker, const proto::TaskResult& result) {
   // Several maps may finish before the next heartbeat reports their runs.
   proto::Heartbeat& heartbeat = job_.cluster.workers.get_worker(worker.index).heartbeat;
@@ -264,7 +242,6 @@ void MapStage::handle_result(const Worker& worker, const proto::TaskResult& resu
     heartbeat.set_scratch_used_bytes(heartbeat.scratch_used_bytes() + stored_bytes);
   }
   if (catalog_.add_stored_runs(worker, result.stored_runs()) > 0) job_.shortage.clear();
-  request_copies(worker, result);
   if (result.has_failure() || catalog_.try_add_result(result.split())) return;
   const uint32_t index = catalog_.find_split(result.split().split_id()).value();
   const proto::Split& split = catalog_.get_entry(index).split;

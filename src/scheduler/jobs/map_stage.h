@@ -81,7 +81,6 @@ class MapStage final : public Stage {
   uint64_t get_run_bytes(uint32_t index) const;
   void update_compression();
   void handle_result(const Worker& worker, const proto::TaskResult& result);
-  void request_copies(const Worker& worker, const proto::TaskResult& result);
   bool has_other_host(uint32_t index) const;
   void handle_input_failure(uint32_t index, const proto::TaskFailure& failure);
   void check_arena_sizes();

@@ -104,7 +104,7 @@ size_t RunCatalog::add_stored_runs(
     }
     entries_[*index].stored_bytes_by_run[run.name()] = run.stored_bytes();
     indexes_by_run_[run.name()] = *index;
-    runs_.add_copy(run.name(), holder.index, run.is_replica());
+    runs_.add_copy(run.name(), holder.index);
   }
   delete_runs(job_.context, job_.cluster.workers, job_.job, holder.index, unused_names);
   for (const proto::StoredRun& run : runs) {

@@ -10,9 +10,9 @@ void RunTable::mark_changed(RunName name) {
   if (!subscribers_.empty() && run_id != run_ids_.end()) unsent_run_ids_.insert(run_id->second);
 }
 
-void RunTable::add_copy(RunName name, WorkerIndex holder, bool is_replica) {
+void RunTable::add_copy(RunName name, WorkerIndex holder) {
   if (!runs_by_holder_[holder].insert(name).second) return;
-  holders_[name].insert(is_replica ? holders_[name].end() : holders_[name].begin(), holder);
+  holders_[name].insert(holders_[name].begin(), holder);
   mark_changed(name);
 }
 

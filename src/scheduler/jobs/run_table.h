@@ -18,7 +18,7 @@ class RunTable {
  public:
   RunTable(Context& context, const Cluster& cluster) : context_(context), cluster_(cluster) {}
 
-  void add_copy(RunName name, WorkerIndex holder, bool is_replica = false);
+  void add_copy(RunName name, WorkerIndex holder);
   // Returns false if there was no such copy.
   bool remove_copy(RunName name, WorkerIndex holder);
   // Drops the worker's copies, and its subscription.
