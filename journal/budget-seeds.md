@@ -74,6 +74,21 @@ Two fixes were rejected on paper:
 - **No backup for a sole late rerun.** Only one worker is late, so nothing tells a general overload from a
   slow worker, and in the reduce phase all reducers wait for that rerun.
 
+## Seeds from 20000000
+
+There were 20,000 from 20000000 on b01e3bc, 50,000 from 21000000 on 281cf0f, and 50,000 from 22000000 on 5a757c2. None had a
+wrong output. Eight failed, and each of them also fails without the changes of [host-faults](host-faults.md).
+The causes come from the event traces alone.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 21001431 | A preparation omitted a bad file and ended. An aborted backup of that file's map then stored one more run, which stayed until the next submission. | Fixed in 5a757c2 |
+| 20005361 | A rerun ended on a holder that had been found slow meanwhile, and moved. | Stays, like 4601 |
+| 21016860, 22037508 | The rerun of a deleted run got a backup under a general overload. | Stay, like 15069759 |
+| 21042485 | A worker seemed paused at the onset of CPU saturation. | Stays, like 401005 |
+| 21037817, 22016395 | A holder was found slow after stalls of disks, and the checker did not credit the moves. | Stay; which side is wrong is not established |
+| 20019369 | Not the budget: the maps of large streams took 725 s, and the job was still reducing after 900 s. | Stays, like 17006330 |
+
 ## What each change costs
 
 Sums over seeds 1 to 2,000; each row includes those above it. Optional work is repeated work for which

@@ -118,7 +118,7 @@ for the 6 s after which work is lost; one of 125 would not. No takeover reran a 
 | Suspicion after 1.2 s | Left out. Reruns started at 1.8 s instead of 2.2 s, presumably because late heartbeats raise the timeout. A pause cost 4.7 (6.4) s. Six jobs had no false suspicion. |
 | Divide a lost stream's runs among hosts | Not built. The last run still needs the whole stream inflated: by calculation, 3.5 s of the 4.5 to 9 s. |
 | Fetch further ahead | Not built. Hiding 6 s takes about 1 GB of records on each host. |
-| Copy runs to a second host | Not built. It is the only option that could reach 3%, but the estimated 4 s in every job are about the cost of one loss. |
+| Copy runs to a second host | Built later, and rejected: [run-replication](run-replication.md). |
 | The fastest host for the largest rerun | Not built. One stream took 4.7 s in one job and 9.2 s in another. |
 
 ## Release 1.0 on one machine
