@@ -22,7 +22,7 @@ SLOW_STOP_SECONDS = 0.095
 SLOW_RUN_SECONDS = 0.005
 # A failing disk, on which one host's share of the job would take minutes.
 SLOW_DISK_BYTES_PER_SECOND = 2 * MIB
-# Long enough for every worker to become suspect, and too short for its work to count as lost.
+# Between the timeouts after which one silent worker is suspect (2 s) and loses its work (6 s).
 COMMON_PAUSE_SECONDS = 5
 
 
