@@ -16,7 +16,6 @@
 #include "output/publication.h"
 #include "proto/output_file.h"
 #include "proto/persistent_state.h"
-#include "proto/pinned_inputs.h"
 #include "scheduler/jobs/input_reconciliation.h"
 #include "storage/url.h"
 
@@ -27,13 +26,6 @@ using Kind = scheduler::OutputOperation::Kind;
 using ManifestState = scheduler::OutputResult::Manifest;
 using input::InputChanges;
 using scheduler::OutputResult;
-
-// Unreachable input storage must not hold up a commit, whose manifest then says that the listing is
-// unknown. S3 lists 1,000 files in a request of about 200 ms.
-constexpr std::chrono::seconds kMinInputListingTimeout{10};
-constexpr std::chrono::milliseconds kInputListingTimeoutPerFile{1};
-// The timeout is counted in steps, so that a pause of this process takes only one of them.
-constexpr std::chrono::milliseconds kInputListingTimeoutStep{1000};
 
 Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
   RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
@@ -251,15 +243,11 @@ OutputResult run_output_operation(
   // old.
   const SteadyTime end_time = get_steady_time();
   result.listing_expiry_time = end_time + (end_time - start_time);
-  const std::chrono::milliseconds timeout =
-      kMinInputListingTimeout +
-      kInputListingTimeoutPerFile * proto::PinnedInputs(operation->job).get_count();
+  // The manifest keeps a failure for good, and no size predicts how long a listing takes. As at the
+  // seal, only the timeouts of the storage's own requests apply.
   std::optional<Result<InputChanges>> changes;
-  for (auto rest = timeout; !changes && rest.count() > 0; rest -= kInputListingTimeoutStep) {
-    changes = input_changes.take_value(std::min(rest, kInputListingTimeoutStep));
-  }
-  result.input_changes = std::move(changes).value_or(make_error(
-      StatusCode::kDeadlineExceeded, "the listing exceeded timeout_ms={}", timeout.count()));
+  while (!changes) changes = input_changes.take_value(std::chrono::minutes(1));
+  result.input_changes = *std::move(changes);
   return result;
 }
 

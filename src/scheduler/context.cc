@@ -145,8 +145,12 @@ std::optional<OutputResult> Context::poll_output_operation(
 void Context::handle_output_result(const std::string& job_id, OutputResult result) {
   OutputState& state = output_states_.at(job_id);
   state.in_flight = false;
-  if (result.status.code() == StatusCode::kUnavailable) {
-    state.last_error = result.status;
+  const bool waits_for_input = result.status.ok() && now_ - state.first_error_time.value_or(now_) <
+                                                         kPolicy.storage_outage_timeout;
+  const Status error = waits_for_input ? result.input_changes.status() : result.status;
+  if (absl::IsUnavailable(error)) {
+    state.last_error = error;
+    if (!state.first_error_time) state.first_error_time = now_;
     state.retry_time = now_ + kPolicy.output_retry_delay;
   } else {
     state.result.emplace(std::move(result)).was_repeated = !state.last_error.ok();

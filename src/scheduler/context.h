@@ -60,7 +60,8 @@ class Context {
   void handle_log_durable(uint64_t sequence);
 
   // Starts the operation unless the job has one in flight, and returns its result in a later
-  // call. An operation with an unknown outcome is repeated, and never returns a result.
+  // call. An operation with an unknown outcome is repeated, and never returns a result. So is a
+  // kCheck whose listing finds the input unavailable, until kPolicy.storage_outage_timeout.
   std::optional<OutputResult> poll_output_operation(
       const proto::JobRecord& job, OutputOperation::Kind kind,
       std::optional<SteadyTime> listing_expiry_time = {});
@@ -78,6 +79,7 @@ class Context {
     Instant retry_time;
     std::optional<OutputResult> result;
     Status last_error;
+    std::optional<Instant> first_error_time;
   };
 
   void append_event(const proto::JobRecord& job, std::string type, std::string message);

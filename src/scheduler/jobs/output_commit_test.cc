@@ -95,8 +95,21 @@ TEST_F(OutputCommitTest, DecisionRecordsAFailedListingAndKeepsTheKnownLateFiles)
   get_job().add_late_files("late");
   run_to_check();
   answer_operation(Kind::kCheck, {.input_changes = absl::UnavailableError("outage")});
+  EXPECT_FALSE(get_job().commit_decided());
+  run_for(kPolicy.storage_outage_timeout);
+  answer_operation(Kind::kCheck, {.input_changes = absl::UnavailableError("outage")});
   EXPECT_THAT(get_job().late_files(), ElementsAre("late"));
   EXPECT_THAT(get_job().input_warning(), HasSubstr("outage"));
+  answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+}
+
+TEST_F(OutputCommitTest, ListingIsRepeatedAfterAnOutageOfTheInput) {
+  run_to_check();
+  answer_operation(Kind::kCheck, {.input_changes = absl::UnavailableError("outage")});
+  run_for(kPolicy.output_retry_delay);
+  answer_operation(Kind::kCheck, {.input_changes = input::InputChanges{{"late"}}});
+  EXPECT_THAT(get_job().late_files(), ElementsAre("late"));
+  EXPECT_EQ(get_job().input_warning(), "");
   answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
 }
 
