@@ -44,6 +44,9 @@ def test_job_waits_for_restarting_holders_while_the_other_worker_is_full(cluster
     run_to_reduce_phase(gated)
     gated.add_workers(1, *make_limit_option(gated, 0.01))
     map_counts = [holder.count_faults("map.start") for holder in holders]
+    # A holder that outlived the other would start reruns, which `map_counts` does not include.
+    for holder in holders:
+        holder.pause()
     for holder in holders:
         holder.kill()
     status = gated.wait_for_status(lambda status: status["blocked_reason"])

@@ -80,8 +80,9 @@ def test_runs_of_a_slow_holder_move_once_each(cluster):
 
 def test_worker_that_runs_only_briefly_loses_its_work(cluster):
     gated = create_job_of_many_runs(cluster)
-    starved_worker, *_ = gated.add_workers(4)
+    workers = gated.add_workers(4)
     gated.run_to_gate()
+    starved_worker = max(workers, key=lambda worker: len(worker.list_run_files()))
     run_count = gated.count_runs([starved_worker])
     for _ in range(2):
         starved_worker.resume()
