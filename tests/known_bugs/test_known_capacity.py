@@ -1,0 +1,309 @@
+"""Open bugs: jobs that fail or wait although their workers have the capacity, and lost runs."""
+
+import contextlib
+import os
+import shutil
+import time
+
+import numpy as np
+
+from support.checker import check_output
+from support.compressors import compress_gzip, compress_zstd
+from support.gated_job import GatedJob
+from support.known_bug import expect_bug, mark_known_bug
+from support.namespace import Namespace
+from support.process import wait_until
+from support.records import Job, create_job, make_random_records
+
+KEY = "0:10"
+# docs/fault-tolerance.md: a shortage fails a job after 30 s.
+SHORTAGE_TIMEOUT_SECONDS = 30
+
+
+def create_random_job(cluster, record_count, *options, seed=1, **fields):
+    return create_job(cluster.storage, make_random_records(record_count, seed=seed), *options,
+                      key=KEY, **fields)
+
+
+def create_large_window_job(cluster, file_count, record_count, *options):
+    """Only a worker of 128 MiB can decode the files, whose zstd window has 32 MiB."""
+    records = make_random_records(file_count * record_count)
+    for index, part in enumerate(np.array_split(records, file_count)):
+        cluster.storage.write_file(f"input/{index}.dat.zst",
+                                   compress_zstd(part.tobytes(), "--long=25"))
+    return Job(cluster.storage, records, key=KEY, options=options)
+
+
+def prepare_job(cluster, job):
+    status = cluster.run_client("submit", *job.get_options(), "--prepare")
+    assert status["state"] == "prepared"
+    return status
+
+
+def wait_for_job(cluster, job_id, timeout_seconds):
+    return cluster.run_client("wait", job_id, "--timeout", f"{timeout_seconds}s",
+                              expected_status=None)
+
+
+def check_success_without_shortage(cluster, job):
+    """Fails as soon as the job reports the shortage of scratch that would fail it 30 s later."""
+    job_id = cluster.submit_job(job)
+
+    def get_decisive_status():
+        status = cluster.get_status(job_id)
+        has_ended = status["state"] not in ("queued", "running")
+        return status if has_ended or "scratch" in (status["blocked_reason"] or "") else None
+
+    status = wait_until(get_decisive_status, "the job ends or lacks scratch")
+    with expect_bug():
+        assert status["state"] == "succeeded", status["error"] or status["blocked_reason"]
+    check_output(job)
+
+
+def drain_worker(cluster, worker):
+    cluster.run_client("drain", cluster.get_worker_status(worker)["worker_id"])
+
+
+def damage_run(worker):
+    path = max(worker.list_run_files(), key=os.path.getmtime)
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+@mark_known_bug(43)
+def test_resent_file_is_compared_on_a_worker_that_can_decode_it(cluster):
+    gated = GatedJob(cluster, "reduce.start", 1, create_large_window_job(cluster, 1, 300_000))
+    gated.add_workers(3, memory="32MiB")
+    gated.add_workers(1, memory="128MiB")
+    gated.submit()
+    gated.wait_for_status(lambda _: cluster.count_faults("reduce.start", "block"))
+    cluster.storage.write_file("input/0.dat.zst", cluster.storage.read_file("input/0.dat.zst"))
+    status = gated.run_to_success()
+    with expect_bug():
+        assert status["changed_files"] == []
+
+
+@mark_known_bug(61)
+def test_hung_scratch_disk_does_not_keep_a_map_from_the_healthy_worker(cluster):
+    [faulty] = cluster.start(1, faults=cluster.create_gate().make_rule("scratch.write"))
+    [healthy] = cluster.start(1)
+    cluster.run_job(create_random_job(cluster, 240_000, directory="first", output="first-output"))
+    assert faulty.count_faults("scratch.write", "block")
+    wait_until(lambda: not cluster.get_worker_status(faulty)["problem"], "the slow mark expires")
+    job = create_random_job(cluster, 240_000, seed=2)
+    prepare_job(cluster, job)
+    damage_run(healthy)
+    job_id = cluster.submit_job(job)
+    cluster.wait_for_events(job_id, "run_lost")
+    status = wait_for_job(cluster, job_id, SHORTAGE_TIMEOUT_SECONDS)
+    with expect_bug():
+        assert status["state"] == "succeeded"
+    check_output(job)
+
+
+@mark_known_bug(63)
+def test_drain_of_the_only_worker_that_can_decode_a_file_does_not_block_the_job(cluster):
+    gated = GatedJob(cluster, "map.done", 2, create_large_window_job(cluster, 6, 200_000))
+    cluster.start(2, memory="32MiB")
+    [large_worker] = gated.add_workers(1, memory="128MiB")
+    gated.submit()
+    gated.wait_for_status(lambda status: status["maps"]["completed"]
+                          and large_worker.count_faults("map.done", "block"))
+    drain_worker(cluster, large_worker)
+    gated.gate.open()
+    status = wait_for_job(cluster, gated.job_id, SHORTAGE_TIMEOUT_SECONDS + 10)
+    with expect_bug():
+        assert status["state"] != "running"
+
+
+@mark_known_bug(71)
+def test_commit_compares_a_resent_file_without_the_large_worker(cluster):
+    job = create_random_job(cluster, 1_500_000, "--ranges", 1, file_count=1)
+    small_file = make_random_records(1000, seed=2)
+    cluster.storage.write_file("input/small.dat", small_file.tobytes())
+    gated = GatedJob(cluster, "reduce.done", 1,
+                     job.replace(records=np.vstack([job.records, small_file])))
+    [large_worker] = gated.add_workers(1, memory="128MiB")
+    gated.submit()
+    large_worker.wait_for_fault("reduce.done", "block")
+    cluster.storage.write_file("input/small.dat", small_file.tobytes())
+    drain_worker(cluster, large_worker)
+    gated.gate.open()
+    gated.wait_for_status(lambda status: status["phase"] == "commit")
+    cluster.start_worker(memory="32MiB")
+    status = wait_for_job(cluster, gated.job_id, 15)
+    with expect_bug():
+        assert status["state"] == "succeeded", status["blocked_reason"]
+    check_output(gated.job)
+
+
+@mark_known_bug(75)
+def test_worker_that_cannot_delete_its_runs_is_not_listed_as_drained(cluster):
+    namespace = cluster.enter_context(Namespace("mount"))
+    disk = cluster.directory / "disk"
+    namespace.mount_tmpfs(disk, 100_000_000)
+    [worker] = cluster.start(1, scratch_directory=disk, prefix=namespace.prefix)
+    prepare_job(cluster, create_random_job(cluster, 10_000))
+    namespace.run_command("mount", "-o", "remount,ro,bind", disk)
+    drain_worker(cluster, worker)
+    wait_until(lambda: cluster.get_worker_status(worker)["state"] in ("drained", "lost"),
+               "the worker's session ends")
+    assert list(namespace.resolve_path(disk).glob("*/*.run"))
+    with expect_bug():
+        assert cluster.get_worker_status(worker)["state"] == "lost"
+
+
+@mark_known_bug(78)
+def test_worker_losses_do_not_postpone_the_failure_of_a_job_that_cannot_fit(cluster):
+    workers = cluster.start(5, "--scratch-limit", "2MB")
+    job_id = cluster.submit_job(create_random_job(cluster, 200_000))
+    cluster.wait_for_status(job_id, lambda status: "scratch" in (status["blocked_reason"] or ""))
+    for worker in workers[1:]:
+        worker.kill()
+        status = wait_for_job(cluster, job_id, SHORTAGE_TIMEOUT_SECONDS // 3)
+    with expect_bug():
+        assert status["state"] == "failed"
+
+
+@mark_known_bug(82)
+def test_lost_runs_of_a_stopped_job_take_no_scratch(cluster):
+    [old_worker] = cluster.start(1, "--scratch-limit", "30MB")
+    prepare_job(cluster, create_random_job(cluster, 200_000, directory="old", output="old-output"))
+    old_worker.destroy()
+    cluster.start(1, "--scratch-limit", "30MB")
+    check_success_without_shortage(cluster, create_random_job(cluster, 200_000, seed=2))
+
+
+@mark_known_bug(90)
+def test_job_survives_one_failed_scratch_directory_of_four(cluster):
+    records = make_random_records(400_000)
+    cluster.storage.write_file("input/a.dat.zst", compress_zstd(records.tobytes()))
+    namespace = cluster.enter_context(Namespace("mount"))
+    disks = [cluster.directory / f"disk-{index}" for index in range(3)]
+    for disk in disks:
+        namespace.mount_tmpfs(disk, 100_000_000)
+    cluster.start(1, *(part for disk in disks for part in ("--scratch", disk)),
+                  prefix=namespace.prefix)
+    namespace.run_command("mount", "-o", "remount,ro,bind", disks[1])
+    job = Job(cluster.storage, records, key=KEY)
+    status = cluster.run_job(job, expected_status=None)
+    assert "EROFS" in cluster.read_logs()
+    with expect_bug():
+        assert status["state"] == "succeeded", status["error"]
+    check_output(job)
+
+
+@mark_known_bug(91)
+def test_damaged_run_is_recomputed_on_its_holder_if_no_other_worker_can_store_it(cluster):
+    [holder] = cluster.start(1)
+    job = create_random_job(cluster, 240_000)
+    prepare_job(cluster, job)
+    cluster.start(2, faults="scratch.write=eio")
+    damage_run(holder)
+    status = cluster.run_job(job, expected_status=None)
+    assert cluster.list_events(status["job_id"], "run_lost")
+    with expect_bug():
+        assert status["state"] == "succeeded", status["error"]
+    check_output(job)
+
+
+@mark_known_bug(92)
+def test_small_worker_replaces_a_large_one_whose_disk_has_failed(cluster):
+    cluster.start(1, memory="256MiB", faults="scratch.write=eio")
+    cluster.start(1, memory="64MiB")
+    job = create_random_job(cluster, 1_000_000, file_count=1)
+    status = cluster.run_job(job, expected_status=None)
+    assert cluster.count_faults("scratch.write", "eio")
+    with expect_bug():
+        assert status["state"] == "succeeded", status["error"]
+    check_output(job)
+
+
+@mark_known_bug(93)
+def test_scratch_of_the_documented_size_suffices_on_uneven_disks(cluster):
+    job = create_random_job(cluster, 2_000_000, file_count=1)
+    # No run fits on either small disk.
+    weights = (20, 20, 20, 2, 2)
+    for weight in weights:
+        cluster.start(1, "--scratch-limit", int(1.03 * job.records.size * weight / sum(weights)),
+                      memory="256MiB")
+    check_success_without_shortage(cluster, job)
+
+
+@mark_known_bug(94)
+def test_runs_are_kept_for_the_time_of_retain_failed(cluster):
+    cluster.start_coordinator("--retain-failed", "168h")
+    [worker] = cluster.start(1)
+    prepare_job(cluster, create_random_job(cluster, 10_000))
+    worker.terminate()
+    paths = worker.list_run_files()
+    assert paths
+    for path in paths:
+        os.utime(path, (time.time() - 96 * 3600,) * 2)
+    worker.start()
+    cluster.wait_for_workers()
+    # The worker checks the age of its runs once a second.
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: not worker.list_run_files(), "the runs expire", timeout_seconds=15)
+    with expect_bug():
+        assert worker.list_run_files() == paths
+
+
+@mark_known_bug(95)
+def test_drain_has_the_runs_of_a_prepared_job_recomputed(cluster):
+    [old_worker] = cluster.start(1)
+    prepare_job(cluster, create_random_job(cluster, 100_000))
+    run_count = len(old_worker.list_run_files())
+    [new_worker] = cluster.start(1)
+    drain_worker(cluster, old_worker)
+    assert old_worker.wait_for_exit() == 0
+    with expect_bug():
+        assert len(new_worker.list_run_files()) == run_count > 0
+
+
+@mark_known_bug(96)
+def test_job_fits_beside_its_own_runs_after_a_loss_of_state(cluster):
+    coordinator = cluster.start_coordinator()
+    job = create_random_job(cluster, 200_000)
+    cluster.run_client("cancel", cluster.submit_job(job))
+    cluster.start(1, "--scratch-limit", "30MB")
+    prepare_job(cluster, job)
+    coordinator.kill()
+    for name in ("state", *cluster.storage.list_temporary_entries(job.output)):
+        shutil.rmtree(cluster.storage.root / name)
+    coordinator.start()
+    cluster.wait_for_workers()
+    check_success_without_shortage(cluster, job)
+
+
+@mark_known_bug(98)
+def test_runs_of_an_omitted_stream_do_not_exhaust_scratch(cluster):
+    job = create_random_job(cluster, 120_000, "--max-bad-files", 1, file_count=1)
+    cluster.storage.write_file(
+        "input/bad.dat.gz", compress_gzip(make_random_records(150_000, seed=2).tobytes())[:-30])
+    cluster.start(1, "--scratch-limit", "20MB", memory="32MiB")
+    check_success_without_shortage(cluster, job)
+
+
+@mark_known_bug(100)
+def test_stream_that_starts_with_blank_records_is_planned(cluster):
+    records = np.vstack([np.zeros((11_000, 100), np.uint8), make_random_records(900_000)])
+    cluster.storage.write_file("input/a.dat.zst", compress_zstd(records.tobytes()))
+    cluster.start(2)
+    job = Job(cluster.storage, records, key="0:28")
+    status = cluster.run_job(job, expected_status=None)
+    with expect_bug():
+        assert status["state"] == "succeeded", status["error"]
+    check_output(job)
+
+
+@mark_known_bug(117)
+def test_prepared_job_counts_a_lost_worker(cluster):
+    [worker] = cluster.start(1)
+    job_id = prepare_job(cluster, create_random_job(cluster, 10_000))["job_id"]
+    worker.destroy()
+    wait_until(lambda: cluster.get_worker_status(worker)["state"] == "lost", "the worker is lost")
+    status = cluster.get_status(job_id)
+    with expect_bug():
+        assert status["workers"]["lost"] == 1

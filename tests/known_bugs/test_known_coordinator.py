@@ -1,0 +1,276 @@
+"""Open bugs of the state log, of the commit, and of commands that are repeated."""
+
+import itertools
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from support.checker import check_output
+from support.compressors import make_compressible_records
+from support.gated_job import GatedJob
+from support.inputs import InputTree
+from support.known_bug import expect_bug, mark_known_bug
+from support.namespace import Namespace
+from support.nightly import Nights
+from support.process import wait_until
+from support.records import KEY, Job, create_job, make_random_records, make_records
+from support.s3_proxy import insert_s3_proxy
+
+on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+
+
+def drop_capabilities(cluster):
+    """Makes file modes apply to the cluster's processes, even if the test runs as root."""
+    namespace = cluster.enter_context(Namespace("mount"))
+    cluster.prefix = (*namespace.prefix, "setpriv", "--bounding-set=-all", "--inh-caps=-all")
+
+
+def write_input_list(cluster, directory, file_count, seed=1):
+    """Writes files of three records, and returns the path of a list of them."""
+    directory.mkdir(parents=True)
+    paths = [directory / f"depot-{index:06}.dat" for index in range(file_count)]
+    for path, records in zip(paths, np.split(make_records(3 * file_count, seed=seed), file_count)):
+        path.write_bytes(records.tobytes())
+    list_path = cluster.directory / f"list-{seed}.txt"
+    list_path.write_text("".join(f"{path}\n" for path in paths))
+    return list_path
+
+
+def write_list_of_long_paths(cluster, file_count):
+    return write_input_list(cluster, cluster.directory.joinpath(*["d" * 200] * 15), file_count)
+
+
+def get_cpu_ticks(process):
+    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
+    return int(fields[11]) + int(fields[12])
+
+
+@mark_known_bug(60)
+def test_state_does_not_keep_the_input_lists_of_finished_jobs(cluster):
+    """At 2 GiB, no snapshot can be encoded, and the coordinator aborts after every start."""
+    job_count = 10
+    list_path = write_list_of_long_paths(cluster, 1000)
+    cluster.start_coordinator()
+    for index in range(job_count):
+        status = cluster.run_client("submit", "--input-list", list_path, "--key", KEY, "--detach",
+                                    "--output", cluster.storage.get_url(f"output-{index}"))
+        cluster.run_client("cancel", status["job_id"])
+    state_directory = cluster.storage.root / "state"
+    old_paths = {path for path in state_directory.iterdir() if path.stat().st_size > 10**6}
+    assert old_paths
+    wait_until(lambda: cluster.sync_state_log() or not any(map(Path.exists, old_paths)),
+               "a snapshot replaces the segments of the jobs")
+    cluster.coordinators[0].kill()
+    state_bytes = sum(path.stat().st_size for path in state_directory.iterdir())
+    with expect_bug():
+        assert state_bytes < job_count * list_path.stat().st_size / 2
+
+
+@mark_known_bug(64)
+def test_output_in_an_unreadable_directory_does_not_block_the_cluster(cluster):
+    drop_capabilities(cluster)
+    job = create_job(cluster.storage, make_records(1000), "--timeout", "10s", output="drop/output")
+    directory = cluster.storage.root / "drop"
+    directory.mkdir()
+    directory.chmod(0o333)
+    cluster.start(1)
+    try:
+        statuses = [cluster.run_job(job, expected_status=None) for _ in range(2)]
+    finally:
+        directory.chmod(0o755)
+    assert "EACCES" in str(statuses[0]["error"])
+    with expect_bug():
+        assert statuses[1].get("state") != "running", statuses[1]["blocked_reason"]
+
+
+@mark_known_bug(65)
+@on_s3
+def test_segment_that_takes_longer_than_the_takeover_timeout_is_written(cluster, minio_server):
+    def delay_request(request):
+        time.sleep(5)
+        request.forward_request()
+
+    proxy = insert_s3_proxy(cluster, minio_server)
+    rule = proxy.add_rule(r"(?is)^PUT \S*/state/.*\ncontent-length: \d{7}",
+                          itertools.repeat(delay_request))
+    cluster.reserve_standby_address()
+    cluster.start_coordinator()
+    cluster.sync_state_log()
+    cluster.start_coordinator("--standby")
+    submit = cluster.start_process(
+        "submit", *cluster.get_coordinator_option(), "--key", KEY, "--detach",
+        "--input-list", write_list_of_long_paths(cluster, 400),
+        "--output", cluster.storage.get_url("output"))
+    wait_until(lambda: not submit.is_running() or cluster.read_logs().count("became leader") > 4,
+               "the job is accepted, or the coordinators fence each other")
+    assert rule.match_count > 0
+    with expect_bug():
+        assert not submit.is_running() and submit.wait_for_exit() == 0
+
+
+@mark_known_bug(70)
+def test_input_list_with_exclude_sorted_costs_about_as_much_as_a_directory(cluster):
+    """Compares CPU time, which the machine's load hardly changes. The list takes 20 times more."""
+    root = cluster.storage.root
+    cluster.start(1, memory="128MiB")
+
+    def count_cpu_ticks(output, *options):
+        start_ticks = get_cpu_ticks(cluster.coordinators[0])
+        cluster.run_client("submit", *options, "--key", KEY, "--output", root / output)
+        return get_cpu_ticks(cluster.coordinators[0]) - start_ticks
+
+    lists = [write_input_list(cluster, root / f"day-{day}", 3000, seed=2 * day) for day in (1, 2)]
+    count_cpu_ticks("first", "--input-list", lists[0])
+    exclusion = ("--exclude-sorted", root / "first")
+    directory_ticks = count_cpu_ticks("second", "--input", root / "day-2", *exclusion)
+    list_ticks = count_cpu_ticks("third", "--input-list", lists[1], *exclusion)
+    with expect_bug():
+        assert list_ticks <= 4 * directory_ticks
+
+
+@mark_known_bug(73)
+@pytest.mark.large
+def test_duplicate_check_of_many_similar_files_disconnects_no_worker(cluster):
+    file_count, record_size = 200_000, 16
+    values = make_random_records(file_count * 4 // 5, record_size)
+    generator = np.random.default_rng(1)
+    for index in range(file_count):
+        head = values[generator.integers(len(values), size=15)].tobytes()
+        cluster.storage.write_file(f"input/{index:06}.dat", b"\1\1" + generator.bytes(14) + head)
+    [worker] = cluster.start(1, memory="256MiB")
+    cluster.run_job(Job(cluster.storage, values, key="0:10",
+                        options=("--record-terminator", "none")), timeout_seconds=600)
+    with expect_bug():
+        assert worker.read_log().count("coordinator_connected") == 1
+
+
+@mark_known_bug(79)
+def test_waiting_submit_reports_a_failure_while_the_log_is_unwritable(cluster):
+    log_gate, map_gate = cluster.create_gate(), cluster.create_gate()
+    log_gate.open()
+    cluster.reserve_standby_address()
+    coordinator = cluster.start_coordinator(faults=log_gate.make_rule("create.write"))
+    [worker] = cluster.start(1, faults=f"{map_gate.make_rule('map.start')},scratch.write=eio")
+    job = create_job(cluster.storage, make_records(1000), "--timeout", "20s")
+    submit = cluster.start_process("submit", *cluster.get_coordinator_option(), *job.get_options())
+    worker.wait_for_fault("map.start", "block")
+    log_gate.close()
+    map_gate.open()
+    coordinator.wait_for_log("job_failed")
+    submit.wait_for_exit()
+    with expect_bug():
+        assert "EIO" in submit.read_log()
+
+
+@mark_known_bug(97)
+def test_continued_job_deletes_the_ranges_that_it_discards(cluster):
+    namespace = cluster.enter_context(Namespace("mount"))
+    namespace.mount_tmpfs(cluster.storage.root / "disk", 12_000_000)
+    cluster.prefix = namespace.prefix
+    cluster.start(1)
+    job = create_job(cluster.storage, make_compressible_records(200_000), "--ranges", 40,
+                     output="disk/output")
+    assert cluster.run_job(job, expected_status=1)["error"]["code"] == "output_unwritable"
+    status = cluster.run_job(job.replace(options=(*job.options, "--compression", "zstd")),
+                             expected_status=None)
+    with expect_bug():
+        assert status["state"] == "succeeded", status["error"]
+
+
+@mark_known_bug(99)
+def test_sort_resumes_with_a_lower_memory_limit(cluster):
+    job = create_job(cluster.storage, make_records(1_000_000), "--ranges", 64, file_count=1)
+    command = ("sort", *job.get_options(), "--workers", 1, "--threads", 1, "--memory")
+    first = cluster.start_process(*command, "256MiB", faults="output.create=enospc@57+")
+    assert first.wait_for_exit() == 1 and "output_unwritable" in first.read_log()
+    result = cluster.run_command(*command, "64MiB", expected_status=None)
+    with expect_bug():
+        assert result.returncode == 0, result.stderr
+    check_output(job)
+
+
+@mark_known_bug(108)
+def test_repeated_merge_accepts_an_input_that_was_restored_with_equal_bytes(cluster):
+    cluster.start(1)
+    tree, root = InputTree(cluster), cluster.storage.root
+    tree.write_files("scans/a.dat")
+    tree.sort(["scans"], "night", ["scans/a.dat"])
+    job = tree.sort(["night"], "month", ["scans/a.dat"])
+    shutil.copytree(root / "night", root / "backup")
+    shutil.rmtree(root / "night")
+    os.rename(root / "backup", root / "night")
+    result = tree.submit(job, expected_status=None)
+    with expect_bug():
+        assert result.returncode == 0, result.stderr
+
+
+@mark_known_bug(108)
+def test_file_that_cannot_be_read_is_not_reported_as_changed(cluster):
+    drop_capabilities(cluster)
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("input/a.dat", "input/b.dat")
+    job = tree.sort(["input"], "output", ["input/a.dat", "input/b.dat"])
+    (cluster.storage.root / "input/b.dat").chmod(0)
+    result = tree.submit(job, expected_status=None)
+    with expect_bug():
+        assert b"input_changed" not in result.stdout
+
+
+@mark_known_bug(116)
+def test_events_show_no_cancellation_that_a_restart_takes_back(cluster):
+    gate = cluster.create_gate()
+    gate.open()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("create.write"))
+    gated = GatedJob(cluster, job=create_job(cluster.storage, make_records(1000)))
+    gated.submit()
+    gate.close()
+    coordinator.wait_for_fault("create.write", "block")
+    cancel = cluster.start_process("cancel", gated.job_id, *cluster.get_coordinator_option())
+    coordinator.wait_for_log("job_cancelled")
+    events = gated.list_events("job_cancelled")
+    cancel.kill()
+    coordinator.restart()
+    assert cluster.get_status(gated.job_id)["state"] != "cancelled"
+    with expect_bug():
+        assert events == []
+
+
+@mark_known_bug(121)
+def test_reordered_copy_of_a_sorted_file_is_not_mapped_by_every_nightly_command(cluster):
+    cluster.start(1, faults="map.start=sleep:0")
+    nights = Nights(cluster, "--duplicate-files", "skip")
+    records = nights.deliver_file("2027-03-01", "a.dat")
+    nights.sort_day("2027-03-01")
+    cluster.storage.write_file("scans/2027-03-01/copy.dat", records[::-1].tobytes())
+    nights.sort_day("2027-03-01")
+    map_count = cluster.count_faults("map.start")
+    nights.sort_day("2027-03-01")
+    with expect_bug():
+        assert cluster.count_faults("map.start") == map_count
+
+
+@mark_known_bug(114)
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount with another owner")
+def test_empty_output_directory_is_accepted_on_a_mount_that_maps_owners(cluster):
+    directory = cluster.storage.root / "mount"
+    (directory / "output").mkdir(parents=True)
+    mount = cluster.enter_context(subprocess.Popen(
+        ["unshare", "--mount", "bindfs", "-f", "--force-user=65534", "--chown-deny", directory,
+         directory]))
+    cluster.callback(mount.kill)
+    wait_until(lambda: Path(f"/proc/{mount.pid}/root{directory}").stat().st_uid == 65534,
+               "bindfs is mounted")
+    cluster.prefix = ("nsenter", f"--target={mount.pid}", "--mount", "setpriv", "--reuid=61001",
+                      "--regid=65534", "--clear-groups", "--inh-caps=+dac_override",
+                      "--ambient-caps=+dac_override")
+    cluster.start(1)
+    status = cluster.run_job(create_job(cluster.storage, make_records(1000), output="mount/output"),
+                             expected_status=None)
+    with expect_bug():
+        assert status.get("state") != "failed", status["error"]

@@ -1,0 +1,120 @@
+"""Open bugs: processes that abort, exceed their memory, or expose private data."""
+
+import os
+import re
+import signal
+import socket
+
+import numpy as np
+import pytest
+
+from support.compressors import compress_gzip, compress_zstd
+from support.http_api import HttpApi
+from support.known_bug import expect_bug, mark_known_bug
+from support.outputs import get_output_url, publish_records
+from support.process import split_address, wait_until
+from support.records import Job, create_job, make_random_records, make_records
+
+MIB = 2**20
+RSS_OVERHEAD_BYTES = 32 * MIB
+OTHER_USER_ID = 61002
+
+
+@mark_known_bug(66)
+def test_coordinator_survives_idle_connections_that_take_every_descriptor(cluster):
+    cluster.prefix = ("prlimit", "--nofile=68")
+    api = HttpApi(cluster)
+    cluster.sync_state_log()
+    # The fixture would report the abort a second time.
+    cluster.processes.remove(api.coordinator)
+    for _ in range(64):
+        cluster.enter_context(socket.create_connection(split_address(api.address)))
+    wait_until(lambda: not api.coordinator.is_running()
+               or re.search("state log.*EMFILE", api.coordinator.read_log()),
+               "an append finds no free descriptor")
+    with expect_bug():
+        assert api.coordinator.is_running(), api.coordinator.read_log()
+
+
+@mark_known_bug(67)
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create another user's directory")
+def test_worker_stores_no_run_in_the_directory_of_another_user(cluster):
+    foreign_directory = cluster.directory / "shared/rangesort-worker-0"
+    foreign_directory.mkdir(parents=True)
+    foreign_directory.chmod(0o777)
+    os.chown(foreign_directory, OTHER_USER_ID, OTHER_USER_ID)
+    cluster.start(1, scratch_directory=foreign_directory.parent)
+    if cluster.workers[0].is_running():
+        cluster.run_job(create_job(cluster.storage, make_records(1000), "--prepare"))
+    with expect_bug():
+        assert list(foreign_directory.glob("*.run")) == []
+
+
+@mark_known_bug(72)
+def test_memory_limit_holds_with_many_ranges_and_a_long_key(cluster):
+    gate = cluster.create_gate()
+    workers = cluster.start(2, faults=gate.make_rule("reduce.start", 20))
+    job_id = cluster.submit_job(create_job(cluster.storage, make_random_records(400_000, 256),
+                                           "--ranges", 20_000, key="0:256", file_count=1))
+    cluster.wait_for_status(job_id, lambda _: cluster.count_faults("reduce.start", "block"))
+    peak_bytes = max(worker.get_peak_rss_bytes() for worker in workers)
+    with expect_bug():
+        assert peak_bytes <= 16 * MIB + RSS_OVERHEAD_BYTES
+
+
+@mark_known_bug(72)
+@pytest.mark.large
+def test_memory_limit_holds_on_the_holder_of_every_run_during_rebalancing(cluster):
+    records = make_random_records(5_000_000)
+    records[:, :4] = np.arange(len(records), dtype=">u4").view(np.uint8).reshape(-1, 4)
+    cluster.storage.write_file("input/a.dat.zst", compress_zstd(records.tobytes()))
+    workers = cluster.start(32)
+    cluster.run_job(Job(cluster.storage, records, key="0:64", options=("--ranges", 500)))
+    peak_bytes = max(worker.get_peak_rss_bytes() for worker in workers)
+    with expect_bug():
+        assert peak_bytes <= 16 * MIB + RSS_OVERHEAD_BYTES
+
+
+@mark_known_bug(72)
+@pytest.mark.large
+def test_memory_limit_holds_while_streams_with_a_large_window_are_sampled(cluster):
+    for index in range(2):
+        for directory, record_count, record_size, options in (
+                ("first", 4_000_000, 100, ()), ("input", 400_000, 4096, ("--long=27",))):
+            records = np.zeros((record_count, record_size), np.uint8)
+            records[:, :10] = make_random_records(record_count, 10, seed=index)
+            cluster.storage.write_file(f"{directory}/{index}.dat.zst",
+                                       compress_zstd(records.tobytes(), *options))
+    [worker] = cluster.start(1, memory="256MiB")
+    # The first job makes the worker's arena resident.
+    cluster.run_job(Job(cluster.storage, make_records(1), ("first",), "first-output", "0:10"))
+    assert worker.get_peak_rss_bytes() <= 256 * MIB + RSS_OVERHEAD_BYTES
+    job_id = cluster.submit_job(Job(cluster.storage, records, key="0:10",
+                                    options=("--compression", "zstd")))
+    cluster.wait_for_status(job_id, lambda status: status["phase"] not in ("plan", "sample"))
+    with expect_bug():
+        assert worker.get_peak_rss_bytes() <= 256 * MIB + RSS_OVERHEAD_BYTES
+
+
+@mark_known_bug(76)
+def test_file_name_cannot_forge_a_log_line(cluster):
+    forged_line = "2027-01-01T00:00:00.000Z info pid=1 job_succeeded job_id=0123456789abcdef"
+    records = make_records(30_000)
+    cluster.storage.write_file(f"input/a\x1b[2J\n{forged_line}\n.gz",
+                               compress_gzip(records.tobytes())[:-2000])
+    cluster.start(1)
+    cluster.run_job(Job(cluster.storage, records), expected_status=1)
+    logs = cluster.read_logs()
+    assert forged_line in logs
+    with expect_bug():
+        assert "\x1b" not in logs and forged_line not in logs.splitlines()
+
+
+@mark_known_bug(80)
+def test_read_does_not_abort_if_it_cannot_create_a_thread(cluster):
+    job = publish_records(cluster, make_records(10_000))
+    # The stack limit is also the size of each new thread's stack.
+    cluster.prefix = ("prlimit", f"--stack={2**33}", f"--as={2**32}")
+    result = cluster.run_command("read", get_output_url(job), expected_status=None)
+    with expect_bug():
+        assert result.returncode != -signal.SIGABRT, result.stderr

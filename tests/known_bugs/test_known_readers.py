@@ -1,0 +1,143 @@
+"""Open bugs of `read` and of the Python reader."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+import rangesort
+from support.arrow_python import run_arrow_code
+from support.cluster import BINARY
+from support.inputs import InputTree
+from support.known_bug import expect_bug, mark_known_bug
+from support.outputs import get_output_url, publish_records
+from support.records import make_records
+from support.s3_proxy import insert_s3_proxy
+
+on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+
+FORKING_CLIENT = """
+import faulthandler, os, sys, threading
+import rangesort
+
+is_reading, has_forked = threading.Event(), threading.Event()
+
+def block_in_conversion(frame, event, argument):
+    if frame.f_code.co_name == "_copy_fields":
+        is_reading.set()
+        has_forked.wait()
+
+batches = rangesort.SortedOutput(URL).read_batches()
+threading.setprofile(block_in_conversion)
+thread = threading.Thread(target=list, args=(batches,))
+thread.start()
+assert is_reading.wait(60)
+if (process_id := os.fork()) == 0:
+    faulthandler.dump_traceback_later(5, exit=True)
+    sys.exit(0)
+has_forked.set()
+thread.join()
+"""
+
+
+@mark_known_bug(74)
+def test_child_that_is_forked_while_a_thread_reads_batches_exits(cluster):
+    url = get_output_url(publish_records(cluster, make_records(1000)))
+    wait_status = run_arrow_code(cluster, f"URL = {url!r}\n{FORKING_CLIENT}",
+                                 "os.waitpid(process_id, 0)[1]")
+    assert isinstance(wait_status, int), wait_status
+    with expect_bug():
+        assert wait_status == 0
+
+
+@mark_known_bug(109)
+@on_s3
+def test_glob_of_many_outputs_lists_no_range_file(cluster, minio_server):
+    """The listing of a year's range files exceeds the limit of 384 MiB."""
+    storage = cluster.storage
+    publish_records(cluster, make_records(100), range_count=1)
+    for path in storage.list_files("output"):
+        content = storage.read_file(path)
+        for index in range(65):
+            storage.write_file(path.replace("output/", f"sorted/night-{index}/", 1), content)
+    listed_range_counts = []
+
+    def count_listed_ranges(request):
+        reply = request.fetch_reply()
+        listed_range_counts.append(reply.body.count(b"part-"))
+        request.send_reply(reply)
+
+    insert_s3_proxy(cluster, minio_server).add_rule(
+        "list-type=2", iter(lambda: count_listed_ranges, None))
+    result = cluster.run_command("read", storage.get_url("sorted/night-*"),
+                                 "--duplicate-files", "keep")
+    assert len(result.stdout) == 65 * 100 * 100 and listed_range_counts
+    with expect_bug():
+        assert max(listed_range_counts) <= 1
+
+
+@mark_known_bug(110)
+def test_merged_read_does_not_warn_of_an_upload_that_a_late_output_holds(cluster):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("input/a.dat", "input/b.dat.part")
+    tree.sort(["input"], "night", ["input/a.dat"], ("--max-bad-files", 1))
+    tree.move_file("input/b.dat.part", "input/b.dat")
+    tree.sort(["input"], "night-late-1", ["input/b.dat"],
+              ("--exclude-sorted", tree.get_url("night")))
+    result = cluster.run_command("read", tree.get_url("night*"))
+    assert len(result.stdout) == 100 * 100
+    with expect_bug():
+        assert result.stderr == ""
+
+
+@mark_known_bug(111)
+def test_read_of_an_output_that_is_deleted_meanwhile_exits_with_status_1(cluster):
+    url = get_output_url(publish_records(cluster, make_records(1_200_000), range_count=16))
+    with subprocess.Popen([BINARY, "read", url], stdout=subprocess.PIPE,
+                          env=cluster.environment) as reader:
+        assert reader.stdout.read(1)
+        shutil.rmtree(url)
+        assert len(reader.stdout.read()) < 119_000_000
+    with expect_bug():
+        assert reader.returncode == 1
+
+
+@mark_known_bug(112)
+def test_python_reader_keeps_its_output_when_a_link_to_it_moves(cluster):
+    root = cluster.storage.root
+    for index in range(2):
+        publish_records(cluster, make_records(10_000, seed=2 * index + 1),
+                        directory=f"input-{index}", output=f"night-{index}")
+    os.symlink("night-0", root / "latest")
+    output = rangesort.SortedOutput(str(root / "latest"))
+    os.symlink("night-1", root / "new")
+    os.replace(root / "new", root / "latest")
+    try:
+        result = sum(map(len, output.read_arrays()))
+    except rangesort.DataLossError as error:
+        result = error
+    with expect_bug():
+        assert result == 10_000
+
+
+@mark_known_bug(113)
+@on_s3
+def test_truncated_reply_without_content_length_is_retried(cluster, minio_server):
+    def truncate_without_length(request):
+        reply = request.fetch_reply()
+        request.send_response_only(reply.status)
+        for name, value in {**reply.headers, "connection": "close"}.items():
+            if name != "content-length":
+                request.send_header(name, value)
+        request.end_headers()
+        request.wfile.write(reply.body[:len(reply.body) // 2])
+
+    job = publish_records(cluster, make_records(10_000), range_count=1)
+    rule = insert_s3_proxy(cluster, minio_server).add_rule(r"^GET \S*/part-\S*\.dat\s",
+                                                           [truncate_without_length])
+    result = cluster.run_command("read", get_output_url(job), expected_status=None)
+    assert rule.match_count == 1
+    with expect_bug():
+        assert result.returncode == 0, result.stderr
