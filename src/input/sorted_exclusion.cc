@@ -40,6 +40,13 @@ Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_ur
   }
   RS_RETURN_IF_ERROR(entries.status());
   for (const Entry& entry : *entries) {
+    if (entry.type == Entry::Type::kUnknown) {
+      if (absl::IsUnavailable(entry.error)) return entry.error;
+      return make_path_error(StatusCode::kInvalidArgument, entry.file.url,
+                             "--exclude-sorted {} covers output={}, which cannot be read; restore "
+                             "access to it, or remove it: {}",
+                             output_url, entry.file.url, get_message(entry.error));
+    }
     if (entry.type != Entry::Type::kDirectory) continue;
     Result<output::Manifest> manifest = output::read_manifest(entry.file.url);
     if (absl::IsNotFound(manifest.status())) continue;
@@ -209,14 +216,16 @@ class SortedExclusion {
     return false;
   }
 
-  // A source whose content is gone was rewritten under its name, or withdrawn.
+  // Finds the sources that were rewritten under their names, or withdrawn. A copy of the earlier
+  // content excuses no rewrite: a backup of a corrected file looks like a rotated log.
   void check_missing_sources() {
     for (const output::OutputSources& output : excluded_outputs_) {
       for (const proto::SourceFile& source : output.files) {
-        if (found_contents_.contains(get_content_key(source))) continue;
         const auto entry = unmatched_files_.find(remove_compression_extension(source.url()));
         if (entry == unmatched_files_.end()) {
-          if (!is_selected(request_, source.url())) continue;
+          if (found_contents_.contains(get_content_key(source)) ||
+              !is_selected(request_, source.url()))
+            continue;
           (*selection_.provenance.add_removed_sources() = source).clear_digest();
         } else if (!selection_.bad_files.contains(entry->second->url())) {
           refuse_changed_file(*entry->second, {&source, 0, output.output_url}, "has");

@@ -42,10 +42,9 @@ size_t hash_size_and_time(const auto& file) {
   return absl::HashOf(file.size_bytes(), get_version_time_or_etag(file.version()));
 }
 
-bool has_version(const proto::InputFile& file, const proto::SourceFile& source,
-                 std::string_view version) {
+bool has_version(const proto::InputFile& file, const proto::SourceFile& source) {
   return proto::get_stored_bytes(source) == proto::get_stored_bytes(file) &&
-         is_same_version(version, file.version());
+         is_same_version(source.version(), file.version());
 }
 
 class FileMatcher {
@@ -90,7 +89,6 @@ class FileMatcher {
     RS_RETURN_IF_ERROR(match_contents(indexes, sort::kHeadRecordCount * record_size_));
     std::vector<uint32_t> copy_indexes;
     for (const uint32_t index : indexes) {
-      if (!matches_[index].error.ok() && match_unchanged_file(index)) continue;
       const proto::InputFile& file = files_.get_file(index);
       const Relation relation = matches_[index].relation;
       if (relation == Relation::kDifferent && !has_known_head_[index]) {
@@ -106,7 +104,7 @@ class FileMatcher {
     for (uint32_t index = 0; copies != nullptr && index < files_.get_count(); ++index) {
       const proto::SourceFile* const source = matches_[index].source.file;
       if (matches_[index].relation != Relation::kEqual || !source->has_digest() ||
-          has_version(files_.get_file(index), *source, source->version()))
+          has_version(files_.get_file(index), *source))
         continue;
       copies->add_identity_hashes(hash_identity(files_.get_file(index)));
       copies->add_checksums(source->digest().checksum());
@@ -130,14 +128,10 @@ class FileMatcher {
     return false;
   }
 
-  // A chmod changes the version. Only the file's head could show that the content has changed too.
   bool match_unchanged_file(uint32_t index) {
     const proto::InputFile& file = files_.get_file(index);
-    const bool is_unreadable = absl::IsPermissionDenied(matches_[index].error);
-    return match_first(index, by_name_, hash_name(file), Relation::kEqual, [&](const auto& source) {
-      return has_version(file, source, source.version()) ||
-             (is_unreadable && has_version(file, source, remove_change_time(source.version())));
-    });
+    return match_first(index, by_name_, hash_name(file), Relation::kEqual,
+                       [&](const auto& source) { return has_version(file, source); });
   }
 
   bool match_known_copy(uint32_t index) {
@@ -147,12 +141,11 @@ class FileMatcher {
                        std::mem_fn(&proto::SourceFile::has_digest));
   }
 
-  // A rename or a chmod keeps the inode and the modification time, or the ETag.
+  // Renaming a directory keeps the versions of its files, and copying an object may keep its ETag.
+  // Without the change time, a version proves nothing: `cp -p` of a correction keeps the rest.
   bool match_renamed_file(uint32_t index) {
     if (matches_[index].relation == Relation::kDifferent) return false;
-    const proto::SourceFile& source = *matches_[index].source.file;
-    const bool is_renamed =
-        has_version(files_.get_file(index), source, remove_change_time(source.version()));
+    const bool is_renamed = has_version(files_.get_file(index), *matches_[index].source.file);
     if (is_renamed) matches_[index].relation = Relation::kEqual;
     return is_renamed;
   }

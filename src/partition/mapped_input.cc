@@ -8,8 +8,11 @@
 namespace rangesort::partition {
 
 void visit_mapped_files(const proto::JobRecord& job,
-                        const std::function<void(uint32_t index, proto::InputFile)>& visit_file) {
+                        const std::function<void(uint32_t index, proto::InputFile)>& visit_file,
+                        MapResults results) {
   const proto::PinnedInputs inputs(job);
+  // A commit pins the versions in which it has found the sealed content.
+  const bool compares_versions = results == MapResults::kPinnedVersions && !proto::is_sealed(job);
   uint32_t next_index = 0;
   const auto visit_unmapped_files = [&](uint32_t end_index) {
     for (; next_index < end_index; ++next_index) {
@@ -24,6 +27,10 @@ void visit_mapped_files(const proto::JobRecord& job,
   for (const proto::Split& split : job.splits()) {
     const auto result = job.mapped_splits().find(split.id());
     is_complete = (is_complete || split.offset_bytes() == 0) && result != job.mapped_splits().end();
+    if (is_complete && compares_versions) {
+      is_complete = result->second.version_hash() ==
+                    compute_version_hash(split, get_split_extents(inputs, split));
+    }
     if (!is_complete) continue;
     const proto::MappedSplit unpacked = proto::unpack_contents(result->second);
     auto content = unpacked.contents().begin();

@@ -9,11 +9,16 @@
 
 namespace rangesort::partition {
 
-// Calls `visit_file` for each of the job's files, in input order. Those whose splits all have a
-// result get their size and digest. The job's own list of files has no digests, which would double
-// its memory.
+// A split keeps its result when one of its files gets another version, until it is mapped again.
+// kAnyVersion includes such results, whose digests do not describe the pinned versions.
+enum class MapResults : uint8_t { kPinnedVersions, kAnyVersion };
+
+// Calls `visit_file` for each of the job's files, in input order. Those whose splits all have one
+// of `results` get their size and digest. The job's own list of files has no digests, which would
+// double its memory.
 void visit_mapped_files(const proto::JobRecord& job,
-                        const std::function<void(uint32_t index, proto::InputFile)>& visit_file);
+                        const std::function<void(uint32_t index, proto::InputFile)>& visit_file,
+                        MapResults results = MapResults::kPinnedVersions);
 
 // The runs in input order, which breaks ties between equal keys.
 struct RankedRuns {

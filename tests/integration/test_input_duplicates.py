@@ -181,10 +181,10 @@ def test_withdrawn_source_is_reported(tree):
     removed_urls = [tree.get_url("in/a.dat")]
     tree.check_refusal(["in"], "no records", *removed_urls, options=options)
 
-    # The content of a rotated file is still there, and its name is free.
+    # The content of a rotated file is still there.
     tree.move_file("in/b.dat", "in/b.1.dat")
-    tree.write_files("in/a-v2.dat", "in/b.dat")
-    job = tree.sort(["in"], "day-late-1", ["in/a-v2.dat", "in/b.dat"], options)
+    tree.write_files("in/a-v2.dat")
+    job = tree.sort(["in"], "day-late-1", ["in/a-v2.dat"], options)
     assert removed_urls[0] in tree.last_result.stderr
     for document in (json.loads(tree.last_result.stdout), read_manifest(job),
                      json.loads(tree.submit(job, expected_status=0).stdout)):

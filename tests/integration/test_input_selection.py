@@ -200,7 +200,7 @@ def test_unrelated_unfinished_upload_does_not_prevent_resuming(cluster):
 
 
 @pytest.mark.parametrize("header_options", [(), ("--header-bytes", 7, "--header-prefix", "HEADER")])
-def test_unreadable_file_counts_as_sorted_unless_it_was_written(cluster, header_options):
+def test_unreadable_file_with_another_version_is_bad(cluster, header_options):
     tree = InputTree(cluster)
     tree.write_files("in/sorted.dat", "in/rewritten.dat")
     # Without capabilities, even root cannot read the files.
@@ -212,10 +212,16 @@ def test_unreadable_file_counts_as_sorted_unless_it_was_written(cluster, header_
     for path in ("in/sorted.dat", "in/rewritten.dat"):
         (cluster.storage.root / path).chmod(0)
     job = tree.sort(["in"], "late", ["in/late.dat"], (
-        *header_options, "--exclude-sorted", tree.get_url("day"), "--max-bad-files", 1))
+        *header_options, "--exclude-sorted", tree.get_url("day"), "--max-bad-files", 2))
     manifest = read_manifest(job)
-    assert [file["url"] for file in manifest["omitted_files"]] == [tree.get_url("in/rewritten.dat")]
+    assert [file["url"] for file in manifest["omitted_files"]] == [
+        tree.get_url("in/rewritten.dat"), tree.get_url("in/sorted.dat")]
     assert manifest["late_files"] == manifest["removed_sources"] == []
+
+    (cluster.storage.root / "in/sorted.dat").chmod(0o600)
+    job = tree.sort(["in"], "readable", ["in/late.dat"], (
+        *header_options, "--exclude-sorted", tree.get_url("day"), "--max-bad-files", 1))
+    assert len(read_manifest(job)["omitted_files"]) == 1
 
 
 def test_hidden_directories_are_skipped_without_being_read(cluster):

@@ -66,10 +66,11 @@ std::vector<proto::Split> retain_splits(const proto::JobRecord& job,
   }
   absl::flat_hash_set<std::string_view> urls;
   provenance.clear_dropped_sources();
-  partition::visit_mapped_files(job, [&](uint32_t index, const proto::InputFile& file) {
+  const auto record_dropped_file = [&](uint32_t index, const proto::InputFile& file) {
     if (!is_dropped[index] || !file.has_digest() || file.size_bytes() == 0) return;
     urls.insert((*provenance.add_dropped_sources() = proto::make_source_file(file)).url());
-  });
+  };
+  partition::visit_mapped_files(job, record_dropped_file, partition::MapResults::kAnyVersion);
   for (const proto::SourceFile& source : job.provenance().dropped_sources()) {
     if (!urls.contains(source.url())) *provenance.add_dropped_sources() = source;
   }
@@ -219,13 +220,14 @@ std::optional<std::string> find_lost_file(const proto::JobRecord& job,
   for (const proto::InputFile& file : listed_files) identities.insert(get_identity(file));
   const OmittedNames omitted_names(listed_provenance);
   std::optional<std::string> url;
-  partition::visit_mapped_files(job, [&](uint32_t index, const proto::InputFile& file) {
+  const auto check_file = [&](uint32_t index, const proto::InputFile& file) {
     if (!url && std::ranges::binary_search(difference.missing_indexes, index) &&
         !file.has_digest() && !omitted_names.contains_file(file.url()) &&
         !identities.contains(get_identity(file))) {
       url = file.url();
     }
-  });
+  };
+  partition::visit_mapped_files(job, check_file, partition::MapResults::kAnyVersion);
   return url;
 }
 
