@@ -1,9 +1,13 @@
 #!/bin/bash
-# Sorts one night's input on a cluster, then the late files of that night and of the preceding ones,
-# and verifies each output. Safe to repeat. docs/nightly.md describes the exit statuses.
+# Sorts one night's input on a cluster, then the late files of that night and of the nights around
+# it, and verifies each output. Safe to repeat. docs/nightly.md describes the exit statuses.
+#
+# Exit status 0 means that each file of each night in the window is in exactly one output. So every
+# night is checked whatever the result of another, and the command returns the worst status.
 set -euo pipefail
+shopt -s extglob
 
-readonly EXIT_USAGE=2 EXIT_UNKNOWN=3 EXIT_INCOMPLETE=4
+readonly EXIT_FAILURE=1 EXIT_USAGE=2 EXIT_UNKNOWN=3 EXIT_INCOMPLETE=4
 # A further job is needed only if files arrive during the previous one, which may never stop.
 readonly MAX_LATE_JOB_COUNT=3
 readonly LATE_OUTPUT_PATTERN='-late-[0-9]+$'
@@ -16,7 +20,7 @@ exit_with_error() {
 usage="usage: ${0##*/} COORDINATOR INPUT_URL OUTPUT_URL [SUBMIT_OPTION]...
 Sorts and verifies one night, and then its late files. Safe to repeat.
 SUBMIT_OPTION is any option of 'rangesort submit', such as --config FILE or --prepare.
-Exit status: 0 complete, 1 failed, 2 refused, 3 unknown, 4 published but incomplete.
+Exit status: 0 complete, 1 failed, 2 refused, 3 unknown, 4 a night is incomplete.
 The manual's nightly.md has recipes."
 if [[ ${1-} == --help ]]; then
   echo "$usage"
@@ -37,69 +41,105 @@ window_days=${RANGESORT_NIGHTLY_WINDOW_DAYS:-3}
 [[ $window_days =~ ^(0|[1-9][0-9]*)$ ]] ||
   exit_with_error "$EXIT_USAGE" "RANGESORT_NIGHTLY_WINDOW_DAYS=$window_days must be a number of days"
 
-# `verify` needs the options that say how to connect. A job for late files omits the options that
-# describe the whole input.
-verify_options=()
+# The other commands need the options that say how to connect. The jobs after the night's first one
+# omit the options that describe the whole input.
+client_options=(--coordinator "$coordinator")
+wait_options=()
 late_options=()
 config_path=/dev/null
+duplicate_policy=
 is_preparing=false
 for ((index = 0; index < ${#submit_options[@]}; ++index)); do
   option=${submit_options[index]}
   case $option in
-    --secret-file | --connect-timeout | --config | --expect-records)
+    --secret-file | --connect-timeout | --config | --timeout | --duplicate-files | --expect-records)
       option+="=${submit_options[++index]-}" ;;
   esac
   case $option in
-    --secret-file=* | --connect-timeout=*) verify_options+=("$option") ;;
-    --config=*) verify_options+=("$option") config_path=${option#*=} ;;
+    --secret-file=* | --connect-timeout=*) client_options+=("$option") ;;
+    --config=*) client_options+=("$option") config_path=${option#*=} ;;
+    --timeout=*) wait_options+=("$option") ;;
+    --duplicate-files=*) duplicate_policy=${option#*=} ;;
     --expect-records=* | --allow-empty) continue ;;
     --exclude-sorted | --exclude-sorted=*) window_days=0 ;; # The caller chooses the exclusions.
     --prepare) is_preparing=true ;;
   esac
   late_options+=("$option")
 done
+if grep -Eqs '^\s*duplicate[-_]files\s*=\s*.keep' "$config_path"; then
+  duplicate_policy=${duplicate_policy:-keep}
+fi
 
 # Other nights are those whose URLs differ only in the date. An input without that date may be
-# cumulative, so its files are not excluded.
+# cumulative, so its files are not excluded. Dates are in UTC, in which each has a midnight.
 day=
 [[ ! $output_url =~ .*([0-9]{4}-[0-9]{2}-[0-9]{2}) ]] || day=${BASH_REMATCH[1]}
-if [[ -z $day || $input_url != *"$day"* ]] || ! date --date "$day" &>/dev/null; then
+if [[ -z $day || $input_url != *"$day"* || $output_url =~ $LATE_OUTPUT_PATTERN ]] ||
+  ! date --utc --date "$day" &>/dev/null; then
   window_days=0
 fi
 
-# Usage: shift_date DAY_OFFSET TEXT. Prints TEXT for the night that is DAY_OFFSET days later.
+# Usage: shift_date DAY_OFFSET TEXT. Prints TEXT for the night that is DAY_OFFSET days later. In a
+# TEXT with the date, directories such as 2027, 2027-03, 2027/03/01 or year=2027/month=03 follow it.
 shift_date() {
-  if (($1 == 0)); then
+  if (($1 == 0)) || [[ $2 != *"$day"* ]]; then
     printf '%s\n' "$2"
-  else
-    printf '%s\n' "${2//$day/$(date --utc --iso-8601 --date "$day $1 days")}"
+    return
   fi
+  local date start='(^|[/=])' separator='([-_.]?|/|/[a-z]+=)'
+  date=$(date --utc --iso-8601 --date "$day $1 days")
+  local year=${day:0:4} month=${day:5:2} new_year=${date:0:4} new_month=${date:5:2}
+  LC_ALL=C sed -E "
+    s#$start$year$separator$month$separator${day:8}/#\1$new_year\2$new_month\3${date:8}/#g
+    s#$start$year$separator$month/#\1$new_year\2$new_month/#g
+    s#$start$year/#\1$new_year/#g" <<<"${2//$day/$date}"
 }
 
 # Messages about the files that an output lacks, which persist after a later output has sorted them.
 readonly LACKING_FILES_PATTERN='^warning: ([0-9]+ more )?(omitted|late) file|'\
 '^warning: output=.* lacks the records of (omitted|late)_files: |'\
 '^  next step +(repair the omitted files|run rangesort-nightly again)'
-hides_lacking_files=false
+hidden_messages=none
 
 run_rangesort() {
-  if $hides_lacking_files; then
-    { rangesort "$@" 2>&1 >&3 | LC_ALL=C sed -uE "/$LACKING_FILES_PATTERN/d" >&2; } 3>&1
-  else
-    rangesort "$@"
-  fi
+  case $hidden_messages in
+    none) rangesort "$@" ;;
+    all) rangesort "$@" 2>/dev/null ;;
+    lacking_files)
+      { rangesort "$@" 2>&1 >&3 | LC_ALL=C sed -uE "/$LACKING_FILES_PATTERN/d" >&2; } 3>&1 ;;
+  esac
 }
 
-# Runs `rangesort` until its outcome is known, and sets `reply` to its standard output.
+# Standard output is one JSON object: the status of the night's first job, or an earlier error.
+is_reply_printed=false
+print_reply() {
+  $is_reply_printed || printf '%s\n' "$reply"
+  is_reply_printed=true
+}
+
+exit_with_reply() {
+  print_reply
+  exit_with_error "$1" "$2: $reply"
+}
+
+# Runs `rangesort` until its outcome is known, and sets `reply` to its standard output. Ends the
+# command if it stays unknown, because a further job could not exclude an unfinished job's output.
 run_with_retries() {
   local attempt exit_status
   for ((attempt = 1; ; ++attempt)); do
     exit_status=0
     reply=$(run_rangesort "$@") || exit_status=$?
-    ((exit_status == EXIT_UNKNOWN && attempt < max_attempt_count)) || return "$exit_status"
+    ((exit_status == EXIT_UNKNOWN)) || return "$exit_status"
+    ((attempt < max_attempt_count)) ||
+      exit_with_reply "$EXIT_UNKNOWN" "$1: outcome unknown, so repeat this command"
     echo "$1: outcome unknown after attempt $attempt of $max_attempt_count; retrying" >&2
     sleep "$retry_delay_seconds"
   done
+}
+
+run_quietly() {
+  local hidden_messages=all
+  run_with_retries "$@"
 }
 
 # Usage: has_member NAME JSON_VALUE_PREFIX. Quotes inside JSON strings are escaped, so cannot match.
@@ -115,39 +155,105 @@ has_reason() {
   has_member reason "\"$1\""
 }
 
+has_no_records() {
+  has_reason no_files || has_reason no_records
+}
+
+# Usage: report_problem EXIT_STATUS MESSAGE. Of several statuses, the lowest is the worst.
+final_status=0
+report_problem() {
+  echo "$2" >&2
+  ((final_status != 0 && final_status < $1)) || final_status=$1
+}
+
 # Usage: get_output_url DAY_OFFSET LATE_INDEX. Index 0 is the night's first output.
 get_output_url() {
   if (($2 == 0)); then shift_date "$1" "$output_url"; else shift_date "$1" "$output_url-late-$2"; fi
 }
 
-# Usage: count_outputs DAY_OFFSET. Sets that night's entry of `output_counts`, once.
-declare -A output_counts
-count_outputs() {
-  [[ ! -v output_counts[$1] ]] || return 0
-  local count url exit_status reply
-  for ((count = 0; ; ++count)); do
-    url=$(get_output_url "$1" "$count")
-    exit_status=0
-    run_with_retries ranges --json "$url" 2>/dev/null || exit_status=$?
-    ! has_reason no_manifest || break
-    # An output that lacks a range file still has its sources, and must not prevent tonight's job.
-    [[ $exit_status == 0 || $reply =~ /part-[0-9]+\.dat ]] ||
-      exit_with_error "$exit_status" "output=$url cannot be inspected: $reply"
+# A night's outputs have the indexes from `start_indexes`, which is 1 if it lacks its first output,
+# to before `end_indexes`. `job_urls` has the first output's URL as JSON text, with links resolved.
+declare -A start_indexes end_indexes job_urls output_errors
+
+# Usage: find_outputs DAY_OFFSET
+find_outputs() {
+  local index url reply
+  start_indexes[$1]=0
+  for ((index = 0; ; ++index)); do
+    url=$(get_output_url "$1" "$index")
+    if run_quietly ranges --json "$url"; then
+      continue
+    elif has_member code '"data_loss"'; then
+      # A damaged output still has its sources, and must not prevent tonight's job.
+      output_errors[$url]=$reply
+    elif ! has_reason no_manifest; then
+      exit_with_reply "$EXIT_USAGE" "output=$url cannot be inspected"
+    elif ((index == 0)); then
+      start_indexes[$1]=1
+    else
+      break
+    fi
   done
-  output_counts[$1]=$count
+  end_indexes[$1]=$index
+  url=${reply#*\"path\":\"}
+  job_urls[$1]=${url%%"-late-$index"\",\"*}
 }
 
-# Usage: submit_job DAY_OFFSET LATE_INDEX OPTION... Excludes the earlier outputs of that night, and
-# all outputs of the nights around it: a file may be sent to the directories of two days.
-submit_job() {
-  local offset count index exclusions=()
-  for ((offset = $1 - window_days; offset <= $1 + window_days; ++offset)); do
-    count_outputs "$offset"
-    count=$((offset == $1 ? $2 : ${output_counts[$offset]}))
-    for ((index = 0; index < count; ++index)); do
-      exclusions+=(--exclude-sorted "$(get_output_url "$offset" "$index")")
+# Usage: add_output_urls FIRST_DAY_OFFSET LAST_DAY_OFFSET. Appends those nights' outputs to `urls`.
+add_output_urls() {
+  local offset index
+  for ((offset = $1; offset <= $2; ++offset)); do
+    for ((index = ${start_indexes[$offset]}; index < ${end_indexes[$offset]}; ++index)); do
+      urls+=("$(get_output_url "$offset" "$index")")
     done
   done
+}
+
+# Lets one command of this user run at a time for the outputs that differ only in their digits.
+# Without the lock, as across hosts, check_overlap reports a file that two commands have sorted.
+lock_nights() {
+  local path descriptor
+  path=~/.cache/rangesort/nightly-$(cksum <<<"${job_urls[0]//[0-9]/}" | tr ' ' -).lock
+  if ! mkdir -p "${path%/*}" || ! exec {descriptor}>>"$path"; then
+    echo "warning: lock_file=$path cannot be opened, so start one nightly command at a time" >&2
+  elif ! flock --nonblock "$descriptor"; then
+    echo "waiting for the nightly command that holds lock_file=$path" >&2
+    flock "$descriptor"
+  fi
+}
+
+# Finds the outputs of the window and of the nights that its jobs exclude, once no job can add one.
+# The job of an interrupted command is still running. That of `output_url` is continued instead.
+wait_for_outputs() {
+  local unfinished_jobs offset job url has_waited=true
+  while $has_waited; do
+    has_waited=false
+    run_with_retries status --json "${client_options[@]}" ||
+      exit_with_reply "$?" "the jobs of coordinator=$coordinator cannot be listed"
+    unfinished_jobs=$(LC_ALL=C sed -E 's/\{"job_id":"/\n/g' <<<"$reply" | LC_ALL=C sed -nE \
+      's/^(\w+)","state":"(queued|running)".*"output":"(([^"\\]|\\.)*)".*/\1 \3/p')
+    for ((offset = -2 * window_days; offset <= 2 * window_days; ++offset)); do
+      find_outputs "$offset"
+      while read -r job url; do
+        [[ $url != "${job_urls[0]}" && ${url%-late-+([0-9])} == "${job_urls[$offset]}" ]] || continue
+        echo "waiting for job_id=$job, which writes output=$url" >&2
+        # Its night's check reports a failure.
+        run_quietly wait --json "$job" "${client_options[@]}" "${wait_options[@]}" || true
+        has_waited=true
+      done <<<"$unfinished_jobs"
+    done
+  done
+}
+
+# Usage: submit_job DAY_OFFSET LATE_INDEX OPTION... Excludes all outputs of the nights around that
+# night, because a file may be sent to the directories of two days, and the night's other outputs.
+submit_job() {
+  local url urls=() exclusions=()
+  add_output_urls $(($1 - window_days)) $(($1 - 1))
+  # The status of a published first output lists the files that its late outputs hold.
+  (($2 == 0 && ${start_indexes[$1]} == 0)) || add_output_urls "$1" "$1"
+  add_output_urls $(($1 + 1)) $(($1 + window_days))
+  for url in "${urls[@]}"; do exclusions+=(--exclude-sorted "$url"); done
   if ((${#exclusions[@]} > 0)) && grep -Eqs '^\s*exclude[-_]sorted\s*=' "$config_path"; then
     exit_with_error "$EXIT_USAGE" \
       "config=$config_path: pass --exclude-sorted on the command line, which overrides the file"
@@ -156,95 +262,204 @@ submit_job() {
     --output "$(get_output_url "$1" "$2")" "${@:3}" "${exclusions[@]}"
 }
 
-final_status=0
-report_incomplete() {
-  echo "$1" >&2
-  final_status=$EXIT_INCOMPLETE
+# The commit has compared an output's count and checksum with those of the input as it was read. An
+# input that has changed since then would make a correct output fail a full verification.
+is_input_intact=true
+report_changed_input() {
+  report_problem "$EXIT_INCOMPLETE" "$1"
+  is_input_intact=false
 }
 
-# Usage: check_output URL. Requires: `reply` is the status of the job that published it.
-check_output() {
-  local options=("${verify_options[@]}")
-  has_member input_warning null || report_incomplete "output=$1 may be incomplete: see input_warning"
-  # The commit has compared the output's count and checksum with those of the input as it was read.
-  # An input that has changed since then would make a correct output fail a full verification.
-  if [[ $verification == output ]] || ! has_member input_warning null; then
-    options+=(--output-only)
+# Usage: check_job URL. Requires: `reply` is from a submission for that output, with exit status 0.
+check_job() {
+  has_member state '"succeeded"' ||
+    exit_with_error "$EXIT_USAGE" "output=$1 is not published: omit --detach and --dry-run"
+  has_member input_warning null || report_changed_input "output=$1 may be incomplete: see input_warning"
+}
+
+# Sorts the input into `output_url`, unless that exists. Sets `may_lack_files`.
+sort_first_output() {
+  local exit_status=0 hidden_messages=none
+  local was_published=$((start_indexes[0] == 0))
+  # The check for late files reports what the night's outputs lack now.
+  if ((was_published)) && [[ ! $output_url =~ $LATE_OUTPUT_PATTERN ]]; then
+    hidden_messages=lacking_files
   fi
-  [[ $verification != none ]] || return 0
-  local reply
-  run_with_retries verify "$1" --coordinator "$coordinator" "${options[@]}" ||
-    exit_with_error "$?" "output=$1 is not verified. $reply"
-  echo "$reply" >&2
+  submit_job 0 0 "${submit_options[@]}" || exit_status=$?
+  # A night of copies gets an empty output, which records them. One of empty files is refused.
+  if ((window_days > 0)) && has_reason all_sorted; then
+    if run_quietly submit --json --coordinator "$coordinator" --output "$output_url" \
+      "${late_options[@]}" --dry-run || ! has_no_records; then
+      exit_status=0
+      submit_job 0 0 "${submit_options[@]}" --allow-empty || exit_status=$?
+    fi
+  fi
+  print_reply
+
+  may_lack_files=false
+  if has_reason input_changed; then
+    report_changed_input "output=$output_url holds files that have since been changed or removed"
+  elif ((exit_status != 0)); then
+    # If the output is another job's, these options must add no late output to the other nights.
+    ((!was_published)) || has_no_records || [[ -n ${output_errors[$output_url]-} ]] ||
+      exit "$exit_status"
+    report_problem "$exit_status" "the job for output=$output_url did not succeed: see its error"
+    is_input_intact=false
+    return
+  else
+    check_job "$output_url"
+  fi
+
+  if [[ $output_url =~ $LATE_OUTPUT_PATTERN ]]; then
+    # Only the command of the night's first output knows all its other outputs.
+    if has_elements late_files || has_elements omitted_files; then
+      report_problem "$EXIT_INCOMPLETE" \
+        "output=$output_url lacks files: run this command for ${output_url%-late-*}"
+    fi
+  elif ((was_published)) || has_elements late_files; then
+    may_lack_files=true
+  elif has_elements omitted_files; then
+    report_problem "$EXIT_INCOMPLETE" \
+      "output=$output_url lacks its omitted_files: a later run sorts them once repaired"
+  fi
+  start_indexes[0]=0
 }
 
-# Usage: sort_late_files DAY_OFFSET. Sorts what that night's outputs lack into OUTPUT_URL-late-N.
+# Usage: sort_late_files DAY_OFFSET OPTION... Sorts what that night's outputs lack into
+# OUTPUT_URL-late-N. The second option is the input's URL.
 sort_late_files() {
-  local option options=() job_count index url
-  for option in "${late_options[@]}"; do options+=("$(shift_date "$1" "$option")"); done
+  local job_count url exit_status
   for ((job_count = 0; job_count < MAX_LATE_JOB_COUNT; ++job_count)); do
-    index=${output_counts[$1]}
-    url=$(get_output_url "$1" "$index")
-    echo "checking input=${options[1]} for late files" >&2
-    if ! submit_job "$1" "$index" "${options[@]}" --allow-empty=false; then
-      # The input of an earlier night may have been archived.
-      if (($1 < 0)) && has_reason no_files; then
-        echo "input=${options[1]} no longer exists" >&2
-      elif ! has_reason all_sorted; then
-        report_incomplete "input=${options[1]} differs from its outputs: see the error above"
-      fi
-      return
+    url=$(get_output_url "$1" "${end_indexes[$1]}")
+    echo "checking input=$3 for late files" >&2
+    exit_status=0
+    submit_job "$1" "${end_indexes[$1]}" "${@:2}" || exit_status=$?
+    if ((exit_status == 0)); then
+      check_job "$url"
+      find_outputs "$1"
+      ! has_elements late_files || continue
+      ! has_elements omitted_files ||
+        report_problem "$EXIT_INCOMPLETE" "output=$url lacks its omitted_files"
+    elif has_no_records; then
+      echo "input=$3 is empty or no longer exists" >&2
+    elif has_reason all_sorted; then
+      :
+    elif ((exit_status == EXIT_USAGE)) || has_member error '{"code":"input_' ||
+      has_member error '{"code":"record_count_mismatch"'; then
+      report_changed_input "input=$3 differs from its outputs: see the error above"
+    else
+      report_problem "$EXIT_FAILURE" "the late files of input=$3 are not sorted: see the error above"
     fi
-    output_counts[$1]=$((index + 1))
-    check_output "$url"
-    if ! has_elements late_files; then
-      ! has_elements omitted_files || report_incomplete "output=$url lacks its omitted_files"
-      return
+    return
+  done
+  report_problem "$EXIT_INCOMPLETE" \
+    "output=$url lacks its late_files, which keep arriving: repeat this command"
+}
+
+# Usage: check_unsorted_night DAY_OFFSET OPTION... Reports the files of a night without an output.
+# They are not sorted, because the night's outputs may have been merged and deleted.
+check_unsorted_night() {
+  local hidden_messages=all cause=
+  if ! submit_job "$1" 0 "${@:2}" --dry-run; then
+    if has_no_records || has_reason all_sorted; then return; fi
+    cause=" $reply"
+  fi
+  report_problem "$EXIT_INCOMPLETE" "input=$3 is not sorted, because output=$(get_output_url "$1" 0) \
+does not exist: run the nightly command for that night, or archive the input if its outputs were \
+merged and deleted.$cause"
+}
+
+# Usage: verify_outputs DAY_OFFSET NEW_INDEX. This command has written the outputs from NEW_INDEX.
+# Another night's first output is large, and its own command has read it, so only the sizes of its
+# files are checked again.
+verify_outputs() {
+  local index url options hidden_messages=lacking_files
+  for ((index = ${start_indexes[$1]}; index < ${end_indexes[$1]}; ++index)); do
+    url=$(get_output_url "$1" "$index")
+    options=(--output-only)
+    if [[ $verification == full ]] && $is_input_intact && (($1 == 0 || index >= $2)); then
+      options=()
+    fi
+    if [[ -n ${output_errors[$url]-} ]]; then
+      report_problem "$EXIT_FAILURE" "output=$url is damaged: ${output_errors[$url]}"
+    elif [[ $verification == none ]] || (($1 != 0 && index == 0)); then
+      continue
+    elif run_with_retries verify "$url" "${client_options[@]}" "${options[@]}"; then
+      echo "$reply" >&2
+    else
+      report_problem "$?" "output=$url is not verified. $reply"
     fi
   done
-  report_incomplete "output=$url lacks its late_files, which keep arriving: repeat this command"
 }
 
-count_outputs 0
-was_published=$((output_counts[0] > 0))
-# The check for late files reports what the night's outputs lack now.
-if ((was_published)) && [[ ! $output_url =~ $LATE_OUTPUT_PATTERN ]]; then hides_lacking_files=true; fi
-exit_status=0
-submit_job 0 0 "${submit_options[@]}" || exit_status=$?
-printf '%s\n' "$reply"
+# Usage: check_night DAY_OFFSET. A following night without an output is not due yet.
+check_night() {
+  local option options=() new_index=${end_indexes[$1]}
+  for option in "${late_options[@]}"; do options+=("$(shift_date "$1" "$option")"); done
+  options+=(--allow-empty=false)
+  is_input_intact=true
+  if (($1 == 0)); then
+    sort_first_output
+    ! $may_lack_files || sort_late_files 0 "${options[@]}"
+  elif ((${start_indexes[$1]} == 0)); then
+    sort_late_files "$1" "${options[@]}"
+  elif (($1 < 0)); then
+    check_unsorted_night "$1" "${options[@]}"
+  fi
+  verify_outputs "$1" "$new_index"
+}
+
+# Usage: check_overlap FIRST_DAY_OFFSET LAST_DAY_OFFSET. Reports a file that two outputs of those
+# nights hold. A read of no records refuses it; one that `keep` refuses too has several keys.
+check_overlap() {
+  local urls=() exit_status=0 refusal
+  add_output_urls "$1" "$2"
+  ((${#urls[@]} > 1)) || return 0
+  local arguments=(read --json --from 0 --to 0 "${urls[@]}")
+  run_quietly "${arguments[@]}" || exit_status=$?
+  refusal=$reply
+  if ((exit_status == EXIT_USAGE)); then
+    exit_status=0
+    run_quietly "${arguments[@]}" --duplicate-files keep || exit_status=$?
+    ((exit_status == EXIT_USAGE)) || report_problem "$EXIT_INCOMPLETE" \
+      "two outputs hold one file: sort the later night again, unless both are meant. $refusal"
+  elif ((exit_status != 0 && final_status != EXIT_FAILURE)); then
+    report_problem "$EXIT_FAILURE" "the outputs from ${urls[0]} cannot be compared: $reply"
+  fi
+}
+
+# Nights that are further apart than `window_days` do not exclude each other, so are not compared.
+check_window_overlap() {
+  local offset
+  for ((offset = -window_days; offset <= window_days; ++offset)); do
+    find_outputs "$offset" # A command on another host may have added one.
+    if ((offset == 0 || (offset > 0 && ${start_indexes[$offset]} < ${end_indexes[$offset]}))); then
+      check_overlap $((offset - window_days)) "$offset"
+    fi
+  done
+}
 
 if $is_preparing; then
+  for ((day_offset = -window_days; day_offset <= window_days; ++day_offset)); do
+    find_outputs "$day_offset"
+  done
+  ((start_indexes[0] != 0)) || hidden_messages=lacking_files
+  submit_job 0 0 "${submit_options[@]}" || final_status=$?
+  print_reply
   # Early in the day there is nothing to prepare.
-  if has_reason no_files || has_reason all_sorted; then exit 0; fi
-  exit "$exit_status"
+  if has_no_records || has_reason all_sorted; then exit 0; fi
+  exit "$final_status"
 fi
 
-if has_reason input_changed; then
-  report_incomplete "output=$output_url holds files that have since been changed or removed"
-elif ((exit_status != 0)); then
-  exit "$exit_status"
-elif ! has_member state '"succeeded"'; then
-  exit_with_error "$EXIT_USAGE" "output=$output_url is not published: omit --detach and --dry-run"
-else
-  ((was_published)) || output_counts[0]=1
-  check_output "$output_url"
-fi
-
-hides_lacking_files=false
-if [[ $output_url =~ $LATE_OUTPUT_PATTERN ]]; then
-  # Only the command of the night's first output knows all its other outputs.
-  if has_elements late_files || has_elements omitted_files; then
-    report_incomplete "output=$output_url lacks files: run this command for ${output_url%-late-*}"
-  fi
-elif ((was_published)) || has_elements late_files; then
-  sort_late_files 0
-elif has_elements omitted_files; then
-  report_incomplete "output=$output_url lacks its omitted_files: a later run sorts them once repaired"
-fi
-
-for ((day_offset = -window_days; day_offset < 0; ++day_offset)); do
-  ((output_counts[$day_offset] == 0)) || sort_late_files "$day_offset"
+find_outputs 0
+((window_days == 0)) || lock_nights
+wait_for_outputs
+check_night 0
+# A following night may have skipped a file that tonight's output held before it was sorted again.
+for ((day_offset = -window_days; day_offset <= window_days; ++day_offset)); do
+  ((day_offset == 0)) || check_night "$day_offset"
 done
+[[ $duplicate_policy == keep ]] || check_window_overlap
 ((final_status != 0)) || echo "input=$input_url is complete: each file is in one of" \
-  "output_count=${output_counts[0]} outputs, or is excluded, or repeats a sorted file" >&2
+  "output_count=${end_indexes[0]} outputs, or is excluded, or repeats a sorted file" >&2
 exit "$final_status"

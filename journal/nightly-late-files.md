@@ -18,4 +18,4 @@ In a trial week on 1.1, four nights of seven needed a person. The script exited 
 
 ## Limits
 
-The script matches several messages of the binary, which its tests pin. Two commands for different nights that run at the same time can both sort a file; `read` then refuses the pair.
+The script matches several messages of the binary, which its tests pin. Commands that run at the same time are the subject of [bug 16](bug-016-concurrent-nights.md).

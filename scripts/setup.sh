@@ -12,7 +12,7 @@ build_packages=(
   libzstd-dev zlib1g-dev
 )
 test_packages=(
-  libgtest-dev libgmock-dev dpkg-dev file git iproute2 openssl procps strace systemd
+  libgtest-dev libgmock-dev dpkg-dev faketime file git iproute2 openssl procps strace systemd
   bindfs fuse3 openssh-sftp-server sshfs
   'chromium|chromium-browser' 'chromium-driver|chromium-chromedriver'
   python3-boto3 python3-jsonschema python3-numpy python3-pip python3-prometheus-client

@@ -5,12 +5,15 @@
 namespace rangesort {
 
 void RefusalList::add_error(Status error) {
+  const std::string reason = get_attached_reason(error);
+  common_reason_ = count_ == 0 || reason == common_reason_ ? reason : "";
   ++count_;
   if (shown_errors_.size() < kMaxShownCount) shown_errors_.push_back(std::move(error));
 }
 
 void RefusalList::add_list(const RefusalList& other) {
   for (const Status& error : other.shown_errors_) add_error(error);
+  if (other.count_ > 0 && other.common_reason_.empty()) common_reason_.clear();
   count_ += other.count_ - other.shown_errors_.size();
 }
 
@@ -28,7 +31,7 @@ Status RefusalList::get_status() const {
   }
   return attach_reason(
       attach_path(absl::InvalidArgumentError(message), get_attached_path(shown_errors_[0])),
-      count_ == 1 ? get_attached_reason(shown_errors_[0]) : "");
+      common_reason_);
 }
 
 }  // namespace rangesort

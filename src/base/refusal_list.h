@@ -29,12 +29,13 @@ class RefusalList {
   size_t get_count() const { return count_; }
 
   // Returns OK if the list is empty, and otherwise kInvalidArgument with the first path attached.
-  // A sole refusal keeps its reason.
+  // A reason is kept if all refusals have it.
   Status get_status() const;
 
  private:
   std::vector<Status> shown_errors_;
   size_t count_ = 0;
+  std::string common_reason_;
 };
 
 }  // namespace rangesort

@@ -11,8 +11,9 @@ namespace rangesort {
 
 inline constexpr char kReasonAllSorted[] = "all_sorted";
 inline constexpr char kReasonInputChanged[] = "input_changed";
-inline constexpr char kReasonNoFiles[] = "no_files";
+inline constexpr char kReasonNoFiles[] = "no_files";  // No input URL matches a file.
 inline constexpr char kReasonNoManifest[] = "no_manifest";
+inline constexpr char kReasonNoRecords[] = "no_records";
 
 inline constexpr char kReasonPayload[] = "rangesort/reason";
 

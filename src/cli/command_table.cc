@@ -256,8 +256,16 @@ void declare_submit(OptionSet& set, CommandOptions& options) {
   declare_client(set, options);
 }
 
+void declare_connection_config(OptionSet& set, CommandOptions& options) {
+  set.add_string({"--config", "FILE.toml",
+                  "A job's options; only coordinator, connect-timeout\n"
+                  "and secret-file are used"},
+                 options.connection_config_file);
+}
+
 void declare_status(OptionSet& set, CommandOptions& options) {
   set.add_string({"JOB_ID", "", "Job to show (default: list all jobs)"}, options.job_id);
+  declare_connection_config(set, options);
   declare_client(set, options);
 }
 
@@ -268,6 +276,7 @@ void declare_job_client(OptionSet& set, CommandOptions& options) {
 
 void declare_wait(OptionSet& set, CommandOptions& options) {
   declare_timeout(set, options);
+  declare_connection_config(set, options);
   declare_job_client(set, options);
 }
 
@@ -288,10 +297,7 @@ void declare_verify(OptionSet& set, CommandOptions& options) {
   set.add_flag("--output-only", "Check the output against its manifest, without the input",
                options.is_output_only)
       ->excludes(input);
-  set.add_string({"--config", "FILE.toml",
-                  "A job's options; only coordinator, connect-timeout\n"
-                  "and secret-file are used"},
-                 options.connection_config_file);
+  declare_connection_config(set, options);
   declare_client(set, options);
 }
 

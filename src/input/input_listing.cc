@@ -198,8 +198,12 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
       std::string_view exception;
       if (!request.input_options().exclude_patterns().empty()) exception = " outside --exclude";
       if (has_bad_files) exception = " outside its bad files";
-      refusals.add_refusal(
-          inputs, "has no records{}; pass --allow-empty to accept an empty dataset", exception);
+      refusals.add_error(attach_reason(
+          make_path_error(
+              StatusCode::kInvalidArgument, inputs,
+              "input={}: has no records{}; pass --allow-empty to accept an empty dataset", inputs,
+              exception),
+          has_bad_files ? "" : kReasonNoRecords));
     }
     for (const proto::BadFile& file : listing.provenance.bad_files()) {
       refusals.add_error(absl::InvalidArgumentError(file.message()));

@@ -43,14 +43,18 @@ void check_output_outside(const std::string& output_url, const std::string& inpu
   }
 }
 
+bool has_matches(const UrlExpansion& expansion) {
+  return !expansion.files.empty() || !expansion.outputs.empty() ||
+         expansion.omissions.get_count() > 0 || !expansion.possible_prefixes.empty() ||
+         std::ranges::count(expansion.skipped_files, proto::SkippedFile::EXCLUDED,
+                            &proto::SkippedFile::reason) > 0;
+}
+
 void check_not_empty(const proto::JobRequest& request, const std::string& url,
-                     const UrlExpansion& expansion, InputSelection& selection) {
+                     const UrlExpansion& expansion, bool has_any_matches,
+                     InputSelection& selection) {
+  if (has_matches(expansion)) return;
   const auto& skipped = expansion.skipped_files;
-  if (!expansion.files.empty() || !expansion.outputs.empty() ||
-      expansion.omissions.get_count() > 0 || !expansion.possible_prefixes.empty() ||
-      std::ranges::count(skipped, proto::SkippedFile::EXCLUDED, &proto::SkippedFile::reason) > 0) {
-    return;
-  }
   if (request.prepare())
     return selection.notices.push_back(fmt::format("input={} matches no file yet", url));
   // Among several URLs, an empty directory is more likely a missing mount than an empty dataset.
@@ -70,7 +74,7 @@ void check_not_empty(const proto::JobRequest& request, const std::string& url,
   }
   selection.refusals.add_error(attach_reason(
       make_path_error(StatusCode::kInvalidArgument, url, "input={}: matches no file{}", url, hint),
-      kReasonNoFiles));
+      has_any_matches ? "" : kReasonNoFiles));
 }
 
 template <typename Element>
@@ -104,10 +108,11 @@ Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
             expand_url(prefix_urls.contains(url) ? url + '/' : url, request, budget));
         return absl::OkStatus();
       }));
+  const bool has_any_matches = std::ranges::any_of(expansions, has_matches);
   for (size_t index = 0; index < expansions.size(); ++index) {
     UrlExpansion& expansion = expansions[index];
     check_output_outside(request.output_url(), *distinct_urls[index], expansion, refusals);
-    check_not_empty(request, *distinct_urls[index], expansion, selection);
+    check_not_empty(request, *distinct_urls[index], expansion, has_any_matches, selection);
     append_elements(std::move(expansion.files), selection.files);
     append_elements(std::move(expansion.outputs), selection.outputs);
     append_elements(std::move(expansion.directory_urls), selection.directory_urls);

@@ -126,7 +126,7 @@ def test_documented_cron_entry_sorts_the_previous_day(cluster, storage, tmp_path
             "/usr/local/bin": f"{tmp_path}:{BINARY.parent}:{SYSTEM_PATH}",
             "/etc/rangesort/": f"{tmp_path}/", "/data/": f"{storage.root}/",
             "127.0.0.1:7400": cluster.coordinator_addresses[0],
-            "yesterday": "'2027-03-08 yesterday'"}.items():
+            "yesterday": "2027-03-08 yesterday"}.items():
         assert documented_text in crontab
         crontab = crontab.replace(documented_text, str(test_text))
     *assignments, entry = crontab.splitlines()

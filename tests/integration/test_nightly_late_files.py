@@ -101,13 +101,14 @@ def test_cumulative_input_is_sorted_whole_each_night(cluster, nights):
         check_output(job)
 
 
+@pytest.mark.all_storages
 def test_damaged_output_of_the_previous_night_does_not_prevent_the_job(nights):
     records = nights.deliver_file(DAYS[0], "a.dat")
     nights.sort_day(DAYS[0])
-    damage_range(nights.make_job(DAYS[0]).replace(records=records), 0, "missing")
+    url = damage_range(nights.make_job(DAYS[0]).replace(records=records), 0, "missing")
     nights.copy_file(f"{DAYS[0]}/a.dat", f"{DAYS[1]}/a.dat")
     records = nights.deliver_file(DAYS[1], "b.dat")
-    nights.sort_day(DAYS[1])
+    assert url in nights.sort_day(DAYS[1], expected_status=1).stderr
     check_output(nights.make_job(DAYS[1]).replace(records=records))
 
 

@@ -25,13 +25,13 @@ def run_nightly(cluster, job, expected_status=0, **environment):
         [SCRIPT, *get_nightly_arguments(cluster.coordinator_addresses[0], job)],
         env={**cluster.environment, "PATH": SEARCH_PATH, **environment},
         capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-    assert result.returncode == expected_status, result.stderr
+    assert expected_status in (None, result.returncode), result.stderr
     return result
 
 
-def start_nightly(cluster, job, **environment):
+def start_nightly(cluster, job, log_name="nightly", **environment):
     nightly = Process([SCRIPT, *get_nightly_arguments(cluster.coordinator_addresses[0], job)],
-                      cluster.directory / "logs/nightly.log",
+                      cluster.directory / f"logs/{log_name}.log",
                       {**cluster.environment, "PATH": SEARCH_PATH, **environment})
     cluster.callback(nightly.kill)
     return nightly.start()
@@ -70,9 +70,17 @@ class Nights:
     def sort_day(self, day, *options, **arguments):
         return run_nightly(self.cluster, self.make_job(day, *options), **arguments)
 
+    def start_day(self, day, **environment):
+        return start_nightly(self.cluster, self.make_job(day), f"nightly-{day}", **environment)
+
+    def delete_output(self, name):
+        self.storage.delete_file(f"sorted/{name}/_manifest.json")
+        self.storage.delete_directory(f"sorted/{name}")
+
     def list_outputs(self):
-        return sorted(path.split("/")[1] for path in self.storage.list_files("sorted")
-                      if path.endswith("/_manifest.json"))
+        return sorted(path.removeprefix("sorted/").removesuffix("/_manifest.json")
+                      for path in self.storage.list_files("sorted")
+                      if path.endswith("/_manifest.json") and "/." not in path)
 
     def list_output_urls(self):
         return [self.storage.get_url(f"sorted/{name}") for name in self.list_outputs()]

@@ -1,0 +1,25 @@
+# Bug 29: the window is off on a date without midnight, and with month directories
+
+State: fixed
+
+Found by the model tester "public" (finds 1 and 2), on 2b3457f.
+
+## Symptom
+
+A re-sent file was sorted twice and late files stayed unsorted, with exit 0: in Cairo on the day on which daylight saving time starts, and on the first of a month with URLs such as `scans/2027-04/2027-04-01`.
+
+## Cause
+
+The script validated the date in local time, and took a failure for a URL without a date. It derived the other nights' URLs by replacing only the whole date.
+
+## Fix
+
+The date is validated in UTC. In a URL with the date, directories that start with its year follow it too: `2027`, `2027-04`, `202704`, `2027/04/01` and `year=2027/month=04`. A lone `04` or a month's name does not, since it cannot be told from a constant name; the manual says so.
+
+## Cost
+
+A constant directory that is named like the night's year or month is taken for a dated one, so the window ends at that year's or month's boundary.
+
+## Tests
+
+In `tests/integration/test_nightly_window.py`: `test_window_reaches_the_previous_night`. Before the fix, five of its six layouts held a file twice. The sixth has constant names that resemble dates. Both original scripts pass.

@@ -1,0 +1,25 @@
+# Bug 31: a night is called complete although its late output is damaged
+
+State: fixed
+
+Found by the model tester "operator" (find 7), on 2b3457f.
+
+## Symptom
+
+With a flipped bit or a missing range in `-late-1`, the repeated command exited 0, and `read` of the night failed.
+
+## Cause
+
+Only the command that wrote a late output verified it, and the script ignored the errors of `ranges`.
+
+## Fix
+
+A command verifies all outputs of its night, and all late outputs of the window. The other nights' first outputs get the check of `ranges`, for missing and wrongly sized files. Reading those as well would quadruple each night's verification.
+
+## Cost
+
+A late output is read by up to four nights' commands instead of one.
+
+## Tests
+
+In `tests/integration/test_nightly_window.py`: `test_damaged_late_output_fails_each_command_of_its_window` got exit status 0 before the fix. The original script passes.
