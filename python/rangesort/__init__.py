@@ -3,5 +3,6 @@
 from rangesort.documents import DataLossError
 from rangesort.manifest import Manifest, OutputWarning, Range
 from rangesort.output import SortedOutput
+from rangesort.output_urls import find_outputs
 
-__all__ = ["DataLossError", "Manifest", "OutputWarning", "Range", "SortedOutput"]
+__all__ = ["DataLossError", "Manifest", "OutputWarning", "Range", "SortedOutput", "find_outputs"]

@@ -14,6 +14,7 @@ from rangesort.layout import Key
 from rangesort.manifest import Manifest, OutputWarning, get_manifest_warnings
 from rangesort.merge import group_records, merge_streams
 from rangesort.output_files import OutputFiles
+from rangesort.output_urls import check_late_outputs
 from rangesort.range_reader import Records, split_records
 from rangesort.selection import Selection, count_records, locate_selection
 from rangesort.sources import OutputSources, check_disjoint_sources
@@ -34,7 +35,8 @@ class SortedOutput:
 
     Raises FileNotFoundError if a URL holds no manifest, and ValueError if the outputs differ in
     key or record size, or hold a source file twice and `duplicate_files` is not "keep". Issues
-    OutputWarning if they may lack input records. Open it again in each process.
+    OutputWarning if they may lack input records. Open it again in each process, with the same
+    URLs.
     """
 
     def __init__(self, url: str | os.PathLike[str], *more_urls: str | os.PathLike[str],
@@ -47,8 +49,10 @@ class SortedOutput:
         self._layout = self._outputs[0].layout
         for output in self._outputs[1:]:
             _check_same_order(self._outputs[0], output)
-        for message in (_check_merged_outputs(self._outputs, duplicate_files) if more_urls
-                        else get_manifest_warnings(self.url, self.manifest)):
+        messages = (_check_merged_outputs(self._outputs, duplicate_files) if more_urls
+                    else get_manifest_warnings(self.url, self.manifest))
+        messages += check_late_outputs([output.directory.url for output in self._outputs])
+        for message in messages:
             warnings.warn(message, OutputWarning, stacklevel=2)
 
     @property

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from rangesort.documents import DataLossError
 from rangesort.layout import Key, KeyPattern, RecordLayout
 from rangesort.output_files import OutputFiles
+from rangesort.output_urls import is_late_output_url
 
 
 @dataclasses.dataclass(frozen=True)
@@ -51,7 +52,9 @@ def locate_selection(selection: Selection, outputs: Sequence[OutputFiles]) -> li
     if selection.shard is None:
         return intervals
     shard_index, shard_count = selection.shard
-    begins, ends = (_find_field_boundary(intervals, count_records(intervals) * index // shard_count)
+    deciding_outputs = [output for output in outputs
+                        if not is_late_output_url(output.directory.url)] or outputs
+    begins, ends = (_locate_shard_start(intervals, deciding_outputs, index, shard_count)
                     for index in (int(shard_index), int(shard_index) + 1))
     return [Interval(interval.output, range(begin, end))
             for interval, begin, end in zip(intervals, begins, ends) if begin < end]
@@ -127,6 +130,22 @@ def _find_matches(output: OutputFiles, condition: KeyCondition, positions: range
         positions = range(equal.stop, positions.stop)
     if condition.selects_later:
         yield positions
+
+
+def _locate_shard_start(intervals: list[Interval], deciding_outputs: Sequence[OutputFiles],
+                        shard_index: int, shard_count: int) -> list[int]:
+    """Returns one position in each of `intervals`. Shards that run before and after a late output
+    appears must agree, so the other outputs alone decide at which first field value one starts."""
+    deciding = [interval for interval in intervals if interval.output in deciding_outputs]
+    boundary = _find_field_boundary(deciding, count_records(deciding) * shard_index // shard_count)
+    if len(deciding) == len(intervals):
+        return boundary
+    if shard_index == 0:
+        return [interval.positions.start for interval in intervals]
+    values = [interval.output.read_key(position)[:interval.output.layout.fields[0].length]
+              for interval, position in zip(deciding, boundary) if position in interval.positions]
+    return [interval.output.find_lower_bound(min(values), interval.positions) if values
+            else interval.positions.stop for interval in intervals]
 
 
 def _find_field_boundary(candidates: list[Interval], rank: int) -> list[int]:

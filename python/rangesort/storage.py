@@ -6,7 +6,7 @@ import re
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 
 from rangesort.s3_client import create_s3_client
 
@@ -25,10 +25,13 @@ class Directory(Protocol):
     def read_range(self, path: str, offset_bytes: int, size_bytes: int) -> bytes:
         ...
 
+    def list_directories(self, name_prefix: str) -> list[str]:
+        """Returns the sorted names of the subdirectories that start with `name_prefix`."""
+
 
 class PosixDirectory:
     def __init__(self, url: str) -> None:
-        self._root = Path(url).expanduser().absolute()
+        self._root = Path(os.path.realpath(Path(url).expanduser()))
         self.url = str(self._root)
 
     def get_size(self, path: str) -> int:
@@ -38,6 +41,12 @@ class PosixDirectory:
         with open(self._locate_file(path), "rb") as file:
             file.seek(offset_bytes)
             return file.read(size_bytes)
+
+    def list_directories(self, name_prefix: str) -> list[str]:
+        # A broken link may stand for a directory, so its reader has to fail.
+        paths = [self._root / name for name in os.listdir(self._root)
+                 if name.startswith(name_prefix)]
+        return sorted(path.name for path in paths if path.is_dir() or not path.exists())
 
     def _locate_file(self, path: str) -> Path:
         full_path = self._root / path
@@ -83,6 +92,21 @@ class S3Directory:
                                   ) from error
                 time.sleep(delay_seconds)
 
+    def list_directories(self, name_prefix: str) -> list[str]:
+        return sorted(entry["Prefix"][len(self._prefix):-1]
+                      for page in self._list_pages(name_prefix, Delimiter="/")
+                      for entry in page.get("CommonPrefixes", ()))
+
+    def list_files(self, path_prefix: str) -> list[str]:
+        """Returns the paths of the objects, at any depth, that start with `path_prefix`."""
+        return [entry["Key"][len(self._prefix):] for page in self._list_pages(path_prefix)
+                for entry in page.get("Contents", ())]
+
+    def _list_pages(self, path_prefix: str, **options: str) -> list[dict[str, Any]]:
+        with self._translate_errors(path_prefix):
+            return list(self._client.get_paginator("list_objects_v2").paginate(
+                Bucket=self._bucket, Prefix=self._prefix + path_prefix, **options))
+
     @contextlib.contextmanager
     def _translate_errors(self, path: str) -> Iterator[None]:
         from botocore.exceptions import BotoCoreError, ClientError  # The optional dependency `s3`.
@@ -95,7 +119,8 @@ class S3Directory:
             message = f"url={self.url}/{path}: {error}"
             if http_status == 403:
                 message += " (an absent key gets this answer too, unless s3:ListBucket covers it)"
-            raise (FileNotFoundError if http_status == 404 else OSError)(message) from error
+            error_type = {403: PermissionError, 404: FileNotFoundError}.get(http_status, OSError)
+            raise error_type(message) from error
 
 
 def open_directory(url: str) -> Directory:

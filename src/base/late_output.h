@@ -14,4 +14,6 @@ inline std::string_view get_first_output_url(std::string_view url) {
   return stem.ends_with(kLateOutputInfix) ? stem.substr(0, stem.rfind(kLateOutputInfix)) : url;
 }
 
+inline bool is_late_output_url(std::string_view url) { return get_first_output_url(url) != url; }
+
 }  // namespace rangesort

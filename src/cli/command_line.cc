@@ -33,6 +33,11 @@ class HelpFormatter : public CLI::Formatter {
                        option->get_expected_max() > 1 ? "..." : "",
                        option->get_required() && option->nonpositional() ? " (required)" : "");
   }
+
+  std::string make_option_usage(const CLI::Option* option) const override {
+    return option->get_expected_max() > 1 ? option->get_name(/*positional=*/true) + "..."
+                                          : Formatter::make_option_usage(option);
+  }
 };
 
 void declare_commands(CLI::App& program, CommandOptions& options) {

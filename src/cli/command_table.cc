@@ -308,10 +308,13 @@ void declare_ranges(OptionSet& set, CommandOptions& options) {
 
 void declare_read(OptionSet& set, CommandOptions& options) {
   output::RecordSelection& selection = options.selection;
-  set.add_strings(
-         {"OUTPUT", "URL", "Output of a job; several are merged, equal keys in this order"},
-         options.read_urls)
-      ->allow_extra_args()
+  // Without allow_extra_args, a positional takes only its minimum count, which TakeAll never
+  // checks.
+  CLI::Option* const outputs = set.add_strings(
+      {"OUTPUT", "URL", "Output of a job; several are merged, equal keys in this order"},
+      options.read_urls);
+  outputs->expected(outputs->get_expected_max(), outputs->get_expected_max())
+      ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll)
       ->required();
   set.add_value({"--from", "KEY",
                  "Lower bound, inclusive. KEY is comma-separated field values\n"
@@ -326,6 +329,8 @@ void declare_read(OptionSet& set, CommandOptions& options) {
                 selection.exact_key, validate_key);
   set.add_value({"--shard", "I/N", "Part I, from 0, of N; never divides a first key field value"},
                 selection.shard, parse_shard);
+  set.add_flag("--list-outputs", "Only print the outputs' URLs, to pass the same to all shards",
+               options.lists_outputs);
   set.add_value({"--duplicate-files", "refuse|keep",
                  "For two outputs with the same records (default refuse)"},
                 options.job.duplicate_files, parse_read_duplicate_policy);

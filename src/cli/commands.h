@@ -29,6 +29,7 @@ struct CommandOptions {
   worker::WorkerOptions worker{.thread_count = 0};  // 0 until the default is applied.
   tools::GenerateOptions generate;
   std::vector<std::string> read_urls;
+  bool lists_outputs = false;
   output::RecordSelection selection;
   std::optional<output::RowFormat> row_format;  // Absent: raw records.
   std::string config_file;

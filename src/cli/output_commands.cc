@@ -32,7 +32,38 @@ Result<output::OutputReader> open_outputs(
   RS_ASSIGN_OR_RETURN(output::OutputReader reader,
                       output::OutputReader::open(urls, duplicate_files));
   for (const std::string& warning : reader.get_warnings()) console::print_warning(warning);
+  RS_ASSIGN_OR_RETURN(const auto late_warnings, client::check_late_outputs(urls));
+  for (const std::string& warning : late_warnings) console::print_warning(warning);
   return reader;
+}
+
+// Each shard is a process of its own, which cannot know what the glob matched for the others.
+Status check_shard_outputs(const output::RecordSelection& selection,
+                           const client::OutputUrls& outputs) {
+  if (!selection.shard || selection.shard->count == 1 || outputs.multiple_match_glob.empty()) {
+    return absl::OkStatus();
+  }
+  return make_error(StatusCode::kInvalidArgument,
+                    "--shard needs the same outputs in every shard, but glob={} matches several, "
+                    "and may have matched fewer for an earlier shard: expand it once with "
+                    "`read --list-outputs`, and pass those URLs to all shards",
+                    outputs.multiple_match_glob);
+}
+
+Status print_output_urls(const std::vector<std::string>& urls, bool is_json) {
+  if (is_json) {
+    console::print_json({{"outputs", urls}});
+    return absl::OkStatus();
+  }
+  std::string text;
+  for (const std::string& url : urls) {
+    if (url.find('\n') != std::string::npos) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "output={} has a line feed in its URL: add --json", url);
+    }
+    text += url + '\n';
+  }
+  return console::write_output(text);
 }
 
 std::string get_range_url(const output::OutputReader& reader, const output::ManifestRange& range) {
@@ -155,8 +186,14 @@ Result<console::ExitStatus> run_read(const CommandOptions& options) {
     return make_error(StatusCode::kInvalidArgument,
                       "--columns requires --format csv or --format jsonl");
   }
-  RS_ASSIGN_OR_RETURN(const auto urls, client::resolve_output_urls("OUTPUT", options.read_urls));
-  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(urls, options.job.duplicate_files));
+  RS_ASSIGN_OR_RETURN(const auto outputs, client::resolve_output_urls("OUTPUT", options.read_urls));
+  for (const std::string& warning : outputs.warnings) console::print_warning(warning);
+  if (options.lists_outputs) {
+    RS_RETURN_IF_ERROR(print_output_urls(outputs.urls, options.client.json));
+    return console::ExitStatus::kSuccess;
+  }
+  RS_RETURN_IF_ERROR(check_shard_outputs(options.selection, outputs));
+  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(outputs.urls, options.job.duplicate_files));
   ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly unless it is a pipe.
   if (options.client.json) return write_json_records(reader, options.selection);
   RS_RETURN_IF_ERROR(row_format ? write_rows(reader, *row_format, options)

@@ -1,47 +1,180 @@
 #include "client/output_urls.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
+#include "base/late_output.h"
+#include "base/parallel.h"
 #include "client/job_options.h"
 #include "input/file_names.h"
 #include "input/url_expansion.h"
+#include "output/record_selection.h"
+#include "storage/extents.h"
+#include "storage/object_storage.h"
+#include "storage/url.h"
 
 namespace rangesort::client {
 namespace {
 
-Result<std::vector<std::string>> find_directories(const std::string& glob) {
+struct GlobMatch {
+  std::string url;
+  std::string staging_url;  // Of an unfinished job; empty if there is none.
+};
+
+Status check_manifest_exists(const std::string& output_url) {
+  return storage::pin_file(storage::join_url(output_url, output::kManifestName)).status();
+}
+
+// Returns the staging directory of an unfinished job for an S3 output without a manifest. Returns
+// an empty string if there is none, or if a job has published there and its manifest is lost.
+Result<std::string> find_s3_staging_url(const std::string& output_url) {
+  RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
+  const std::string data_url = output_url + "/_data";
+  std::string staging_url = data_url;  // MinIO lists a prefix before its first object is complete.
+  bool is_marked = false;
+  bool has_other_key = false;
+  RS_RETURN_IF_ERROR(storage->list_keys({output_url + '/'}, [&](const storage::FileInfo& key) {
+    const std::string name = storage::get_base_name(key.url);
+    if (!storage::is_below_url(key.url, data_url)) {
+      has_other_key = true;
+      return key.url < data_url;
+    }
+    staging_url = storage::get_parent_url(key.url);
+    has_other_key |= name.starts_with("_inputs");  // The input list precedes every manifest.
+    is_marked = name == storage::kUnfinishedMarkerName;
+    return !is_marked;
+  }));
+  // The marker is absent during the store's probe and during cleanup, and up to release 1.2.
+  return is_marked || !has_other_key ? staging_url : "";
+}
+
+// Returns the matches in bytewise order. Any other fault of an output is left to its reader.
+Result<std::vector<GlobMatch>> find_matches(const std::string& glob) {
   proto::JobRequest request;
   request.mutable_input_options()->add_include_patterns("*");  // An output may be named `day.old`.
   input::ListingBudget budget;
   RS_ASSIGN_OR_RETURN(input::UrlExpansion expansion,
                       input::expand_url(glob + "/.", request, budget));
   RS_RETURN_IF_ERROR(expansion.omissions.get_status());
-  return std::move(expansion.directory_urls);
+  std::map<std::string, std::string> staging_urls;
+  for (const std::string& url : expansion.directory_urls) staging_urls[url];
+  for (const proto::SkippedFile& file : expansion.skipped_files) {
+    const auto name = input::parse_staging_name(storage::get_base_name(file.url()));
+    if (!name) continue;
+    const std::string url = storage::join_url(storage::get_parent_url(file.url()), *name);
+    if (input::is_matched_by_glob(glob, url)) staging_urls[url] = file.url();
+  }
+  std::vector<GlobMatch> matches;
+  matches.reserve(staging_urls.size());
+  for (const auto& [url, staging_url] : staging_urls) matches.push_back({url, staging_url});
+  RS_RETURN_IF_ERROR(run_in_parallel(matches.size(), output::kOutputConcurrency,
+                                     [&](size_t index, size_t) -> Status {
+                                       auto& [url, staging_url] = matches[index];
+                                       if (!absl::IsNotFound(check_manifest_exists(url))) {
+                                         staging_url.clear();
+                                       } else if (is_s3_url(url)) {
+                                         RS_ASSIGN_OR_RETURN(staging_url, find_s3_staging_url(url));
+                                       }
+                                       return absl::OkStatus();
+                                     }));
+  return matches;
+}
+
+// Returns the finished late outputs of `first_urls`, which are all in `parent_url`.
+Result<std::vector<std::string>> find_late_outputs(const std::string& parent_url,
+                                                   const std::set<std::string>& first_urls) {
+  const auto is_selected = [&](const std::string& name) {
+    const std::string url = storage::join_url(parent_url, name);
+    return is_late_output_url(url) && first_urls.contains(std::string(get_first_output_url(url)));
+  };
+  std::string prefix = storage::get_base_name(*first_urls.begin());
+  const std::string last_name = storage::get_base_name(*first_urls.rbegin());
+  prefix.erase(std::ranges::mismatch(prefix, last_name).in1, prefix.end());
+  input::ListingBudget budget;
+  RS_ASSIGN_OR_RETURN(const auto reader, input::DirectoryReader::create(parent_url, budget));
+  const Result<input::Entries> entries = reader->read_entries(
+      parent_url, {prefix, is_selected, /*is_shallow=*/true, /*needs_only_names=*/true});
+  std::vector<std::string> candidates;
+  if (entries.ok()) {
+    for (const input::Entry& entry : *entries) {
+      if (entry.type == input::Entry::Type::kDirectory) candidates.push_back(entry.file.url);
+    }
+  } else if (absl::IsPermissionDenied(entries.status())) {
+    for (const std::string& url : first_urls) {
+      candidates.push_back(fmt::format("{}{}1", url, kLateOutputInfix));
+    }
+  } else {
+    return entries.status();
+  }
+  std::vector<std::string> urls;
+  for (std::string& url : candidates) {
+    const Status status = check_manifest_exists(url);
+    // S3 denies the request for an absent key to a client that may not list it.
+    if (absl::IsNotFound(status) || (absl::IsPermissionDenied(status) && !entries.ok())) continue;
+    urls.push_back(std::move(url));
+  }
+  return urls;
 }
 
 }  // namespace
 
-Result<std::vector<std::string>> resolve_output_urls(std::string_view option_name,
-                                                     const std::vector<std::string>& arguments,
-                                                     const std::string& own_output_url) {
-  std::vector<std::string> urls;
+Result<OutputUrls> resolve_output_urls(std::string_view option_name,
+                                       const std::vector<std::string>& arguments,
+                                       const std::string& own_output_url) {
+  OutputUrls outputs;
   for (const std::string& argument : arguments) {
     RS_ASSIGN_OR_RETURN(const std::string url, resolve_url_option(option_name, argument));
     // The working directory is no pattern, and a URL without one needs no access to the storage.
     if (argument.find_first_of(input::kGlobCharacters) == std::string::npos) {
-      urls.push_back(url);
+      outputs.urls.push_back(url);
       continue;
     }
-    RS_ASSIGN_OR_RETURN(std::vector<std::string> matches, find_directories(url));
-    std::erase(matches, own_output_url);
-    if (matches.empty()) {
-      return make_error(StatusCode::kInvalidArgument, "{}: glob={} matches no output", option_name,
-                        url);
+    RS_ASSIGN_OR_RETURN(const std::vector<GlobMatch> matches, find_matches(url));
+    size_t match_count = 0;
+    std::string unfinished_text;
+    for (const GlobMatch& match : matches) {
+      if (match.url == own_output_url) continue;
+      if (match.staging_url.empty()) {
+        outputs.urls.push_back(match.url);
+        ++match_count;
+        continue;
+      }
+      outputs.warnings.push_back(
+          fmt::format("output={} is left out: its job is unfinished or has failed (staging={})",
+                      match.url, match.staging_url));
+      unfinished_text = "; " + outputs.warnings.back();
     }
-    std::ranges::sort(matches);
-    urls.insert(urls.end(), matches.begin(), matches.end());
+    if (match_count == 0) {
+      return make_error(StatusCode::kInvalidArgument, "{}: glob={} matches no output{}",
+                        option_name, url, unfinished_text);
+    }
+    if (match_count > 1) outputs.multiple_match_glob = url;
   }
-  return urls;
+  return outputs;
+}
+
+Result<std::vector<std::string>> check_late_outputs(const std::vector<std::string>& output_urls) {
+  std::map<std::string, std::set<std::string>> first_urls_by_parent;
+  for (const std::string& url : output_urls) {
+    const std::string parent_url = storage::get_parent_url(url);
+    if (parent_url != url && !is_late_output_url(url)) first_urls_by_parent[parent_url].insert(url);
+  }
+  const std::set<std::string> named_urls(output_urls.begin(), output_urls.end());
+  std::vector<std::string> warnings;
+  for (const auto& [parent_url, first_urls] : first_urls_by_parent) {
+    RS_ASSIGN_OR_RETURN(const auto late_urls, find_late_outputs(parent_url, first_urls));
+    for (const std::string& url : late_urls) {
+      if (named_urls.contains(url) ||
+          named_urls.contains(storage::normalize_url(url).value_or(url))) {
+        continue;
+      }
+      warnings.push_back(
+          fmt::format("output={} lacks the records of its late output={}: read both together",
+                      get_first_output_url(url), url));
+    }
+  }
+  return warnings;
 }
 
 }  // namespace rangesort::client

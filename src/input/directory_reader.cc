@@ -103,7 +103,7 @@ class S3Reader final : public DirectoryReader {
     if (query.is_shallow && !is_cached(prefix)) {
       RS_ASSIGN_OR_RETURN(const auto keys, list_keys({prefix, /*is_recursive=*/false}));
       Entries entries = group_keys(directory_url, keys, query);
-      if (entries.size() <= kMaxShallowEntryCount) return entries;
+      if (query.needs_only_names || entries.size() <= kMaxShallowEntryCount) return entries;
     }
     RS_ASSIGN_OR_RETURN(const Keys keys, get_keys(prefix));
     Entries entries = group_keys(directory_url, keys, query);

@@ -118,10 +118,11 @@ class UrlExpander {
   Result<Entries> find_matches(const std::string& directory_url, Patterns patterns) {
     const std::string& pattern = patterns.front();
     const bool is_last = patterns.size() == 1;
+    const bool needs_only_names = !is_last && patterns[1] == ".";
     const std::string literal_url = storage::join_url(directory_url, pattern);
     if (pattern.find_first_of(kGlobCharacters) == std::string::npos) {
-      return is_last || patterns[1] == "." ? reader_.find_entries(literal_url)
-                                           : reader_.find_directory(literal_url);
+      return is_last || needs_only_names ? find_name_or_staging(directory_url, pattern)
+                                         : reader_.find_directory(literal_url);
     }
     const bool matches_itself = fnmatch(pattern.c_str(), pattern.c_str(), 0) == 0;
     // A list of many names with brackets must not read the directory for each.
@@ -137,7 +138,7 @@ class UrlExpander {
     RS_ASSIGN_OR_RETURN(
         Entries entries,
         read_entries(directory_url, {pattern.substr(0, pattern.find_first_of("*?[\\")), is_selected,
-                                     /*is_shallow=*/!is_last}));
+                                     /*is_shallow=*/!is_last, needs_only_names}));
     if (find_entry(entries, pattern) == nullptr) return entries;
     const size_t other_count =
         std::erase_if(entries, [&](const Entry& entry) { return get_name(entry) != pattern; });
@@ -149,6 +150,17 @@ class UrlExpander {
           "its * as [*] and its ? as [?]");
     }
     return entries;
+  }
+
+  // On POSIX, the output of an unfinished job exists only as a staging directory beside `name`.
+  Result<Entries> find_name_or_staging(const std::string& directory_url, const std::string& name) {
+    Result<Entries> entries = reader_.find_entries(storage::join_url(directory_url, name));
+    if (!entries.ok() || !entries->empty() || is_s3_url(directory_url)) return entries;
+    const auto is_staging = [&](const std::string& other) {
+      return parse_staging_name(other) == name;
+    };
+    entries = reader_.read_entries(directory_url, {.is_selected = is_staging});
+    return absl::IsPermissionDenied(entries.status()) ? Entries() : entries;
   }
 
   // Returns whether an entry that `pattern` matches is input, and otherwise records why not.

@@ -7,6 +7,7 @@
 #include <iterator>
 #include <tuple>
 
+#include "base/late_output.h"
 #include "base/parallel.h"
 #include "base/sizes.h"
 #include "output/manifest.h"
@@ -121,11 +122,13 @@ Status OutputReader::read_records(const RecordSelection& selection,
   std::deque<OutputFiles> files;
   std::vector<RecordLocator> locators;
   locators.reserve(outputs_.size());
+  std::vector<bool> is_late;
   for (const auto& [url, manifest] : outputs_) {
     locators.emplace_back(files.emplace_back(url, manifest), layout_, outputs_.size());
+    is_late.push_back(is_late_output_url(url));
   }
   RS_ASSIGN_OR_RETURN(const std::vector<SelectedInterval> intervals,
-                      locate_selection(selection, layout_, locators));
+                      locate_selection(selection, layout_, locators, is_late));
   locators.clear();
   RS_RETURN_IF_ERROR(visit_intervals(intervals, [&](size_t index) {
     return files[intervals[index].output_index].open_ranges(intervals[index].positions);

@@ -1,6 +1,7 @@
 #include "output/record_selection.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/parallel.h"
@@ -163,11 +164,48 @@ Result<std::vector<uint64_t>> find_field_boundary(Intervals candidates, uint64_t
   return boundary;
 }
 
+// Returns one position in each of `whole`. Shards that run before and after a late output appears
+// must agree, so the other outputs alone decide at which value of the first key field one starts.
+Result<std::vector<uint64_t>> locate_shard_start(Shard shard, const Intervals& whole,
+                                                 uint32_t first_field_size,
+                                                 std::span<RecordLocator> locators,
+                                                 const std::vector<bool>& is_late) {
+  const bool has_first_output = std::ranges::count(is_late, false) > 0;
+  const auto is_deciding = [&](const SelectedInterval& interval) {
+    return !has_first_output || !is_late[interval.output_index];
+  };
+  Intervals deciding;
+  std::ranges::copy_if(whole, std::back_inserter(deciding), is_deciding);
+  const uint64_t rank = __uint128_t{count_records(deciding)} * shard.index / shard.count;
+  RS_ASSIGN_OR_RETURN(std::vector<uint64_t> boundary,
+                      find_field_boundary(deciding, rank, first_field_size, locators));
+  if (deciding.size() == whole.size()) return boundary;
+  std::optional<std::string> first_value;
+  for (size_t index = 0; index < deciding.size(); ++index) {
+    if (boundary[index] == deciding[index].positions.end) continue;
+    RS_ASSIGN_OR_RETURN(std::string value,
+                        locators[deciding[index].output_index].read_key(boundary[index]));
+    value.resize(first_field_size);
+    if (!first_value || value < *first_value) first_value = std::move(value);
+  }
+  std::vector<uint64_t> starts(whole.size());
+  RS_RETURN_IF_ERROR(visit_intervals(whole, [&](size_t index) -> Status {
+    const auto& [output_index, positions] = whole[index];
+    starts[index] = shard.index == 0 ? positions.begin : positions.end;
+    if (shard.index == 0 || !first_value) return absl::OkStatus();
+    RS_ASSIGN_OR_RETURN(starts[index],
+                        locators[output_index].find_lower_bound(*first_value, positions));
+    return absl::OkStatus();
+  }));
+  return starts;
+}
+
 Result<Intervals> locate_shard(Shard shard, const Intervals& whole, uint32_t first_field_size,
-                               std::span<RecordLocator> locators) {
+                               std::span<RecordLocator> locators,
+                               const std::vector<bool>& is_late) {
   const auto find_shard_start = [&](uint32_t shard_index) {
-    return find_field_boundary(whole, __uint128_t{count_records(whole)} * shard_index / shard.count,
-                               first_field_size, locators);
+    return locate_shard_start({shard_index, shard.count}, whole, first_field_size, locators,
+                              is_late);
   };
   RS_ASSIGN_OR_RETURN(const std::vector<uint64_t> begins, find_shard_start(shard.index));
   RS_ASSIGN_OR_RETURN(const std::vector<uint64_t> ends, find_shard_start(shard.index + 1));
@@ -201,7 +239,8 @@ uint64_t count_records(std::span<const SelectedInterval> intervals) {
 
 Result<std::vector<SelectedInterval>> locate_selection(const RecordSelection& selection,
                                                        const sort::RecordLayout& layout,
-                                                       std::span<RecordLocator> locators) {
+                                                       std::span<RecordLocator> locators,
+                                                       const std::vector<bool>& is_late) {
   if (selection.shard && selection.shard->index >= selection.shard->count) {
     return make_error(StatusCode::kInvalidArgument, "shard_index={} must be below shard_count={}",
                       selection.shard->index, selection.shard->count);
@@ -209,7 +248,8 @@ Result<std::vector<SelectedInterval>> locate_selection(const RecordSelection& se
   RS_ASSIGN_OR_RETURN(const auto conditions, parse_conditions(selection, layout));
   RS_ASSIGN_OR_RETURN(Intervals intervals, locate_keys(conditions, locators));
   if (!selection.shard) return intervals;
-  return locate_shard(*selection.shard, intervals, layout.get_first_field_size(), locators);
+  return locate_shard(*selection.shard, intervals, layout.get_first_field_size(), locators,
+                      is_late);
 }
 
 }  // namespace rangesort::output

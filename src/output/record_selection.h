@@ -32,7 +32,7 @@ struct RecordSelection {
   std::optional<std::string> prefix_key;
   std::optional<std::string> exact_key;
   // One of `count` consecutive parts, of about equal size, of the records that the keys select.
-  // No value of the first key field is in two shards.
+  // No value of the first key field is in two shards. Late outputs move no boundary.
   std::optional<Shard> shard;
 
   bool has_key() const { return from_key || to_key || prefix_key || exact_key; }
@@ -43,11 +43,12 @@ struct SelectedInterval {
   RecordInterval positions;
 };
 
-// Returns nonempty intervals in order of output. `locators` has one element for each output.
-// Returns kInvalidArgument for an invalid key or shard, and if from_key is after to_key.
+// Returns nonempty intervals in order of output. `locators` and `is_late` have one element for each
+// output. Returns kInvalidArgument for an invalid key or shard, and if from_key is after to_key.
 Result<std::vector<SelectedInterval>> locate_selection(const RecordSelection& selection,
                                                        const sort::RecordLayout& layout,
-                                                       std::span<RecordLocator> locators);
+                                                       std::span<RecordLocator> locators,
+                                                       const std::vector<bool>& is_late);
 
 // Calls `visit_interval` with each index of `intervals`, which are in order of output. The calls
 // for different outputs are concurrent.

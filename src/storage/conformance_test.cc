@@ -84,6 +84,11 @@ class StorageTest : public testing::TestWithParam<std::string> {
     return paths;
   }
 
+  // Returns list_paths(root_url_) if the staging directory of "job" holds no staged file.
+  static Paths get_empty_staging_paths() {
+    return GetParam() == "s3" ? Paths{"output/_data/job/.unfinished"} : Paths();
+  }
+
   // Stages one file. It and the manifest contain `job_id`.
   PublishRequest stage_output(const std::string& job_id) {
     const std::string output_url = get_url("output");
@@ -202,7 +207,7 @@ TEST_P(StorageTest, LeavesNothingOfUnfinishedOrShortFile) {
       }
       EXPECT_EQ(storage_->get_file_info(url).status().code(), StatusCode::kNotFound);
       file.reset();
-      EXPECT_EQ(list_paths(root_url_), Paths());
+      EXPECT_EQ(list_paths(root_url_), get_empty_staging_paths());
     }
   }
 }
@@ -245,7 +250,7 @@ TEST_P(StorageTest, DoesNotPublishAbsentFile) {
   const PublishRequest request = stage_output("job");
   ASSERT_EQ(storage_->delete_file(request.data_files[0].staged_url), Status());
   EXPECT_EQ(storage_->publish(request).code(), StatusCode::kNotFound);
-  EXPECT_EQ(list_paths(request.output_url), Paths());
+  EXPECT_EQ(list_paths(root_url_), get_empty_staging_paths());
 }
 
 TEST_P(StorageTest, DoesNotPublishReplacedFile) {

@@ -4,6 +4,10 @@
 
 namespace rangesort::storage {
 
+// An empty object in a staging directory, which has no other key before its job's first range.
+// It shows globs and input listings that the output is unfinished. Cleanup deletes it.
+inline constexpr std::string_view kUnfinishedMarkerName = ".unfinished";
+
 // Publishing for stores without rename: attempts write below OUTPUT/_data/JOB_ID, where the files
 // stay, and the commit is one create_if_absent of the manifest.
 class ObjectStorage : public OutputStorage {

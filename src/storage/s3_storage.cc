@@ -226,11 +226,18 @@ Status S3Storage::create_if_absent(const std::string& url, std::string_view cont
 
 Status S3Storage::prepare_directory(const std::string& directory_url) {
   const std::string bucket = get_s3_bucket(directory_url);
-  if (const MutexLock lock(&mutex_); probed_buckets_.contains(bucket)) return {};
-  RS_RETURN_IF_ERROR(probe_store(*client_, directory_url));
-  const MutexLock lock(&mutex_);
-  probed_buckets_.insert(bucket);
-  return {};
+  const auto is_probed = [&] {
+    const MutexLock lock(&mutex_);
+    return probed_buckets_.contains(bucket);
+  };
+  if (!is_probed()) {
+    RS_RETURN_IF_ERROR(probe_store(*client_, directory_url));
+    const MutexLock lock(&mutex_);
+    probed_buckets_.insert(bucket);
+  }
+  if (!is_staging_url(directory_url)) return {};
+  return ignore_already_exists(
+      create_object(*client_, join_url(directory_url, kUnfinishedMarkerName), ""));
 }
 
 Status S3Storage::delete_file(const std::string& url) {

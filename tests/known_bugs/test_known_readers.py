@@ -1,12 +1,10 @@
 """Open bugs of `read` and of the Python reader."""
 
-import os
 import shutil
 import subprocess
 
 import pytest
 
-import rangesort
 from support.arrow_python import run_arrow_code
 from support.cluster import BINARY
 from support.inputs import InputTree
@@ -51,32 +49,6 @@ def test_child_that_is_forked_while_a_thread_reads_batches_exits(cluster):
         assert wait_status == 0
 
 
-@mark_known_bug(109)
-@on_s3
-def test_glob_of_many_outputs_lists_no_range_file(cluster, minio_server):
-    """The listing of a year's range files exceeds the limit of 384 MiB."""
-    storage = cluster.storage
-    publish_records(cluster, make_records(100), range_count=1)
-    for path in storage.list_files("output"):
-        content = storage.read_file(path)
-        for index in range(65):
-            storage.write_file(path.replace("output/", f"sorted/night-{index}/", 1), content)
-    listed_range_counts = []
-
-    def count_listed_ranges(request):
-        reply = request.fetch_reply()
-        listed_range_counts.append(reply.body.count(b"part-"))
-        request.send_reply(reply)
-
-    insert_s3_proxy(cluster, minio_server).add_rule(
-        "list-type=2", iter(lambda: count_listed_ranges, None))
-    result = cluster.run_command("read", storage.get_url("sorted/night-*"),
-                                 "--duplicate-files", "keep")
-    assert len(result.stdout) == 65 * 100 * 100 and listed_range_counts
-    with expect_bug():
-        assert max(listed_range_counts) <= 1
-
-
 @mark_known_bug(110)
 def test_merged_read_does_not_warn_of_an_upload_that_a_late_output_holds(cluster):
     cluster.start(1)
@@ -102,24 +74,6 @@ def test_read_of_an_output_that_is_deleted_meanwhile_exits_with_status_1(cluster
         assert len(reader.stdout.read()) < 119_000_000
     with expect_bug():
         assert reader.returncode == 1
-
-
-@mark_known_bug(112)
-def test_python_reader_keeps_its_output_when_a_link_to_it_moves(cluster):
-    root = cluster.storage.root
-    for index in range(2):
-        publish_records(cluster, make_records(10_000, seed=2 * index + 1),
-                        directory=f"input-{index}", output=f"night-{index}")
-    os.symlink("night-0", root / "latest")
-    output = rangesort.SortedOutput(str(root / "latest"))
-    os.symlink("night-1", root / "new")
-    os.replace(root / "new", root / "latest")
-    try:
-        result = sum(map(len, output.read_arrays()))
-    except rangesort.DataLossError as error:
-        result = error
-    with expect_bug():
-        assert result == 10_000
 
 
 @mark_known_bug(113)

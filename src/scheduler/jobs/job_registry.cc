@@ -18,6 +18,7 @@ JobRegistry::JobRegistry(Context& context, Cluster& cluster)
   for (const proto::JobRecord& job : context.get_state().jobs()) {
     durable_states_[job.job_id()] = job.state();
     if (job.released()) released_run_set_ids_.insert(job.run_set_id());
+    if (job.state() == proto::QUEUED) unstaged_job_ids_.insert(job.job_id());
   }
 }
 
@@ -60,8 +61,20 @@ void JobRegistry::set_job_state(const proto::JobRecord& job, proto::StateChange 
 }
 
 void JobRegistry::record_durable_state(const proto::JobRecord& job) {
-  context_.run_when_durable(
-      [this, job_id = job.job_id(), state = job.state()] { durable_states_[job_id] = state; });
+  context_.run_when_durable([this, job_id = job.job_id(), state = job.state()] {
+    durable_states_[job_id] = state;
+    if (state == proto::QUEUED) unstaged_job_ids_.insert(job_id);
+  });
+}
+
+// A job that has a plan or a commit record has run. An error recurs when the job starts.
+void JobRegistry::stage_queued_jobs() {
+  std::erase_if(unstaged_job_ids_, [&](const std::string& job_id) {
+    const proto::JobRecord* job = proto::find_job(context_.get_state(), job_id);
+    return job == nullptr || job->state() != proto::QUEUED || job->has_plan() ||
+           job->commit_decided() ||
+           context_.poll_output_operation(*job, OutputOperation::Kind::kPrepare).has_value();
+  });
 }
 
 void JobRegistry::start_job(const proto::JobRecord& job) {
@@ -206,6 +219,7 @@ void JobRegistry::maintain_jobs() {
              proto::find_job(context_.get_state(), entry.first) == nullptr;
     });
   }
+  stage_queued_jobs();
   cleanup_.advance();
 }
 

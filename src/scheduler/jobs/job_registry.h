@@ -36,7 +36,7 @@ class JobRegistry {
   bool try_accept_reduce_result(const proto::TaskResult& result);
   StagingCleanup& get_cleanup() { return cleanup_; }
   void send_released_run_sets(Worker& worker);
-  // Expires stopped jobs and cleans up after released ones.
+  // Expires stopped jobs, stages queued ones, and cleans up after released ones.
   void maintain_jobs();
 
   // Returns the state that clients may be told, or nothing if the job is not durable yet.
@@ -46,6 +46,8 @@ class JobRegistry {
 
  private:
   void record_durable_state(const proto::JobRecord& job);
+  // Creates the staging directories of queued jobs, so that a glob finds their outputs unfinished.
+  void stage_queued_jobs();
   // Tells the jobs whose late files a job with `request` has sorted.
   void record_late_output(const proto::JobRequest& request);
 
@@ -53,6 +55,7 @@ class JobRegistry {
   Cluster& cluster_;
   std::map<std::string, proto::JobState> durable_states_;
   std::set<uint64_t> released_run_set_ids_;  // Durably released.
+  std::set<std::string> unstaged_job_ids_;   // Durably queued.
   StagingCleanup cleanup_;
   Instant next_expiry_check_time_;
 };

@@ -272,6 +272,11 @@ class CommitFixture : public testing::Test {
           proto::apply_log_record(append->record, state_);
           last_sequence_ = append->sequence;
         } else if (auto* next_operation = std::get_if<OutputOperation>(&effect)) {
+          if (next_operation->job.state() == proto::QUEUED) {
+            EXPECT_EQ(next_operation->kind, Kind::kPrepare);
+            scheduler_->handle_output_result(next_operation->job.job_id(), {});
+            continue;
+          }
           EXPECT_FALSE(operation.has_value());
           operation = std::move(*next_operation);
         } else if (const auto* send = std::get_if<SendMessage>(&effect)) {

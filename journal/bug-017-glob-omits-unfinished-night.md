@@ -1,0 +1,27 @@
+# Bug 17: a month's glob silently omits a failed or unfinished night
+
+State: fixed
+
+Found by the model tester "leads" (find 1), on 2b3457f.
+
+## Symptom
+
+With one of three nights failed or queued, `read 'sorted/2027-03-*'` and the month's merge exited 0 with two nights, and no message named the third. Only the merge on POSIX refused a night that had started.
+
+## Cause
+
+An unfinished output is recognized by its staging directory. A queued job had none, and on S3 that prefix had no key before the first range. `read` listed the POSIX staging directory, but ignored it. A glob with a literal last component, such as `sorted/*/out`, never looked for one.
+
+## Fix
+
+Every accepted job shows in storage. The coordinator creates a queued job's staging directory once the log holds the job, and on S3 writes the empty object `_data/JOB_ID/.unfinished`, which cleanup deletes. The merge's existing refusal then applies on both kinds of storage. `read` and Python's `find_outputs` leave such an output out, and name it in a warning.
+
+Rejected: asking the coordinator for its open jobs. Readers have no coordinator, and `sort` has its own. Creating the directory while the submission is inspected would leave one behind for each refused command.
+
+## Cost
+
+One PUT and one DELETE for each job on S3. A glob costs one HEAD or `stat` for each match, and on S3 one listing for each match without a manifest. A merge on S3 is now refused while a matching job is unfinished, as on POSIX. Release 1.2 reads published outputs as before.
+
+## Tests
+
+In `tests/integration/test_read_globs.py`, on POSIX and S3: `test_glob_reports_failed_night` and `test_glob_reports_running_and_queued_nights_until_they_are_cancelled`. On 1.2 the read printed nothing. The original script passes in all three forms.

@@ -1,0 +1,27 @@
+# Bug 45: reading a night's first output alone does not warn that late outputs exist
+
+State: fixed
+
+Known from the journal (K13), and reproduced on 2b3457f.
+
+## Symptom
+
+A file arrived after the night's commit, and was sorted into `-late-1`. `read`, `ranges` and Python returned the first output without a warning.
+
+## Cause
+
+Readers took their warnings only from the manifest, which cannot name a later file.
+
+## Fix
+
+`read`, `ranges` and `SortedOutput` list the parent of their outputs, and warn of each finished `OUTPUT-late-N` that they were not given. A reader that may not list the parent looks for the manifest of `-late-1`. `verify` judges one output against its own input, so it does not look.
+
+Rejected: probing `-late-1`, `-late-2` and so on without a listing, which stops at a gap; and a warning whenever the listing is denied, which readers with the documented minimal S3 policy would get on every read.
+
+## Cost
+
+One listing for each parent directory of a read, limited on S3 to the names' common prefix, and one HEAD or `stat` for each late output.
+
+## Tests
+
+In `tests/integration/test_read_globs.py`, for both readers: `test_readers_name_the_late_outputs_that_they_were_not_given` and `test_reader_that_may_not_list_still_names_first_late_output`. On 1.2 neither got a warning. The bug had no script.

@@ -1,0 +1,27 @@
+# Bug 88: on S3, a glob cannot read finished nights while a matching job is unfinished
+
+State: fixed
+
+Found by the model testers "clients" (find 9) and "history" (find H6), on 2b3457f.
+
+## Symptom
+
+`read 's3://freight/sorted/2027-03-01*'` exited 2 with `no_manifest` while a late job wrote its ranges, or while a failed job's ranges were retained.
+
+## Cause
+
+The glob returned every matching prefix. An unfinished output looked like one that has lost its manifest.
+
+## Fix
+
+A prefix without a manifest is unfinished if it has the marker of [bug 17](bug-017-glob-omits-unfinished-night.md), or staged keys but no input list, which precedes every manifest. A read leaves it out with a warning, and `--exclude-sorted` leaves it out as on POSIX. Any other prefix still fails.
+
+A first version required a staged key, and one lookup of the original script still failed. A prefix that is listed but has no key, as on MinIO during its first PUT, now counts as unfinished too.
+
+## Cost
+
+See bug 17.
+
+## Tests
+
+In `tests/integration/test_read_globs.py`: `test_glob_reports_running_and_queued_nights_until_they_are_cancelled[s3]` (on 1.2, exit 2) and `test_output_that_lost_its_manifest_is_not_taken_for_unfinished`. Both original scripts pass.

@@ -1,0 +1,127 @@
+"""Finds outputs by their names: the matches of a glob, and the late outputs of a night."""
+
+import collections
+import fnmatch
+import os
+import re
+import warnings
+from collections.abc import Sequence
+
+from rangesort.manifest import MANIFEST_NAME, OutputWarning
+from rangesort.storage import Directory, S3Directory, open_directory
+
+LATE_OUTPUT_NAME = re.compile(r"(.*)-late-[0-9]*", re.DOTALL)
+POSIX_STAGING_NAME = re.compile(r"\.(.+)\.rangesort-[0-9A-Fa-f]{8,}", re.DOTALL)
+UNFINISHED_MARKER_NAME = ".unfinished"
+GLOB_CHARACTER = re.compile(r"[*?\[]")
+
+
+def find_outputs(glob: str | os.PathLike[str]) -> list[str]:
+    """Returns the URLs of the outputs that `glob` matches, in bytewise order.
+
+    Only its last component is a pattern. Issues OutputWarning for the output of an unfinished job,
+    which is left out. Raises FileNotFoundError if no other output matches.
+    """
+    head, slash, pattern = os.fspath(glob).rstrip("/").rpartition("/")
+    parent = open_directory(head + slash or ".")
+    staging_urls: dict[str, str] = {}  # By output name; empty without a POSIX staging directory.
+    for name in parent.list_directories(GLOB_CHARACTER.split(pattern)[0]):
+        if _matches_pattern(name, pattern):
+            staging_urls.setdefault(name, "")
+    if not _is_s3_url(parent.url):
+        for name in parent.list_directories("."):
+            match = POSIX_STAGING_NAME.fullmatch(name)
+            if match and _matches_pattern(match[1], pattern):
+                staging_urls[match[1]] = _join_url(parent, name)
+    urls = []
+    for name in sorted(staging_urls, key=os.fsencode):
+        url = _join_url(parent, name)
+        if _has_file(parent, f"{name}/{MANIFEST_NAME}") or not (
+                staging_url := staging_urls[name] or _find_s3_staging_url(parent, name)):
+            urls.append(url)
+        else:
+            warnings.warn(f"output={url} is left out: its job is unfinished or has failed "
+                          f"(staging={staging_url})", OutputWarning, stacklevel=2)
+    if not urls:
+        raise FileNotFoundError(f"glob={_join_url(parent, pattern)} matches no output")
+    return urls
+
+
+def is_late_output_url(url: str) -> bool:
+    return LATE_OUTPUT_NAME.fullmatch(url) is not None
+
+
+def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
+    """Returns a warning for each finished OUTPUT-late-N that is not in `output_urls`, although
+    OUTPUT is. Without permission to list the parent of OUTPUT, finds only OUTPUT-late-1."""
+    first_names_by_parent = collections.defaultdict(list)
+    for url in output_urls:
+        head, slash, name = url.rpartition("/")
+        if head != "s3:/" and not is_late_output_url(name):
+            first_names_by_parent[head + slash].append(name)
+    messages = []
+    for parent_url, first_names in first_names_by_parent.items():
+        parent = open_directory(parent_url)
+        try:
+            names, is_listed = parent.list_directories(os.path.commonprefix(first_names)), True
+        except PermissionError:
+            names, is_listed = [f"{name}-late-1" for name in first_names], False
+        for name in names:
+            match, url = LATE_OUTPUT_NAME.fullmatch(name), _join_url(parent, name)
+            if not match or match[1] not in first_names or (
+                    url if _is_s3_url(url) else os.path.realpath(url)) in output_urls:
+                continue
+            try:
+                is_finished = _has_file(parent, f"{name}/{MANIFEST_NAME}")
+            except PermissionError:
+                # S3 denies the request for an absent key to a client that may not list it.
+                is_finished = is_listed
+            if is_finished:
+                messages.append(f"output={_join_url(parent, match[1])} lacks the records of its "
+                                f"late output={url}: read both together")
+    return messages
+
+
+def _find_s3_staging_url(parent: Directory, name: str) -> str:
+    """Returns the staging directory of an unfinished job for an output without a manifest. Returns
+    an empty string if there is none, or if a job has published there and its manifest is lost."""
+    if not isinstance(parent, S3Directory):
+        return ""
+    staging_path = f"{name}/_data"  # MinIO lists a prefix before its first object is complete.
+    has_other_key = False
+    for path in parent.list_files(f"{name}/"):
+        if not path.startswith(f"{name}/_data/"):
+            has_other_key = True
+            continue
+        staging_path, _, file_name = path.rpartition("/")
+        if file_name == UNFINISHED_MARKER_NAME:
+            return _join_url(parent, staging_path)
+        has_other_key |= file_name.startswith("_inputs")  # The input list precedes every manifest.
+    # The marker is absent during the store's probe and during cleanup, and up to release 1.2.
+    return "" if has_other_key else _join_url(parent, staging_path)
+
+
+def _matches_pattern(name: str, pattern: str) -> bool:
+    if _is_hidden_name(name) and not _is_hidden_name(pattern):
+        return False
+    return name == pattern or fnmatch.fnmatchcase(name, pattern.replace("[^", "[!"))
+
+
+def _is_hidden_name(name: str) -> bool:
+    return name.startswith((".", "_")) or name == "lost+found"
+
+
+def _has_file(directory: Directory, path: str) -> bool:
+    try:
+        directory.get_size(path)
+    except FileNotFoundError:
+        return False
+    return True
+
+
+def _is_s3_url(url: str) -> bool:
+    return url.startswith("s3://")
+
+
+def _join_url(directory: Directory, path: str) -> str:
+    return f"{directory.url.rstrip('/')}/{path}"
