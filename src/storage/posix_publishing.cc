@@ -5,9 +5,11 @@
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
+#include <optional>
 
 #include "base/fault_injection.h"
 #include "base/file_io.h"
+#include "base/late_output.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
 #include "storage/posix_access.h"
@@ -37,13 +39,25 @@ Status discard_assembly(const std::string& path) {
   return make_errno_error(errno, "rename", path);
 }
 
-// Gives the assembly the access rules of the empty OUTPUT that it will replace, so that files
-// created in it inherit the same rules. Returns whether OUTPUT exists.
+// Returns the rules of the empty OUTPUT that the output will replace. Without that directory,
+// OUTPUT-late-N has those of OUTPUT, whose records it completes. Otherwise there are none.
+Result<std::optional<AccessRules>> find_output_rules(const std::string& output_path) {
+  Result<AccessRules> rules = make_replacement_rules(output_path);
+  const std::string first_path(get_first_output_url(output_path));
+  if (absl::IsNotFound(rules.status()) && first_path != output_path && !first_path.ends_with('/')) {
+    rules = make_replacement_rules(first_path);
+  }
+  if (absl::IsNotFound(rules.status())) return std::optional<AccessRules>();
+  RS_RETURN_IF_ERROR(rules.status());
+  return std::optional(*std::move(rules));
+}
+
+// Gives the assembly the output's access rules, so that files created in it inherit the same rules.
+// Returns whether there are any.
 Result<bool> copy_directory_rules(const std::string& output_path,
                                   const std::string& assembly_path) {
-  Result<AccessRules> rules = make_replacement_rules(output_path);
-  if (absl::IsNotFound(rules.status())) return false;
-  RS_RETURN_IF_ERROR(rules.status());
+  RS_ASSIGN_OR_RETURN(std::optional<AccessRules> rules, find_output_rules(output_path));
+  if (!rules) return false;
   rules->mode |= S_IRWXU;
   RS_RETURN_IF_ERROR(apply_access_rules(assembly_path, *rules).status());
   return true;
@@ -119,7 +133,7 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
   if (::mkdir(assembly_path.c_str(), ACCESSPERMS) != 0) {
     return make_errno_error(errno, "mkdir", assembly_path);
   }
-  RS_ASSIGN_OR_RETURN(const bool replaces_directory,
+  RS_ASSIGN_OR_RETURN(const bool has_rules,
                       copy_directory_rules(request.output_url, assembly_path));
   for (const PublishRequest::DataFile& file : request.data_files) {
     RS_RETURN_IF_ERROR(link_staged_file(file, join_url(assembly_path, file.published_path)));
@@ -131,7 +145,7 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
   RS_RETURN_IF_ERROR(inject_fault("publish.manifest", assembly_path));
   RS_RETURN_IF_ERROR(write_new_file(join_url(assembly_path, request.manifest.published_path),
                                     request.manifest.content));
-  if (replaces_directory) RS_RETURN_IF_ERROR(copy_file_rules(request, assembly_path));
+  if (has_rules) RS_RETURN_IF_ERROR(copy_file_rules(request, assembly_path));
   RS_RETURN_IF_ERROR(inject_fault("publish.sync_directory", assembly_path));
   return sync_directory(assembly_path);
 }
@@ -191,7 +205,7 @@ std::string PosixStorage::get_published_path(const std::string& /*output_url*/,
 Status PosixStorage::check_output_unused(const std::string& output_url) {
   struct statx attributes {};
   if (::statx(AT_FDCWD, output_url.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &attributes) != 0) {
-    if (errno == ENOENT) return {};
+    if (errno == ENOENT) return find_output_rules(output_url).status();
     if (errno != ENOTDIR) return make_errno_error(errno, "stat", output_url);
     return make_storage_error(StatusCode::kInvalidArgument, output_url,
                               "a parent of the output is not a directory");

@@ -6,6 +6,7 @@ import struct
 import pytest
 
 from support.checker import check_output
+from support.nightly import Nights
 from support.records import create_job, make_records
 
 ACCESS_ACL, DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
@@ -75,6 +76,25 @@ def test_output_has_the_access_of_files_created_in_its_directory(cluster, parent
     assert get_rules(output) == get_rules(reference)
     for path in output.iterdir():
         assert get_rules(path) == get_rules(reference / "file"), path
+
+
+@pytest.mark.parametrize("rules", [
+    None, {"mode": 0o750}, {"acls": {ACCESS_ACL: ANALYST_ACL, DEFAULT_ACL: ANALYST_ACL}}],
+    ids=["unrestricted", "mode", "acl"])
+def test_late_output_has_the_access_of_the_first_one(cluster, rules):
+    cluster.start(1)
+    nights, day = Nights(cluster), "2027-03-01"
+    root = create_directory(cluster.storage.root / "sorted")
+    if rules:
+        create_directory(root / day, **rules)
+    prepared_rules = get_rules(create_directory(root / f"{day}-late-2", mode=0o700))
+    for name in ("a.dat", "b.dat", "c.dat"):
+        nights.deliver_file(day, name)
+        nights.sort_day(day)
+    assert get_rules(root / f"{day}-late-1") == get_rules(root / day)
+    for path in (root / f"{day}-late-1").iterdir():
+        assert get_rules(path) == get_rules(root / day / "_manifest.json"), path
+    assert get_rules(root / f"{day}-late-2") == prepared_rules
 
 
 def use_service_user(cluster, *group_ids):
