@@ -68,8 +68,14 @@ export AWS_ENDPOINT_URL=$scheme://127.0.0.1:9000 AWS_REGION=us-east-1 AWS_EC2_ME
 
 # Usage: start_service NAME COMMAND... Does nothing if the service is running.
 start_service() {
+  local pid_path arguments=()
+  pid_path=$(realpath "$directory")/$1.pid
+  # After a reboot, the recorded id may be that of another service of the same program. A killed
+  # process that nobody has reaped keeps its id and name, but has no arguments.
+  { mapfile -d '' arguments <"/proc/$(cat "$pid_path")/cmdline" || true; } 2>/dev/null
+  [[ ${arguments[1]-} == "$3" ]] || rm -f "$pid_path"
   start-stop-daemon --start --oknodo --quiet --background --make-pidfile --chdir "$PWD" \
-    --pidfile "$(realpath "$directory")/$1.pid" --output "$(realpath "$directory")/$1.log" \
+    --pidfile "$pid_path" --output "$(realpath "$directory")/$1.log" \
     --name "$2" --startas "$(realpath "$(command -v "$2")")" -- "${@:3}"
 }
 

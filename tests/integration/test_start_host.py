@@ -5,12 +5,13 @@ import os
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from support.cluster import BINARY, REPOSITORY
 from support.namespace import Namespace
-from support.process import TIMEOUT_SECONDS
+from support.process import TIMEOUT_SECONDS, wait_until
 
 HOSTS = ("192.0.2.1", "192.0.2.2")
 
@@ -40,9 +41,8 @@ def stop_services(directory):
             os.kill(int(path.read_text()), signal.SIGKILL)
 
 
-@pytest.mark.parametrize("options, is_encrypted", [((), True), (("--store-tls", "off"), False)],
-                         ids=["default", "off"])
-def test_store_traffic_is_encrypted_unless_turned_off(cluster, minio_server, options, is_encrypted):
+def prepare_hosts(cluster, *options):
+    """Returns functions that run a command, and start_host.sh, on the host with an index."""
     directory = cluster.directory / "host"
     directory.mkdir()
     prefixes = create_hosts(cluster, directory)
@@ -61,6 +61,13 @@ def test_store_traffic_is_encrypted_unless_turned_off(cluster, minio_server, opt
                            "--coordinators", HOSTS[0], "--this-host", HOSTS[index], "--workers",
                            "1", "--memory", "96MiB", *options, *HOSTS)
 
+    return run_on_host, start_host
+
+
+@pytest.mark.parametrize("options, is_encrypted", [((), True), (("--store-tls", "off"), False)],
+                         ids=["default", "off"])
+def test_store_traffic_is_encrypted_unless_turned_off(cluster, minio_server, options, is_encrypted):
+    run_on_host, start_host = prepare_hosts(cluster, *options)
     with ThreadPoolExecutor() as executor:
         exports, _ = executor.map(start_host, (0, 1))
     run_on_host(1, "bash", "-ec", exports + f"""
@@ -71,3 +78,30 @@ def test_store_traffic_is_encrypted_unless_turned_off(cluster, minio_server, opt
     plain_status = run_on_host(0, "curl", "--silent", "--output", "/dev/null", "--write-out",
                                "%{http_code}", f"http://{HOSTS[1]}:9000/minio/health/live")
     assert plain_status == ("400" if is_encrypted else "200")
+
+
+def test_workers_start_although_the_coordinator_has_their_former_id(cluster, minio_server):
+    _, start_host = prepare_hosts(cluster)
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(start_host, (0, 1)))
+    directory = cluster.directory / HOSTS[0]
+
+    def read_pids():
+        return {path.stem: int(path.read_text()) for path in directory.glob("*.pid")}
+
+    def read_arguments(pid):
+        with contextlib.suppress(OSError):
+            return Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:]
+
+    wait_until(lambda: "cluster ready" in (directory / "workers.log").read_text(), "workers join")
+    pids = read_pids()
+    start_host(0)
+    assert read_pids() == pids
+
+    os.kill(pids["workers"], signal.SIGTERM)
+    wait_until(lambda: not read_arguments(pids["workers"]), "the workers stop")
+    (directory / "workers.pid").write_text(f"{pids['coordinator']}\n")
+    start_host(0)
+    assert read_pids()["workers"] != pids["coordinator"] == read_pids()["coordinator"]
+    wait_until(lambda: (directory / "workers.log").read_text().count("cluster ready") == 2,
+               "the new workers join")
