@@ -166,9 +166,14 @@ report_problem() {
   ((final_status != 0 && final_status < $1)) || final_status=$1
 }
 
+declare -A first_urls
+for ((day_offset = -2 * window_days; day_offset <= 2 * window_days; ++day_offset)); do
+  first_urls[$day_offset]=$(shift_date "$day_offset" "$output_url")
+done
+
 # Usage: get_output_url DAY_OFFSET LATE_INDEX. Index 0 is the night's first output.
 get_output_url() {
-  if (($2 == 0)); then shift_date "$1" "$output_url"; else shift_date "$1" "$output_url-late-$2"; fi
+  if (($2 == 0)); then echo "${first_urls[$1]}"; else echo "${first_urls[$1]}-late-$2"; fi
 }
 
 # A night's outputs have the indexes from `start_indexes`, which is 1 if it lacks its first output,
@@ -224,10 +229,11 @@ lock_nights() {
 
 # Finds the outputs of the window and of the nights that its jobs exclude, once no job can add one.
 # The job of an interrupted command is still running. That of `output_url` is continued instead.
+has_unfinished_job=false
 wait_for_outputs() {
   local unfinished_jobs offset job url has_waited=true
   while $has_waited; do
-    has_waited=false
+    has_waited=false has_unfinished_job=false
     run_with_retries status --json "${client_options[@]}" ||
       exit_with_reply "$?" "the jobs of coordinator=$coordinator cannot be listed"
     unfinished_jobs=$(LC_ALL=C sed -E 's/\{"job_id":"/\n/g' <<<"$reply" | LC_ALL=C sed -nE \
@@ -235,11 +241,14 @@ wait_for_outputs() {
     for ((offset = -2 * window_days; offset <= 2 * window_days; ++offset)); do
       find_outputs "$offset"
       while read -r job url; do
-        [[ $url != "${job_urls[0]}" && ${url%-late-+([0-9])} == "${job_urls[$offset]}" ]] || continue
-        echo "waiting for job_id=$job, which writes output=$url" >&2
-        # Its night's check reports a failure.
-        run_quietly wait --json "$job" "${client_options[@]}" "${wait_options[@]}" || true
-        has_waited=true
+        if [[ $url == "${job_urls[0]}" ]]; then
+          has_unfinished_job=true
+        elif [[ ${url%-late-+([0-9])} == "${job_urls[$offset]}" ]]; then
+          echo "waiting for job_id=$job, which writes output=$url" >&2
+          # Its night's check reports a failure.
+          run_quietly wait --json "$job" "${client_options[@]}" "${wait_options[@]}" || true
+          has_waited=true
+        fi
       done <<<"$unfinished_jobs"
     done
   done
@@ -300,6 +309,8 @@ sort_first_output() {
   if has_reason input_changed; then
     report_changed_input "output=$output_url holds files that have since been changed or removed"
   elif ((exit_status != 0)); then
+    # That job may publish at any time, and does not exclude a late output of another night.
+    if $has_unfinished_job && ((exit_status == EXIT_USAGE)); then exit "$exit_status"; fi
     # If the output is another job's, these options must add no late output to the other nights.
     ((!was_published)) || has_no_records || [[ -n ${output_errors[$output_url]-} ]] ||
       exit "$exit_status"

@@ -16,7 +16,7 @@ The script exited at the first nonzero status of tonight's job.
 
 Each problem is recorded, the other nights are checked, and the command returns the worst status: 1, then 2, then 4.
 
-Two cases still end it at once. After an unknown outcome a job may be running, whose output a further job could not exclude. And if tonight's output is another job's, the command's input or key is probably wrong, and must not add late outputs to other nights.
+Two cases still end it at once. After an unknown outcome, or a refusal while tonight's output has an unfinished job, a job may be running, whose output a further job could not exclude. And if tonight's output is another job's, the command's input or key is probably wrong, and must not add late outputs to other nights.
 
 ## Cost
 

@@ -148,6 +148,18 @@ def test_night_excludes_the_output_of_an_unfinished_job(cluster, is_interrupted)
     nights.check_outputs()
 
 
+def test_command_that_an_unfinished_job_refuses_starts_no_late_job(cluster):
+    [worker] = cluster.start(1)
+    nights = Nights(cluster)
+    sort_new_file(nights, DAYS[0])
+    worker.kill()
+    nights.deliver_file(DAYS[0], "late.dat")
+    job = nights.make_job(DAYS[1]).replace(records=nights.deliver_file(DAYS[1], "a.dat"))
+    cluster.submit_job(job.replace(key="0:10"))
+    nights.sort_day(DAYS[1], "--timeout", "1s", expected_status=2, RANGESORT_NIGHTLY_ATTEMPTS="1")
+    assert count_jobs(cluster) == 2
+
+
 def test_nights_that_start_together_sort_a_file_once(nights):
     deliver_shared_file(nights)
     commands = [nights.start_day(day) for day in DAYS[:2]]
