@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "Job {{ $labels.job_id }} failed. Fix the cause that status names and submit it again."
 
+      - alert: RangesortSubmissionRefused
+        expr: rangesort_refused_outputs > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The commands for {{ $value }} outputs were refused. The status page has the causes."
+
       - alert: RangesortDeadlineAtRisk
         expr: rangesort_job_deadline_at_risk == 1
         for: 2m

@@ -71,6 +71,7 @@ monitoring::ClusterSnapshot CoordinatorLoop::make_snapshot(const monitoring::Sna
   if (!leader_) return snapshot;
   const scheduler::Scheduler& scheduler = leader_->get_scheduler();
   snapshot.epoch = leader_->get_epoch();
+  snapshot.refusals = leader_->get_refusals().list_refusals(get_steady_time());
   if (query.includes_jobs) snapshot.jobs = scheduler.get_job_statuses();
   if (query.includes_workers) snapshot.workers = scheduler.get_worker_statuses();
   snapshot.details = scheduler.get_job_details(query.details_job_id);

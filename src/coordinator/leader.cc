@@ -102,6 +102,7 @@ void Leader::start_request(scheduler::SessionId session_id, const proto::ClientR
     PendingRequest& pending = pending_requests_[request_id];
     pending.job_request = request.has_submit() ? request.submit() : request.dry_run();
     pending.is_dry_run = request.has_dry_run();
+    if (!request.submit().prepare()) pending.submitted_output_url = request.submit().output_url();
     start_inspections();
   } else {
     scheduler_.handle_request(request_id, request);
@@ -225,6 +226,9 @@ void Leader::send_reply(scheduler::RequestId request_id, proto::ClientReply repl
     reply = make_error_reply(make_blocked_log_error());
   }
   if (reply.error_code() != 0) reply.set_storage_error(node.mapped().storage_error);
+  if (const std::string& url = node.mapped().submitted_output_url; !url.empty()) {
+    refusals_.record_reply(url, reply, get_steady_time());
+  }
   reply.set_may_be_stale(may_be_stale && !reply.has_batch());
   services_.server.send_frame(session_id, make_reply_frame(std::move(reply), log_error_));
 }

@@ -18,11 +18,18 @@ struct SnapshotQuery {
   std::string details_job_id;  // Empty: no details.
 };
 
+// A submission that started no job.
+struct Refusal {
+  std::string output_url;
+  std::string message;
+};
+
 struct ClusterSnapshot {
   int64_t unix_ms = 0;
   uint64_t epoch = 0;                  // 0: this coordinator is a standby.
   Status log_error;                    // Why an append or a takeover is being retried.
   std::vector<proto::JobStatus> jobs;  // In submission order.
+  std::vector<Refusal> refusals;
   std::vector<proto::WorkerStatus> workers;
   std::optional<proto::JobDetails> details;
 };

@@ -89,14 +89,26 @@ void write_job_totals(MetricWriter& writer, const std::vector<Job>& jobs) {
                     success_seconds);
 }
 
-// Bounds the number of series: unfinished jobs, failed or prepared ones that are retained, and the
-// newest.
-std::vector<const Job*> select_reported_jobs(const std::vector<Job>& jobs) {
+// Alerts must see these lists although another job follows at once, or was submitted meanwhile.
+bool has_recent_input_problem(const Job& job, int64_t now_unix_ms) {
+  constexpr int64_t kReportedMs = 3'600'000;
+  const bool has_late_files = !job.late_files().empty() && job.late_output().empty();
+  return job.state() == proto::SUCCEEDED &&
+         now_unix_ms - job.estimated_finish_unix_ms() < kReportedMs &&
+         (has_late_files || !job.omitted_files().empty() || !job.changed_files().empty() ||
+          !job.removed_sources().empty());
+}
+
+// Bounds the number of series: unfinished jobs, failed or prepared ones that are retained, those
+// with a recent problem, and the newest.
+std::vector<const Job*> select_reported_jobs(const std::vector<Job>& jobs, int64_t now_unix_ms) {
   std::vector<const Job*> selected;
   for (const Job& job : jobs) {
     const bool is_retained = proto::is_stopped(job.state()) && !job.cleaned_up();
-    if (proto::is_unfinished(job.state()) || is_retained || &job == &jobs.back())
+    if (proto::is_unfinished(job.state()) || is_retained ||
+        has_recent_input_problem(job, now_unix_ms) || &job == &jobs.back()) {
       selected.push_back(&job);
+    }
   }
   return selected;
 }
@@ -172,9 +184,12 @@ std::string format_metrics(const ClusterSnapshot& snapshot) {
   writer.add_metric("epoch", "Increases with each restart or takeover.", snapshot.epoch);
   writer.add_metric("state_log_blocked", "1 while writes to --state fail.",
                     !snapshot.log_error.ok());
+  writer.add_metric("refused_outputs", "Outputs whose last submission, within a day, was refused.",
+                    snapshot.refusals.size());
   write_worker_metrics(writer, snapshot.workers);
   write_job_totals(writer, snapshot.jobs);
-  const std::vector<const Job*> reported_jobs = select_reported_jobs(snapshot.jobs);
+  const std::vector<const Job*> reported_jobs =
+      select_reported_jobs(snapshot.jobs, snapshot.unix_ms);
   write_job_metrics(writer, reported_jobs);
   write_task_metrics(writer, reported_jobs);
   return writer.take_text();

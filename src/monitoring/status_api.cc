@@ -54,6 +54,10 @@ HttpResponse make_metrics_response(const ClusterSnapshot& snapshot) {
 }
 
 HttpResponse make_status_response(const ClusterSnapshot& snapshot) {
+  Json refusals = Json::array();
+  for (const Refusal& refusal : snapshot.refusals) {
+    refusals.push_back({{"output", refusal.output_url}, {"message", refusal.message}});
+  }
   return make_json_response(
       {{"role", get_role_name(snapshot)},
        {"epoch", snapshot.epoch},
@@ -61,6 +65,7 @@ HttpResponse make_status_response(const ClusterSnapshot& snapshot) {
        {"time", format_timestamp(snapshot.unix_ms)},
        {"state_log_error",
         snapshot.log_error.ok() ? Json() : Json(get_message(snapshot.log_error))},
+       {"refusals", refusals},
        {"jobs", snapshot.jobs},
        {"workers", snapshot.workers}});
 }

@@ -63,3 +63,8 @@ def test_prepared_job_is_reported_only_after_its_night(tmp_path):
     check_alert(tmp_path, "RangesortPreparedJobNotFinished",
                 {'rangesort_job_prepared{job_id="a"}': f"1x{SCRAPE_COUNT}"},
                 {"25h": False, "27h": True})
+
+
+def test_refusal_that_is_corrected_at_once_raises_no_alert(tmp_path):
+    check_alert(tmp_path, "RangesortSubmissionRefused", {"rangesort_refused_outputs": "1 1 0 1x10"},
+                {"1m": False, "9m": True})

@@ -60,6 +60,8 @@ function renderCoordinator(status, job) {
     createElement('span', '', `${formatTime(status.time)} UTC`));
   renderOptionalContent('state-alert', ...(status.state_log_error ?
     [`No job starts or ends until the state log (--state) can be written: ${status.state_log_error}`] : []));
+  renderContent('refusals', ...status.refusals.slice(-MAX_FAILED_JOB_ALERT_COUNT).reverse().map((refusal) =>
+    createElement('p', 'alert bad', `The command for ${refusal.output} was refused: ${refusal.message}`)));
   const isJobUnknown = isLeader && !job && getRequestedJobId() !== '';
   renderOptionalContent('selection-alert', ...(isJobUnknown ? [
     `Job ${getRequestedJobId()} is unknown to this coordinator. `,
