@@ -10,7 +10,6 @@
 #include "base/parallel.h"
 #include "base/s3_url.h"
 #include "input/file_names.h"
-#include "input/input_listing.h"
 #include "output/block_checksums.h"
 #include "output/input_list.h"
 #include "output/manifest.h"
@@ -20,6 +19,7 @@
 #include "storage/url.h"
 #include "tools/scan_plan.h"
 #include "tools/scan_task.h"
+#include "tools/verified_input.h"
 
 namespace rangesort::tools {
 namespace {
@@ -102,43 +102,19 @@ Result<proto::InputFile> pin_listed_input(const proto::InputFile& listed_file,
   return file;
 }
 
-Result<std::vector<OptionalFile>> pin_inputs(const VerifyOptions& options,
-                                             const output::Manifest& manifest,
-                                             VerifyReport& report) {
-  if (options.is_output_only) return std::vector<OptionalFile>();
-  if (!options.input_urls.empty()) {
-    proto::JobRequest request;
-    for (const std::string& url : options.input_urls) request.add_input_urls(url);
-    request.set_record_size(manifest.record_size);
-    request.set_allow_empty(true);
-    std::set<std::string> omitted_urls;
-    for (const output::OmittedFile& file : manifest.omitted_files) omitted_urls.insert(file.url);
-    Result<output::InputList> list = output::read_input_list(options.output_url, manifest);
-    RS_RETURN_IF_ERROR(keep_outage(list.status()));
-    if (list.ok()) {
-      *request.mutable_input_options() = std::move(list->options);
-      const proto::Provenance provenance =
-          std::move(list->provenance).value_or(proto::Provenance());
-      for (const proto::SkippedFile& file : provenance.skipped_files()) {
-        if (file.reason() == proto::SkippedFile::DUPLICATE) omitted_urls.insert(file.url());
-      }
-    }
-    RS_ASSIGN_OR_RETURN(input::InputListing listing, input::list_inputs(request));
-    std::erase_if(listing.files,
-                  [&](const auto& file) { return omitted_urls.contains(file.url()); });
-    report.notices = std::move(listing.notices);
-    return std::vector<OptionalFile>(listing.files.begin(), listing.files.end());
-  }
+Result<VerifiedInput> pin_inputs(const VerifyOptions& options, const output::Manifest& manifest,
+                                 VerifyReport& report) {
+  if (options.is_output_only) return VerifiedInput();
+  if (!options.input_urls.empty()) return list_named_input(options, manifest, report);
   const Result<output::InputList> listed_files =
       output::read_input_list(options.output_url, manifest);
   RS_RETURN_IF_ERROR(record_problem(listed_files.status(), report));
-  if (!listed_files.ok()) return std::vector<OptionalFile>();
-  return pin_files(
-      listed_files->files,
-      [&](size_t index) {
-        return pin_listed_input(listed_files->files[index], manifest.record_size);
-      },
-      report);
+  if (!listed_files.ok()) return VerifiedInput();
+  const auto pin_input = [&](size_t index) {
+    return pin_listed_input(listed_files->files[index], manifest.record_size);
+  };
+  RS_ASSIGN_OR_RETURN(auto files, pin_files(listed_files->files, pin_input, report));
+  return VerifiedInput{.files = std::move(files)};
 }
 
 // A reader that concatenates OUTPUT/part-* would get the records of an unlisted file.
@@ -259,11 +235,14 @@ void check_output(const output::Manifest& manifest, const std::vector<OptionalFi
   report.valsort_checksum = sort::format_crc_sum(crc_sum);
 }
 
-void check_input(std::span<const proto::ScanSummary> summaries, const std::string& output_url,
-                 VerifyReport& report) {
-  report.input_file_count = summaries.size();
-  for (const proto::ScanSummary& summary : summaries) {
+void check_input(const VerifiedInput& input, std::span<const proto::ScanSummary> summaries,
+                 const std::string& output_url, VerifyReport& report) {
+  const std::vector<bool> is_duplicate = find_skipped_duplicates(input, summaries);
+  for (size_t index = 0; index < summaries.size(); ++index) {
+    const proto::ScanSummary& summary = summaries[index];
     if (!summary.corruption().empty()) report.problems.push_back(summary.corruption());
+    if (is_duplicate[index]) continue;
+    ++report.input_file_count;
     report.input_record_count += summary.record_count();
     report.input_checksum += summary.checksum();
   }
@@ -307,16 +286,17 @@ Result<VerifyReport> verify_output(const VerifyOptions& options, const TaskRunne
       output::describe_range_content(*manifest, manifest->ranges[index], *file);
     }
   }
-  RS_ASSIGN_OR_RETURN(auto input_files, pin_inputs(options, *manifest, report));
+  RS_ASSIGN_OR_RETURN(const VerifiedInput input, pin_inputs(options, *manifest, report));
   RS_RETURN_IF_ERROR(check_sources(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_unlisted_files(options.output_url, *manifest, report));
   RS_RETURN_IF_ERROR(check_checksum_files(options.output_url, *manifest, report));
 
   RS_ASSIGN_OR_RETURN(const std::vector<proto::ScanSummary> summaries,
-                      scan_files(*manifest, range_files, input_files, run_tasks));
+                      scan_files(*manifest, range_files, input.files, run_tasks));
   check_output(*manifest, range_files, summaries, report);
   if (!options.is_output_only) {
-    check_input(std::span(summaries).subspan(range_files.size()), options.output_url, report);
+    check_input(input, std::span(summaries).subspan(range_files.size()), options.output_url,
+                report);
   }
   return report;
 }

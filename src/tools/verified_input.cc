@@ -1,0 +1,84 @@
+#include "tools/verified_input.h"
+
+#include <algorithm>
+#include <string>
+
+#include "input/file_names.h"
+#include "input/input_listing.h"
+#include "output/input_list.h"
+#include "storage/url.h"
+
+namespace rangesort::tools {
+namespace {
+
+// Returns the components of `url` before the first one with a glob character.
+std::string get_literal_prefix(const std::string& url) {
+  const size_t offset = url.find_first_of(input::kGlobCharacters);
+  return offset == std::string::npos ? url : url.substr(0, url.rfind('/', offset));
+}
+
+// Returns the URLs of the omitted files, also as they are if each of the job's input URLs was moved
+// to the one at its index in `input_urls`.
+std::set<std::string> list_omitted_urls(const output::Manifest& manifest,
+                                        std::span<const std::string> input_urls) {
+  std::set<std::string> urls;
+  for (const output::OmittedFile& file : manifest.omitted_files) {
+    urls.insert(file.url);
+    if (input_urls.size() != manifest.input_urls.size()) continue;
+    for (size_t index = 0; index < input_urls.size(); ++index) {
+      const std::string prefix = get_literal_prefix(manifest.input_urls[index]);
+      if (file.url == prefix || storage::is_below_url(file.url, prefix)) {
+        urls.insert(get_literal_prefix(input_urls[index]) + file.url.substr(prefix.size()));
+      }
+    }
+  }
+  return urls;
+}
+
+}  // namespace
+
+Result<VerifiedInput> list_named_input(const VerifyOptions& options,
+                                       const output::Manifest& manifest, VerifyReport& report) {
+  proto::JobRequest request;
+  request.mutable_input_urls()->Add(options.input_urls.begin(), options.input_urls.end());
+  request.set_output_url(options.output_url);  // A late output must not exclude its own files.
+  request.set_record_size(manifest.record_size);
+  request.set_allow_empty(true);
+  Result<output::InputList> list = output::read_input_list(options.output_url, manifest);
+  RS_RETURN_IF_ERROR(keep_outage(list.status()));
+  if (list.ok()) *request.mutable_input_options() = std::move(list->options);
+  RS_ASSIGN_OR_RETURN(input::InputListing listing, input::list_inputs(request));
+  report.notices = std::move(listing.notices);
+
+  const std::set<std::string> omitted_urls = list_omitted_urls(manifest, options.input_urls);
+  for (const proto::BadFile& file : listing.provenance.bad_files()) {
+    if (!omitted_urls.contains(file.url())) report.problems.push_back(file.message());
+  }
+  std::erase_if(listing.files, [&](const auto& file) { return omitted_urls.contains(file.url()); });
+  VerifiedInput input{
+      .files = {listing.files.begin(), listing.files.end()},
+      .skips_duplicates = request.input_options().duplicate_files() == proto::DUPLICATES_SKIP};
+  for (const proto::SourceFile& file : listing.provenance.inherited_sources()) {
+    input.inherited_contents.emplace(file.size_bytes() / manifest.record_size,
+                                     file.digest().checksum());
+  }
+  return input;
+}
+
+std::vector<bool> find_skipped_duplicates(const VerifiedInput& input,
+                                          std::span<const proto::ScanSummary> summaries) {
+  std::vector<bool> is_duplicate(summaries.size());
+  if (!input.skips_duplicates) return is_duplicate;
+  std::set<std::pair<uint64_t, uint64_t>> contents = input.inherited_contents;
+  for (const bool is_range : {true, false}) {
+    for (size_t index = 0; index < summaries.size(); ++index) {
+      const proto::ScanSummary& summary = summaries[index];
+      if (input.files[index]->sorted_output_url().empty() == is_range) continue;
+      const bool is_new = contents.emplace(summary.record_count(), summary.checksum()).second;
+      is_duplicate[index] = !is_new && !is_range && summary.record_count() > 0;
+    }
+  }
+  return is_duplicate;
+}
+
+}  // namespace rangesort::tools

@@ -1,0 +1,85 @@
+"""`verify --input` judges the named files by their content, wherever they are now."""
+
+import json
+
+import pytest
+
+from support.inputs import InputTree
+
+SKIP = ["--duplicate-files", "skip"]
+
+
+@pytest.fixture
+def tree(cluster):
+    cluster.start(1)
+    created = InputTree(cluster)
+    created.write_files("in/a.dat")
+    return created
+
+
+def verify_output(tree, output, *inputs, expected_status=0):
+    result = tree.cluster.run_command("verify", tree.get_url(output), "--json", "--input",
+                                      *map(tree.get_url, inputs), expected_status=expected_status)
+    return json.loads(result.stdout)
+
+
+def archive_input(tree):
+    (tree.storage.root / "in").rename(tree.storage.root / "archive")
+
+
+def test_replaced_duplicate_is_a_problem(tree):
+    tree.write_records("in/b.dat", tree.records["in/a.dat"])
+    tree.sort(["in"], "day", ["in/a.dat"], SKIP)
+    assert verify_output(tree, "day", "in")["input_record_count"] == 50
+    tree.write_files("in/b.dat")
+    [problem] = verify_output(tree, "day", "in", expected_status=1)["problems"]
+    assert "but the input has record_count=100" in problem
+
+
+def test_bad_file_that_the_manifest_does_not_name_is_a_problem(tree):
+    tree.sort(["in"], "day", ["in/a.dat"], ["--max-bad-files", 1])
+    tree.storage.write_file("in/b.dat", tree.records["in/a.dat"][::-1].tobytes()[:-1])
+    [problem] = verify_output(tree, "day", "in", expected_status=1)["problems"]
+    assert tree.get_url("in/b.dat") in problem
+
+
+def test_archived_input_with_a_duplicate_is_verified(tree):
+    tree.write_records("in/b.dat.gz", tree.records["in/a.dat"])
+    tree.sort(["in"], "day", ["in/a.dat"], SKIP)
+    archive_input(tree)
+    assert verify_output(tree, "day", "archive")["ok"]
+
+
+def test_duplicate_of_an_inherited_source_is_verified(tree):
+    tree.sort(["in"], "day", ["in/a.dat"])
+    tree.write_files("in/b.dat")
+    tree.sort(["day", "in"], "merged", ["in/a.dat", "in/b.dat"], SKIP)
+    archive_input(tree)
+    assert verify_output(tree, "merged", "day", "archive")["ok"]
+    assert verify_output(tree, "merged", "archive")["ok"]
+
+
+def test_kept_duplicate_counts_twice(tree):
+    tree.write_records("in/b.dat", tree.records["in/a.dat"])
+    tree.sort(["in"], "day", ["in/a.dat", "in/b.dat"], ["--duplicate-files", "keep"])
+    assert verify_output(tree, "day", "in")["input_record_count"] == 100
+
+
+@pytest.mark.parametrize("suffix", ["", "/*"])
+def test_archived_input_with_an_omitted_file_is_verified(tree, suffix):
+    tree.write_files("in/depot/b.dat.gz", record_count=1000)  # A listing checks the first 64 KiB.
+    tree.storage.write_file("in/depot/b.dat.gz", tree.storage.read_file("in/depot/b.dat.gz")[:-9])
+    tree.sort([f"in{suffix}"], "day", ["in/a.dat"], ["--max-bad-files", 1])
+    archive_input(tree)
+    report = verify_output(tree, "day", f"archive{suffix}")
+    assert report["ok"] and "omitted_files" in report["warnings"][0]
+
+
+def test_late_output_is_verified_with_the_input_of_its_job(tree):
+    tree.sort(["in"], "day", ["in/a.dat"])
+    for index in (1, 2):
+        tree.write_files(f"in/{index}.dat")
+        tree.sort(["in"], f"day-late-{index}", [f"in/{index}.dat"],
+                  ["--exclude-sorted", tree.get_url("day")])
+    for index in (1, 2):
+        assert verify_output(tree, f"day-late-{index}", "in")["input_record_count"] == 50
