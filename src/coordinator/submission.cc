@@ -222,7 +222,8 @@ Result<std::string> sample_dry_run_input(scheduler::Submission& submission) {
   if (std::ranges::any_of(files, &proto::InputFile::is_size_estimated)) {
     submission.notices.emplace_back(
         "the sizes of compressed files are estimated; only the job counts their records");
-  } else if (const auto message = proto::check_measured_count(request, record_count)) {
+  } else if (const auto message =
+                 proto::check_measured_count(request, submission.provenance, record_count)) {
     return absl::InvalidArgumentError(*message);
   }
   const uint64_t key_count = std::min(kSampleKeyCount, record_count);

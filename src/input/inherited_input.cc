@@ -20,8 +20,7 @@ Result<InheritedLateFiles> find_inherited_late_files(
     const proto::Provenance& provenance, const std::vector<proto::InputFile>& pinned_files,
     uint32_t record_size, const ListingContext& context) {
   InheritedLateFiles late;
-  // Any file could be one of the unknown sources.
-  if (provenance.origins().empty() || !provenance.unknown_source_urls().empty()) return late;
+  if (provenance.origins().empty()) return late;
   absl::flat_hash_set<std::string> known_urls;
   for (const proto::InputFile& file : pinned_files) known_urls.insert(file.url());
   const output::OutputSources sources{
@@ -33,7 +32,7 @@ Result<InheritedLateFiles> find_inherited_late_files(
     request.add_input_urls(origin.url());
     proto::InputOptions& options = *request.mutable_input_options();
     *options.mutable_exclude_patterns() = origin.exclude_patterns();
-    options.add_include_patterns("*");  // An unfinished upload may be a late file too.
+    options.add_include_patterns(std::string("*"));  // An unfinished upload may be a late file too.
     options.set_header_bytes(origin.header_bytes());
     options.set_header_prefix(origin.header_prefix());
     Result<InputSelection> selection = select_inputs(request, context);
@@ -67,6 +66,14 @@ Result<InheritedLateFiles> find_inherited_late_files(
       }
     }
     begin_index = end_index;
+  }
+  // Each of them could be one of the unknown sources, and would then be sorted twice as late.
+  if (!late.files.empty() && !provenance.unknown_source_urls().empty()) {
+    late.warning = fmt::format(
+        "file_count={} in the input of an earlier output may be late, first path={}: they cannot "
+        "be compared with the unknown sources of output={}",
+        late.files.size(), late.files.front().url(), provenance.unknown_source_urls(0));
+    late.files.clear();
   }
   return late;
 }

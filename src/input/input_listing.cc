@@ -13,6 +13,7 @@
 #include "input/inherited_input.h"
 #include "input/input_errors.h"
 #include "input/input_selection.h"
+#include "input/renamed_files.h"
 #include "input/source_matching.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
@@ -79,6 +80,9 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
     }
     for (proto::SourceFile& file : sources.files) {
       *listing.provenance.add_inherited_sources() = std::move(file);
+    }
+    for (proto::SkippedCopy& copy : sources.skipped_copies) {
+      *listing.provenance.add_skipped_copies() = std::move(copy);
     }
     for (proto::Origin& origin : sources.origins) {
       if (origin_urls.insert(origin.url()).second) {
@@ -172,6 +176,9 @@ Status check_list_size(const InputListing& listing) {
   for (const proto::SkippedFile& file : listing.provenance.skipped_files()) {
     RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
   }
+  for (const proto::SkippedCopy& copy : listing.provenance.skipped_copies()) {
+    RS_RETURN_IF_ERROR(budget.add_entry(copy.file().url() + copy.output_url()));
+  }
   return absl::OkStatus();
 }
 
@@ -186,7 +193,7 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
     refusals.add_refusal(inputs,
                          "record_count={} in file_count={} differs from --expect-records={}",
                          record_count, listing.files.size(), request.expected_record_count());
-  } else if (record_count == 0 && !request.allow_empty()) {
+  } else if (record_count == 0 && !proto::allows_empty_output(request, listing.provenance)) {
     const bool has_bad_files = !listing.provenance.bad_files().empty();
     if (!listing.sorted_urls.empty() && !has_bad_files) {
       refusals.add_error(attach_reason(
@@ -271,6 +278,7 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
   const std::vector<proto::InputFile>& files = selection.files;
   InputChanges changes;
   changes.late_urls = proto::find_late_urls(job, files, &changes.modified_files);
+  RS_RETURN_IF_ERROR(remove_renamed_files(job, files, changes.late_urls));
   RS_ASSIGN_OR_RETURN(
       InheritedLateFiles late,
       find_inherited_late_files(job.provenance(), files, job.request().record_size(), {}));

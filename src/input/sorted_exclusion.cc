@@ -9,95 +9,15 @@
 #include "base/compressed_name.h"
 #include "base/late_output.h"
 #include "base/runtime.h"
+#include "input/excluded_outputs.h"
 #include "input/file_names.h"
 #include "input/source_matching.h"
 #include "proto/input_file.h"
-#include "storage/url.h"
 
 namespace rangesort::input {
 namespace {
 
 using sort::Relation;
-
-// Returns the finished outputs named OUTPUT-late-*. Without them, the advice to exclude OUTPUT
-// would put a late file into a second output.
-Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
-                                                    proto::DuplicatePolicy policy) {
-  const std::string prefix = storage::get_base_name(output_url).append(kLateOutputInfix);
-  const std::string parent_url = storage::get_parent_url(output_url);
-  std::vector<ListedOutput> outputs;
-  if (parent_url == output_url) return outputs;
-  ListingBudget budget;
-  RS_ASSIGN_OR_RETURN(const auto reader, DirectoryReader::create(output_url, budget));
-  const Result<Entries> entries = reader->read_entries(
-      parent_url, {prefix, [&](const std::string& name) { return name.starts_with(prefix); },
-                   /*is_shallow=*/true});
-  if (absl::IsPermissionDenied(entries.status())) {
-    if (policy == proto::DUPLICATES_KEEP) return outputs;
-    return make_error(StatusCode::kInvalidArgument,
-                      "--exclude-sorted must list {}*, unless --duplicate-files is keep: {}",
-                      storage::join_url(parent_url, prefix), get_message(entries.status()));
-  }
-  RS_RETURN_IF_ERROR(entries.status());
-  for (const Entry& entry : *entries) {
-    if (entry.type == Entry::Type::kUnknown) {
-      if (absl::IsUnavailable(entry.error)) return entry.error;
-      return make_path_error(StatusCode::kInvalidArgument, entry.file.url,
-                             "--exclude-sorted {} covers output={}, which cannot be read; restore "
-                             "access to it, or remove it: {}",
-                             output_url, entry.file.url, get_message(entry.error));
-    }
-    if (entry.type != Entry::Type::kDirectory) continue;
-    Result<output::Manifest> manifest = output::read_manifest(entry.file.url);
-    if (absl::IsNotFound(manifest.status())) continue;
-    RS_RETURN_IF_ERROR(manifest.status());
-    outputs.push_back({entry.file.url, *std::move(manifest)});
-  }
-  return outputs;
-}
-
-// Without all of an output's sources, a file that it holds could be sorted again.
-Result<std::vector<output::OutputSources>> read_excluded_sources(const proto::JobRequest& request,
-                                                                 InputSelection& selection) {
-  std::vector<ListedOutput> outputs;
-  RefusalList refusals;
-  // A shell pattern also matches the job's own output when the command is repeated.
-  absl::flat_hash_set<std::string> urls = {request.output_url()};
-  for (const std::string& url : request.input_options().excluded_output_urls()) {
-    if (!urls.insert(url).second) continue;
-    Result<output::Manifest> manifest = output::read_required_manifest(url);
-    if (absl::IsUnavailable(manifest.status())) return manifest.status();
-    if (manifest.ok()) {
-      outputs.push_back({url, *std::move(manifest)});
-    } else {
-      refusals.add_error(make_path_error(StatusCode::kInvalidArgument, url, "--exclude-sorted: {}",
-                                         get_message(manifest.status())));
-    }
-  }
-  for (size_t index = 0, named_count = outputs.size(); index < named_count; ++index) {
-    RS_ASSIGN_OR_RETURN(
-        std::vector<ListedOutput> late_outputs,
-        find_late_outputs(outputs[index].url, request.input_options().duplicate_files()));
-    for (ListedOutput& output : late_outputs) {
-      if (!urls.insert(output.url).second) continue;
-      selection.notices.push_back(
-          fmt::format("--exclude-sorted {} also covers its late files in output={}",
-                      outputs[index].url, output.url));
-      outputs.push_back(std::move(output));
-    }
-  }
-  RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
-                      read_all_sources(outputs, request.record_size(), refusals));
-  for (const output::OutputSources& sources : all_sources) {
-    if (sources.unknown_urls.empty()) continue;
-    refusals.add_refusal(sources.output_url,
-                         "--exclude-sorted needs its source files, but some are unknown: it holds "
-                         "records of {}, which was deleted, replaced or read only in part",
-                         sources.unknown_urls.front());
-  }
-  RS_RETURN_IF_ERROR(refusals.get_status());
-  return all_sources;
-}
 
 class SortedExclusion {
  public:
@@ -112,7 +32,9 @@ class SortedExclusion {
     const proto::InputSet packed = proto::pack_input_set(std::exchange(files, {}));
     const proto::PinnedInputs listed_files(packed.packed_inputs());
     release_free_memory();
-    RS_ASSIGN_OR_RETURN(excluded_outputs_, read_excluded_sources(request_, selection_));
+    RS_ASSIGN_OR_RETURN(ExcludedOutputs excluded,
+                        read_excluded_outputs(request_, selection_.notices));
+    excluded_outputs_ = std::move(excluded.outputs);
     release_free_memory();
     RS_RETURN_IF_ERROR(find_held_outputs());
     RS_ASSIGN_OR_RETURN(
@@ -126,6 +48,8 @@ class SortedExclusion {
       files.pop_back();
     }
     check_missing_sources();
+    RS_RETURN_IF_ERROR(refuse_orphaned_copies(excluded.orphaned_copies, context));
+    selection_.provenance.set_has_new_copies(has_new_copies());
     std::erase_if(selection_.outputs, [&](const ListedOutput& output) {
       return held_output_urls_.contains(output.url);
     });
@@ -202,7 +126,7 @@ class SortedExclusion {
     found_contents_.insert(get_content_key(*match.source.file));
     const std::string& source_url = match.source.file->url();
     if (match.relation == Relation::kEqual) {
-      if (source_url != url) selection_.add_skipped_file(url, proto::SkippedFile::SORTED);
+      if (source_url != url) record_copy(file, match.source);
       selection_.bad_files.erase(url);  // Its --header-prefix may have been unreadable.
       return true;
     }
@@ -216,22 +140,89 @@ class SortedExclusion {
     return false;
   }
 
+  // The outputs of one night are deleted together, so only another holder is worth recording.
+  void record_copy(const proto::InputFile& file, const sort::Source& source) {
+    selection_.add_skipped_file(file.url(), proto::SkippedFile::SORTED);
+    if (is_same_night(source.output_url)) return;
+    proto::SkippedCopy& copy = *selection_.provenance.add_skipped_copies();
+    copy.set_output_url(std::string(source.output_url));
+    proto::SourceFile& content = *copy.mutable_file() = proto::make_source_file(file);
+    content.set_size_bytes(source.file->size_bytes());
+    if (source.file->has_digest()) *content.mutable_digest() = source.file->digest();
+  }
+
+  // Returns whether this is a late job with a copy that no earlier output of its night records.
+  bool has_new_copies() const {
+    absl::flat_hash_set<std::pair<uint64_t, uint64_t>> recorded_contents;
+    bool is_late_job = false;
+    for (const output::OutputSources& output : excluded_outputs_) {
+      if (!is_same_night(output.output_url)) continue;
+      is_late_job = true;
+      for (const proto::SkippedCopy& copy : output.skipped_copies) {
+        recorded_contents.insert(get_content_key(copy.file()));
+      }
+    }
+    return is_late_job &&
+           std::ranges::any_of(selection_.provenance.skipped_copies(), [&](const auto& copy) {
+             return !recorded_contents.contains(get_content_key(copy.file()));
+           });
+  }
+
+  // A deleted output may have been merged or withdrawn, so its copies may or may not be sorted.
+  Status refuse_orphaned_copies(std::span<const output::OutputSources> copies,
+                                const ListingContext& context) {
+    if (copies.empty() || keeps_duplicates_) return {};
+    std::vector<proto::InputFile>& files = selection_.files;
+    RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
+                        match_files(proto::PinnedInputs(files), copies, request_.record_size(),
+                                    ReadDepth::kCopies, context));
+    for (size_t index = 0; index < files.size(); ++index) {
+      proto::InputFile& file = files[index];
+      const FileMatch& match = matches[index];
+      if (match.relation == Relation::kDifferent || file.is_refused()) continue;
+      file.set_is_refused(true);
+      selection_.refusals.add_refusal(
+          file.url(),
+          "may already be sorted: output={} skipped {} as a copy of a file in an output that is "
+          "now missing; if that output was merged, remove this file or add the merged output to "
+          "--exclude-sorted; otherwise sort the whole input into a new output, or pass "
+          "--duplicate-files keep",
+          match.source.output_url,
+          match.source.file->url() == file.url() ? "it" : match.source.file->url());
+    }
+    return {};
+  }
+
   // Finds the sources that were rewritten under their names, or withdrawn. A copy of the earlier
   // content excuses no rewrite: a backup of a corrected file looks like a rotated log.
   void check_missing_sources() {
+    // By size, the sources without a digest that a moved input may still have under other versions.
+    absl::flat_hash_map<uint64_t, sort::Source> moved_sources;
     for (const output::OutputSources& output : excluded_outputs_) {
       for (const proto::SourceFile& source : output.files) {
         const auto entry = unmatched_files_.find(remove_compression_extension(source.url()));
-        if (entry == unmatched_files_.end()) {
-          if (found_contents_.contains(get_content_key(source)) ||
-              !is_selected(request_, source.url()))
-            continue;
-          (*selection_.provenance.add_removed_sources() = source).clear_digest();
-        } else if (!selection_.bad_files.contains(entry->second->url())) {
+        if (entry != unmatched_files_.end()) {
+          if (selection_.bad_files.contains(entry->second->url())) continue;
           refuse_changed_file(*entry->second, {&source, 0, output.output_url}, "has");
+        } else if (found_contents_.contains(get_content_key(source))) {
+          continue;
+        } else if (is_selected(request_, source.url())) {
+          (*selection_.provenance.add_removed_sources() = source).clear_digest();
+        } else if (!source.has_digest() && is_same_night(output.output_url)) {
+          moved_sources[source.size_bytes()] = {&source, 0, output.output_url};
         }
       }
     }
+    for (proto::InputFile& file : selection_.files) {
+      const auto entry = moved_sources.find(file.size_bytes());
+      if (entry == moved_sources.end() || file.is_refused() || !file.sorted_output_url().empty())
+        continue;
+      refuse_changed_file(file, entry->second, "may have");
+    }
+  }
+
+  bool is_same_night(std::string_view output_url) const {
+    return get_first_output_url(output_url) == get_first_output_url(request_.output_url());
   }
 
   void refuse_changed_file(proto::InputFile& file, const sort::Source& source,

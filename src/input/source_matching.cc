@@ -47,6 +47,11 @@ bool has_version(const proto::InputFile& file, const proto::SourceFile& source) 
          is_same_version(source.version(), file.version());
 }
 
+// Requires: release 1.0 recorded `source`, so that it has neither a header nor compression.
+proto::InputFile make_input_file(const proto::SourceFile& source) {
+  return storage::make_input_file({source.url(), source.size_bytes(), source.version()});
+}
+
 class FileMatcher {
  public:
   FileMatcher(const proto::PinnedInputs& files, std::span<const output::OutputSources> outputs,
@@ -56,7 +61,7 @@ class FileMatcher {
         stop_token_(context.stop_token),
         mapped_files_(*context.job),
         matches_(files.get_count()),
-        has_known_head_(files.get_count()) {
+        file_heads_(files.get_count()) {
     const proto::CopyList& copies = context.job->provenance().copies();
     for (int index = 0; index < copies.checksums_size(); ++index) {
       copy_checksums_[copies.identity_hashes(index)] = copies.checksums(index);
@@ -67,8 +72,8 @@ class FileMatcher {
         by_content_.emplace_back(
             file.has_digest() ? file.digest().checksum() : hash_size_and_time(file),
             sources_.size());
-        source_sizes_.insert(file.size_bytes());
-        head_hashes_.insert(hash_head(file.digest()));
+        (file.has_digest() ? source_sizes_ : sizes_without_digest_).insert(file.size_bytes());
+        source_heads_.insert(hash_head(file.digest()));
         max_source_bytes_ = std::max(max_source_bytes_, file.size_bytes());
         sources_.push_back({.file = &file, .output_url = output.output_url});
       }
@@ -91,16 +96,20 @@ class FileMatcher {
     for (const uint32_t index : indexes) {
       const proto::InputFile& file = files_.get_file(index);
       const Relation relation = matches_[index].relation;
-      if (relation == Relation::kDifferent && !has_known_head_[index]) {
-        RS_RETURN_IF_ERROR(match_sources_without_digest(index));
-      } else if (relation != Relation::kEqual && !match_renamed_file(index) &&
-                 depth == ReadDepth::kCopies &&
-                 (proto::is_compressed(file) || source_sizes_.contains(file.size_bytes()))) {
+      // A known head also shows a possible copy that starts with constant filler.
+      if (relation == Relation::kDifferent && !source_heads_.contains(file_heads_[index])) continue;
+      if (relation != Relation::kEqual && !match_renamed_file(index) &&
+          depth == ReadDepth::kCopies &&
+          (proto::is_compressed(file) || source_sizes_.contains(file.size_bytes()))) {
         copy_indexes.push_back(index);
       }
     }
-    RS_RETURN_IF_ERROR(
-        match_contents(copy_indexes, (max_source_bytes_ / record_size_ + 1) * record_size_));
+    RS_RETURN_IF_ERROR(match_contents(copy_indexes, get_max_copy_bytes()));
+    for (const uint32_t index : indexes) {
+      if (matches_[index].relation == Relation::kDifferent)
+        RS_RETURN_IF_ERROR(match_sources_without_digest(index));
+    }
+    RS_RETURN_IF_ERROR(match_reread_sources(indexes));
     for (uint32_t index = 0; copies != nullptr && index < files_.get_count(); ++index) {
       const proto::SourceFile* const source = matches_[index].source.file;
       if (matches_[index].relation != Relation::kEqual || !source->has_digest() ||
@@ -115,6 +124,11 @@ class FileMatcher {
  private:
   // Sorted pairs of a 64-bit hash and an index in sources_. A map would take five times the memory.
   using SourceIndex = std::vector<std::pair<uint64_t, uint32_t>>;
+
+  // A file of which this much can be read is longer than every source.
+  uint64_t get_max_copy_bytes() const {
+    return (max_source_bytes_ / record_size_ + 1) * record_size_;
+  }
 
   // Matches a file with the first of the sources under `key` that satisfies `is_match`.
   bool match_first(uint32_t index, const SourceIndex& sources, uint64_t key, Relation relation,
@@ -151,14 +165,14 @@ class FileMatcher {
   }
 
   // Release 1.0 recorded no digest. Different files can have one modification time, so that
-  // suggests a rename only if the source has gone.
+  // suggests a rename only if the source can no longer be read for a comparison.
   Status match_sources_without_digest(uint32_t index) {
     const proto::InputFile& file = files_.get_file(index);
     const bool is_object = is_s3_url(file.url());
     Status status;
     const auto is_moved = [&](const proto::SourceFile& source) {
       if (source.has_digest() || !is_same_version(source.version(), file.version())) return false;
-      if (!is_object) status = storage::pin_file(source.url()).status();
+      if (!is_object) status = storage::check_readable(make_input_file(source));
       return is_object || !status.ok();
     };
     if (!match_first(index, by_name_, hash_name(file), Relation::kUndecided,
@@ -167,6 +181,55 @@ class FileMatcher {
                   is_object ? Relation::kEqual : Relation::kUndecided, is_moved);
     }
     return keep_outage(status);
+  }
+
+  // Compares the unmatched ones of these files with the sources without a digest that still have
+  // their versions. Reads all of a source only if one of the files has its size and its head.
+  Status match_reread_sources(std::span<const uint32_t> indexes) {
+    absl::flat_hash_map<uint64_t, absl::flat_hash_map<size_t, std::vector<uint32_t>>> by_size;
+    for (const uint32_t index : indexes) {
+      if (matches_[index].relation != Relation::kDifferent || file_heads_[index] == 0) continue;
+      const uint64_t size_bytes = files_.get_file(index).size_bytes();
+      if (sizes_without_digest_.contains(size_bytes))
+        by_size[size_bytes][file_heads_[index]].push_back(index);
+    }
+    std::vector<sort::Source> candidates;
+    std::vector<proto::InputFile> files;
+    for (const sort::Source& source : sources_) {
+      if (source.file->has_digest() || !by_size.contains(source.file->size_bytes())) continue;
+      candidates.push_back(source);
+      files.push_back(make_input_file(*source.file));
+    }
+    RS_ASSIGN_OR_RETURN(
+        const auto heads,
+        digest_files(files, record_size_, sort::kHeadRecordCount * record_size_, stop_token_));
+    files.clear();
+    std::vector<sort::Source> originals;
+    std::vector<uint32_t> copy_indexes;
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      if (!heads[index].ok()) continue;
+      auto& by_head = by_size[candidates[index].file->size_bytes()];
+      const auto entry = by_head.find(hash_head(heads[index]->digest()));
+      if (entry == by_head.end()) continue;
+      originals.push_back(candidates[index]);
+      files.push_back(make_input_file(*candidates[index].file));
+      std::ranges::copy(std::exchange(entry->second, {}), std::back_inserter(copy_indexes));
+    }
+    for (const uint32_t index : copy_indexes) files.push_back(files_.get_file(index));
+    RS_ASSIGN_OR_RETURN(const auto contents,
+                        digest_files(files, record_size_, get_max_copy_bytes(), stop_token_));
+    std::vector<sort::Source> sources;
+    for (const Result<proto::SourceFile>& content : contents) {
+      RS_RETURN_IF_ERROR(content.status());
+      sources.push_back({&*content, sources.size() < originals.size() ? 0U : 1U});
+    }
+    const std::vector<sort::SourceMatch> matches = sort::match_sources(sources, record_size_);
+    for (size_t index = 0; index < copy_indexes.size(); ++index) {
+      const auto [relation, original_index] = matches[originals.size() + index];
+      if (relation == Relation::kDifferent) continue;
+      matches_[copy_indexes[index]] = {.relation = relation, .source = originals[original_index]};
+    }
+    return {};
   }
 
   // Compares up to `max_bytes` of each of these files with the sources.
@@ -210,8 +273,8 @@ class FileMatcher {
     for (size_t index = 0; index < indexes.size(); ++index) {
       const auto [relation, source_index] = matches[source_count + index];
       matches_[indexes[index]].relation = relation;
-      has_known_head_[indexes[index]] = contents[index]->size_bytes() > 0 &&
-                                        head_hashes_.contains(hash_head(contents[index]->digest()));
+      if (contents[index]->size_bytes() > 0)
+        file_heads_[indexes[index]] = hash_head(contents[index]->digest());
       if (relation != Relation::kDifferent)
         matches_[indexes[index]].source = sources_[source_index];
     }
@@ -227,11 +290,12 @@ class FileMatcher {
   std::vector<sort::Source> sources_;
   SourceIndex by_name_;
   SourceIndex by_content_;  // By checksum, or without a digest by hash_size_and_time.
-  absl::flat_hash_set<uint64_t> source_sizes_;
+  absl::flat_hash_set<uint64_t> source_sizes_;  // Of those with a digest.
+  absl::flat_hash_set<uint64_t> sizes_without_digest_;
   uint64_t max_source_bytes_ = 0;
-  absl::flat_hash_set<size_t> head_hashes_;
+  absl::flat_hash_set<size_t> source_heads_;  // By hash_head.
   std::vector<FileMatch> matches_;
-  std::vector<bool> has_known_head_;  // Shows a possible copy that starts with constant filler.
+  std::vector<size_t> file_heads_;  // By hash_head. 0 unless a file's head was read.
 };
 
 }  // namespace

@@ -110,6 +110,20 @@ void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer)
         if (!file.version().empty()) element["version"] = encode_bytes(file.version());
         return element;
       });
+  writer.add_array("skipped_copies", provenance.skipped_copies_size(), [&](size_t index) {
+    const proto::SkippedCopy& copy = provenance.skipped_copies(static_cast<int>(index));
+    OutputJson element = encode_file(copy.file());
+    element["output"] = encode_bytes(copy.output_url());
+    return element;
+  });
+}
+
+// Up to release 1.2, a list has only the URLs of its copies.
+void derive_skipped_copies(proto::Provenance& provenance) {
+  for (const proto::SkippedFile& file : provenance.skipped_files()) {
+    if (file.reason() != proto::SkippedFile::SORTED) continue;
+    provenance.add_skipped_copies()->mutable_file()->set_url(file.url());
+  }
 }
 
 // A reason from a later release counts as an exclusion.
@@ -203,6 +217,11 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
   const auto add_skipped_file = [&](const JsonField& element) {
     decode_skipped_file(element, *provenance.add_skipped_files());
   };
+  const auto add_skipped_copy = [&](const JsonField& element) {
+    proto::SkippedCopy& copy = *provenance.add_skipped_copies();
+    decode_file(element, *copy.mutable_file());
+    copy.set_output_url(element["output"].get_bytes());
+  };
   const auto add_origin = [&](const JsonField& element) {
     proto::Origin& origin = *provenance.add_origins();
     origin.set_url(element["url"].get_bytes());
@@ -212,11 +231,12 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
       origin.add_exclude_patterns(pattern.get_bytes());
     }
   };
-  const std::array<StreamedArray, 8> arrays = {
+  const std::array<StreamedArray, 9> arrays = {
       {{"files", kMaxElementCount, add_file},
        {"inherited_sources", kMaxElementCount, add_source},
        {"origins", kMaxElementCount, add_origin},
        {"skipped_files", kMaxElementCount, add_skipped_file},
+       {"skipped_copies", kMaxElementCount, add_skipped_copy},
        stream_strings("unknown_sources", *provenance.mutable_unknown_source_urls()),
        stream_strings("include", *list.options.mutable_include_patterns()),
        stream_strings("exclude", *list.options.mutable_exclude_patterns()),
@@ -232,6 +252,7 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
   if (root.has_member("inherited_sources")) {
     root["inherited_sources"].require_array();
     root["unknown_sources"].require_array();
+    if (!root.has_member("skipped_copies")) derive_skipped_copies(provenance);
     list.provenance = std::move(provenance);
   }
   list.options.set_header_bytes(root.get_optional("header_bytes").get_unsigned());

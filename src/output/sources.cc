@@ -46,6 +46,8 @@ class SourceReader {
     for (proto::SourceFile& source : *list.provenance->mutable_inherited_sources()) {
       RS_RETURN_IF_ERROR(add_source(std::move(source)));
     }
+    std::ranges::move(*list.provenance->mutable_skipped_copies(),
+                      std::back_inserter(sources_.skipped_copies));
     for (const std::string& url : list.provenance->unknown_source_urls()) {
       sources_.unknown_urls.push_back(url);
     }

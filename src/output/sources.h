@@ -21,6 +21,7 @@ struct OutputSources {
   // Earlier outputs whose sources cannot be found. Their range files stand in for them in `files`.
   std::vector<std::string> unknown_urls;
   std::vector<proto::Origin> origins;  // Of the output and of the earlier outputs in its input.
+  std::vector<proto::SkippedCopy> skipped_copies;  // Likewise.
   bool has_earlier_output = false;
   // Indexes in `files` at which the sources of another job start. Release 1.0 did not compare them.
   std::vector<size_t> group_starts;

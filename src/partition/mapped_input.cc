@@ -2,6 +2,7 @@
 
 #include "partition/identity_hash.h"
 #include "partition/splits.h"
+#include "proto/input_file.h"
 #include "proto/persistent_state.h"
 #include "sort/extent_digester.h"
 
@@ -24,6 +25,7 @@ void visit_mapped_files(const proto::JobRecord& job,
   };
   proto::MappedSplit::Content total;  // Of the parts of one file so far.
   bool is_complete = true;
+  bool is_contiguous = true;
   for (const proto::Split& split : job.splits()) {
     const auto result = job.mapped_splits().find(split.id());
     is_complete = (is_complete || split.offset_bytes() == 0) && result != job.mapped_splits().end();
@@ -41,12 +43,15 @@ void visit_mapped_files(const proto::JobRecord& job,
       if (estimate_file_bytes(file) == 0) continue;
       if (split.offset_bytes() == 0) {
         total = *content;
+        is_contiguous = true;
       } else if (content->size_bytes() > 0) {
+        is_contiguous = is_contiguous && split.offset_bytes() == total.size_bytes();
         total.set_size_bytes(total.size_bytes() + content->size_bytes());
         sort::append_digest(*total.mutable_digest(), content->digest());
       }
       ++content;
-      if (split.size_bytes() > 0) continue;
+      if (split.size_bytes() > 0 || !is_contiguous) continue;
+      if (!proto::is_compressed(file) && total.size_bytes() != file.size_bytes()) continue;
       file.set_size_bytes(total.size_bytes());
       file.set_header_bytes(total.header_bytes());
       file.set_is_size_estimated(false);

@@ -14,8 +14,9 @@ namespace rangesort::partition {
 enum class MapResults : uint8_t { kPinnedVersions, kAnyVersion };
 
 // Calls `visit_file` for each of the job's files, in input order. Those whose splits all have one
-// of `results` get their size and digest. The job's own list of files has no digests, which would
-// double its memory.
+// of `results` get their size and digest, unless those have a gap or an overlap, or differ from a
+// raw file's listed size. The job's own list of files has no digests, which would double its
+// memory.
 void visit_mapped_files(const proto::JobRecord& job,
                         const std::function<void(uint32_t index, proto::InputFile)>& visit_file,
                         MapResults results = MapResults::kPinnedVersions);

@@ -15,9 +15,9 @@ std::vector<std::string> find_late_urls(const JobRecord& job, std::span<const In
                                         std::vector<InputFile>* modified_files) {
   absl::flat_hash_map<std::string_view, const InputFile*> unknown_files(files.size());
   for (const InputFile& file : files) unknown_files[file.url()] = &file;
-  // A rename keeps the inode and the modification time, or the ETag.
+  // The change time is needed: a new file may reuse an inode, and have the same modification time.
   const auto get_identity = [](const InputFile& file) {
-    return std::pair(get_stored_bytes(file), remove_change_time(file.version()));
+    return std::pair(get_stored_bytes(file), file.version());
   };
   absl::flat_hash_set<std::pair<uint64_t, std::string>> removed_files;
   const PinnedInputs inputs(job);

@@ -266,6 +266,7 @@ void release_job(JobRecord& job) {
   provenance.clear_inherited_sources();
   provenance.clear_unknown_source_urls();
   provenance.clear_skipped_files();
+  provenance.clear_skipped_copies();
   provenance.clear_origins();
   provenance.clear_dropped_sources();
   provenance.clear_copies();

@@ -128,9 +128,9 @@ std::optional<OutputResult> Context::poll_output_operation(
     *operation.job.mutable_packed_inputs() = job.packed_inputs();
     *operation.job.mutable_provenance()->mutable_copies() = job.provenance().copies();
   }
-  const bool compares_files =
-      (kind == OutputOperation::Kind::kListInput || kind == OutputOperation::Kind::kCheck) &&
-      !job.request().input_options().excluded_output_urls().empty();
+  const bool compares_files = kind == OutputOperation::Kind::kCheck ||
+                              (kind == OutputOperation::Kind::kListInput &&
+                               !job.request().input_options().excluded_output_urls().empty());
   // A job that was migrated in its commit has no splits, and its digests in its list of files.
   if ((kind == OutputOperation::Kind::kPublish || compares_files) && job.has_plan()) {
     proto::InputPacker packer;

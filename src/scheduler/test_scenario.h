@@ -174,6 +174,7 @@ class Scenario {
       split.set_run_record_count(kRecordsPerRun);
       proto::MappedSplit& result = (*job.mutable_mapped_splits())[run_id];
       result.set_split_id(run_id);
+      result.add_contents()->set_size_bytes(split.size_bytes());
       result.add_runs()->set_name(run_id);
       result.mutable_runs(0)->set_record_count(kRecordsPerRun);
     }

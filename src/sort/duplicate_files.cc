@@ -291,15 +291,17 @@ void refuse_duplicate(const Source& source, const Source& earlier, Relation rela
 
 Result<std::vector<uint32_t>> find_duplicate_files(std::span<const proto::SourceFile> files,
                                                    const proto::Provenance& provenance,
-                                                   const proto::JobRequest& request) {
+                                                   const proto::JobRequest& request,
+                                                   std::span<const proto::SourceFile> ranges) {
   const proto::DuplicatePolicy policy = request.input_options().duplicate_files();
   std::vector<uint32_t> skipped_indexes;
   if (policy == proto::DUPLICATES_KEEP) return skipped_indexes;
-  const size_t inherited_count = provenance.inherited_sources_size();
+  const size_t inherited_count = provenance.inherited_sources_size() + ranges.size();
   std::vector<Source> sources;
   sources.reserve(inherited_count + files.size());
   // The submission has compared the earlier outputs with each other.
   for (const proto::SourceFile& file : provenance.inherited_sources()) sources.push_back({&file});
+  for (const proto::SourceFile& file : ranges) sources.push_back({&file});
   for (const proto::SourceFile& file : files) {
     sources.push_back({&file, static_cast<uint32_t>(sources.size())});
   }

@@ -44,11 +44,12 @@ void refuse_duplicate(const Source& source, const Source& earlier, Relation rela
                       RefusalList& refusals);
 
 // Applies --duplicate-files to a job whose maps have finished. `files` are its input files in input
-// order, without the ranges of earlier outputs, for which `provenance.inherited_sources` stand.
-// Returns the increasing indexes of the `files` that `skip` leaves out, or else the refusal, with
-// the later file as its path.
+// order, without the `ranges` of earlier outputs. They are compared with each other, with those,
+// and with `provenance.inherited_sources`. Returns the increasing indexes of the `files` that
+// `skip` leaves out, or else the refusal, with the later file as its path.
 Result<std::vector<uint32_t>> find_duplicate_files(std::span<const proto::SourceFile> files,
                                                    const proto::Provenance& provenance,
-                                                   const proto::JobRequest& request);
+                                                   const proto::JobRequest& request,
+                                                   std::span<const proto::SourceFile> ranges = {});
 
 }  // namespace rangesort::sort

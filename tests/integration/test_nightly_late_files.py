@@ -58,7 +58,8 @@ def test_files_of_other_nights_are_not_sorted_again(nights):
     nights.sort_day(DAYS[2])
     nights.sort_day(DAYS[1])
 
-    assert nights.list_outputs() == [DAYS[1], f"{DAYS[1]}-late-1", DAYS[2]]
+    # The second late output is empty, and records the skip of both.dat.
+    assert nights.list_outputs() == [DAYS[1], f"{DAYS[1]}-late-1", f"{DAYS[1]}-late-2", DAYS[2]]
     nights.check_outputs()
 
 

@@ -3,11 +3,14 @@ after it has been compared with every source."""
 
 import json
 import os
+import shutil
 
 import pytest
 
 from support.checker import check_output, read_manifest
-from support.inputs import InputTree, read_input_list
+from support.inputs import InputTree, convert_input_list_to_release_1_0, read_input_list
+
+MODIFICATION_TIME = 1_700_000_000
 
 
 @pytest.fixture
@@ -18,6 +21,14 @@ def tree(cluster):
 
 def exclude_output(tree, output):
     return ["--exclude-sorted", tree.get_url(output)]
+
+
+def correct_in_place(path):
+    attributes = path.stat()
+    with path.open("r+b") as file:
+        file.seek(3000)  # After the head.
+        file.write(b"correction")
+    os.utime(path, ns=(attributes.st_atime_ns, attributes.st_mtime_ns))
 
 
 def test_digest_of_a_replaced_version_does_not_skip_the_file(tree):
@@ -85,11 +96,7 @@ def test_correction_with_equal_inode_size_and_modification_time_is_refused(tree,
     file_path.chmod(0o640)
     tree.check_refusal(["in"], "has no records that", options=options)
 
-    attributes = file_path.stat()
-    with file_path.open("r+b") as file:
-        file.seek(3000)  # After the head.
-        file.write(b"correction")
-    os.utime(file_path, ns=(attributes.st_atime_ns, attributes.st_mtime_ns))
+    correct_in_place(file_path)
     tree.check_refusal(["in"], f"{tree.get_url(path)}: has changed", options=options)
 
 
@@ -109,3 +116,104 @@ def test_late_output_that_cannot_be_inspected_is_refused(tree):
 
     absent_path.rename(mount_path)
     tree.sort(["in"], "day-late-2", ["in/c.dat"], options)
+
+
+def sort_with_release_1_0(tree):
+    """Both files have one size and one modification time."""
+    paths = ["in/a.dat", "in/b.dat"]
+    tree.write_files(*paths)
+    for path in paths:
+        os.utime(tree.storage.root / path, (MODIFICATION_TIME, MODIFICATION_TIME))
+    convert_input_list_to_release_1_0(tree.sort(["in"], "day", paths))
+
+
+@pytest.mark.parametrize("copy_file", [shutil.copy2, shutil.copy])
+def test_copied_input_of_release_1_0_is_compared_with_the_originals(tree, copy_file):
+    sort_with_release_1_0(tree)
+    shutil.copytree(tree.storage.root / "in", tree.storage.root / "new", copy_function=copy_file)
+    tree.write_files("new/c.dat")
+    os.utime(tree.storage.root / "new/c.dat", (MODIFICATION_TIME, MODIFICATION_TIME))
+    options = exclude_output(tree, "day")
+    tree.sort(["new"], "day-late-1", ["new/c.dat"], options)
+
+    records = tree.records["in/a.dat"].copy()
+    records[30, 50] ^= 1
+    tree.write_records("new/a.dat", records)
+    tree.check_refusal(["new"], f"{tree.get_url('new/a.dat')}: has changed", options=options)
+
+
+def test_moved_input_of_release_1_0_with_other_times_is_refused(tree):
+    sort_with_release_1_0(tree)
+    shutil.copytree(tree.storage.root / "in", tree.storage.root / "new", copy_function=shutil.copy)
+    tree.storage.delete_directory("in")
+    options = exclude_output(tree, "day")
+    tree.check_refusal(["new"], f"{tree.get_url('new/a.dat')}: may have changed", options=options,
+                       output="day-late-1")
+
+    tree.write_files("next/a.dat")
+    tree.sort(["next"], "next-day", ["next/a.dat"], options)
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_file_with_the_inode_and_time_of_a_sealed_file_is_late_unless_it_is_equal(cluster,
+                                                                                  is_rewritten):
+    """A rename and a rewrite give what a new file with a reused inode has, on any file system."""
+    tree = InputTree(cluster)
+    tree.write_files("in/a.dat", "in/b.dat")
+    job = tree.create_job(["in"], paths=["in/a.dat", "in/b.dat"])
+    gate = cluster.create_gate()
+    cluster.start(1, faults=gate.make_rule("reduce.start"))
+    job_id = cluster.submit_job(job)
+    cluster.workers[0].wait_for_fault("reduce.start")
+    path = (tree.storage.root / "in/a.dat").rename(tree.storage.root / "in/c.dat")
+    if is_rewritten:
+        correct_in_place(path)
+    gate.open()
+    assert cluster.wait_for_job(job_id)["late_files"] == ([str(path)] if is_rewritten else [])
+    check_output(job)
+
+
+def test_late_file_beside_unknown_sources_gives_a_warning(tree):
+    tree.write_files("in/a.dat", "other/b.dat")
+    tree.sort(["in"], "day", ["in/a.dat"])
+    other = tree.sort(["other"], "partial", ["other/b.dat"], ["--ranges", 2])
+    inputs = ["day", f"partial/{read_manifest(other)['ranges'][0]['path']}"]
+
+    def merge_outputs(output):
+        return json.loads(tree.submit(tree.create_job(inputs, output), expected_status=0).stdout)
+
+    assert merge_outputs("complete")["input_warning"] is None
+    tree.write_files("in/late.dat")
+    status = merge_outputs("incomplete")
+    assert status["late_files"] == []
+    assert tree.get_url("in/late.dat") in (status["input_warning"] or "")
+
+
+@pytest.mark.parametrize("policy", ["refuse", "skip"])
+def test_copy_of_a_range_file_is_a_duplicate(tree, policy):
+    tree.write_files("in/a.dat", "in/late.dat")
+    day = tree.sort(["in/a.dat"], "day", ["in/a.dat"], ["--ranges", 2])
+    range_path = f"day/{read_manifest(day)['ranges'][0]['path']}"
+    tree.storage.write_file("copy.dat", tree.storage.read_file(range_path))
+    inputs = ["day", "copy.dat", "in/late.dat"]
+    if policy == "refuse":
+        tree.check_duplicate(inputs, "copy.dat", range_path)
+    else:
+        tree.sort(inputs, "merged", ["in/a.dat", "in/late.dat"], ["--duplicate-files", "skip"])
+        tree.cluster.run_command("verify", tree.get_url("merged"), "--input",
+                                 *map(tree.get_url, inputs))
+
+
+def test_excluded_outputs_do_not_share_the_limit_of_one_input_list(tree):
+    """The sources take about 4 MB of the limit for each output, and 420 MB together."""
+    directory = "/".join(["in", *["d" * 199] * 19])
+    paths = [f"{directory}/{index:04}.dat" for index in range(1000)]
+    tree.write_files(*paths, record_count=1)
+    tree.sort(["in"], "sorted/0", paths)
+    outputs_path = tree.storage.root / "sorted"
+    for index in range(1, 103):
+        shutil.copytree(outputs_path / "0", outputs_path / str(index), copy_function=os.link)
+    tree.write_files("next/a.dat")
+    tree.submit(tree.create_job(["next"], options=[*exclude_output(tree, "sorted/*"), "--dry-run"]),
+                expected_status=0)
+    tree.check_refusal(["sorted"], "exceeds the limit")

@@ -212,7 +212,9 @@ void InputSeal::confirm_input() {
   sources.reserve(job.packed_inputs().file_count() + job.provenance().removed_sources_size());
   std::vector<proto::SourceFile> ranges;  // Of earlier outputs.
   std::optional<std::pair<uint32_t, proto::InputFile>> corrupt_file;
+  std::optional<std::string> unread_url;
   partition::visit_mapped_files(job, [&](uint32_t index, proto::InputFile file) {
+    if (!unread_url && !file.has_digest()) unread_url = file.url();
     if (!corrupt_file && is_range_file(file) && file.digest().checksum() != file.checksum()) {
       corrupt_file.emplace(index, file);
     }
@@ -222,15 +224,24 @@ void InputSeal::confirm_input() {
     file.clear_digest();
     packer.add_file(std::move(file));
   });
+  // The commit compares the output only with the maps' results.
+  if (unread_url) {
+    job_.error = proto::create_job_error(
+        ErrorCode::kVerificationFailed,
+        fmt::format("input={}: its maps have not read each of its records once", *unread_url),
+        *unread_url);
+    return;
+  }
   if (corrupt_file) return handle_corrupt_range(corrupt_file->first, corrupt_file->second);
-  if (!check_duplicates(sources)) return;
+  if (!check_duplicates(sources, ranges)) return;
   proto::InputSet input = std::move(packer).finish_set();
   *input.mutable_provenance() = job.provenance();
   std::ranges::move(ranges, std::back_inserter(sources));
   drop_renamed_sources(std::move(sources), job.request().record_size(),
                        *input.mutable_provenance());
-  if (const auto message = proto::check_measured_count(
-          job.request(), input.size().input_bytes() / job.request().record_size())) {
+  if (const auto message =
+          proto::check_measured_count(job.request(), job.provenance(),
+                                      input.size().input_bytes() / job.request().record_size())) {
     const auto& bad_files = job.provenance().bad_files();
     job_.error = input.size().input_bytes() == 0 && !bad_files.empty()
                      ? create_bad_file_error({bad_files.begin(), bad_files.end()})
@@ -251,10 +262,11 @@ void InputSeal::handle_corrupt_range(uint32_t file_index, const proto::InputFile
   reread_files(job_.context, job_.job, file_index, 1);
 }
 
-bool InputSeal::check_duplicates(std::span<const proto::SourceFile> sources) {
+bool InputSeal::check_duplicates(std::span<const proto::SourceFile> sources,
+                                 std::span<const proto::SourceFile> ranges) {
   const proto::JobRecord& job = job_.job;
   const Result<std::vector<uint32_t>> skipped_indexes =
-      sort::find_duplicate_files(sources, job.provenance(), job.request());
+      sort::find_duplicate_files(sources, job.provenance(), job.request(), ranges);
   if (!skipped_indexes.ok()) {
     job_.error = proto::convert_to_job_error(ErrorCode::kInputDuplicate, skipped_indexes.status());
     return false;

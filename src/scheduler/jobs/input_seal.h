@@ -31,7 +31,8 @@ class InputSeal {
   void handle_bad_files(const std::vector<proto::BadFile>& bad_files);
   void confirm_input();
   void handle_corrupt_range(uint32_t file_index, const proto::InputFile& file);
-  bool check_duplicates(std::span<const proto::SourceFile> sources);
+  bool check_duplicates(std::span<const proto::SourceFile> sources,
+                        std::span<const proto::SourceFile> ranges);
 
   ExecutionContext& job_;
   MapStage& maps_;

@@ -118,6 +118,25 @@ TEST_F(InputSealTest, OneChangedPartStopsTheOtherMapsOfItsFile) {
   EXPECT_EQ(take_task(proto::MAP_TASK).map().extents(0).file().url(), file_1.url());
 }
 
+TEST_F(InputSealTest, MapThatReadLessThanTheListedSizeFailsTheJob) {
+  get_job().mutable_mapped_splits()->at(2).mutable_contents(0)->set_size_bytes(
+      (kRecordsPerRun - 1) * kRecordSize);
+  start_maps(3);
+  answer_listing({file_0, file_1});
+  EXPECT_EQ(get_job().error().code(), "verification_failed");
+  EXPECT_EQ(get_job().error().path(), file_1.url());
+}
+
+TEST_F(InputSealTest, OverlappingPartsWithTheListedTotalFailTheJob) {
+  auto& results = *get_job().mutable_mapped_splits();
+  results.at(0).mutable_contents(0)->set_size_bytes((kRecordsPerRun + 1) * kRecordSize);
+  results.at(1).mutable_contents(0)->set_size_bytes((kRecordsPerRun - 1) * kRecordSize);
+  start_maps(3);
+  answer_listing({file_0, file_1});
+  EXPECT_EQ(get_job().error().code(), "verification_failed");
+  EXPECT_EQ(get_job().error().path(), file_0.url());
+}
+
 TEST_F(InputSealTest, SkippedDuplicateReturnsWhenAFileHasAnotherVersion) {
   const proto::InputFile duplicate = create_file(2, "listed");
   proto::SkippedFile& skipped = *get_job().mutable_provenance()->add_skipped_files();

@@ -1,0 +1,27 @@
+# Bug 35: moving the input of nights that 1.0 sorted sorts them a second time
+
+State: fixed
+
+Found by the model tester "operator" (find 13), on 2b3457f.
+
+## Symptom
+
+After `cp -a` of the input tree, with the old tree kept, the late check sorted whole nights of 1.0 again.
+
+## Cause
+
+Release 1.0 recorded no digests. A file with a source's size and modification time counted as new while the source's path existed.
+
+## Fix
+
+A source that still has its version can be read, so it is: first its head, and all of it if a new file has that size and head. The usual rule then skips a copy and refuses a correction. Refusing every file with a source's size and time was rejected, since files of one batch share both.
+
+If the original cannot be read, a file with its size and time is refused as before. If a night's source is neither found nor below the input URLs, that night's late job also refuses the files of its size, which covers `cp -r` and a deletion.
+
+## Cost
+
+Only with sources of 1.0: each listing reads the heads of those that have a new file's size, and each copy and its original completely.
+
+## Tests
+
+`test_copied_input_of_release_1_0_is_compared_with_the_originals` failed on 1.2 with 150 records for 50, and `test_moved_input_of_release_1_0_with_other_times_is_refused` with exit status 0. Both also sort a distinct file of equal size. The tester's script passes.

@@ -1,0 +1,158 @@
+#include "input/excluded_outputs.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/late_output.h"
+#include "input/file_names.h"
+#include "input/input_selection.h"
+#include "storage/url.h"
+
+namespace rangesort::input {
+namespace {
+
+// Returns the finished outputs named OUTPUT-late-*. Without them, the advice to exclude OUTPUT
+// would put a late file into a second output.
+Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
+                                                    proto::DuplicatePolicy policy) {
+  const std::string prefix = storage::get_base_name(output_url).append(kLateOutputInfix);
+  const std::string parent_url = storage::get_parent_url(output_url);
+  std::vector<ListedOutput> outputs;
+  if (parent_url == output_url) return outputs;
+  ListingBudget budget;
+  RS_ASSIGN_OR_RETURN(const auto reader, DirectoryReader::create(output_url, budget));
+  const Result<Entries> entries = reader->read_entries(
+      parent_url, {prefix, [&](const std::string& name) { return name.starts_with(prefix); },
+                   /*is_shallow=*/true});
+  if (absl::IsPermissionDenied(entries.status())) {
+    if (policy == proto::DUPLICATES_KEEP) return outputs;
+    return make_error(StatusCode::kInvalidArgument,
+                      "--exclude-sorted must list {}*, unless --duplicate-files is keep: {}",
+                      storage::join_url(parent_url, prefix), get_message(entries.status()));
+  }
+  RS_RETURN_IF_ERROR(entries.status());
+  for (const Entry& entry : *entries) {
+    if (entry.type == Entry::Type::kUnknown) {
+      if (absl::IsUnavailable(entry.error)) return entry.error;
+      return make_path_error(StatusCode::kInvalidArgument, entry.file.url,
+                             "--exclude-sorted {} covers output={}, which cannot be read; restore "
+                             "access to it, or remove it: {}",
+                             output_url, entry.file.url, get_message(entry.error));
+    }
+    if (entry.type != Entry::Type::kDirectory) continue;
+    Result<output::Manifest> manifest = output::read_manifest(entry.file.url);
+    if (absl::IsNotFound(manifest.status())) continue;
+    RS_RETURN_IF_ERROR(manifest.status());
+    outputs.push_back({entry.file.url, *std::move(manifest)});
+  }
+  return outputs;
+}
+
+class ExcludedOutputReader {
+ public:
+  ExcludedOutputReader(const proto::JobRequest& request, std::vector<std::string>& notices)
+      : request_(request), notices_(notices), urls_({request.output_url()}) {}
+
+  Result<ExcludedOutputs> read_outputs() && {
+    for (const std::string& url : request_.input_options().excluded_output_urls()) {
+      if (urls_.contains(url)) continue;
+      Result<output::Manifest> manifest = output::read_required_manifest(url);
+      if (absl::IsUnavailable(manifest.status())) return manifest.status();
+      if (manifest.ok()) {
+        RS_RETURN_IF_ERROR(add_output({url, *std::move(manifest)}));
+      } else {
+        refusals_.add_error(make_path_error(StatusCode::kInvalidArgument, url,
+                                            "--exclude-sorted: {}",
+                                            get_message(manifest.status())));
+      }
+    }
+    for (size_t index = 0, count = excluded_.outputs.size(); index < count; ++index) {
+      RS_RETURN_IF_ERROR(add_late_outputs(excluded_.outputs[index].output_url));
+    }
+    for (size_t index = 0, count = excluded_.outputs.size(); index < count; ++index) {
+      RS_RETURN_IF_ERROR(add_holders(index));
+    }
+    RS_RETURN_IF_ERROR(refusals_.get_status());
+    return std::move(excluded_);
+  }
+
+ private:
+  // No input list holds the sources of excluded outputs, so they share no limit.
+  Status add_output(const ListedOutput& output) {
+    urls_.insert(output.url);
+    RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
+                        read_all_sources({&output, 1}, request_.record_size(), refusals_));
+    const auto& sources = excluded_.outputs.emplace_back(std::move(all_sources.front()));
+    if (sources.unknown_urls.empty()) return {};
+    refusals_.add_refusal(output.url,
+                          "--exclude-sorted needs its source files, but some are unknown: it holds "
+                          "records of {}, which was deleted, replaced or read only in part",
+                          sources.unknown_urls.front());
+    return {};
+  }
+
+  Status add_late_outputs(std::string_view url) {
+    const std::string output_url(url);  // add_output invalidates `url`.
+    RS_ASSIGN_OR_RETURN(const std::vector<ListedOutput> outputs,
+                        find_late_outputs(output_url, request_.input_options().duplicate_files()));
+    for (const ListedOutput& output : outputs) {
+      if (urls_.contains(output.url)) continue;
+      notices_.push_back(fmt::format("--exclude-sorted {} also covers its late files in output={}",
+                                     output_url, output.url));
+      RS_RETURN_IF_ERROR(add_output(output));
+    }
+    return {};
+  }
+
+  // The copies in another night's input are left to that night. Otherwise a file that is sent every
+  // day would stop each night that follows the deletion of its holder.
+  Status add_holders(size_t output_index) {
+    output::OutputSources orphans{.output_url = excluded_.outputs[output_index].output_url};
+    const bool has_same_input =
+        get_first_output_url(orphans.output_url) == get_first_output_url(request_.output_url());
+    const std::vector<proto::SkippedCopy> copies = excluded_.outputs[output_index].skipped_copies;
+    for (const proto::SkippedCopy& copy : copies) {
+      if (!has_same_input && !is_selected(request_, copy.file().url())) continue;
+      RS_ASSIGN_OR_RETURN(const bool has_holder, try_add_holder(copy.output_url()));
+      // A night that was sorted again has only its first output.
+      RS_ASSIGN_OR_RETURN(const bool has_first_output,
+                          try_add_holder(std::string(get_first_output_url(copy.output_url()))));
+      if (!has_holder && !has_first_output) orphans.files.push_back(copy.file());
+    }
+    if (!orphans.files.empty()) excluded_.orphaned_copies.push_back(std::move(orphans));
+    return {};
+  }
+
+  // Returns whether the output at `url` exists, or is the one that the request writes.
+  Result<bool> try_add_holder(const std::string& url) {
+    if (url.empty() || absent_urls_.contains(url)) return false;
+    if (urls_.contains(url)) return true;
+    Result<output::Manifest> manifest = output::read_manifest(url);
+    if (absl::IsNotFound(manifest.status())) {
+      absent_urls_.insert(url);
+      return false;
+    }
+    RS_RETURN_IF_ERROR(manifest.status());
+    notices_.push_back(fmt::format(
+        "--exclude-sorted also covers output={}, for which a file of this input was skipped", url));
+    RS_RETURN_IF_ERROR(add_output({url, *std::move(manifest)}));
+    RS_RETURN_IF_ERROR(add_late_outputs(url));
+    return true;
+  }
+
+  const proto::JobRequest& request_;
+  std::vector<std::string>& notices_;
+  // Includes the job's own output, which a shell pattern matches when the command is repeated.
+  absl::flat_hash_set<std::string> urls_;
+  absl::flat_hash_set<std::string> absent_urls_;
+  ExcludedOutputs excluded_;
+  RefusalList refusals_;
+};
+
+}  // namespace
+
+Result<ExcludedOutputs> read_excluded_outputs(const proto::JobRequest& request,
+                                              std::vector<std::string>& notices) {
+  return ExcludedOutputReader(request, notices).read_outputs();
+}
+
+}  // namespace rangesort::input

@@ -1,0 +1,26 @@
+// Finds and reads the outputs that --exclude-sorted covers.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "output/sources.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::input {
+
+struct ExcludedOutputs {
+  std::vector<output::OutputSources> outputs;
+  // For each of `outputs`, with its URL: the files of the request's input that it skipped as copies
+  // of a source of an output that no longer exists, or is unknown. They are in `files`.
+  std::vector<output::OutputSources> orphaned_copies;
+};
+
+// Reads the outputs that `request` names, their late outputs, and those that hold a file which one
+// of them skipped in the same input. Adds a line to `notices` for each that was not named. Fails if
+// any sources are unknown, since a file could then be sorted again.
+Result<ExcludedOutputs> read_excluded_outputs(const proto::JobRequest& request,
+                                              std::vector<std::string>& notices);
+
+}  // namespace rangesort::input
