@@ -4,6 +4,7 @@
 #include "console/job_monitor.h"
 #include "launcher/local_cluster.h"
 #include "launcher/sort_directories.h"
+#include "output/manifest.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::cli {
@@ -78,7 +79,9 @@ class LocalSort {
     if (!address.ok() || options_.dry_run) return absl::UnavailableError("no job to follow");
     RS_ASSIGN_OR_RETURN(client::CoordinatorClient client, create_client(*address));
     console::JobMonitor monitor(client);
-    RS_RETURN_IF_ERROR(monitor.submit_job(request_));
+    proto::JobRequest request = request_;
+    request.set_stops_with_client(false);  // That job is not interrupted.
+    RS_RETURN_IF_ERROR(monitor.submit_job(request));
     if (options_.restart) {
       return make_error(StatusCode::kInvalidArgument,
                         "--restart: output={} is in use by a running `rangesort sort`",
@@ -87,6 +90,13 @@ class LocalSort {
     console::print_notice("attached to the job of a running `rangesort sort`");
     const Status status = monitor.wait_for_end();
     if (absl::IsUnavailable(status)) return status;
+    // With other credentials, one endpoint may serve another bucket under the same name.
+    if (monitor.get_job().state() == proto::SUCCEEDED) {
+      const Result<output::Manifest> manifest = output::read_manifest(request_.output_url());
+      if (!manifest.ok() || manifest->job_id != monitor.get_job().job_id()) {
+        return absl::UnavailableError("the other sort has written to another store");
+      }
+    }
     return monitor.report_outcome(status, options_.client.json, "It keeps running.");
   }
 

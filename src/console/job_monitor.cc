@@ -31,8 +31,8 @@ Status JobMonitor::attach_to_job(const std::string& job_id) {
 Status JobMonitor::wait_for_end() {
   auto cleanup_deadline = std::chrono::steady_clock::now() + kCleanupTimeout;
   Status status;
-  while (status.ok() && job_.state() != proto::FAILED && job_.state() != proto::PREPARED &&
-         !job_.cleaned_up()) {
+  while (status.ok() && mismatch_.ok() && job_.state() != proto::FAILED &&
+         job_.state() != proto::PREPARED && !job_.cleaned_up()) {
     const auto now = std::chrono::steady_clock::now();
     if (!has_ended()) {
       cleanup_deadline = now + kCleanupTimeout;
@@ -51,12 +51,23 @@ Status JobMonitor::wait_for_end() {
     }
   }
   display_.erase_bar();
+  if (needs_confirmation_ && mismatch_.ok() && job_.state() == proto::SUCCEEDED) {
+    mismatch_ = update_job(submission_);
+    if (mismatch_.ok()) return wait_for_end();
+  }
   return has_ended() ? Status() : status;
 }
 
 ExitStatus JobMonitor::report_outcome(const Status& status, bool json,
                                       std::string_view next_step) const {
   nlohmann::ordered_json object = job_;
+  if (!mismatch_.ok()) {
+    print_diagnostic_line("rangesort: " + get_message(mismatch_));
+    object["error"] = convert_error_to_json(mismatch_);
+    if (json) print_json(object);
+    return get_exit_status(mismatch_) == ExitStatus::kUnknown ? ExitStatus::kUnknown
+                                                              : ExitStatus::kFailure;
+  }
   if (!status.ok()) {
     print_diagnostic_line(fmt::format("rangesort: {}; job {} has not ended. {}",
                                       get_message(status), job_.job_id(), next_step));
@@ -86,7 +97,19 @@ Status JobMonitor::update_job(const proto::ClientRequest& request) {
     return make_error(StatusCode::kInternal, "the coordinator's reply has {} jobs instead of 1",
                       reply.jobs_size());
   }
-  job_ = reply.jobs(0);
+  const proto::JobStatus previous = std::exchange(job_, reply.jobs(0));
+  if (request.has_submit()) {
+    needs_confirmation_ = reply.needs_confirmation();
+  } else if (submission_.has_submit()) {
+    job_.set_output(previous.output());  // Where the submission found it, even if it was moved.
+    // A preparation is meant to be continued by another command.
+    if (job_.request_tag() != previous.request_tag() && !submission_.submit().prepare()) {
+      mismatch_ = make_error(StatusCode::kFailedPrecondition,
+                             "job_id={} did not finish this command: it now has the input or the "
+                             "options of another command for output={}",
+                             job_.job_id(), job_.output());
+    }
+  }
   for (const std::string& notice : reply.notices()) print_once("notice: " + notice);
   for (const std::string& warning : format_warnings(job_, get_unix_ms())) print_once(warning);
   return {};

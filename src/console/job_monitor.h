@@ -22,8 +22,9 @@ class JobMonitor {
   Status submit_job(const proto::JobRequest& request);
   Status attach_to_job(const std::string& job_id);
 
-  // Returns OK once the job has failed, is prepared, or has ended and is cleaned up. Submits the
-  // job again if it came from submit_job and a coordinator no longer knows it.
+  // Returns OK once the job has failed, is prepared, has ended and is cleaned up, or turns out not
+  // to answer the submission. Submits the job again if it came from submit_job and a coordinator no
+  // longer knows it.
   Status wait_for_end();
 
   // Prints the outcome, given the result of wait_for_end. Shows `next_step` if the job has not
@@ -47,6 +48,8 @@ class JobMonitor {
   client::CoordinatorClient& client_;
   proto::ClientRequest submission_;  // Empty after attach_to_job.
   proto::JobStatus job_;
+  bool needs_confirmation_ = false;  // See proto::ClientReply.
+  Status mismatch_;                  // Why the job's outcome is not that of submission_.
   ProgressDisplay display_;
   std::set<std::string> printed_messages_;
   bool has_shown_progress_ = false;

@@ -9,6 +9,7 @@
 #include "base/fault_injection.h"
 #include "base/file_version.h"
 #include "base/units.h"
+#include "coordinator/excluded_outputs.h"
 #include "input/input_listing.h"
 #include "input/size_estimate.h"
 #include "output/checksum_staging.h"
@@ -61,13 +62,67 @@ OutputResult make_unknown_result(const Status& cause) {
   return {.status = change_error_code(cause, StatusCode::kUnavailable)};
 }
 
-// Returns whether `manifest` belongs to `job`, and if so makes the output durable.
+// Whether `manifest` is that of the job's present ranges, and not of an earlier decision.
+bool lists_accepted_files(const output::Manifest& manifest, const proto::JobRecord& job) {
+  const bool is_in_place = proto::is_published_in_place(job);
+  // On POSIX a publisher has its own link to a file that the job has since lost.
+  if (job.accepted_files().size() != manifest.ranges.size() &&
+      (is_in_place || !job.commit_decided())) {
+    return false;
+  }
+  return std::ranges::all_of(job.accepted_files(), [&](const auto& entry) {
+    const auto& [index, file] = entry;
+    if (index >= manifest.ranges.size()) return false;
+    const output::ManifestRange& range = manifest.ranges[index];
+    return range.record_count == file.record_count() && range.checksum == file.checksum() &&
+           (!manifest.has_block_checksums() || range.block_digest == file.block_digest()) &&
+           (!is_in_place ||
+            storage::join_url(job.request().output_url(), range.path) == file.url());
+  });
+}
+
+// Returns the job that the output's manifest describes, unless one of its ranges is absent.
+Result<std::optional<proto::JobRecord>> read_complete_job(storage::OutputStorage& storage,
+                                                          const std::string& output_url) {
+  RS_ASSIGN_OR_RETURN(auto published, output::read_published_job(storage, output_url));
+  if (!published) return published;
+  RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files, storage.list_files(output_url));
+  for (const auto& [index, file] : published->accepted_files()) {
+    if (!std::ranges::binary_search(files, file.url(), {}, &storage::FileInfo::url)) {
+      return std::nullopt;
+    }
+  }
+  return published;
+}
+
+// Returns whether `manifest` is the result of `job`, and if so makes the output durable. A job
+// keeps its id when its input or its ranges change, and a stale publisher may still succeed.
 OutputResult confirm_manifest(storage::OutputStorage& storage, const proto::JobRecord& job,
                               const output::Manifest& manifest) {
-  if (manifest.job_id != job.job_id()) return {.manifest = ManifestState::kForeign};
-  const Status status = storage.sync_output(job.request().output_url());
+  OutputResult result{.manifest = ManifestState::kForeign, .foreign_job_id = manifest.job_id};
+  if (manifest.job_id != job.job_id()) return result;
+  const std::string& output_url = job.request().output_url();
+  // A job that is released has no accepted files any more.
+  if (job.has_commit_decided() && proto::is_unfinished(job.state())) {
+    if (!lists_accepted_files(manifest, job)) return result;
+  } else if (job.state() != proto::SUCCEEDED) {
+    Result<std::optional<proto::JobRecord>> published = read_complete_job(storage, output_url);
+    if (!published.ok()) return {.status = published.status()};
+    if (!*published || (*published)->job_id() != job.job_id()) return result;
+    result.published_job = *std::move(published);
+  }
+  const Status status = storage.sync_output(output_url);
   if (!status.ok()) return make_unknown_result(status);
-  return {.manifest = ManifestState::kPublished};
+  return {.manifest = ManifestState::kPublished, .published_job = std::move(result.published_job)};
+}
+
+OutputResult prepare_staging(storage::OutputStorage& storage, const proto::JobRecord& job) {
+  if (Status status = storage.prepare_directory(job.staging_url()); !status.ok()) {
+    return {.status = std::move(status)};
+  }
+  Result<std::vector<uint64_t>> url_hashes = output::find_unlogged_publications(storage, job);
+  if (!url_hashes.ok()) return {.status = url_hashes.status()};
+  return {.retained_url_hashes = *std::move(url_hashes)};
 }
 
 // Whether a staged file is as its reducer left it. `listed_files` are sorted by URL.
@@ -183,6 +238,11 @@ OutputResult delete_unlisted_files(storage::OutputStorage& storage, const proto:
   if (!is_committed && job.state() == proto::SUCCEEDED && proto::is_published_in_place(job)) {
     return result;
   }
+  const Result<std::vector<uint64_t>> unlogged_hashes = output::find_unlogged_publications(
+      storage, job,
+      manifest ? storage::join_url(job.request().output_url(), manifest->input_list_path) : "");
+  if (!unlogged_hashes.ok()) return {.status = unlogged_hashes.status()};
+  retained_hashes.insert(unlogged_hashes->begin(), unlogged_hashes->end());
   if (manifest) {
     const auto retain_file = [&](const std::string& path) {
       retained_hashes.insert(
@@ -219,9 +279,7 @@ OutputResult execute_output_operation(storage::OutputStorage& storage,
   if (!manifest.ok()) return {.status = manifest.status()};
   if (operation.kind == Kind::kCleanUp) return delete_unlisted_files(storage, job, *manifest);
   if (*manifest) return confirm_manifest(storage, job, **manifest);
-  if (operation.kind == Kind::kPrepare) {
-    return {.status = storage.prepare_directory(job.staging_url())};
-  }
+  if (operation.kind == Kind::kPrepare) return prepare_staging(storage, job);
   if (operation.kind == Kind::kCheck) return check_output_or_manifest(storage, job);
   return publish_output(storage, operation, epoch_id, now_unix_ms);
 }
@@ -248,6 +306,8 @@ OutputResult run_output_operation(
   std::optional<Result<InputChanges>> changes;
   while (!changes) changes = input_changes.take_value(std::chrono::minutes(1));
   result.input_changes = *std::move(changes);
+  result.exclusion_error = check_excluded_outputs(operation->job.request());
+  if (absl::IsUnavailable(result.exclusion_error)) return {.status = result.exclusion_error};
   return result;
 }
 

@@ -178,6 +178,9 @@ TEST_F(OutputOperationTest, CleanupKeepsCommittedFilesAfterAnotherJobTakesTheOut
   }
   for (const proto::JobState state : {proto::SUCCEEDED, proto::CANCELLED}) {
     job.set_state(state);
+    // Only a job whose decision was withdrawn can be cancelled.
+    job.set_commit_decided(state == proto::SUCCEEDED);
+    job.set_publication_index(state == proto::SUCCEEDED ? 0 : 1);
     storage_.put_file(job.staging_url() + "/stale-attempt", "key0");
     EXPECT_EQ(run_operation(Kind::kCleanUp, job).status, Status());
     EXPECT_EQ(list_urls(), expected_urls);

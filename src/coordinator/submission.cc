@@ -9,6 +9,7 @@
 #include "base/random_id.h"
 #include "base/runtime.h"
 #include "base/sizes.h"
+#include "coordinator/excluded_outputs.h"
 #include "input/content_stream.h"
 #include "input/file_digest.h"
 #include "input/inherited_input.h"
@@ -191,6 +192,7 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
     return make_error(status.code(), "the coordinator cannot use the output: {}",
                       get_message(status));
   }
+  RS_RETURN_IF_ERROR(pin_excluded_outputs(submission.request));
   release_free_memory();
   inspect_input(layout, submission, stop_token);
   if (submission.inputs.ok() && !submission.published_job) {

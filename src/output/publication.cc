@@ -1,6 +1,10 @@
 #include "output/publication.h"
 
+#include <absl/strings/strip.h>
 #include <xxhash.h>
+
+#include <algorithm>
+#include <regex>
 
 #include "base/version.h"
 #include "output/checksum_staging.h"
@@ -9,13 +13,25 @@
 #include "output/manifest.h"
 #include "proto/input_file.h"
 #include "proto/output_file.h"
+#include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
+#include "storage/object_storage.h"
 #include "storage/url.h"
 
 namespace rangesort::output {
 namespace {
 
 constexpr const char* kInputListName = "_inputs.json";
+constexpr const char* kInputListStem = "_inputs";
+
+// Returns the publication_index in a staged input list's URL, or nothing for another file.
+std::optional<uint32_t> parse_publication_index(const std::string& url) {
+  static const std::regex pattern(R"(_inputs(?:-[0-9a-f]{16})?(?:-([0-9]{1,9}))?\.json)");
+  const std::string name = storage::get_base_name(url);
+  std::smatch match;
+  if (!std::regex_match(name, match, pattern)) return std::nullopt;
+  return match[1].matched ? std::stoul(match[1]) : 0;
+}
 
 }  // namespace
 
@@ -70,8 +86,9 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
   manifest.input_warning = proto::add_removal_warning(job.input_warning(), job.provenance());
   // A store keeps the files of a rejected publication, whose input may have been another.
   std::string input_list = serialize_job_inputs(job);
-  const std::string staged_name =
-      fmt::format("_inputs-{:016x}.json", XXH3_64bits(input_list.data(), input_list.size()));
+  const std::string staged_name = fmt::format(
+      "{}-{:016x}{}.json", kInputListStem, XXH3_64bits(input_list.data(), input_list.size()),
+      job.publication_index() == 0 ? "" : fmt::format("-{}", job.publication_index()));
   manifest.input_list_path = storage.get_published_path(
       request.output_url(), storage::join_url(job.staging_url(), staged_name), kInputListName);
   publication.metadata_files.push_back({manifest.input_list_path, std::move(input_list)});
@@ -93,6 +110,30 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
                       range_count, kMaxDocumentBytes);
   }
   return publication;
+}
+
+Result<std::vector<uint64_t>> find_unlogged_publications(storage::Storage& storage,
+                                                         const proto::JobRecord& job,
+                                                         const std::string& known_list_url) {
+  std::vector<uint64_t> url_hashes;
+  if (!proto::is_published_in_place(job)) return url_hashes;
+  const uint32_t logged_count = job.publication_index() + (job.commit_decided() ? 1 : 0);
+  bool is_found = false;
+  RS_RETURN_IF_ERROR(storage.list_keys(
+      {storage::join_url(job.staging_url(), kInputListStem)}, [&](const storage::FileInfo& file) {
+        is_found =
+            parse_publication_index(file.url) >= logged_count && file.url != known_list_url &&
+            std::ranges::count(job.committed_url_hashes(), proto::hash_committed_url(file.url)) ==
+                0;
+        return !is_found;
+      }));
+  if (!is_found) return url_hashes;
+  RS_ASSIGN_OR_RETURN(const auto files, storage.list_files(job.staging_url()));
+  for (const storage::FileInfo& file : files) {
+    if (storage::get_base_name(file.url) == storage::kUnfinishedMarkerName) continue;
+    url_hashes.push_back(proto::hash_committed_url(file.url));
+  }
+  return url_hashes;
 }
 
 Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& storage,
@@ -124,6 +165,11 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
   for (const std::string& url : manifest->removed_sources) {
     job.mutable_provenance()->add_removed_sources()->set_url(url);
   }
+  job.mutable_late_files()->Add(manifest->late_files.begin(), manifest->late_files.end());
+  job.mutable_changed_files()->Add(manifest->changed_files.begin(), manifest->changed_files.end());
+  const std::string removal_warning = proto::add_removal_warning("", job.provenance());
+  job.set_input_warning(std::string(
+      absl::StripSuffix(absl::StripSuffix(manifest->input_warning, removal_warning), "; ")));
   proto::JobRequest& request = *job.mutable_request();
   for (const std::string& url : manifest->input_urls) request.add_input_urls(url);
   request.set_output_url(output_url);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "proto/state.pb.h"
@@ -19,9 +20,17 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
                                                      const std::string& publisher_id,
                                                      int64_t commit_unix_ms);
 
-// Returns nullopt if `output_url` holds no manifest. Otherwise sets job_id, request (input_urls,
-// output_url, key, record_size, stable), inputs, input_bytes, state, submit_unix_ms, end_unix_ms
-// and accepted_files (with published URLs).
+// On S3 a manifest may have been moved, and a log that was restored from a backup lacks its commit.
+// The input list, which is staged before every manifest and named with job.publication_index, is
+// then the only trace. If there is such a list besides `known_list_url`, returns
+// proto::hash_committed_url of all staged files, since any of them may be published.
+Result<std::vector<uint64_t>> find_unlogged_publications(storage::Storage& storage,
+                                                         const proto::JobRecord& job,
+                                                         const std::string& known_list_url = {});
+
+// Returns nullopt if `output_url` holds no manifest. Otherwise sets job_id, request, inputs,
+// input_bytes, the lists of files that the output lacks, input_warning, state, submit_unix_ms,
+// end_unix_ms and accepted_files (with published URLs).
 Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& storage,
                                                            const std::string& output_url);
 

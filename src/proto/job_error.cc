@@ -3,6 +3,29 @@
 namespace rangesort::proto {
 namespace {
 
+ErrorCode get_error_code(TaskFailure::Cause cause) {
+  switch (cause) {
+    case TaskFailure::STORAGE_UNAVAILABLE:
+      return ErrorCode::kStorageUnavailable;
+    case TaskFailure::INPUT_CHANGED:
+      return ErrorCode::kInputChanged;
+    case TaskFailure::INPUT_UNREADABLE:
+      return ErrorCode::kInputUnreadable;
+    case TaskFailure::INPUT_MALFORMED:
+      return ErrorCode::kInputMalformed;
+    case TaskFailure::OUTPUT_UNWRITABLE:
+      return ErrorCode::kOutputUnwritable;
+    case TaskFailure::SCRATCH_FULL:
+      return ErrorCode::kScratchExhausted;
+    case TaskFailure::SCRATCH_FAILED:
+      return ErrorCode::kScratchFailed;
+    default:
+      return ErrorCode::kTaskFailed;
+  }
+}
+
+}  // namespace
+
 const char* get_code_name(ErrorCode code) {
   switch (code) {
     case ErrorCode::kCommitUnknown:
@@ -40,29 +63,6 @@ const char* get_code_name(ErrorCode code) {
   }
   __builtin_unreachable();
 }
-
-ErrorCode get_error_code(TaskFailure::Cause cause) {
-  switch (cause) {
-    case TaskFailure::STORAGE_UNAVAILABLE:
-      return ErrorCode::kStorageUnavailable;
-    case TaskFailure::INPUT_CHANGED:
-      return ErrorCode::kInputChanged;
-    case TaskFailure::INPUT_UNREADABLE:
-      return ErrorCode::kInputUnreadable;
-    case TaskFailure::INPUT_MALFORMED:
-      return ErrorCode::kInputMalformed;
-    case TaskFailure::OUTPUT_UNWRITABLE:
-      return ErrorCode::kOutputUnwritable;
-    case TaskFailure::SCRATCH_FULL:
-      return ErrorCode::kScratchExhausted;
-    case TaskFailure::SCRATCH_FAILED:
-      return ErrorCode::kScratchFailed;
-    default:
-      return ErrorCode::kTaskFailed;
-  }
-}
-
-}  // namespace
 
 bool has_code(const JobError& error, ErrorCode code) { return error.code() == get_code_name(code); }
 

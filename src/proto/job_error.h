@@ -29,6 +29,7 @@ enum class ErrorCode {
   kVerificationFailed,
 };
 
+const char* get_code_name(ErrorCode code);
 bool has_code(const JobError& error, ErrorCode code);
 
 JobError create_job_error(ErrorCode code, std::string message, std::string path = {});

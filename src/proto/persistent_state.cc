@@ -63,8 +63,22 @@ void apply_state_change(const StateChange& change, JobRecord& job) {
   if (change.state() == SUCCEEDED || change.state() == CANCELLED) release_job(job);
 }
 
+// Covers what decides which records a successful job publishes, and in which format.
+uint64_t hash_request(const JobRequest& request) {
+  JobRequest identity;
+  *identity.mutable_input_urls() = request.input_urls();
+  *identity.mutable_input_options() = request.input_options();
+  identity.set_compression(request.compression());
+  identity.set_allow_empty(request.allow_empty());
+  if (request.has_expected_record_count()) {
+    identity.set_expected_record_count(request.expected_record_count());
+  }
+  const std::string bytes = identity.SerializeAsString();
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
 void apply_request_change(const RequestChange& change, JobRecord& job) {
-  *job.mutable_request() = change.request();
+  replace_request(change.request(), job);
   job.set_deadline_unix_ms(change.deadline_unix_ms());
   if (!change.discards_plan()) return;
   job.clear_plan();
@@ -141,6 +155,7 @@ void apply_accepted_range(const AcceptedRange& range, JobRecord& job) {
 }
 
 void apply_revocation(const RangeRevocation& revocation, JobRecord& job) {
+  if (job.commit_decided()) job.set_publication_index(job.publication_index() + 1);
   job.clear_stored_output_bytes();
   for (const uint32_t index : revocation.range_indexes()) {
     job.mutable_accepted_files()->erase(index);
@@ -208,7 +223,10 @@ void apply_job_change(const LogRecord& record, JobRecord& job) {
       return apply_commit_decision(record.commit_decision(), job);
     case LogRecord::kCommitWithdrawal:
       if (record.commit_withdrawal().clears_committed_urls()) job.clear_committed_url_hashes();
+      job.set_publication_index(job.publication_index() + 1);
       return job.set_commit_decided(false);
+    case LogRecord::kRetainedFiles:
+      return job.mutable_committed_url_hashes()->MergeFrom(record.retained_files().url_hashes());
     case LogRecord::kRelease:
       return release_job(job);
     case LogRecord::kCleanedUp:
@@ -243,6 +261,12 @@ void update_known_workers(const LogRecord& record, PersistentState& state) {
 }
 
 }  // namespace
+
+void replace_request(const JobRequest& request, JobRecord& job) {
+  const uint64_t hash = hash_request(request);
+  if (hash != hash_request(job.request())) job.set_request_tag(hash);
+  *job.mutable_request() = request;
+}
 
 JobRecord& find_or_add_job(PersistentState& state, std::string_view job_id) {
   if (const JobRecord* job = find_job(state, job_id)) return const_cast<JobRecord&>(*job);

@@ -120,9 +120,13 @@ std::optional<OutputResult> Context::poll_output_operation(
     operation.job.set_state(job.state());
     operation.job.set_staging_url(job.staging_url());
     operation.job.set_phase(job.phase());
-    operation.job.set_commit_decided(job.commit_decided());
+    operation.job.set_publication_index(job.publication_index());
+    if (job.has_commit_decided()) operation.job.set_commit_decided(job.commit_decided());
     *operation.job.mutable_request() = job.request();
     *operation.job.mutable_committed_url_hashes() = job.committed_url_hashes();
+  }
+  if (kind == OutputOperation::Kind::kPrepare && job.has_commit_decided()) {
+    *operation.job.mutable_accepted_files() = job.accepted_files();
   }
   if (kind == OutputOperation::Kind::kListInput) {
     *operation.job.mutable_packed_inputs() = job.packed_inputs();

@@ -67,6 +67,10 @@ class Context {
       std::optional<SteadyTime> listing_expiry_time = {});
   void handle_output_result(const std::string& job_id, OutputResult result);
 
+  // Whether a client has submitted or awaited a job in this epoch.
+  bool has_client() const { return has_client_; }
+  void record_client() { has_client_ = true; }
+
   void set_log_error(const Status& status) { log_error_ = status; }
   bool is_log_blocked() const { return !log_error_.ok(); }
   // Returns why the log or the job's output operation is being retried, if either is.
@@ -93,6 +97,7 @@ class Context {
   std::deque<std::pair<uint64_t, std::function<void()>>> deferred_actions_;
   std::map<std::string, OutputState> output_states_;
   Status log_error_;
+  bool has_client_ = false;
 };
 
 }  // namespace rangesort::scheduler

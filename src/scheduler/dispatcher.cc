@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/memory_layout.h"
+#include "scheduler/jobs/published_job.h"
 
 namespace rangesort::scheduler {
 namespace {
@@ -257,7 +258,10 @@ void Dispatcher::advance_jobs() {
     if (try_suspend_job()) continue;
     execution_->advance_stages();
     if (execution_->is_published()) {
-      end_job(execution_->get_job(), proto::SUCCEEDED);
+      const proto::JobRecord& job = execution_->get_job();
+      const auto published = execution_->get_commit().get_published_job();
+      end_job(job, proto::SUCCEEDED);
+      if (published) log_published_job(context_, job, *published);
     } else if (const std::optional<proto::JobError> error = execution_->get_error()) {
       end_job(execution_->get_job(), proto::FAILED, error);
     } else if (execution_->is_prepared()) {

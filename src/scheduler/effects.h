@@ -61,7 +61,8 @@ struct RaiseEpoch {
 
 // A storage operation on a job's output. Answer with Scheduler::handle_output_result. A job has
 // at most one in flight. Each first reads the output's manifest: if that is this job's, the
-// result is kPublished (after making it durable), and only kCleanUp has more to do.
+// result is kPublished (after making it durable), and only kCleanUp has more to do. Once the job
+// has had a commit decision, its id is not enough: the manifest must list its accepted files.
 struct OutputOperation {
   enum class Kind {
     // Prepare the staging directory. If the job has a commit decision and has since lost a range,
@@ -74,7 +75,8 @@ struct OutputOperation {
   };
   Kind kind;
   // kCheck and kPublish get all but mapped_splits. The others get job_id, state, phase, request,
-  // staging_url, commit_decided and committed_url_hashes; kListInput also packed_inputs and
+  // staging_url, commit_decided, publication_index and committed_url_hashes; kPrepare, after a
+  // decision, also accepted_files; kListInput also packed_inputs and
   // provenance.copies. packed_inputs has the digests for kPublish, and for --exclude-sorted.
   proto::JobRecord job;
   std::optional<SteadyTime> listing_expiry_time;  // For kPublish: that of the preceding kCheck.
@@ -84,11 +86,16 @@ struct OutputResult {
   enum class Manifest { kAbsent, kPublished, kForeign };  // kForeign: other data is in OUTPUT.
   Status status;  // kUnavailable: outcome unknown; the scheduler repeats the operation.
   Manifest manifest = Manifest::kAbsent;
+  std::string foreign_job_id;  // With kForeign, if the other data has a manifest.
+  // With kPublished, if the log lacks the commit: see output::read_published_job.
+  std::optional<proto::JobRecord> published_job;
+  std::vector<uint64_t> retained_url_hashes;    // Set by kPrepare; see proto::RetainedFiles.
   std::vector<uint32_t> damaged_range_indexes;  // Absent, or of another size or version.
   input::InputListing listing;                  // Set by kListInput.
   // Set by kCheck. For the time, see storage::PublishRequest.
   Result<input::InputChanges> input_changes = input::InputChanges();
   std::optional<SteadyTime> listing_expiry_time;
+  Status exclusion_error;  // Set by kCheck, unless the outputs in --exclude-sorted are as pinned.
   bool was_repeated = false;  // Set by the scheduler: an earlier attempt had an unknown outcome.
 };
 

@@ -51,11 +51,9 @@ class Scheduler::Implementation {
     return status;
   }
 
-  void send_job_status(RequestId request_id, const proto::JobRecord& job,
-                       const std::vector<std::string>& notices = {}) {
+  void send_job_status(RequestId request_id, const proto::JobRecord& job) {
     SendReply effect{request_id};
     *effect.reply.add_jobs() = get_job_status(job);
-    effect.reply.mutable_notices()->Add(notices.begin(), notices.end());
     context.add_effect(std::move(effect));
   }
 
@@ -134,12 +132,18 @@ void Scheduler::handle_submission(RequestId request_id, Submission submission) {
       JobAdmission(self.context, self.registry, self.dispatcher).admit_submission(submission);
   if (!job.ok()) return self.context.send_error(request_id, job.status());
   self.dispatcher.apply_priorities();
-  self.context.run_when_durable(
-      [&self, request_id, job_id = (*job)->job_id(), notices = std::move(submission.notices)] {
-        const Result<const proto::JobRecord*> admitted = self.find_durable_job(job_id);
-        if (!admitted.ok()) return self.context.send_error(request_id, admitted.status());
-        self.send_job_status(request_id, **admitted, notices);
-      });
+  self.context.record_client();
+  SendReply effect{request_id};
+  effect.reply.mutable_notices()->Add(submission.notices.begin(), submission.notices.end());
+  effect.reply.set_needs_confirmation(submission.needs_confirmation);
+  self.context.run_when_durable([&self, effect, job_id = (*job)->job_id(),
+                                 output_url = submission.request.output_url()]() mutable {
+    const Result<const proto::JobRecord*> admitted = self.find_durable_job(job_id);
+    if (!admitted.ok()) return self.context.send_error(effect.request_id, admitted.status());
+    // The output may have been moved or copied since the job wrote it.
+    (*effect.reply.add_jobs() = self.get_job_status(**admitted)).set_output(output_url);
+    self.context.add_effect(std::move(effect));
+  });
 }
 
 void Scheduler::handle_request(RequestId request_id, const proto::ClientRequest& request) {
@@ -159,6 +163,7 @@ void Scheduler::handle_request(RequestId request_id, const proto::ClientRequest&
         return true;
       case Request::kWait:
         RS_RETURN_IF_ERROR(self.find_durable_job(request.wait().job_id()).status());
+        self.context.record_client();
         self.waiters[request_id] = {request.wait().job_id(),
                                     self.context.get_now() + Duration(request.wait().timeout_ms())};
         return false;

@@ -110,7 +110,7 @@ def test_added_exclusion_that_refuses_a_file_of_the_job_is_refused(cluster, file
         cluster.run_job(files.get_job())
     result = cluster.run_command("submit", *cluster.get_coordinator_option(), "--json", "--detach",
                                  *get_excluding_job(files).get_options(), expected_status=2)
-    assert ("has changed since output=" if state == "failed" else "other exclusions") in (
+    assert ("has changed since output=" if state != "running" else "other exclusions") in (
         json.loads(result.stdout)["error"]["message"])
 
 
@@ -150,18 +150,12 @@ def test_late_file_is_sorted_or_named_after_an_added_exclusion(cluster, files, s
     check_output(job)
 
 
-@pytest.mark.parametrize("state", ["running", "failed"])
-def test_bad_file_that_is_repaired_during_its_job_is_named_and_sorted_later(cluster, files, state):
+def test_bad_file_that_is_repaired_during_its_job_is_named_and_sorted_later(cluster, files):
     files.truncate_file(1)
     job = files.get_job("--max-bad-files", 1, without=[1])
-    if state == "running":
-        job_id, gate = start_until_seal(cluster, job)
-        files.write_file(1)
-        gate.open()
-    else:
-        fail_with_ranges(cluster, job)
-        files.write_file(1)
-        job_id = cluster.submit_job(job)
+    job_id, gate = start_until_seal(cluster, job)
+    files.write_file(1)
+    gate.open()
     status = cluster.wait_for_job(job_id)
     check_output(job)
     assert status["reduces"]["reruns"] == 0

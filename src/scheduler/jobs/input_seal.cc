@@ -9,6 +9,7 @@
 #include "partition/mapped_input.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
+#include "proto/late_files.h"
 #include "sort/duplicate_files.h"
 #include "storage/outage_detector.h"
 
@@ -27,6 +28,14 @@ bool are_all_listed(const proto::JobRecord& job, std::span<const std::string> ur
   return std::ranges::all_of(inputs.get_files(), [&](const proto::InputFile& file) {
     return listed_urls.contains(file.url());
   });
+}
+
+// A continued job leaves new files out only to keep its ranges. Whether a file of equal size has
+// changed, and costs it those, is known only after the maps.
+bool should_add_late_files(const proto::JobRecord& job, const input::InputListing& listing) {
+  return job.input_change_count() == 0 && !job.ranges().empty() && listing.refusal.ok() &&
+         partition::rank_runs(job).seal_hash != job.seal_hash() &&
+         !proto::find_late_urls(job, listing.files).empty();
 }
 
 proto::JobError create_change_error(const Status& change, std::string_view remark = {}) {
@@ -131,6 +140,11 @@ void InputSeal::handle_listing(input::InputListing listing) {
                                        ? InputDifference::Inodes::kIgnored
                                        : InputDifference::Inodes::kCompared);
   if (!difference.is_empty()) return follow_listing(std::move(listing), difference);
+  if (maps_.get_input_failures().empty() && should_add_late_files(job, listing)) {
+    job_.needs_restart = true;
+    return replace_input(job_.context, job, std::move(listing.files), std::move(listing.provenance),
+                         listing.sorted_urls, /*change_count=*/1);
+  }
   listing = {};  // Lowers the peak memory of confirm_input.
   if (maps_.get_input_failures().empty()) return confirm_input();
   if (const std::vector<proto::BadFile> bad_files = list_bad_files(); !bad_files.empty()) {
@@ -195,8 +209,9 @@ void InputSeal::handle_bad_files(const std::vector<proto::BadFile>& bad_files) {
   }
   omit_files(job_.context, job, [&](const proto::InputFile& file, proto::Provenance& provenance) {
     const auto bad_file = files_by_url.find(file.url());
-    if (bad_file != files_by_url.end()) *provenance.add_bad_files() = *bad_file->second;
-    return bad_file != files_by_url.end();
+    if (bad_file == files_by_url.end()) return false;
+    (*provenance.add_bad_files() = *bad_file->second).set_version(file.version());
+    return true;
   });
   job_.needs_restart = true;
 }

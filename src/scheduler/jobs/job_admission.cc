@@ -1,6 +1,7 @@
 #include "scheduler/jobs/job_admission.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/refusal_reason.h"
@@ -11,6 +12,7 @@
 #include "proto/persistent_state.h"
 #include "proto/pinned_inputs.h"
 #include "scheduler/jobs/input_reconciliation.h"
+#include "scheduler/jobs/published_job.h"
 #include "sort/duplicate_files.h"
 
 namespace rangesort::scheduler {
@@ -29,12 +31,14 @@ bool includes_values(const auto& values, const auto& subset) {
 
 // Exclusions count by their effect: one that is added for an unrelated file changes nothing.
 bool has_same_selection(const proto::JobRecord& job, const Submission& submission) {
-  const auto includes_exclusions = [](const proto::JobRequest& outer,
-                                      const proto::JobRequest& inner) {
+  // A finished job's files are compared themselves. The outputs that it excluded come and go.
+  const bool compares_outputs = job.state() != proto::SUCCEEDED;
+  const auto includes_exclusions = [&](const proto::JobRequest& outer,
+                                       const proto::JobRequest& inner) {
     return includes_values(outer.input_options().exclude_patterns(),
                            inner.input_options().exclude_patterns()) &&
-           includes_values(outer.input_options().excluded_output_urls(),
-                           inner.input_options().excluded_output_urls());
+           (!compares_outputs || includes_values(outer.input_options().excluded_output_urls(),
+                                                 inner.input_options().excluded_output_urls()));
   };
   const bool keeps_exclusions = includes_exclusions(submission.request, job.request());
   if (keeps_exclusions && includes_exclusions(job.request(), submission.request)) return true;
@@ -122,6 +126,37 @@ std::string compare_input(const proto::JobRecord& job, const Submission& submiss
                                : get_message(difference.describe_first(job, submission.provenance));
 }
 
+// Returns the option by which `running` accepts input that `requested` refuses, or an empty string.
+std::string_view find_weaker_check(const proto::JobRequest& running,
+                                   const proto::JobRequest& requested) {
+  const proto::InputOptions& options = requested.input_options();
+  if (running.input_options().max_bad_file_count() > options.max_bad_file_count()) {
+    return "--max-bad-files";
+  }
+  if (!includes_values(options.include_patterns(), running.input_options().include_patterns())) {
+    return "--include";
+  }
+  return running.allow_empty() && !requested.allow_empty() ? "--allow-empty" : "";
+}
+
+// Whether each file that `job` omits is known to be still bad.
+bool has_same_bad_files(const proto::JobRecord& job, std::span<const proto::InputFile> files,
+                        const proto::Provenance& listed_provenance) {
+  std::map<std::string_view, std::string_view> versions;  // Of those that may have been repaired.
+  for (const proto::BadFile& file : job.provenance().bad_files()) {
+    // Access to a file may be restored without a new version.
+    const bool is_malformed =
+        file.code() == proto::get_code_name(proto::ErrorCode::kInputMalformed);
+    versions[file.url()] = is_malformed ? std::string_view(file.version()) : "";
+  }
+  for (const proto::BadFile& file : listed_provenance.bad_files()) versions.erase(file.url());
+  for (const proto::InputFile& file : files) {
+    const auto entry = versions.find(file.url());
+    if (entry != versions.end() && entry->second == file.version()) versions.erase(entry);
+  }
+  return versions.empty();
+}
+
 bool has_same_ranges(const proto::JobRequest& left, const proto::JobRequest& right) {
   return left.range_count() == right.range_count() &&
          left.range_size_bytes() == right.range_size_bytes();
@@ -154,8 +189,10 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
   const proto::JobRequest& request = submission.request;
   const proto::JobRecord* latest = find_latest_job(request.output_url());
   const bool is_in_use = latest != nullptr && !latest->released();
-  if (submission.published_job &&
-      !(is_in_use && latest->job_id() == submission.published_job->job_id())) {
+  if (submission.published_job) {
+    if (is_in_use && latest->job_id() == submission.published_job->job_id()) {
+      settle_published_job(*latest, *submission.published_job);
+    }
     submission.notices.emplace_back("the job had already finished; its output is unchanged");
     add_columns_notice(*submission.published_job, submission);
     return attach_to_published_job(submission);
@@ -169,9 +206,10 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
   const bool is_finishing =
       !job.request().prepare() && (proto::is_unfinished(job.state()) || !job.ranges().empty());
   if (request.prepare() && is_finishing && has_same_format(job, submission)) return &job;
-  const bool accepts_changes = (proto::is_stopped(job.state()) || job.request().prepare()) &&
-                               !(job.commit_decided() && proto::is_sealed(job)) &&
-                               !submission.published_job;
+  // A command that runs its own coordinator finds a job unfinished only after an interruption.
+  const bool accepts_changes =
+      (proto::is_stopped(job.state()) || job.request().prepare() || request.stops_with_client()) &&
+      !(job.commit_decided() && proto::is_sealed(job));
   if (accepts_changes && has_same_format(job, submission)) return continue_job(job, submission);
   // Another record size or framing is the usual fix for malformed input.
   if (accepts_changes && !job.commit_decided() && job.state() == proto::FAILED &&
@@ -184,6 +222,16 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
                     "or other exclusions, header, terminator, compression or --duplicate-files: "
                     "cancel that job or choose another output",
                     request.output_url(), job.job_id());
+}
+
+void JobAdmission::settle_published_job(const proto::JobRecord& job,
+                                        const proto::JobRecord& published) {
+  if (!job.commit_decided()) {
+    dispatcher_.end_job(job, proto::SUCCEEDED);
+    log_published_job(context_, job, published);
+  } else if (proto::is_stopped(job.state())) {
+    dispatcher_.queue_job(job);  // Its commit compares the manifest, and makes it durable.
+  }
 }
 
 Result<const proto::JobRecord*> JobAdmission::replace_job(const proto::JobRecord& job,
@@ -207,12 +255,15 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   proto::JobRequest request = submission.request;
   const InputDifference difference(job, *files);
   // New files would cost a job its ranges, so they are late unless it loses those anyway.
-  const bool keeps_files = !job.ranges().empty() && can_keep_files(job, difference) &&
-                           serialize_selection(request) == serialize_selection(job.request()) &&
-                           is_same_job(job, submission) &&
-                           compare_record_count(job, request).empty() &&
-                           job.provenance().bad_files().size() <=
-                               static_cast<int64_t>(request.input_options().max_bad_file_count());
+  const bool takes_new_files = job.accepted_files().empty() && submission.inputs.ok() &&
+                               !proto::find_late_urls(job, *files).empty();
+  const bool keeps_files =
+      !job.ranges().empty() && !takes_new_files && can_keep_files(job, difference) &&
+      has_same_bad_files(job, *files, submission.provenance) &&
+      serialize_selection(request) == serialize_selection(job.request()) &&
+      is_same_job(job, submission) && compare_record_count(job, request).empty() &&
+      job.provenance().bad_files().size() <=
+          static_cast<int64_t>(request.input_options().max_bad_file_count());
   if (keeps_files) {
     add_ranges_notice(job, submission);
     request.set_range_count(job.request().range_count());
@@ -228,14 +279,15 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   const bool is_running = job.state() == proto::RUNNING;
   if (!is_running) dispatcher_.queue_job(job);
   update_request(job, std::move(request), deadline_unix_ms, discards_plan);
+  const bool is_unchanged = keeps_files && difference.is_empty() && proto::is_sealed(job);
   if (!keeps_files) {
     replace_input(context_, job, *std::move(submission.inputs), std::move(submission.provenance),
                   submission.sorted_urls, /*change_count=*/0);
-  } else if (!difference.is_empty() || !proto::is_sealed(job)) {
+  } else if (!is_unchanged) {
     update_versions(context_, job, difference, /*change_count=*/0);
   }
   if (keeps_files) update_late_files(job, job, submission);
-  if (is_running) dispatcher_.restart_execution();
+  if (is_running && !is_unchanged) dispatcher_.restart_execution();
   return &job;
 }
 
@@ -256,11 +308,19 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_job(const proto::JobReco
     return make_error(StatusCode::kInvalidArgument, "job_id={} already writes output={}, and {}",
                       job.job_id(), request.output_url(), change);
   }
+  if (const std::string_view option = find_weaker_check(job.request(), request); !option.empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} is in use by job_id={}, which accepts more input because of its "
+                      "{}: pass the same, or cancel that job",
+                      request.output_url(), job.job_id(), option);
+  }
   add_ranges_notice(job, submission);
   add_columns_notice(job, submission);
   update_late_files(job, job, submission);
   // A running job's deadline stays: repeating `--deadline 4h` would postpone it each time.
   const bool is_stopped = proto::is_stopped(job.state());
+  submission.needs_confirmation =
+      (is_stopped || request.stops_with_client()) && !compare_input(job, submission).empty();
   const int64_t deadline_unix_ms = is_stopped || job.deadline_unix_ms() == 0
                                        ? request.deadline_unix_ms()
                                        : job.deadline_unix_ms();
@@ -303,6 +363,7 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
   }
   const proto::JobRecord* job = proto::find_job(context_.get_state(), published.job_id());
   if (job != nullptr && !job->released()) {
+    if (job->request().output_url() == output_url) return job;
     return make_error(StatusCode::kInvalidArgument,
                       "output={} holds the result of job_id={}, which is still open for output={}: "
                       "move it back there and submit that job again",
@@ -314,15 +375,7 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
       *record.mutable_request() = submission.request;
       record.set_staging_url(submission.published_staging_url);
     }
-    record.set_input_bytes(published.input_bytes());
-    record.set_stored_input_bytes(published.stored_input_bytes());
-    record.set_submit_unix_ms(published.submit_unix_ms());
-    record.set_end_unix_ms(published.end_unix_ms());
-    record.set_state(proto::SUCCEEDED);
-    record.set_phase(proto::DONE);
-    proto::release_job(record);
-    record.set_stored_output_bytes(proto::sum_stored_output_bytes(published));
-    job = &registry_.create_job(std::move(record));
+    job = &registry_.create_job(merge_published_job(std::move(record), published));
     registry_.release_job(*job);
   }
   if (is_compared) update_late_files(*job, published, submission);
@@ -363,8 +416,16 @@ void JobAdmission::update_late_files(const proto::JobRecord& job, const proto::J
   if (files == nullptr || !submission.is_listing_complete || is_committing) return;
   proto::LogRecord record;
   proto::LateFiles& update = *record.mutable_late_files();
-  for (const std::string_view url : proto::find_late_urls(pinned, *files)) {
-    update.add_late_files(url.data(), url.size());
+  // The listing leaves out the bad files that the request allows, but no output holds them either.
+  std::vector<proto::InputFile> bad_files;
+  for (const proto::BadFile& file : submission.provenance.bad_files()) {
+    bad_files.emplace_back().set_url(file.url());
+  }
+  for (std::string& url : proto::find_late_urls(pinned, *files))
+    update.add_late_files(std::move(url));
+  if (!bad_files.empty()) {
+    for (std::string& url : proto::find_late_urls(pinned, bad_files))
+      update.add_late_files(std::move(url));
   }
   if (compare_input(pinned, submission).empty()) {
     update.set_input_warning(submission.input_warning);

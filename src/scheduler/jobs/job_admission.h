@@ -20,6 +20,8 @@ class JobAdmission {
 
  private:
   const proto::JobRecord* find_latest_job(const std::string& output_url) const;
+  // Lets an open job end whose manifest a submission has found.
+  void settle_published_job(const proto::JobRecord& job, const proto::JobRecord& published);
   Result<const proto::JobRecord*> attach_to_published_job(const Submission& submission);
   // Keeps the job's input and request. A stopped job resumes.
   Result<const proto::JobRecord*> attach_to_job(const proto::JobRecord& job,

@@ -37,6 +37,7 @@ class JobExecution {
   const proto::JobRecord& get_job() const { return job_.job; }
   const JobStatistics& get_statistics() const { return job_.statistics; }
   bool is_published() const { return commit_.get_state() == OutputCommit::State::kPublished; }
+  const OutputCommit& get_commit() const { return commit_; }
   bool is_prepared() const { return seal_ && seal_->is_prepared(); }
   // Whether this execution must be replaced by a new one.
   bool needs_restart() const { return job_.needs_restart; }

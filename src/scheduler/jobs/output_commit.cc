@@ -71,7 +71,12 @@ std::vector<uint32_t> OutputCommit::advance() {
       withdraw_commit(/*clears_committed_urls=*/false);
     }
   }
-  if (state_ == State::kStaging && job.phase() == proto::COMMIT) state_ = State::kChecking;
+  // The command that resumes an interrupted `sort` may bring other input.
+  const bool awaits_command =
+      job.request().stops_with_client() && !job.commit_decided() && !context.has_client();
+  if (state_ == State::kStaging && job.phase() == proto::COMMIT && !awaits_command) {
+    state_ = State::kChecking;
+  }
   if (comparison_) {
     comparison_->find_tasks()->assign_tasks();
     if (comparison_->is_finished()) decide_commit(*comparison_);
@@ -104,13 +109,27 @@ void OutputCommit::handle_reduce_failure() {
 bool OutputCommit::handle_result(const OutputResult& result) {
   if (result.manifest == OutputResult::Manifest::kPublished && result.status.ok()) {
     state_ = State::kPublished;
+    published_job_ = result.published_job;
   } else if (result.manifest == OutputResult::Manifest::kForeign) {
     const std::string& url = job_.job.request().output_url();
     job_.error = proto::create_job_error(
         proto::ErrorCode::kOutputExists,
-        fmt::format("output={} holds data that this job did not write", url), url);
-    // The job may have been published, and its manifest moved, before the other data arrived.
-    if (job_.job.commit_decided()) withdraw_commit(/*clears_committed_urls=*/false);
+        result.foreign_job_id == job_.job.job_id()
+            ? fmt::format("output={} holds the manifest of another commit of this job, which lists "
+                          "other or absent ranges: delete the manifest, or on POSIX the output",
+                          url)
+            : fmt::format("output={} holds data that this job did not write", url),
+        url);
+    // Only a manifest stops an earlier publisher: a user will just remove any other file. The job
+    // may have been published, and its manifest moved, before the other one arrived.
+    if (job_.job.commit_decided() && !result.foreign_job_id.empty()) {
+      withdraw_commit(/*clears_committed_urls=*/false);
+    }
+  } else if (!result.retained_url_hashes.empty()) {
+    proto::LogRecord record;
+    record.mutable_retained_files()->mutable_url_hashes()->Add(result.retained_url_hashes.begin(),
+                                                               result.retained_url_hashes.end());
+    job_.context.update_job(job_.job, std::move(record));
   } else if (!result.status.ok()) {
     job_.error = proto::convert_to_job_error(proto::ErrorCode::kOutputUnwritable, result.status);
   }
@@ -124,6 +143,17 @@ void OutputCommit::handle_check(const OutputResult& check) {
     job_.error = proto::create_job_error(proto::ErrorCode::kVerificationFailed,
                                          *std::move(difference), job_.job.request().output_url());
     return job_.error->set_retryable(false);
+  }
+  if (!check.exclusion_error.ok()) {
+    job_.error = proto::create_job_error(
+        proto::ErrorCode::kInputChanged,
+        fmt::format("--exclude-sorted has changed since the job was submitted: {}; cancel the job "
+                    "if its files were sorted again or withdrawn, or else repeat its command",
+                    get_message(check.exclusion_error)),
+        get_attached_path(check.exclusion_error));
+    // No repetition could publish this decision, and the job could never be cancelled.
+    if (job_.job.commit_decided()) withdraw_commit(/*clears_committed_urls=*/false);
+    return;
   }
   // The seal has confirmed the input, so this listing only informs the user.
   late_files_.Clear();
@@ -157,7 +187,8 @@ void OutputCommit::decide_commit(const VersionComparison& comparison) {
   state_ = State::kDeciding;
 }
 
-// Lets the job be cancelled, be replaced or expire. Requires: no publication can still succeed.
+// Lets the job be cancelled, be replaced or expire. Requires: no publication can still succeed,
+// or the job itself can never publish its decision.
 void OutputCommit::withdraw_commit(bool clears_committed_urls) {
   proto::LogRecord record;
   record.mutable_commit_withdrawal()->set_clears_committed_urls(clears_committed_urls);

@@ -29,6 +29,8 @@ class OutputCommit {
   explicit OutputCommit(ExecutionContext& job);
 
   State get_state() const { return state_; }
+  // In kPublished, the manifest's description of a job whose log lacks the commit.
+  const std::optional<proto::JobRecord>& get_published_job() const { return published_job_; }
   Stage* find_comparison() { return comparison_ ? &*comparison_ : nullptr; }
   // Makes every transition that is possible now. Returns the ranges whose files it revoked.
   std::vector<uint32_t> advance();
@@ -50,6 +52,7 @@ class OutputCommit {
   bool is_only_publisher_ = false;
   // False if files of an earlier commit record may have been published.
   bool is_only_decision_ = false;
+  std::optional<proto::JobRecord> published_job_;
   proto::LateFiles late_files_;  // Of the last check.
   std::optional<VersionComparison> comparison_;
   std::optional<SteadyTime> listing_expiry_time_;  // Of the last check.

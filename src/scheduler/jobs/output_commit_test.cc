@@ -281,10 +281,19 @@ TEST_F(OutputCommitTest, CleanupKeepsTheFilesOfEveryDecision) {
 TEST_F(OutputCommitTest, ForeignDataAfterATakeoverKeepsTheDecidedFiles) {
   run_to_publication();
   start_epoch();
-  answer_operation(Kind::kPrepare, {.manifest = Manifest::kForeign});
+  answer_operation(Kind::kPrepare, {.manifest = Manifest::kForeign, .foreign_job_id = "other"});
   EXPECT_EQ(get_job().error().code(), "output_exists");
   EXPECT_TRUE(try_cancel_job());
   EXPECT_EQ(get_job().committed_url_hashes_size(), 2);
+}
+
+// The first leader can still publish once that data is removed.
+TEST_F(OutputCommitTest, ForeignDataWithoutAManifestKeepsTheDecision) {
+  run_to_publication();
+  start_epoch();
+  answer_operation(Kind::kPrepare, {.manifest = Manifest::kForeign});
+  EXPECT_EQ(get_job().error().code(), "commit_unknown");
+  EXPECT_FALSE(try_cancel_job());
 }
 
 }  // namespace

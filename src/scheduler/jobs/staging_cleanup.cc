@@ -1,6 +1,7 @@
 #include "scheduler/jobs/staging_cleanup.h"
 
 #include "proto/persistent_state.h"
+#include "scheduler/jobs/published_job.h"
 
 namespace rangesort::scheduler {
 
@@ -54,6 +55,7 @@ bool StagingCleanup::continue_cleanup(const proto::JobRecord& job, Cleanup& clea
   }
   if (result->manifest == OutputResult::Manifest::kPublished && job.state() != proto::SUCCEEDED) {
     handle_published_(job);
+    if (result->published_job) log_published_job(context_, job, *result->published_job);
   }
   proto::LogRecord record;
   record.set_cleaned_up(true);

@@ -1,0 +1,40 @@
+# Bug 15: a late job publishes after its night was sorted again
+
+State: fixed
+
+Found by the model tester "leads" (find 2), on 2b3457f.
+
+## Symptom
+
+A night's outputs were deleted and sorted again while its late job was sealed, either running or in
+a backup. That job then published, so its records were in two outputs, or came back after their
+withdrawal.
+
+## Cause
+
+After the seal, nothing depended on the outputs in `--exclude-sorted`.
+
+## Fix
+
+A submission records the job id of each output that it excludes. The commit reads those manifests
+last, and fails with `input_changed` if one is absent or another job's. It also fails if its listing
+shows that an excluded output, such as a new `OUTPUT-late-N`, now holds one of the job's files. A
+repeated command takes the present outputs, and keeps the ranges if the job's files are still
+unsorted.
+
+The listing alone would not do: a night that is sorted again without a withdrawn file shows no
+overlap. Commit times would depend on clocks. A decided commit is withdrawn in this case, since no
+repetition could publish it.
+
+## Cost
+
+One more read of each named manifest at the submission, and one at the commit. Deleting an excluded
+output now fails a job until its commit, as it already did until its seal. The request gains an
+optional field.
+
+## Tests
+
+`test_late_job_fails_once_its_night_is_superseded` and
+`test_late_job_fails_if_another_late_output_has_taken_its_file`: the job succeeded before the fix.
+`test_late_job_keeps_its_ranges_if_the_new_night_lacks_its_files` covers the recovery. The original
+script passes in its three forms.

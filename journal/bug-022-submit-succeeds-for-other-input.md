@@ -1,0 +1,32 @@
+# Bug 22: a waiting `submit` exits 0 for another command's input
+
+State: fixed
+
+Found by the model tester "coordinator" (find 13), on 2b3457f.
+
+## Symptom
+
+A `submit` missed its job's failure. Another command continued the job with other input, and the
+first one exited 0.
+
+## Cause
+
+A continued job keeps its id for any input, and the client watched only the id.
+
+## Fix
+
+The job's record and status have a tag that changes with its input URLs, input options, compression
+or limits. A waiting command exits 1 once the tag changes: its own job has failed. `--prepare` is
+exempt, since it is meant to be continued. The same command from elsewhere leaves the tag as it is.
+
+Rejected: submitting again to compare. That accepts an output that omits files under another
+command's `--max-bad-files`.
+
+## Cost
+
+An optional field in the state and in the protocol.
+
+## Tests
+
+`test_waiting_submit_succeeds_only_for_its_own_request`: exit 0 in all cases before the fix. The
+original script passes.

@@ -1,0 +1,186 @@
+"""Exit status 0 means that the output at the command's URL answers that command."""
+
+import json
+import signal
+
+import pytest
+
+from support.checker import check_output
+from support.depot_files import DepotFiles
+from support.gated_job import GatedJob, run_to_full_output
+from support.inputs import InputTree
+from support.process import wait_until
+from support.records import create_job, make_records
+from support.storage import MinioServer, S3Storage
+
+
+def get_sort_arguments(job):
+    return ["sort", *job.get_options(), "--workers", 1, "--memory", job.storage.worker_memory,
+            "--json"]
+
+
+def start_blocked_sort(cluster, job, point):
+    gate = cluster.create_gate()
+    process = cluster.start_process(*get_sort_arguments(job), faults=gate.make_rule(point))
+    wait_until(lambda: any(f"fault injected point={point}" in path.read_text()
+                           for path in cluster.directory.parent.glob("*/.rangesort-*/logs/*")),
+               f"the sort reaches point={point}")
+    return process, gate
+
+
+@pytest.mark.parametrize("point", ["reduce.start", "coordinator.late_files"])
+@pytest.mark.parametrize("change", ["deleted", "replaced"])
+def test_interrupted_sort_resumes_on_the_present_input(cluster, change, point):
+    tree = InputTree(cluster)
+    paths = ["input/a.dat", "input/b.dat"]
+    tree.write_files(*paths)
+    process, gate = start_blocked_sort(cluster, tree.create_job(["input"]), point)
+    process.send_signal(signal.SIGINT)
+    assert process.wait_for_exit() == 3
+    gate.open()
+    if change == "deleted":
+        cluster.storage.delete_file(paths.pop())
+    else:
+        tree.write_files(paths[1])
+    job = tree.create_job(["input"], paths=paths)
+    # The resumed job has the time to publish before its coordinator admits the command.
+    result = cluster.run_command(*get_sort_arguments(job), expected_status=None, environment={
+        "RANGESORT_FAULTS": "coordinator.after_inspection=sleep:500"})
+    check_output(job)
+    assert result.returncode == 0
+    assert json.loads(result.stdout)["removed_sources"] == (
+        [tree.get_url("input/b.dat")] if change == "deleted" else [])
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_sorts_to_one_url_on_two_stores_are_separate(cluster, storage, tmp_path):
+    (tmp_path / "minio").mkdir()
+    other_storage = S3Storage(cluster.enter_context(MinioServer(tmp_path / "minio")).start())
+    other_storage.bucket = storage.bucket
+    other_storage.client.create_bucket(Bucket=storage.bucket)
+    job = create_job(storage, make_records(1000))
+    other_job = create_job(other_storage, make_records(1000))
+    first, gate = start_blocked_sort(cluster, job, "reduce.start")
+    cluster.environment = {**cluster.environment, **other_storage.environment}
+    second = cluster.start_process(*get_sort_arguments(other_job))
+    wait_until(lambda: not second.is_running() or "attached" in second.read_log(),
+               "the second sort ends or attaches")
+    gate.open()
+    assert (first.wait_for_exit(), second.wait_for_exit()) == (0, 0)
+    assert other_storage.list_files("output") != []
+    check_output(job)
+    check_output(other_job)
+    assert "attached" not in second.read_log()
+
+
+@pytest.mark.parametrize("change", ["none", "input", "max_bad_files"])
+def test_waiting_submit_succeeds_only_for_its_own_request(cluster, change):
+    tree = InputTree(cluster)
+    tree.write_files("monday/a.dat", "monday/b.dat.gz", "tuesday/a.dat", record_count=5000)
+    content = cluster.storage.read_file("monday/b.dat.gz")
+    cluster.storage.write_file("monday/b.dat.gz", content[:-7])
+    job = tree.create_job(["monday"])
+    coordinator = cluster.start_coordinator()
+    client = cluster.start_process("submit", *cluster.get_coordinator_option(), *job.get_options())
+    client.wait_for_log("no worker is available")
+    client.pause()
+    coordinator.restart()  # No reply to the client's last request can show the failure.
+    [status] = cluster.run_client("status")["jobs"]
+    cluster.start(1)
+    cluster.wait_for_job(status["job_id"], expected_status=1)
+    if change == "none":
+        cluster.storage.write_file("monday/b.dat.gz", content)
+    cluster.run_job({"none": job, "input": tree.create_job(["tuesday"]),
+                     "max_bad_files": job.replace(options=("--max-bad-files", 1))}[change])
+    client.resume()
+    assert client.wait_for_exit() == (0 if change == "none" else 1)
+    assert ("another command" in client.read_log()) == (change != "none")
+
+
+@pytest.mark.parametrize("options", [("--max-bad-files", 1), ("--include", "*.dat"),
+                                     ("--allow-empty",)], ids=lambda options: options[0])
+def test_command_does_not_attach_to_a_job_that_accepts_more(cluster, options):
+    cluster.start_coordinator()
+    job = create_job(cluster.storage, make_records(100))
+    job_id = cluster.submit_job(job.replace(options=options))
+    error = cluster.run_client("submit", "--detach", *job.get_options(), expected_status=2)["error"]
+    assert job_id in error["message"] and options[0] in error["message"]
+    assert cluster.submit_job(job.replace(options=options)) == job_id
+
+    cluster.run_client("cancel", job_id)
+    assert cluster.submit_job(job) == cluster.submit_job(job.replace(options=options))
+
+
+@pytest.mark.parametrize("name", ["truncated.dat", "upload.dat.part"])
+def test_repeated_command_keeps_a_late_bad_file_in_the_status(cluster, storage, name):
+    storage.write_file("input/omitted.dat", b"x" * 150)
+    gated_job = GatedJob(cluster, job=create_job(storage, make_records(1000), "--ranges", 8,
+                                                 "--max-bad-files", 2))
+    gated_job.add_workers(1)
+    gated_job.run_to_gate()
+    storage.write_file(f"input/{name}", make_records(10, seed=7).tobytes()[:-7])
+    expected_urls = [storage.get_url(f"input/{name}")]
+    assert gated_job.run_to_success()["late_files"] == expected_urls
+    assert cluster.run_job(gated_job.job)["late_files"] == expected_urls
+
+
+def test_command_for_a_moved_output_reports_its_own_url(cluster, storage):
+    cluster.start(1)
+    job = create_job(storage, make_records(100))
+    job_id = cluster.run_job(job)["job_id"]
+    (storage.root / "output").rename(storage.root / "moved")
+    cluster.run_job(create_job(storage, make_records(100, seed=7), directory="other"))
+    status = cluster.run_job(job.replace(output="moved"))
+    assert (status["job_id"], status["output"]) == (job_id, storage.get_url("moved"))
+
+
+@pytest.mark.parametrize("cause", ["corrected", "no_ranges"])
+def test_continued_job_that_keeps_no_range_takes_a_new_file(cluster, cause):
+    files = DepotFiles(cluster, "raw.dat", file_count=2)
+    if cause == "corrected":
+        run_to_full_output(cluster, files.get_job())
+        files.write_file(1, make_records(len(files.records[1]), seed=99))
+    else:
+        cluster.start(1, faults="output.create=enospc")
+        assert cluster.run_job(files.get_job(), expected_status=1)["phase"] == "reduce"
+    cluster.workers[0].restart()
+    files.write_file(2)
+    assert cluster.run_job(files.get_job())["late_files"] == []
+    check_output(files.get_job())
+
+
+@pytest.mark.parametrize("name", ["raw.dat", "gzip.gz"])
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_continued_job_sorts_a_repaired_file(cluster, name, is_repaired):
+    """If the file is still bad, the job keeps its ranges, and a new file is late."""
+    files = DepotFiles(cluster, name, file_count=3)
+    files.truncate_file(1)
+    run_to_full_output(cluster, files.get_job("--max-bad-files", 1))
+    cluster.workers[0].restart()
+    if is_repaired:
+        files.write_file(1)
+    files.write_file(3)
+    job = files.get_job("--max-bad-files", 1, without=[] if is_repaired else [1, 3])
+    status = cluster.run_job(job)
+    assert len(status["omitted_files"]) == len(status["late_files"]) == (0 if is_repaired else 1)
+    check_output(job)
+
+
+@pytest.mark.parametrize("change", ["exclusion_deleted", "exclusion_added"])
+def test_exclusion_of_other_outputs_is_no_part_of_a_published_job(cluster, storage, change):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("monday/a.dat", "tuesday/a.dat", "tuesday/b.dat")
+    tree.sort(["monday"], "neighbor", ["monday/a.dat"])
+    exclusion = ("--exclude-sorted", tree.get_url("neighbor"))
+    job = tree.sort(["tuesday"], "output", ["tuesday/a.dat", "tuesday/b.dat"],
+                    exclusion if change == "exclusion_deleted" else ())
+    tree.write_files("tuesday/late.dat")
+    if change == "exclusion_deleted":
+        storage.delete_directory("neighbor")
+        status = cluster.run_job(job.replace(options=()))
+        assert status["late_files"] == [tree.get_url("tuesday/late.dat")]
+    else:
+        storage.delete_file("tuesday/b.dat")
+        error = cluster.run_job(job.replace(options=exclusion), expected_status=2)["error"]
+        assert error["reason"] == "input_changed"

@@ -1,0 +1,111 @@
+"""A state backup that precedes a job's publication. The manifest, not the backup, is the truth."""
+
+import shutil
+
+import pytest
+
+from support.checker import check_output, get_output_versions, read_manifest
+from support.process import wait_until
+from support.records import create_job, make_records
+
+REPORTED_NAMES = ("state", "input_bytes", "omitted_files", "late_files", "input_warning")
+
+
+@pytest.fixture
+def coordinator(cluster):
+    cluster.state_url = cluster.directory / "state"
+    return cluster.start_coordinator()
+
+
+def back_up_state(cluster, coordinator):
+    coordinator.kill()
+    shutil.copytree(cluster.state_url, cluster.directory / "backup")
+    coordinator.start()
+
+
+def restore_state(cluster, coordinator, *options):
+    coordinator.kill()
+    shutil.rmtree(cluster.state_url)
+    shutil.copytree(cluster.directory / "backup", cluster.state_url)
+    coordinator.command += options
+    coordinator.start()
+
+
+def select_report(status):
+    return {name: status[name] for name in REPORTED_NAMES}
+
+
+def publish_after_backup(cluster, coordinator, state="prepared"):
+    """The backup's job knows one of four files. Returns the job and its final status."""
+    storage = cluster.storage
+    records = make_records(4000)
+    job = create_job(storage, records[:1000], "--max-bad-files", 1, "--ranges", 4, file_count=1)
+    job_id = cluster.run_client("submit", "--detach", "--prepare", *job.get_options())["job_id"]
+    if state == "running":
+        back_up_state(cluster, coordinator)
+    cluster.start(1)
+    wait_until(lambda: cluster.get_status(job_id)["state"] == "prepared", "the job is prepared")
+    if state == "prepared":
+        back_up_state(cluster, coordinator)
+    storage.write_file("input/second.dat", records[1000:].tobytes())
+    storage.write_file("input/truncated.dat", make_records(10, seed=7).tobytes()[:-7])
+    job = job.replace(records=records)
+    status = cluster.run_job(job)
+    assert len(status["omitted_files"]) == 1
+    return job, status
+
+
+@pytest.mark.all_storages
+def test_repeated_command_is_answered_from_the_manifest(cluster, coordinator):
+    job, published = publish_after_backup(cluster, coordinator)
+    restore_state(cluster, coordinator)
+    status = cluster.run_client("submit", *job.get_options(), "--expect-records", len(job.records))
+    assert select_report(status) == select_report(published)
+    check_output(job)
+
+
+def test_repeated_command_refuses_other_content(cluster, coordinator):
+    job, published = publish_after_backup(cluster, coordinator)
+    restore_state(cluster, coordinator)
+    cluster.storage.write_file("input/scans-000000.dat", make_records(1000, seed=9).tobytes())
+    assert cluster.run_job(job, expected_status=2)["error"]["reason"] == "input_changed"
+    assert select_report(cluster.get_status(published["job_id"])) == select_report(published)
+
+
+@pytest.mark.parametrize("state", ["running", "prepared"])
+def test_job_that_finds_its_manifest_reports_its_lists(cluster, coordinator, state):
+    """The running job finds it when it starts, and the prepared one when it expires."""
+    _, published = publish_after_backup(cluster, coordinator, state)
+    restore_state(cluster, coordinator, "--retain-failed", "1s")
+    job_id = published["job_id"]
+    wait_until(lambda: cluster.get_status(job_id)["cleaned_up"], "the job is cleaned up")
+    assert select_report(cluster.get_status(job_id)) == select_report(published)
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+@pytest.mark.parametrize("action", ["cancel", "repeat"])
+@pytest.mark.parametrize("state", ["prepared", "rejected"])
+def test_files_of_a_moved_manifest_are_kept(cluster, storage, coordinator, state, action):
+    if state == "prepared":
+        job, _ = publish_after_backup(cluster, coordinator)
+    else:
+        job = create_job(storage, make_records(1000), "--ranges", 4)
+        coordinator.restart("publish.manifest=enospc")
+        cluster.start(1)
+        assert cluster.run_job(job, expected_status=1)["error"]["code"] == "output_unwritable"
+        back_up_state(cluster, coordinator)
+        cluster.run_job(job)
+    job_id = read_manifest(job)["job_id"]
+    manifest = storage.read_file("output/_manifest.json")
+    storage.delete_file("output/_manifest.json")
+    versions = get_output_versions(job)
+    restore_state(cluster, coordinator)
+    if action == "cancel":
+        assert cluster.run_client("cancel", job_id)["cleaned_up"]
+    else:
+        assert cluster.run_job(job)["cleaned_up"]
+        check_output(job, is_cleaned_up=False)
+    assert versions.items() <= get_output_versions(job).items()
+    assert not any(path.endswith(".unfinished") for path in storage.list_files("output"))
+    storage.write_file("output/_manifest.json", manifest)
+    cluster.run_command("verify", storage.get_url("output"), "--output-only")

@@ -1,0 +1,119 @@
+"""A commit that is overtaken: by a change of its own job, or of the outputs that it excludes."""
+
+import pytest
+
+from support.checker import check_no_output, check_output
+from support.gated_job import GatedJob
+from support.records import Job, create_job, make_records
+
+
+def pause_leader_in_publication(cluster, job, point):
+    """Returns the leader, paused at `point`, and the job's id. No worker is left."""
+    cluster.reserve_standby_address()
+    leader = cluster.start_coordinator(faults=f"{point}=stop@1,publish.done=sleep:0")
+    [worker] = cluster.start(1)
+    job_id = cluster.submit_job(job)
+    leader.wait_for_pause()
+    worker.kill()
+    return leader, job_id
+
+
+def resume_publication(leader):
+    leader.resume()
+    leader.wait_for_fault("publish.done")
+
+
+def fail_on_foreign_file(cluster, job):
+    leader, job_id = pause_leader_in_publication(cluster, job, "publish.manifest")
+    cluster.storage.write_file("output/README", b"written by another program")
+    cluster.start_coordinator()
+    error = cluster.wait_for_job(job_id, expected_status=None)["error"]
+    assert "holds data that this job did not write" in error["message"]
+    cluster.storage.delete_file("output/README")
+    return leader, job_id, error
+
+
+@pytest.mark.all_storages
+def test_commit_that_an_old_leader_can_publish_takes_no_other_input(cluster, storage):
+    job = create_job(storage, make_records(1000), file_count=1)
+    leader, job_id, error = fail_on_foreign_file(cluster, job)
+    storage.write_file("input/scans-000000.dat", make_records(1500, seed=7).tobytes())
+    cluster.run_client("submit", "--detach", *job.get_options(), "--expect-records", 1500,
+                       expected_status=2)
+    assert error["code"] == "commit_unknown"
+    cluster.run_client("cancel", job_id, expected_status=1)
+    resume_publication(leader)
+    assert cluster.run_job(job, expected_status=2)["error"]["reason"] == "input_changed"
+    assert cluster.wait_for_job(job_id)["input_bytes"] == job.records.size
+    check_output(job, is_cleaned_up=False)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_repeated_command_publishes_the_decided_commit_and_compares_it(cluster, is_deleted):
+    job = create_job(cluster.storage, make_records(1000))
+    leader, _, _ = fail_on_foreign_file(cluster, job)
+    leader.kill()
+    if is_deleted:
+        cluster.storage.delete_file("input/scans-000001.dat")
+    cluster.start(1)
+    status = cluster.run_job(job, expected_status=1 if is_deleted else 0)
+    assert not is_deleted or status["error"]["reason"] == "input_changed"
+    check_output(job)
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_stale_manifest_that_lists_a_revoked_range_fails_the_job(cluster, storage):
+    job = create_job(storage, make_records(1000), "--ranges", 4)
+    leader, job_id = pause_leader_in_publication(cluster, job, "publish.manifest")
+    storage.delete_file(next(path for path in storage.list_files("output") if "/part-" in path))
+    cluster.start_coordinator()
+    cluster.wait_for_events(job_id, "range_revoked")
+    resume_publication(leader)
+    cluster.start(1)
+    error = cluster.wait_for_job(job_id, expected_status=1)["error"]
+    assert error["code"] == "output_exists" and "another commit of this job" in error["message"]
+
+    storage.delete_file("output/_manifest.json")
+    assert cluster.run_job(job)["reduces"]["reruns"] == 1
+    check_output(job, is_cleaned_up=False)
+
+
+def start_late_job(cluster):
+    """Returns the job of the output `night`, and a gated late job that has sealed its input."""
+    night = create_job(cluster.storage, make_records(1000), output="night")
+    sort_locally(cluster, night)
+    records = make_records(1000, seed=7)
+    cluster.storage.write_file("input/late.dat", records.tobytes())
+    late = GatedJob(cluster, job=Job(
+        cluster.storage, records, output="night-late-1",
+        options=("--ranges", 8, "--exclude-sorted", cluster.storage.get_url("night"))))
+    late.add_workers(1)
+    late.run_to_gate()
+    return night, late
+
+
+def sort_locally(cluster, job):
+    cluster.run_command("sort", "--workers", 1, *job.get_options())
+
+
+@pytest.mark.parametrize("change", ["deleted", "sorted_again", "withdrawn"])
+def test_late_job_fails_once_its_night_is_superseded(cluster, storage, change):
+    night, late = start_late_job(cluster)
+    storage.delete_directory("night")
+    if change == "withdrawn":
+        storage.delete_file("input/late.dat")
+    if change != "deleted":
+        sort_locally(cluster, night)
+    error = late.run_to_failure()
+    assert (error["code"], error["path"]) == ("input_changed", storage.get_url("night"))
+    cluster.run_job(late.job, expected_status=2)
+    cluster.run_client("cancel", late.job_id)
+    check_no_output(late.job)
+
+
+def test_late_job_keeps_its_ranges_if_the_new_night_lacks_its_files(cluster, storage):
+    night, late = start_late_job(cluster)
+    storage.delete_directory("night")
+    sort_locally(cluster, night.replace(options=("--exclude", "late.dat")))
+    late.run_to_failure()
+    late.check_repeated_work(late.resume_to_success())
