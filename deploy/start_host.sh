@@ -66,17 +66,46 @@ else
 fi
 export AWS_ENDPOINT_URL=$scheme://127.0.0.1:9000 AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true
 
+# Usage: has_argument NAME ARGUMENT. Tests the first argument of the process in that service's id
+# file. A killed process that nobody has reaped keeps its id and name, but has no arguments.
+has_argument() {
+  local arguments=()
+  { mapfile -d '' arguments <"/proc/$(cat "$directory/$1.pid")/cmdline" || true; } 2>/dev/null
+  [[ ${arguments[1]-} == "$2" ]]
+}
+
+# Usage: check_service NAME. Fails if the service has exited.
+check_service() {
+  grep -qs '^State:\s*[^Z[:space:]]' "/proc/$(<"$directory/$1.pid")/status" && return
+  echo "service=$1 has exited. $directory/$1.log ends with:" >&2
+  tail -n 3 "$directory/$1.log" >&2
+  exit 1
+}
+
 # Usage: start_service NAME COMMAND... Does nothing if the service is running.
+declare -A log_sizes # Of the services that this run has started, before their start.
 start_service() {
-  local pid_path arguments=()
+  local pid_path
   pid_path=$(realpath "$directory")/$1.pid
-  # After a reboot, the recorded id may be that of another service of the same program. A killed
-  # process that nobody has reaped keeps its id and name, but has no arguments.
-  { mapfile -d '' arguments <"/proc/$(cat "$pid_path")/cmdline" || true; } 2>/dev/null
-  [[ ${arguments[1]-} == "$3" ]] || rm -f "$pid_path"
+  # After a reboot, the recorded id may be that of another service of the same program.
+  if has_argument "$1" "$3"; then return; fi
+  rm -f "$pid_path"
+  log_sizes[$1]=$(stat --format %s "$directory/$1.log" 2>/dev/null || echo 0)
   start-stop-daemon --start --oknodo --quiet --background --make-pidfile --chdir "$PWD" \
     --pidfile "$pid_path" --output "$(realpath "$directory")/$1.log" \
     --name "$2" --startas "$(realpath "$(command -v "$2")")" -- "${@:3}"
+}
+
+# Usage: wait_for_service NAME LOG_TEXT. Workers join only a leader, whose host may start later, so
+# a service that is still running after the timeout counts as started.
+wait_for_service() {
+  local deadline_seconds=$((SECONDS + 30))
+  while [[ -v log_sizes[$1] ]] && ((SECONDS < deadline_seconds)) &&
+    ! grep -aqF "$2" < <(tail -c "+$((${log_sizes[$1]} + 1))" "$directory/$1.log"); do
+    check_service "$1"
+    sleep 0.1
+  done
+  check_service "$1"
 }
 
 create_bucket() {
@@ -99,6 +128,7 @@ MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MI
   start_service store minio --no-compat server --address :9000 --certs-dir "$certificates" \
   "${endpoints[@]}"
 until create_bucket; do
+  check_service store
   if ((SECONDS > 300)); then
     echo "the store is not ready after $SECONDS s: see $directory/store.log" >&2
     exit 1
@@ -110,10 +140,13 @@ if [[ ,$coordinators, == *,"${options[--this-host]}",* ]]; then
   # Every coordinator starts as a standby, so that a rebooted host does not displace the leader.
   start_service coordinator rangesort coordinator --standby --listen 0.0.0.0:7400 \
     --state "s3://${options[--bucket]}/state"
+  wait_for_service coordinator 'coordinator listening'
 fi
 if [[ ${options[--workers]} != 0 ]]; then
   start_service workers rangesort cluster --directory "$directory/workers" \
     --coordinator "${coordinators//,/:7400,}:7400" --workers "${options[--workers]}" \
     --memory "${options[--memory]}" --first-worker-port 7401
+  wait_for_service workers 'cluster ready'
 fi
+for service in "${!log_sizes[@]}"; do check_service "$service"; done
 echo "export AWS_ENDPOINT_URL=$AWS_ENDPOINT_URL${AWS_CA_BUNDLE:+ AWS_CA_BUNDLE=$(printf %q "$AWS_CA_BUNDLE")}"

@@ -105,3 +105,12 @@ def test_workers_start_although_the_coordinator_has_their_former_id(cluster, min
     assert read_pids()["workers"] != pids["coordinator"] == read_pids()["coordinator"]
     wait_until(lambda: (directory / "workers.log").read_text().count("cluster ready") == 2,
                "the new workers join")
+
+
+def test_workers_that_exit_at_once_fail_the_script(cluster, minio_server, capfd):
+    _, start_host = prepare_hosts(cluster, "--memory", "8MiB")
+    with ThreadPoolExecutor() as executor:
+        errors = [start.exception() for start in [executor.submit(start_host, 0),
+                                                  executor.submit(start_host, 1)]]
+    assert [error and error.returncode for error in errors] == [1, 1]
+    assert capfd.readouterr().err.count("below the minimum") == 2
