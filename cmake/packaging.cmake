@@ -4,6 +4,7 @@ install(TARGETS rangesort RUNTIME DESTINATION bin)
 install(PROGRAMS deploy/nightly.sh DESTINATION bin RENAME rangesort-nightly)
 install(FILES deploy/rangesort-coordinator.service deploy/rangesort-worker.service
   deploy/rangesort-nightly.service deploy/rangesort-nightly.timer
+  deploy/rangesort-nightly-dst.service deploy/rangesort-nightly-dst.timer
   deploy/rangesort-prepare.service deploy/rangesort-prepare.timer
   DESTINATION lib/systemd/system)
 install(FILES deploy/sysusers.conf DESTINATION lib/sysusers.d RENAME rangesort.conf)

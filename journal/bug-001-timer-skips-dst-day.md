@@ -16,7 +16,7 @@ GNU `date -d yesterday` subtracts 24 hours, and that day has 23.
 
 Both use `date -d '12:00 yesterday'`. The prepare timer's `today` needs no arithmetic.
 
-Where the clock jumps from 00:00 to 01:00, `systemd-analyze calendar 00:30` shows that systemd skips that day's event. A second event at 01:30 would verify every night twice, and a condition that suppresses it would also suppress the catch-up after a boot. The manual tells those sites to choose a later time, and the next command reports the missed night (bug 2).
+A date without 00:30 is bug 127.
 
 ## Cost
 

@@ -122,7 +122,8 @@ def test_unit_with_the_documented_drop_in_requires_its_mounts(tmp_path, name):
 def test_installed_timers_and_their_services_are_valid(tmp_path):
     install_tarball(tmp_path)
     unit_paths = [tmp_path / f"usr/lib/systemd/system/rangesort-{name}.{kind}"
-                  for name in ("nightly", "prepare") for kind in ("service", "timer")]
+                  for name in ("nightly", "nightly-dst", "prepare")
+                  for kind in ("service", "timer")]
     result = subprocess.run(["systemd-analyze", "verify", "--man=no", *unit_paths], text=True,
                             capture_output=True)
     assert result.returncode == 0 and "rangesort" not in result.stderr, result.stderr
