@@ -29,23 +29,27 @@ fi
 (($# >= 3)) || exit_with_error "$EXIT_USAGE" "$usage"
 coordinator=$1
 input_url=$2
-output_url=${3%/}
+output_url=${3%%+(/|/.)}
 submit_options=(--input "$input_url" "${@:4}")
 max_attempt_count=${RANGESORT_NIGHTLY_ATTEMPTS:-30}
 retry_delay_seconds=${RANGESORT_NIGHTLY_RETRY_SECONDS:-10}
 verification=${RANGESORT_NIGHTLY_VERIFY:-output}
 # Three days cover a file of Friday that is repaired on Monday.
 window_days=${RANGESORT_NIGHTLY_WINDOW_DAYS:-3}
+[[ ! $output_url =~ (^|/)\.\.?$ ]] ||
+  exit_with_error "$EXIT_USAGE" "OUTPUT_URL=$3 must end with the output's name"
 [[ $verification =~ ^(output|full|none)$ ]] ||
   exit_with_error "$EXIT_USAGE" "RANGESORT_NIGHTLY_VERIFY=$verification must be output, full or none"
 [[ $window_days =~ ^(0|[1-9][0-9]*)$ ]] ||
   exit_with_error "$EXIT_USAGE" "RANGESORT_NIGHTLY_WINDOW_DAYS=$window_days must be a number of days"
 
 # The other commands need the options that say how to connect. The jobs after the night's first one
-# omit the options that describe the whole input.
+# omit the options that describe the whole input. Those of other nights also omit `name_options`.
 client_options=(--coordinator "$coordinator")
 wait_options=()
 late_options=()
+name_options=()
+expected_count=
 config_path=/dev/null
 duplicate_policy=
 is_preparing=false
@@ -60,15 +64,33 @@ for ((index = 0; index < ${#submit_options[@]}; ++index)); do
     --config=*) client_options+=("$option") config_path=${option#*=} ;;
     --timeout=*) wait_options+=("$option") ;;
     --duplicate-files=*) duplicate_policy=${option#*=} ;;
-    --expect-records=* | --allow-empty) continue ;;
+    --expect-records=*)
+      expected_count=${option#*=}
+      continue
+      ;;
+    --allow-empty) continue ;;
+    --exclude | --exclude=* | --include | --include=*)
+      name_options+=("$option")
+      while [[ ${submit_options[index + 1]--} != -* ]]; do
+        name_options+=("${submit_options[++index]}")
+      done
+      continue
+      ;;
     --exclude-sorted | --exclude-sorted=*) window_days=0 ;; # The caller chooses the exclusions.
     --prepare) is_preparing=true ;;
   esac
   late_options+=("$option")
 done
-if grep -Eqs '^\s*duplicate[-_]files\s*=\s*.keep' "$config_path"; then
-  duplicate_policy=${duplicate_policy:-keep}
-fi
+late_options+=(--expect-records=any)
+
+# Usage: get_config_word KEY_PATTERN. Prints the start of that key's value, without quotes and `_`.
+get_config_word() {
+  LC_ALL=C sed -nE "s/^(\xef\xbb\xbf)?\s*[\"']?$1[\"']?\s*=\s*[\"'+]*(\w+|.).*/\2/p" \
+    "$config_path" 2>/dev/null | tr -d _ || true
+}
+duplicate_policy=${duplicate_policy:-$(get_config_word 'duplicate[-_]files')}
+expected_count=${expected_count:-$(get_config_word 'expect[-_]records')}
+config_exclusions=$(get_config_word 'exclude[-_]sorted')
 
 # Other nights are those whose URLs differ only in the date. An input without that date may be
 # cumulative, so its files are not excluded. Dates are in UTC, in which each has a midnight.
@@ -263,7 +285,7 @@ submit_job() {
   (($2 == 0 && ${start_indexes[$1]} == 0)) || add_output_urls "$1" "$1"
   add_output_urls $(($1 + 1)) $(($1 + window_days))
   for url in "${urls[@]}"; do exclusions+=(--exclude-sorted "$url"); done
-  if ((${#exclusions[@]} > 0)) && grep -Eqs '^\s*exclude[-_]sorted\s*=' "$config_path"; then
+  if ((${#exclusions[@]} > 0)) && [[ -n $config_exclusions ]]; then
     exit_with_error "$EXIT_USAGE" \
       "config=$config_path: pass --exclude-sorted on the command line, which overrides the file"
   fi
@@ -287,6 +309,7 @@ check_job() {
 }
 
 # Sorts the input into `output_url`, unless that exists. Sets `may_lack_files`.
+is_count_unchecked=false
 sort_first_output() {
   local exit_status=0 hidden_messages=none
   local was_published=$((start_indexes[0] == 0))
@@ -298,16 +321,24 @@ sort_first_output() {
   # A night of copies gets an empty output, which records them. One of empty files is refused.
   if ((window_days > 0)) && has_reason all_sorted; then
     if run_quietly submit --json --coordinator "$coordinator" --output "$output_url" \
-      "${late_options[@]}" --dry-run || ! has_no_records; then
+      "${late_options[@]}" "${name_options[@]}" --dry-run || ! has_no_records; then
       exit_status=0
       submit_job 0 0 "${submit_options[@]}" --allow-empty || exit_status=$?
     fi
+  fi
+  # The count of a repeat may include late files.
+  if [[ $expected_count =~ ^[0-9]+$ ]] && has_reason input_changed; then
+    exit_status=0
+    submit_job 0 0 "${late_options[@]}" "${name_options[@]}" || exit_status=$?
+    ((exit_status != 0)) || is_count_unchecked=true
   fi
   print_reply
 
   may_lack_files=false
   if has_reason input_changed; then
     report_changed_input "output=$output_url holds files that have since been changed or removed"
+  elif has_reason format_changed; then
+    echo "output=$output_url keeps its format; the new options apply to its late files" >&2
   elif ((exit_status != 0)); then
     # That job may publish at any time, and does not exclude a late output of another night.
     if $has_unfinished_job && ((exit_status == EXIT_USAGE)); then exit "$exit_status"; fi
@@ -336,6 +367,39 @@ sort_first_output() {
   start_indexes[0]=0
 }
 
+get_last_output_url() {
+  get_output_url "$1" $((${end_indexes[$1]} - 1))
+}
+
+# Usage: record_name_options URL OPTION... Other nights' commands use the patterns of this night's
+# last output. If they would find a late file that this command excludes, adds an empty output.
+record_name_options() {
+  local hidden_messages=all
+  submit_job 0 "${end_indexes[0]}" "${late_options[@]}" --allow-empty=false --dry-run \
+    --inherit-options "$(get_last_output_url 0)" || true
+  if has_reason all_sorted; then return; fi
+  hidden_messages=none
+  if submit_job 0 "${end_indexes[0]}" "${@:2}" --allow-empty; then
+    check_job "$1"
+    find_outputs 0
+  else
+    report_problem "$?" "output=$1 does not record the exclusions: see the error above"
+  fi
+}
+
+# Compares `expected_count` with the total of the night's outputs.
+check_record_count() {
+  local url urls=() record_count=0
+  add_output_urls 0 0
+  for url in "${urls[@]}"; do
+    if run_quietly ranges --json "$url" && [[ $reply =~ \"record_count\":([0-9]+) ]]; then
+      record_count=$((record_count + BASH_REMATCH[1]))
+    fi
+  done
+  ((record_count == 10#$expected_count)) || report_problem "$EXIT_INCOMPLETE" \
+    "output=$output_url and its late outputs have record_count=$record_count, not $expected_count"
+}
+
 # Usage: sort_late_files DAY_OFFSET OPTION... Sorts what that night's outputs lack into
 # OUTPUT_URL-late-N. The second option is the input's URL.
 sort_late_files() {
@@ -354,7 +418,10 @@ sort_late_files() {
     elif has_no_records; then
       echo "input=$3 is empty or no longer exists" >&2
     elif has_reason all_sorted; then
-      :
+      # A dry run cannot find the copies that only a job's maps have found.
+      if (($1 == 0 && ${#name_options[@]} > 0 && exit_status == EXIT_USAGE)); then
+        record_name_options "$url" "${@:2}"
+      fi
     elif ((exit_status == EXIT_USAGE)) || has_member error '{"code":"input_' ||
       has_member error '{"code":"record_count_mismatch"'; then
       report_changed_input "input=$3 differs from its outputs: see the error above"
@@ -407,11 +474,18 @@ verify_outputs() {
 check_night() {
   local option options=() new_index=${end_indexes[$1]}
   for option in "${late_options[@]}"; do options+=("$(shift_date "$1" "$option")"); done
+  if (($1 != 0 && ${start_indexes[$1]} == 0)); then
+    # Tonight's options may be meant for tonight alone, and that night may have had its own.
+    options+=(--inherit-options "$(get_last_output_url "$1")")
+  else
+    for option in "${name_options[@]}"; do options+=("$(shift_date "$1" "$option")"); done
+  fi
   options+=(--allow-empty=false)
   is_input_intact=true
   if (($1 == 0)); then
     sort_first_output
     ! $may_lack_files || sort_late_files 0 "${options[@]}"
+    ! $is_count_unchecked || check_record_count
   elif ((${start_indexes[$1]} == 0)); then
     sort_late_files "$1" "${options[@]}"
   elif (($1 < 0)); then
@@ -450,6 +524,24 @@ check_window_overlap() {
   done
 }
 
+# Without the outputs' mount, this host would exclude nothing. The coordinator must agree that no
+# other night has an output.
+check_outputs_are_visible() {
+  local offset url urls=()
+  add_output_urls $((-window_days)) "$window_days"
+  ((${#urls[@]} == 0)) || return 0
+  for ((offset = -window_days; offset <= window_days; ++offset)); do
+    ((offset != 0)) || continue
+    url=$(get_output_url "$offset" 0)
+    if run_quietly submit --json --coordinator "$coordinator" --output "$output_url" --dry-run \
+      --input "$url" "${late_options[@]:2}" || has_reason no_records; then
+      find_outputs "$offset" # A command on another host may have published it.
+      ((${start_indexes[$offset]} == 0)) || exit_with_error "$EXIT_USAGE" \
+        "output=$url exists for the coordinator, but not on this host: mount its storage here"
+    fi
+  done
+}
+
 if $is_preparing; then
   for ((day_offset = -window_days; day_offset <= window_days; ++day_offset)); do
     find_outputs "$day_offset"
@@ -465,6 +557,7 @@ fi
 find_outputs 0
 ((window_days == 0)) || lock_nights
 wait_for_outputs
+check_outputs_are_visible
 check_night 0
 # A following night may have skipped a file that tonight's output held before it was sorted again.
 for ((day_offset = -window_days; day_offset <= window_days; ++day_offset)); do

@@ -3,6 +3,7 @@
 
 #include "base/units.h"
 #include "cli/commands.h"
+#include "client/inherited_options.h"
 #include "console/dry_run.h"
 #include "console/job_monitor.h"
 #include "console/job_report.h"
@@ -118,7 +119,10 @@ Result<console::ExitStatus> request_workers(const client::ClientOptions& options
 }  // namespace
 
 Result<console::ExitStatus> run_submit(const CommandOptions& options) {
-  RS_ASSIGN_OR_RETURN(const proto::JobRequest request, client::make_job_request(options.job));
+  RS_ASSIGN_OR_RETURN(proto::JobRequest request, client::make_job_request(options.job));
+  if (!options.inherited_output_url.empty()) {
+    RS_RETURN_IF_ERROR(client::inherit_options(options.inherited_output_url, request));
+  }
   client::SignalStopSource stop;
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,
                       client::CoordinatorClient::create(options.client, stop));

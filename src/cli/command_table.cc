@@ -15,6 +15,13 @@ namespace {
 constexpr uint32_t kMaxLocalWorkerCount = 4096;
 constexpr uint32_t kMaxThreadCount = 1024;
 
+// `any` overrides a count in the configuration file.
+Result<std::optional<uint64_t>> parse_expected_count(std::string_view text) {
+  if (text == "any") return std::optional<uint64_t>();
+  RS_ASSIGN_OR_RETURN(const uint64_t record_count, parse_integer(text, 0, UINT64_MAX));
+  return std::optional(record_count);
+}
+
 Result<output::Shard> parse_shard(std::string_view text) {
   const size_t separator = text.find('/');
   if (separator != std::string_view::npos) {
@@ -138,8 +145,8 @@ void declare_job(OptionSet& set, CommandOptions& options) {
       {"--deadline", "DURATION|TIMESTAMP", "Warn if the job will end later; never cancels"},
       job.deadline_unix_ms,
       [](std::string_view text) { return parse_deadline(text, get_unix_ms()); });
-  set.add_integer({"--expect-records", "N", "Refuse an input with another record count"},
-                  job.expected_record_count, 0, UINT64_MAX);
+  set.add_value({"--expect-records", "N", "Refuse another record count (default: any)"},
+                job.expected_record_count, parse_expected_count);
   set.add_flag("--allow-empty", "Accept an input without records", job.allow_empty);
   set.add_string(
       {"--config", "FILE.toml", "Read options from a file; the command line overrides it"},
@@ -251,6 +258,8 @@ void declare_submit(OptionSet& set, CommandOptions& options) {
                options.job.prepare);
   set.add_value({"--priority", "N", "A higher one suspends the running job (default 0)"},
                 options.job.priority, parse_priority);
+  set.add_url({"--inherit-options", "OUTPUT", "Treat late files as the job of this output would"},
+              options.inherited_output_url);
   set.add_flag("--detach", "Print the job id and exit once the job is accepted", options.detach);
   declare_timeout(set, options);
   declare_client(set, options);

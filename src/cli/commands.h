@@ -34,6 +34,7 @@ struct CommandOptions {
   std::optional<output::RowFormat> row_format;  // Absent: raw records.
   std::string config_file;
   std::string connection_config_file;  // A job's file, of which only the connection keys apply.
+  std::string inherited_output_url;
   std::string cluster_directory;
   uint32_t first_worker_port = 0;  // 0: any ports.
   std::string job_id;

@@ -54,6 +54,30 @@ def test_schedule_names_the_previous_date_around_a_clock_change(tmp_path, get_co
     assert arguments[1:3] == [f"/data/scans/{expected_day}", f"/data/sorted/{expected_day}"]
 
 
+@pytest.mark.parametrize("time_zone, day", [
+    (CAIRO_TIME_ZONE, "2027-04-30"), (CAIRO_TIME_ZONE, "2027-04-29"),
+    (BERLIN_TIME_ZONE, "2027-03-28")])
+def test_timers_start_the_service_once_on_each_date(tmp_path, time_zone, day):
+    (tmp_path / "systemctl").symlink_to("/bin/echo")
+    environment = {"PATH": f"{tmp_path}:{SYSTEM_PATH}", "TZ": time_zone}
+
+    def read_values(unit_name, key):
+        unit = (REPOSITORY / "deploy" / unit_name).read_text()
+        return re.findall(rf"^{key}=(.*)$", unit, re.MULTILINE)
+
+    start_count = 0
+    for timer in ["rangesort-nightly.timer", *read_values("rangesort-nightly.timer", "Wants")]:
+        events = subprocess.check_output(
+            ["systemd-analyze", "calendar", "--base-time", f"{day[:8]}{int(day[8:]) - 1} 12:00",
+             *read_values(timer, "OnCalendar")], text=True, env=environment)
+        for time in re.findall(rf"Next elapse: \w+ ({day} \S+)", events):
+            [command] = read_values(timer.replace(".timer", ".service"), "ExecStart")
+            start_count += timer == "rangesort-nightly.timer" or subprocess.check_output(
+                ["faketime", time, *shlex.split(command)], text=True, env=environment
+            ) == "start --no-block rangesort-nightly.service\n"
+    assert start_count == 1
+
+
 @pytest.mark.all_storages
 @pytest.mark.parametrize("has_upload", [False, True], ids=["accepted", "refused"])
 def test_night_with_files_but_no_output_is_reported_until_it_is_sorted(nights, has_upload):
@@ -118,6 +142,15 @@ def test_file_that_a_later_night_skipped_is_sorted_once_its_holder_is_sorted_aga
     nights.check_outputs()
 
 
+def test_late_output_that_outlives_the_first_one_is_not_sorted_again(nights):
+    for name in ("a.dat", "late.dat"):
+        sort_new_file(nights, DAYS[0], name)
+    nights.delete_output(DAYS[0])
+    for _ in range(2):
+        nights.sort_day(DAYS[0])
+        nights.check_outputs()
+
+
 def deliver_shared_file(nights):
     for day in DAYS[:2]:
         nights.deliver_file(day, "own.dat")
@@ -178,6 +211,18 @@ def test_unfinished_job_of_other_outputs_delays_no_urgent_night(cluster, storage
     wait_until(lambda: count_jobs(cluster) == 2, "the urgent job is accepted")
     cluster.start(1)
     assert nightly.wait_for_exit() == 0, nightly.read_log()
+
+
+def test_file_in_two_outputs_is_reported_until_a_night_is_sorted_again(nights):
+    deliver_shared_file(nights)
+    for day in DAYS[:2]:
+        nights.sort_day(day, RANGESORT_NIGHTLY_WINDOW_DAYS="0")
+    for day in DAYS[:2]:
+        messages = nights.sort_day(day, expected_status=4).stderr
+        assert "two outputs hold one file" in messages and "shared.dat" in messages
+    nights.delete_output(DAYS[1])
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
 
 
 def test_outputs_may_differ_in_their_key_and_keep_duplicates(cluster, nights):

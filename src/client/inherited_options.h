@@ -1,0 +1,16 @@
+// Applies `submit --inherit-options`.
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+#include "proto/job.pb.h"
+
+namespace rangesort::client {
+
+// Makes `request` treat files as the job that wrote `output_url` did, so that its output holds no
+// file which that job would have left out, and can be read together with that output. The rules are
+// in "Late files" of docs/input.md.
+Status inherit_options(const std::string& output_url, proto::JobRequest& request);
+
+}  // namespace rangesort::client

@@ -1,0 +1,175 @@
+"""Which options and URLs the late jobs of rangesort-nightly get."""
+
+import subprocess
+
+import pytest
+
+from support.checker import read_manifest
+from support.namespace import Namespace
+from support.nightly import SCRIPT, SEARCH_PATH, Nights, get_nightly_arguments, run_nightly
+from support.process import TIMEOUT_SECONDS
+from support.records import make_records
+
+DAYS = ["2027-03-01", "2027-03-02", "2027-03-03"]
+
+
+@pytest.fixture
+def nights(cluster):
+    cluster.start(1)
+    created = Nights(cluster)
+    for day in DAYS[:2]:
+        created.deliver_file(day, "a.dat")
+    return created
+
+
+def write_unexpected_file(nights, path):
+    nights.storage.write_file(f"scans/{path}", make_records(10, seed=99).tobytes())
+
+
+def write_config(nights, text):
+    path = nights.cluster.directory / "job.toml"
+    path.write_text(text)
+    nights.options = ("--config", path)
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("is_late", [False, True], ids=["punctual", "late"])
+def test_file_that_a_night_excluded_stays_excluded(nights, is_late):
+    if is_late:
+        nights.sort_day(DAYS[0])
+    write_unexpected_file(nights, f"{DAYS[0]}/replay.dat")
+    for _ in range(2):
+        nights.sort_day(DAYS[0], "--exclude", "other.dat", "replay.dat")
+    assert len(nights.list_outputs()) == 1 + is_late
+    for name in ("b.dat", "c.dat"):
+        nights.deliver_file(DAYS[0], name)
+        nights.sort_day(DAYS[1])
+        nights.check_outputs()
+
+
+def test_patterns_on_the_command_line_apply_to_their_night_alone(nights):
+    nights.sort_day(DAYS[0])
+    nights.deliver_file(DAYS[0], "b.dat")
+    write_unexpected_file(nights, f"{DAYS[1]}/b.dat")
+    nights.sort_day(DAYS[1], "--exclude=b.dat")
+    nights.check_outputs()
+    write_unexpected_file(nights, f"{DAYS[0]}/c.dat.bak")
+    nights.deliver_file(DAYS[2], "a.dat")
+    assert "c.dat.bak" in nights.sort_day(DAYS[2], "--include", "*.bak", expected_status=4).stderr
+    nights.check_outputs()
+
+
+def test_new_patterns_and_header_prefix_of_the_config_apply_to_every_night(nights):
+    nights.sort_day(DAYS[0])
+    write_unexpected_file(nights, f"{DAYS[0]}/replay.dat")
+    nights.deliver_file(DAYS[0], "b.dat", b"HDR".ljust(64))
+    write_config(nights, 'exclude = ["replay.dat"]\nheader_bytes = 64\nheader_prefix = "HDR"\n')
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_keep_for_tonight_sorts_no_grown_file_of_another_night(nights):
+    nights.sort_day(DAYS[0])
+    nights.storage.write_file(f"scans/{DAYS[0]}/a.dat", nights.deliveries[0].tobytes() + bytes(100))
+    result = nights.sort_day(DAYS[1], "--duplicate-files", "keep", expected_status=4)
+    assert f"{DAYS[0]}/a.dat" in result.stderr
+    nights.check_outputs()
+
+
+def test_keep_for_every_night_applies_to_late_files(nights):
+    nights.options = ("--duplicate-files", "keep")
+    nights.sort_day(DAYS[0])
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.copy_file(f"{DAYS[0]}/b.dat", f"{DAYS[0]}/c.dat")
+    nights.sort_day(DAYS[1])
+    assert read_manifest(nights.make_job(f"{DAYS[0]}-late-1"))["record_count"] == 2 * len(
+        nights.deliveries[-1])
+
+
+def test_late_output_has_the_key_and_header_of_its_night(cluster, nights):
+    nights.sort_day(DAYS[0])
+    nights.deliver_file(DAYS[0], "b.dat")
+    run_nightly(cluster, nights.make_job(DAYS[1], "--header-bytes", 100).replace(key="0:10"))
+    content = cluster.run_command("read", nights.storage.get_url(f"sorted/{DAYS[0]}*")).stdout
+    assert len(content) == nights.deliveries[0].nbytes + nights.deliveries[2].nbytes
+
+
+@pytest.mark.parametrize("line", ["expect_records = 2000", '\ufeff"expect-records" = 2_000'])
+def test_count_in_the_config_applies_to_the_first_output_or_to_the_night(nights, line):
+    write_config(nights, f"{line}\n")
+    nights.sort_day(DAYS[0])
+    nights.sort_day(DAYS[1], "--expect-records", 2001)
+    nights.deliver_file(DAYS[0], "b.dat.gz")
+    nights.sort_day(DAYS[0])
+    nights.check_outputs()
+    write_config(nights, line.replace("2", "4").replace("000", "002"))
+    nights.sort_day(DAYS[0])
+    assert "record_count=4002, not 4003" in nights.sort_day(
+        DAYS[0], "--expect-records", 4003, expected_status=4).stderr
+
+
+@pytest.mark.parametrize("key", ["\ufeffexclude_sorted", '"exclude-sorted"'])
+def test_exclusions_in_the_config_are_found_as_editors_save_them(nights, key):
+    nights.sort_day(DAYS[0])
+    write_config(nights, f'{key} = ["other"]\r\n')
+    assert "on the command line" in nights.sort_day(DAYS[1], expected_status=2).stderr
+
+
+@pytest.mark.parametrize("suffix", ["//", "/./"])
+def test_late_output_lies_beside_the_first_one(cluster, nights, suffix):
+    arguments = get_nightly_arguments(cluster.coordinator_addresses[0], nights.make_job(DAYS[0]))
+    arguments[2] += suffix
+    for name in ("b.dat", "c.dat"):
+        nights.deliver_file(DAYS[0], name)
+        subprocess.run([SCRIPT, *arguments], env={**cluster.environment, "PATH": SEARCH_PATH},
+                       check=True, timeout=TIMEOUT_SECONDS)
+    assert nights.list_outputs() == [DAYS[0], f"{DAYS[0]}-late-1"]
+
+
+def test_detached_late_job_is_not_complete(cluster, nights):
+    nights.sort_day(DAYS[0])
+    cluster.workers[0].kill()
+    nights.deliver_file(DAYS[0], "b.dat")
+    result = nights.sort_day(DAYS[0], "--detach", expected_status=2,
+                             RANGESORT_NIGHTLY_VERIFY="none")
+    assert "-late-1 is not published" in result.stderr
+
+
+def truncate_metadata(nights, name):
+    path = f"sorted/{DAYS[0]}/{name}"
+    nights.storage.write_file(path, nights.storage.read_file(path)[:-5])
+
+
+def test_damaged_checksum_file_does_not_prevent_the_next_night(nights):
+    nights.sort_day(DAYS[0])
+    truncate_metadata(nights, "_checksums-00000.bin")
+    assert "_checksums-00000.bin" in nights.sort_day(DAYS[1], expected_status=1).stderr
+    assert nights.list_outputs() == DAYS[:2]
+
+
+@pytest.mark.parametrize("name", ["_inputs.json", "_manifest.json"])
+def test_night_waits_until_an_output_with_unknown_sources_is_deleted(nights, name):
+    nights.sort_day(DAYS[0])
+    truncate_metadata(nights, name)
+    nights.copy_file(f"{DAYS[0]}/a.dat", f"{DAYS[1]}/copy.dat")
+    result = nights.sort_day(DAYS[1], expected_status=None)
+    assert result.returncode in (1, 2) and f"{DAYS[0]}/{name}" in result.stderr
+    assert nights.list_outputs() == [DAYS[0]]
+    nights.delete_output(DAYS[0])
+    for day in DAYS[:2]:
+        nights.sort_day(day)
+    nights.check_outputs()
+
+
+def test_host_without_the_mount_of_the_outputs_starts_no_job(cluster, nights):
+    nights.sort_day(DAYS[0])
+    nights.copy_file(f"{DAYS[0]}/a.dat", f"{DAYS[1]}/copy.dat")
+    host = cluster.enter_context(Namespace("mount"))
+    host.run_command("mount", "-t", "tmpfs", "none", nights.storage.get_url("sorted"))
+    result = subprocess.run(
+        [*host.prefix, SCRIPT,
+         *get_nightly_arguments(cluster.coordinator_addresses[0], nights.make_job(DAYS[1]))],
+        env={**cluster.environment, "PATH": SEARCH_PATH}, capture_output=True, text=True,
+        timeout=TIMEOUT_SECONDS)
+    assert nights.list_outputs() == [DAYS[0]]
+    assert result.returncode == 2 and "not on this host" in result.stderr
