@@ -1,6 +1,8 @@
 #include "coordinator/coordinator.h"
 
 #include <malloc.h>
+#include <sys/utsname.h>
+#include <xxhash.h>
 
 #include <chrono>
 #include <cstdlib>
@@ -8,12 +10,15 @@
 #include <memory>
 
 #include "base/logging.h"
+#include "base/s3_url.h"
 #include "base/signals.h"
+#include "base/text_file.h"
 #include "base/units.h"
 #include "coordinator/coordinator_loop.h"
 #include "monitoring/http_server.h"
 #include "monitoring/http_token.h"
 #include "monitoring/status_api.h"
+#include "storage/known_mounts.h"
 
 namespace rangesort::coordinator {
 namespace {
@@ -33,12 +38,25 @@ Status write_address_file(const std::string& path, const std::string& content) {
   return {};
 }
 
+// The state cannot hold this file, since the state's own mount may be absent. Hosts that share a
+// home directory have different mounts.
+std::string get_known_mounts_path(const std::string& state_url) {
+  if (const char* path = std::getenv(storage::kKnownMountsVariable)) return path;
+  if (std::getenv("HOME") == nullptr) return {};
+  utsname host{};
+  ::uname(&host);
+  return expand_home_directory(fmt::format("~/.local/state/rangesort/mounts-{}-{:016x}",
+                                           host.nodename,
+                                           XXH3_64bits(state_url.data(), state_url.size())));
+}
+
 // Connects a CoordinatorLoop to its ports.
 class Server {
  public:
   Server(const CoordinatorOptions& options, storage::Storage* state_storage)
       : options_(options),
-        loop_(state_log::StateLog(state_storage, options.state_url),
+        loop_(state_log::StateLog(state_storage, options.state_url,
+                                  {.checks_log_identity = !is_s3_url(options.state_url)}),
               {.standby = options.standby,
                .scheduler = options.scheduler,
                .start_unix_ms = get_unix_ms()}) {}
@@ -112,6 +130,7 @@ Status run_coordinator(const CoordinatorOptions& options) {
   // heap. It is above the buffers of a connection, and below a vector of 10,000 files.
   constexpr int kMinMappedAllocationBytes = 256 * 1024;
   ::mallopt(M_MMAP_THRESHOLD, kMinMappedAllocationBytes);
+  storage::persist_known_mounts(get_known_mounts_path(options.state_url));
   RS_ASSIGN_OR_RETURN(storage::Storage * state_storage, storage::get_storage(options.state_url));
   Server server(options, state_storage);
   const StopSignalHandler signal_handler([&](int /*signal_number*/) { server.request_stop(); });

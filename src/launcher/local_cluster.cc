@@ -17,6 +17,7 @@
 #include "console/progress_display.h"
 #include "net/cluster_secret.h"
 #include "rpc/message_server.h"
+#include "storage/known_mounts.h"
 #include "storage/url.h"
 #include "worker/process_info.h"
 
@@ -100,6 +101,7 @@ Result<std::string> read_http_address(const std::string& directory) {
 
 LocalCluster::LocalCluster(std::string directory, Lifetime lifetime, client::SignalStopSource& stop)
     : directory_(std::move(directory)),
+      lifetime_(lifetime),
       stop_(stop),
       supervisor_({
           .on_exit =
@@ -139,6 +141,11 @@ Result<std::string> LocalCluster::start_coordinator(const coordinator::Coordinat
   add_argument(child, "--http", options.http_address);
   add_argument(child, "--http-token-file", options.http_token_file);
   add_argument(child, "--retain-failed", fmt::format("{}ms", options.scheduler.retain_failed_ms));
+  if (lifetime_ == Lifetime::kOneJob) {
+    // The default would leave a file in the home directory for each output.
+    child.default_variables.push_back(fmt::format("{}={}", storage::kKnownMountsVariable,
+                                                  storage::join_url(directory_, "mounts")));
+  }
   supervisor_.add_children({std::move(child)});
   while (!read_coordinator_address(directory_).ok()) RS_RETURN_IF_ERROR(stop_.wait_for_stop(1ms));
   if (net::is_wildcard_host(address.host)) {

@@ -63,6 +63,7 @@ class LocalCluster {
                                   const std::string& secret_file) const;
 
   std::string directory_;
+  Lifetime lifetime_;
   client::StopSource& stop_;
   std::string worker_listen_address_;  // Both empty unless the coordinator is on all interfaces.
   std::string worker_advertise_address_;

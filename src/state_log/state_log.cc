@@ -58,6 +58,12 @@ uint64_t get_highest_number(const std::set<uint64_t>& numbers) {
   return numbers.empty() ? 0 : *numbers.rbegin();
 }
 
+// Only the log remembers these. A successor finds other results in storage, or computes them again.
+bool is_client_command(const proto::LogRecord& record) {
+  return record.has_creation() || record.has_request_change() ||
+         record.state_change().state() == proto::CANCELLED;
+}
+
 }  // namespace
 
 struct StateLog::Listing {
@@ -181,6 +187,10 @@ std::optional<LogCompaction> StateLog::take_compaction() {
   const uint64_t interval =
       std::max(options_.snapshot_interval, snapshot_bytes_ / kSnapshotBytesPerSegment);
   if (!is_leader_ || head_.number() < snapshot_number_ + interval) return {};
+  return make_compaction();
+}
+
+LogCompaction StateLog::make_compaction() {
   snapshot_number_ = head_.number();
   std::string snapshot = encode_log_segment(head_);
   snapshot_bytes_ = snapshot.size();
@@ -196,8 +206,17 @@ std::optional<LogCompaction> StateLog::take_compaction() {
 Result<StateLog::Listing> StateLog::list_log() {
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
                       storage_->list_files(directory_url_));
-  return Listing{find_numbers(files, directory_url_, kSegmentSuffix),
-                 get_highest_number(find_numbers(files, directory_url_, kSnapshotSuffix))};
+  Listing listing{find_numbers(files, directory_url_, kSegmentSuffix),
+                  get_highest_number(find_numbers(files, directory_url_, kSnapshotSuffix))};
+  const bool is_empty = listing.segment_numbers.empty() && listing.snapshot_number == 0;
+  if (is_empty && has_seen_log_) {
+    return storage::make_storage_error(
+        StatusCode::kUnavailable, directory_url_,
+        "the state log is absent: restore the directory, or restart every coordinator to start an "
+        "empty log");
+  }
+  has_seen_log_ = !is_empty;
+  return listing;
 }
 
 // A concurrent compaction, or a directory restored beneath a standby, also looks like damage.
@@ -275,7 +294,10 @@ void StateLog::apply_segment(const proto::LogSegment& segment, std::string_view 
   head_.set_epoch(segment.epoch());
   head_.set_epoch_id(segment.epoch_id());
   head_.set_previous_checksum(get_segment_checksum(content));
-  if (segment.starts_epoch()) head_.add_epoch_segment_numbers(segment.number());
+  if (segment.starts_epoch()) {
+    head_.add_epoch_segment_numbers(segment.number());
+    epoch_segment_content_ = content;
+  }
   for (const proto::LogRecord& record : segment.records()) {
     proto::apply_log_record(record, *head_.mutable_state());
   }
@@ -325,24 +347,49 @@ Status StateLog::check_takeover_request() {
                                      "fenced by a takeover request for epoch={}", head_.epoch());
 }
 
-// A directory that reappears may hold this log, as after a remount, or a new one of a standby.
-Status StateLog::check_own_epoch_segment() {
+// A corrupt segment counts as absent, since the leader has its content in memory.
+Result<std::optional<proto::LogSegment>> StateLog::find_segment(uint64_t number) {
+  const std::string url = get_file_url(directory_url_, number, kSegmentSuffix);
+  const Result<std::string> content = storage_->read_file(url, kMaxFileBytes);
+  if (absl::IsNotFound(content.status())) return std::nullopt;
+  RS_RETURN_IF_ERROR(content.status());
+  Result<proto::LogSegment> segment = decode_log_segment(*content, url);
+  if (absl::IsDataLoss(segment.status())) return std::nullopt;
+  return segment;
+}
+
+// Returns kAborted if the directory holds another log, or a backup from before this epoch.
+Status StateLog::check_log_identity() {
+  const uint64_t epoch_number = *head_.epoch_segment_numbers().rbegin();
+  RS_ASSIGN_OR_RETURN(const std::optional<proto::LogSegment> epoch, find_segment(epoch_number));
+  if (epoch && epoch->epoch_id() == head_.epoch_id()) return {};
   RS_ASSIGN_OR_RETURN(const Listing listing, list_log());
-  if (listing.segment_numbers.empty()) {
-    return storage::make_storage_error(
-        StatusCode::kNotFound, directory_url_,
-        "the state log is absent: restore the directory, or restart the "
-        "coordinator to start an empty log");
-  }
-  const uint64_t number = *head_.epoch_segment_numbers().rbegin();
-  if (listing.segment_numbers.contains(number)) {
-    const std::string url = get_file_url(directory_url_, number, kSegmentSuffix);
-    RS_ASSIGN_OR_RETURN(const std::string content, storage_->read_file(url, kMaxFileBytes));
-    RS_ASSIGN_OR_RETURN(const proto::LogSegment segment, decode_log_segment(content, url));
-    if (segment.epoch_id() == head_.epoch_id()) return {};
+  if (!epoch && (listing.segment_numbers.contains(head_.number()) ||
+                 listing.snapshot_number == head_.number())) {
+    // Only older files were deleted, unless this leader has appended to another log.
+    std::optional<proto::LogSegment> first;
+    if (!listing.segment_numbers.empty()) {
+      RS_ASSIGN_OR_RETURN(first, find_segment(*listing.segment_numbers.begin()));
+    }
+    if (!first || first->log_id() == head_.log_id()) {
+      is_repair_due_ = true;
+      return storage::ignore_already_exists(storage_->create_if_absent(
+          get_file_url(directory_url_, epoch_number, kSegmentSuffix), epoch_segment_content_));
+    }
   }
   return storage::make_storage_error(StatusCode::kAborted, directory_url_,
                                      "fenced by another state log");
+}
+
+// Writes a snapshot if a successor could not replay the log, because some files were deleted.
+Status StateLog::repair_log() {
+  RS_ASSIGN_OR_RETURN(const Listing listing, list_log());
+  if (listing.find_missing_segment(listing.snapshot_number, head_.number()) != 0) {
+    RS_RETURN_IF_ERROR(check_log_identity());
+    RS_RETURN_IF_ERROR(make_compaction().compact_log());
+  }
+  is_repair_due_ = false;
+  return {};
 }
 
 Status StateLog::write_queued_records() {
@@ -354,18 +401,20 @@ Status StateLog::write_queued_records() {
       pending_segment_.emplace(std::move(segment));
     }
     const PendingSegment& pending = *pending_segment_;
-    Status status = was_directory_absent_ ? check_own_epoch_segment() : Status();
+    Status status = options_.checks_log_identity ? check_log_identity() : Status();
     if (status.ok() && pending.segment.number() % options_.takeover_check_interval == 0) {
       status = check_takeover_request();
     }
     if (status.ok()) status = write_segment(pending);
     if (is_fenced(status)) is_leader_ = false;
-    if (status.ok() || absl::IsNotFound(status)) was_directory_absent_ = !status.ok();
     RS_RETURN_IF_ERROR(status);
+    is_repair_due_ |= std::ranges::any_of(pending.segment.records(), is_client_command);
     apply_segment(pending.segment, pending.content);
     pending_segment_.reset();
   }
-  return {};
+  Status status = is_repair_due_ ? repair_log() : Status();
+  if (is_fenced(status)) is_leader_ = false;
+  return status;
 }
 
 Status StateLog::check_leadership() const {

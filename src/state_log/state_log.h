@@ -19,6 +19,9 @@ struct StateLogOptions {
   uint64_t snapshot_interval = 128;
   // A leader looks for a takeover request before every segment with a multiple of this number.
   uint64_t takeover_check_interval = 8;
+  // Whether the leader makes sure before every segment that the directory holds its log. A path can
+  // lead to another directory at any time, as after a remount on a file server; a bucket cannot.
+  bool checks_log_identity = false;
 };
 
 // Returns whether `status` means that another coordinator leads. The caller becomes a standby;
@@ -48,7 +51,8 @@ enum class Takeover : uint8_t {
 
 // Starts as a standby. Has no threads, clock or randomness; all calls block on `storage`. Not
 // thread-safe. kDataLoss, from any call, means that a segment is corrupt or missing, and
-// kFailedPrecondition that the log has an unsupported format version; both are fatal.
+// kFailedPrecondition that the log has an unsupported format version; both are fatal. Once it has
+// seen a log, a directory without one is kUnavailable.
 class StateLog {
  public:
   StateLog(storage::Storage* storage, std::string directory_url, StateLogOptions options = {});
@@ -98,7 +102,10 @@ class StateLog {
   proto::LogSegment make_epoch_segment(const std::string& epoch_id, uint64_t minimum_epoch) const;
   Status write_segment(const PendingSegment& pending);
   Status check_takeover_request();
-  Status check_own_epoch_segment();
+  Result<std::optional<proto::LogSegment>> find_segment(uint64_t number);
+  Status check_log_identity();
+  Status repair_log();
+  LogCompaction make_compaction();
   Status write_queued_records();
   Status check_leadership() const;
 
@@ -109,7 +116,9 @@ class StateLog {
   uint64_t snapshot_number_ = 0;
   uint64_t snapshot_bytes_ = 0;  // Of the last that this object has encoded.
   bool is_leader_ = false;
-  bool was_directory_absent_ = false;              // Since the last successful append.
+  bool has_seen_log_ = false;
+  bool is_repair_due_ = false;
+  std::string epoch_segment_content_;              // Of the last epoch.
   std::optional<PendingSegment> pending_segment_;  // Its outcome is unknown.
   std::vector<proto::LogRecord> queued_records_;   // They follow pending_segment_.
 };

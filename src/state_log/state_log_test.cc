@@ -23,7 +23,9 @@ Names get_names(const StateLog& log) {
 }
 
 struct LogDirectory {
-  StateLog open_log() { return {&storage, "/state", {.snapshot_interval = 4}}; }
+  StateLog open_log() {
+    return {&storage, "/state", {.snapshot_interval = 4, .checks_log_identity = true}};
+  }
 
   StateLog start_leader(const std::string& epoch_id) {
     StateLog log = open_log();
@@ -222,6 +224,52 @@ TEST(StateLogTest, StandbyFollowsBoundedLog) {
   EXPECT_TRUE(is_fenced(standby.append_records({})));
   EXPECT_EQ(leader.raise_epoch("raised", 7), Status());
   EXPECT_EQ(directory.start_leader("second").get_epoch(), 8);
+}
+
+TEST(StateLogTest, LeaderAndStandbyWaitForAnAbsentLog) {
+  LogDirectory directory;
+  StateLog leader = directory.start_leader("first");
+  directory.append_and_compact(leader, 2);
+  StateLog standby = directory.open_log();
+  ASSERT_TRUE(standby.read_new_segments().value());
+  const storage::MemoryStorage::Files files = directory.storage.get_files();
+  directory.storage.set_files({});
+  EXPECT_EQ(append_name(leader, "delayed").code(), StatusCode::kUnavailable);
+  EXPECT_EQ(standby.read_new_segments().status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(standby.take_over("second").code(), StatusCode::kUnavailable);
+  EXPECT_TRUE(directory.storage.get_files().empty());
+  directory.storage.set_files(files);
+  ASSERT_EQ(leader.append_records({}), Status());
+  EXPECT_EQ(get_names(directory.start_leader("last")), (Names{"0", "1", "delayed"}));
+}
+
+TEST(StateLogTest, LeaderDoesNotAppendToAnotherLogOfAnyLength) {
+  for (int record_count = 0; record_count < 10; ++record_count) {
+    LogDirectory directory;
+    StateLog old_leader = directory.start_leader("old");
+    for (int index = 0; index < 4; ++index) ASSERT_EQ(append_name(old_leader, "old"), Status());
+    directory.storage.set_files({});
+    StateLog new_leader = directory.start_leader("new");
+    directory.append_and_compact(new_leader, record_count);
+    EXPECT_TRUE(is_fenced(append_name(old_leader, "stale"))) << record_count;
+    EXPECT_EQ(get_names(directory.start_leader("last")), directory.confirmed_names);
+  }
+}
+
+TEST(StateLogTest, SubmissionIsReplayableAfterTheDeletionOfAnyFile) {
+  for (const std::string_view name : {"1.segment", "4.snapshot", "5.segment", "6.segment"}) {
+    LogDirectory directory;
+    StateLog leader = directory.start_leader("first");
+    directory.append_and_compact(leader, 5);
+    ASSERT_EQ(directory.storage.delete_file(fmt::format("/state/{:019}{}", 0, name)), Status());
+    proto::LogRecord submission;
+    submission.set_job_id("submitted");
+    submission.mutable_creation()->set_job_id("submitted");
+    ASSERT_EQ(leader.append_records({submission}), Status()) << name;
+    const StateLog successor = directory.start_leader("second");
+    EXPECT_EQ(get_names(successor), directory.confirmed_names) << name;
+    EXPECT_EQ(successor.get_state().jobs_size(), 2) << name;
+  }
 }
 
 TEST(StateLogTest, DetectsEveryCorruptByteTruncationAndGap) {

@@ -23,7 +23,8 @@ class IoErrorClassifier {
   Clock::time_point last_error_time_ ABSL_GUARDED_BY(mutex_) = Clock::time_point::min();
 };
 
-// Returns a PosixStorage whose errors pass through an IoErrorClassifier.
+// Returns a PosixStorage whose errors pass through an IoErrorClassifier, and that neither writes
+// beneath an absent mount nor reports its files as deleted; see known_mounts.h.
 std::unique_ptr<OutputStorage> create_mounted_storage();
 
 }  // namespace rangesort::storage

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "storage/known_mounts.h"
 #include "storage/posix_files.h"
 #include "storage/posix_storage.h"
 #include "storage/storage_errors.h"
@@ -76,7 +77,10 @@ Result<struct stat> read_attributes(const std::string& path) {
 }
 
 DirectoryEntry make_entry(std::string path, const Result<struct stat>& result) {
-  if (!result.ok()) return {.file = {.url = std::move(path)}, .error = result.status()};
+  if (!result.ok()) {
+    Status error = explain_by_absent_mount(path, result.status());
+    return {.file = {.url = std::move(path)}, .error = std::move(error)};
+  }
   const struct stat& attributes = *result;
   const FileIdentity identity(attributes.st_dev, attributes.st_ino);
   if (S_ISREG(attributes.st_mode)) {
@@ -84,7 +88,8 @@ DirectoryEntry make_entry(std::string path, const Result<struct stat>& result) {
   }
   if (S_ISDIR(attributes.st_mode)) {
     const Result<std::string> real_path = normalize_url(path);
-    if (!real_path.ok()) return {.file = {.url = std::move(path)}, .error = real_path.status()};
+    Status error = real_path.ok() ? check_mount(*real_path) : real_path.status();
+    if (!error.ok()) return {.file = {.url = std::move(path)}, .error = std::move(error)};
     return {Type::kDirectory,
             {.url = std::move(path)},
             {attributes.st_dev, XXH3_64bits(real_path->data(), real_path->size())}};
@@ -121,12 +126,15 @@ DirectoryEntry inspect_path(std::string path) {
 
 Result<std::vector<DirectoryEntry>> read_directory_entries(
     const std::string& path, const std::function<bool(const std::string& name)>& is_selected) {
+  RS_ASSIGN_OR_RETURN(const std::string real_path, normalize_url(path));
   std::vector<DirectoryEntry> entries;
   // An entry that vanishes may have been renamed or superseded, so the directory is read again.
   for (int read_count = 0; read_count < kMaxDirectoryReadCount; ++read_count) {
     absl::flat_hash_set<std::string> visited_names;
     for (const DirectoryEntry& entry : entries) visited_names.insert(get_base_name(entry.file.url));
     RS_ASSIGN_OR_RETURN(std::vector<std::string> names, read_directory(path));
+    RS_RETURN_IF_ERROR(check_mount(real_path));
+    std::ranges::move(list_absent_mount_names(real_path), std::back_inserter(names));
     // The entries are then allocated in the order in which callers read them.
     std::ranges::sort(names);
     names.erase(std::unique(names.begin(), names.end()), names.end());

@@ -35,7 +35,8 @@ struct DirectoryEntry {
 DirectoryEntry inspect_path(std::string path);
 
 // Returns the entries whose names `is_selected`, in no particular order, or none if `path` is
-// absent or is no directory. Reads the attributes of no other entry.
+// absent or is no directory. Reads the attributes of no other entry. An absent mount is never
+// empty: it gives kUnavailable, as the result or as the error of its entry.
 Result<std::vector<DirectoryEntry>> read_directory_entries(
     const std::string& path, const std::function<bool(const std::string& name)>& is_selected);
 

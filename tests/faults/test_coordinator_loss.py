@@ -268,15 +268,15 @@ def test_leader_does_not_append_to_a_log_that_replaced_its_deleted_one(cluster):
     cluster.reserve_standby_address()
     gated = GatedJob(cluster)
     worker, _ = gated.add_workers(2)
-    standby = cluster.start_coordinator("--standby")
     client = start_submit(cluster, gated.job)
     worker.wait_for_fault("reduce.start", "block")
     (cluster.storage.root / "state").rename(cluster.storage.root / "deleted")
+    successor = cluster.start_coordinator()
     cluster.coordinators[0].wait_for_log("became standby: .*another state log")
     gated.gate.open()
     job_id = wait_for_final_status(client)["job_id"]
     assert check_output(gated.job, is_cleaned_up=False)["job_id"] == job_id
-    standby.kill()
+    successor.kill()
     assert cluster.run_client("status", job_id, "--connect-timeout", "3m")["state"] == "succeeded"
 
 

@@ -194,6 +194,7 @@ const proto::JobRecord* InvariantChecker::find_logged_job(const std::string& job
 void InvariantChecker::handle_state_rollback() {
   has_state_rollback_ = true;
   segment_numbers_.clear();
+  observer_ = state_log::StateLog(&storage_, kStateUrl);  // It restarts with the coordinators.
 }
 
 }  // namespace rangesort::simulation

@@ -1,0 +1,35 @@
+# Bug 7: after an unmount, the output is published beneath the mount point
+
+State: fixed
+
+Found by the model tester "storage" (find 1), on 2b3457f.
+
+## Symptom
+
+The output's mount was absent for a few seconds during the reduces. The coordinator created the output's parents and staging directory on the file system beneath the mount point, recomputed the ranges, published there and reported success. After the remount the output did not exist.
+
+## Cause
+
+A failed reduce returns the commit to `preparing`, which creates every missing ancestor. Nothing recorded that the path had been on a mount. Bugs 8, 9 and 81 have the same cause.
+
+## Fix
+
+`storage/known_mounts` remembers the mount points that a process had at its start or has used since. A path below one that is no longer in the mount table is `kUnavailable`. `MountedStorage` checks before and after every operation that creates, publishes or deletes, and after every `ENOENT`; listings check each directory. The scheduler already waits for unavailable storage, so it is unchanged, and the accepted ranges stay.
+
+A coordinator keeps the mount points that it has used in a local file, so that a restart without the mount waits too. `sort` keeps that file in its work directory.
+
+Rejected:
+
+- Creating ancestors only before a job's first range. It misses a queued job, a new job, and an output directly below the mount point, and refuses a parent that was deleted on purpose.
+- A mount point or device number in the job's record. Hosts mount one tree in different ways, and the state cannot record the absence of its own mount.
+- `/etc/fstab`. Cloud images list disks with `nofail` that never exist.
+
+A host on which no coordinator has ever seen the mount cannot tell its mount point from a directory. `RequiresMountsFor` covers that first start.
+
+## Cost
+
+One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again only after a mount changes. One synced line for each new mount point. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.
+
+## Tests
+
+In `tests/faults/test_absent_mounts.py`, `test_output_is_not_published_beneath_its_mount_point`, `test_queued_job_waits_for_the_mount_of_its_output` and `test_standby_of_another_host_waits_for_a_mount_that_it_has_not_used` fail on 2b3457f. The ordinary cases are `test_deleted_parent_of_an_output_on_a_mount_is_created_again` and `test_mount_that_was_removed_permanently_can_be_left_out`. `storage/unmounted_output.py` passes.

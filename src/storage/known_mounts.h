@@ -1,0 +1,30 @@
+// The directory beneath an absent mount looks like storage whose files were deleted, and accepts
+// writes. So a process remembers the mount points that it had at its start or has used since, and a
+// path below one that is no longer mounted is unavailable. All paths are normalized. Thread-safe.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace rangesort::storage {
+
+// Names the file of persist_known_mounts instead of the coordinator's default.
+inline constexpr char kKnownMountsVariable[] = "RANGESORT_KNOWN_MOUNTS_FILE";
+
+// From now on keeps the used mount points in the local file `file_path` too, one on each line, so
+// that they outlive this process. Deleting the file or a line forgets them.
+void persist_known_mounts(std::string file_path);
+
+// Returns kUnavailable if `path` is on a known mount that is absent. Otherwise remembers its mount.
+Status check_mount(const std::string& path);
+
+// As check_mount, for a path that has just failed with `error`, and that may have symbolic links.
+// Returns `error` unless an absent mount explains it.
+Status explain_by_absent_mount(const std::string& path, Status error);
+
+// Returns the names in a directory at which a known mount is absent. An automounter removes them.
+std::vector<std::string> list_absent_mount_names(const std::string& directory_path);
+
+}  // namespace rangesort::storage

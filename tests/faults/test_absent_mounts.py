@@ -1,0 +1,258 @@
+"""Mounts of the input, the output and the state that are absent for a while."""
+
+import json
+import re
+
+import numpy as np
+import pytest
+
+from support.checker import check_output
+from support.gated_job import GatedJob
+from support.namespace import Namespace
+from support.process import wait_until
+from support.records import Job, create_job, make_records, write_records
+from support.storage import PosixStorage
+
+ABSENT_MOUNT_MESSAGE = "is no longer mounted"
+
+
+class Mount:
+    """A bind mount of `volume` at `path`, which only the cluster's processes see. The test sees
+    the directory beneath it."""
+
+    def __init__(self, cluster, relative_path):
+        self._namespace = cluster.enter_context(Namespace("mount"))
+        cluster.prefix = self._namespace.prefix
+        self.volume = PosixStorage(cluster.directory / "volume")
+        self.path = cluster.storage.root / relative_path
+        self.attach()
+
+    def attach(self):
+        self.path.mkdir(parents=True, exist_ok=True)
+        self._namespace.run_command("mount", "--bind", self.volume.root, self.path)
+
+    def detach(self):
+        self._namespace.run_command("umount", "--lazy", self.path)
+
+    def list_hidden_paths(self):
+        return list(self.path.rglob("*"))
+
+
+def wait_for_outage(cluster, job_id):
+    """Returns the job's status once it waits for a mount, or has ended."""
+    def find_status():
+        status = cluster.get_status(job_id)
+        is_waiting = ABSENT_MOUNT_MESSAGE in (status["blocked_reason"] or "")
+        return status if is_waiting or status["state"] not in ("queued", "running") else None
+    return wait_until(find_status, "the job waits for the mount, or ends")
+
+
+def create_depot_job(cluster, mount, inputs=("depots/*/night",)):
+    """Returns a job for one depot on `mount`, at depots/a, and one beside it."""
+    parts = [make_records(2000, seed=seed) for seed in (1, 3)]
+    write_records(mount.volume, "night", parts[0], file_count=1)
+    write_records(cluster.storage, "depots/b/night", parts[1], file_count=1)
+    return Job(cluster.storage, np.vstack(parts), inputs=inputs)
+
+
+def start_submit(cluster, job, *options):
+    return cluster.start_process("submit", *cluster.get_coordinator_option(), "--json",
+                                 *job.get_options(), *options)
+
+
+def wait_for_outage_or_exit(client):
+    wait_until(lambda: ABSENT_MOUNT_MESSAGE in client.read_log() or not client.is_running(),
+               "the client reports the absent mount, or exits")
+
+
+def test_output_is_not_published_beneath_its_mount_point(cluster):
+    mount = Mount(cluster, "mount")
+    job = create_job(cluster.storage, make_records(24_000), "--ranges", 24,
+                     output="mount/sorted/night")
+    gated = GatedJob(cluster, job=job)
+    gated.add_workers(1)
+    gated.run_to_gate()
+    mount.detach()
+    gated.gate.open()
+    assert wait_for_outage(cluster, gated.job_id)["state"] == "running"
+    assert mount.list_hidden_paths() == []
+    mount.attach()
+    assert cluster.wait_for_job(gated.job_id)["reduces"]["reruns"] == 0
+    check_output(job.replace(storage=mount.volume, output="sorted/night"))
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["same_process", "restarted"])
+def test_queued_job_waits_for_the_mount_of_its_output(cluster, restarts):
+    mount = Mount(cluster, "mount")
+    gate = cluster.create_gate()
+    cluster.start(1, faults=gate.make_rule("map.start"))
+    first_job = create_job(cluster.storage, make_records(1000))
+    job = first_job.replace(output="mount/sorted/night")
+    cluster.submit_job(first_job)
+    job_id = cluster.submit_job(job)
+    mount.detach()
+    if restarts:
+        cluster.coordinators[0].restart()
+    gate.open()
+    assert wait_for_outage(cluster, job_id)["state"] == "running"
+    assert mount.list_hidden_paths() == []
+    mount.attach()
+    cluster.wait_for_job(job_id)
+    check_output(job.replace(storage=mount.volume, output="sorted/night"))
+
+
+def test_deleted_parent_of_an_output_on_a_mount_is_created_again(cluster):
+    mount = Mount(cluster, "mount")
+    job = create_job(cluster.storage, make_records(24_000), "--ranges", 24,
+                     output="mount/sorted/night")
+    gated = GatedJob(cluster, job=job)
+    gated.add_workers(1)
+    gated.run_to_gate()
+    mount.volume.delete_directory("sorted")
+    gated.gate.open()
+    assert cluster.wait_for_job(gated.job_id)["reduces"]["reruns"] > 0
+    check_output(job.replace(storage=mount.volume, output="sorted/night"))
+
+
+@pytest.mark.parametrize("input_path, removes_mount_point", [
+    ("depots/*/night", False), ("depots/*/night", True), ("depots", False),
+    ("depots/*/*/*", False)])
+def test_seal_waits_for_an_absent_input_mount(cluster, input_path, removes_mount_point):
+    mount = Mount(cluster, "depots/a")
+    job = create_depot_job(cluster, mount, (input_path,))
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.seal_listing"))
+    cluster.start(1)
+    job_id = cluster.submit_job(job)
+    coordinator.wait_for_fault("coordinator.seal_listing")
+    mount.detach()
+    if removes_mount_point:
+        mount.path.rmdir()
+    gate.open()
+    assert wait_for_outage(cluster, job_id)["state"] == "running"
+    mount.attach()
+    status = cluster.wait_for_job(job_id)
+    check_output(job)
+    assert status["maps"]["attempts"] == status["maps"]["total"]
+
+
+def test_standby_of_another_host_waits_for_a_mount_that_it_has_not_used(cluster):
+    mount = Mount(cluster, "depots/a")
+    job = create_depot_job(cluster, mount).replace(output="depots/a/sorted")
+    cluster.reserve_standby_address()
+    leader = cluster.start_coordinator()
+    cluster.start_coordinator("--standby", prefix=(
+        *cluster.prefix, "env", f"RANGESORT_KNOWN_MOUNTS_FILE={cluster.directory}/standby-mounts"))
+    job_id = cluster.submit_job(job)
+    mount.detach()
+    leader.kill()
+    cluster.start(1)
+    assert wait_for_outage(cluster, job_id)["state"] == "running"
+    assert mount.list_hidden_paths() == []
+    mount.attach()
+    cluster.wait_for_job(job_id)
+    check_output(job.replace(storage=mount.volume, output="sorted"))
+
+
+def test_file_that_is_deleted_from_a_present_mount_is_a_removed_source(cluster):
+    mount = Mount(cluster, "depots/a")
+    job = create_depot_job(cluster, mount)
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.seal_listing"))
+    cluster.start(1)
+    job_id = cluster.submit_job(job)
+    coordinator.wait_for_fault("coordinator.seal_listing")
+    mount.volume.delete_directory("night")
+    gate.open()
+    assert len(cluster.wait_for_job(job_id)["removed_sources"]) == 1
+    check_output(job.replace(records=job.records[2000:]))
+
+
+def test_map_waits_for_a_mount_that_its_worker_has_used(cluster):
+    mount = Mount(cluster, "mount")
+    job = create_job(mount.volume, make_records(240_000))
+    job = job.replace(storage=cluster.storage, inputs=("mount/input",))
+    gated = GatedJob(cluster, "map.start", 3, job)
+    gated.add_workers(1)
+    gated.submit()
+    gated.wait_for_status(lambda status: status["maps"]["completed"] == 2)
+    mount.detach()
+    gated.gate.open()
+    assert ABSENT_MOUNT_MESSAGE in gated.wait_for_events("task_failed")[0]["message"]
+    mount.attach()
+    gated.run_to_success()
+
+
+@pytest.mark.parametrize("options", [(), ("--prepare",)], ids=["final", "prepare"])
+def test_command_during_the_absence_of_an_input_mount_keeps_the_prepared_runs(cluster, options):
+    mount = Mount(cluster, "depots/a")
+    job = create_depot_job(cluster, mount)
+    cluster.start(1)
+    attempt_count = cluster.run_job(job.replace(options=("--prepare",)))["maps"]["attempts"]
+    mount.detach()
+    cluster.coordinators[0].restart()
+    client = start_submit(cluster, job, *options)
+    wait_for_outage_or_exit(client)
+    assert ABSENT_MOUNT_MESSAGE in client.read_log()
+    client.kill()
+    mount.attach()
+    assert cluster.run_job(job)["maps"]["attempts"] == attempt_count
+    check_output(job)
+
+
+@pytest.mark.parametrize("remedy", ["exclude", "forget"])
+def test_mount_that_was_removed_permanently_can_be_left_out(cluster, remedy):
+    mount = Mount(cluster, "depots/a")
+    job = create_depot_job(cluster, mount)
+    cluster.start(1)
+    cluster.run_job(job)
+    mount.detach()
+    job = job.replace(records=job.records[2000:], output="second")
+    client = start_submit(cluster, job)
+    wait_for_outage_or_exit(client)
+    client.kill()
+    match = re.search(r"delete its line from (\S+)", client.read_log())
+    assert match
+    if remedy == "exclude":
+        job = job.replace(options=("--exclude", "a"))
+    else:
+        with open(match[1], "r+") as file:
+            lines = [line for line in file if line != f"{mount.path}\n"]
+            file.seek(0)
+            file.truncate()
+            file.writelines(lines)
+    cluster.run_job(job)
+    check_output(job)
+
+
+@pytest.mark.parametrize("state_path", ["mount", "mount/state"])
+@pytest.mark.parametrize("second_process", ["none", "standby", "restart"])
+def test_absent_state_mount_loses_no_job(cluster, state_path, second_process):
+    mount = Mount(cluster, "mount")
+    cluster.state_url = cluster.storage.get_url(state_path)
+    cluster.reserve_standby_address()
+    leader = cluster.start_coordinator()
+    first_job = create_job(cluster.storage, make_records(1000))
+    first_id = cluster.submit_job(first_job)
+    if second_process == "standby":
+        cluster.start_coordinator("--standby")
+    mount.detach()
+    if second_process == "restart":
+        leader.restart()
+    second_job = first_job.replace(output="second")
+    client = start_submit(cluster, second_job, "--detach", "--connect-timeout", "3m")
+    wait_until(lambda: mount.list_hidden_paths() or all(
+        ABSENT_MOUNT_MESSAGE in process.read_log() for process in cluster.coordinators),
+        "each coordinator waits for the mount, or one writes beneath it")
+    assert mount.list_hidden_paths() == []
+    assert client.is_running()
+    mount.attach()
+    assert client.wait_for_exit() == 0
+    for coordinator in cluster.coordinators:
+        coordinator.kill()
+    leader.start()
+    cluster.start(1)
+    for job_id, job in ((first_id, first_job),
+                        (json.loads(client.stdout_path.read_text())["job_id"], second_job)):
+        cluster.wait_for_job(job_id)
+        check_output(job)
