@@ -16,7 +16,8 @@ A continued job keeps its id for any input, and the client watched only the id.
 ## Fix
 
 The job's record and status have a tag that changes with its input URLs, input options, compression
-or limits. A waiting command exits 1 once the tag changes: its own job has failed. `--prepare` is
+or `--allow-empty`. A waiting command exits 1 once the tag changes, since its own job has failed, or
+if the job succeeds with another count than its `--expect-records`. `--prepare` is
 exempt, since it is meant to be continued. The same command from elsewhere leaves the tag as it is.
 
 Rejected: submitting again to compare. That accepts an output that omits files under another
@@ -28,5 +29,5 @@ An optional field in the state and in the protocol.
 
 ## Tests
 
-`test_waiting_submit_succeeds_only_for_its_own_request`: exit 0 in all cases before the fix. The
+`test_waiting_submit_succeeds_only_for_its_own_request`: exit 0 for each other request before the fix. The
 original script passes.

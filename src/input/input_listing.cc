@@ -284,6 +284,13 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
       find_inherited_late_files(job.provenance(), files, job.request().record_size(), {}));
   for (const proto::InputFile& file : late.files) changes.late_urls.push_back(file.url());
   changes.warning = std::move(late.warning);
+  if (selection.sorted_urls.empty()) return changes;
+  const absl::flat_hash_set<std::string_view> sorted_urls(selection.sorted_urls.begin(),
+                                                          selection.sorted_urls.end());
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) {
+    if (file.size_bytes() > 0 && sorted_urls.contains(file.url())) changes.sorted_url = file.url();
+  }
   return changes;
 }
 

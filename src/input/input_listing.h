@@ -38,7 +38,8 @@ Result<InputListing> list_inputs(const proto::JobRequest& request);
 struct InputChanges {
   std::vector<std::string> late_urls;            // Of files that are not pinned.
   std::vector<proto::InputFile> modified_files;  // With their other size or version.
-  std::string warning;  // Why late_urls may be incomplete. Empty if it is complete.
+  std::string warning;     // Why late_urls may be incomplete. Empty if it is complete.
+  std::string sorted_url;  // Of a pinned file that an output in --exclude-sorted now holds, if any.
 };
 
 // Compares the files that the job's input URLs match now with its pinned files. Validates nothing:

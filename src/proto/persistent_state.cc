@@ -70,9 +70,6 @@ uint64_t hash_request(const JobRequest& request) {
   *identity.mutable_input_options() = request.input_options();
   identity.set_compression(request.compression());
   identity.set_allow_empty(request.allow_empty());
-  if (request.has_expected_record_count()) {
-    identity.set_expected_record_count(request.expected_record_count());
-  }
   const std::string bytes = identity.SerializeAsString();
   return XXH3_64bits(bytes.data(), bytes.size());
 }

@@ -220,19 +220,25 @@ Result<S3Response> S3Client::send_attempt(const S3Request& request, milliseconds
 }
 
 Status S3Client::check_absence(const S3Request& request, milliseconds timeout) {
-  S3Request check = make_first_byte_request(request.url);
-  check.http.stop_token = request.http.stop_token;
-  check.http.needs_new_connection = request.http.needs_new_connection;
-  check.is_paced = request.is_paced;
+  const auto read_first_byte = [&](const std::string& url) {
+    S3Request check = make_first_byte_request(url);
+    check.http.stop_token = request.http.stop_token;
+    check.http.needs_new_connection = request.http.needs_new_connection;
+    check.is_paced = request.is_paced;
+    return send_attempt(check, timeout).status();
+  };
+  const auto check_objects = [&]() -> Status {
+    if (!request.required_url.empty()) RS_RETURN_IF_ERROR(read_first_byte(request.required_url));
+    const Status status = read_first_byte(request.url);
+    if (!status.ok()) return ignore_not_found(status);
+    return make_storage_error(StatusCode::kFailedPrecondition, request.url, "exists");
+  };
   const auto start_time = std::chrono::steady_clock::now();
-  Status status = send_attempt(check, timeout).status();
-  // This process may have been paused while the reply waited. A store that is just slow must still
+  RS_RETURN_IF_ERROR(check_objects());
+  // This process may have been paused while a reply waited. A store that is just slow must still
   // get the request, so the check is repeated only once.
-  if (absl::IsNotFound(status) && std::chrono::steady_clock::now() - start_time > kMaxAbsenceAge) {
-    status = send_attempt(check, timeout).status();
-  }
-  if (status.ok()) return make_storage_error(StatusCode::kFailedPrecondition, check.url, "exists");
-  return ignore_not_found(status);
+  return std::chrono::steady_clock::now() - start_time > kMaxAbsenceAge ? check_objects()
+                                                                        : Status();
 }
 
 void S3Client::wait_for_pacer(const std::stop_token& stop_token) {

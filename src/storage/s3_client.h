@@ -26,6 +26,9 @@ struct S3Request {
   // If-None-Match for an object that it cannot read, and accepts writes with fewer drives than it
   // needs for reads.
   bool requires_absence = false;
+  // With requires_absence, unless it is empty: an object that must exist just before, or the result
+  // is kNotFound.
+  std::string required_url;
   // False for the few requests that must not queue behind others while the store throttles.
   bool is_paced = true;
   bool is_best_effort = false;  // One attempt, with a short timeout.
@@ -63,7 +66,8 @@ class S3Client {
 
  private:
   Result<S3Response> send_attempt(const S3Request& request, std::chrono::milliseconds timeout);
-  // Returns kFailedPrecondition if request.url exists.
+  // Returns kFailedPrecondition if request.url exists, and kNotFound if request.required_url does
+  // not.
   Status check_absence(const S3Request& request, std::chrono::milliseconds timeout);
   void wait_for_pacer(const std::stop_token& stop_token);
 

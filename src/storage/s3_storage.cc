@@ -219,8 +219,13 @@ Result<std::unique_ptr<PendingFile>> S3Storage::create_pending_file(
 }
 
 Status S3Storage::create_if_absent(const std::string& url, std::string_view content) {
+  return create_dependent_file(url, content, /*required_url=*/{});
+}
+
+Status S3Storage::create_dependent_file(const std::string& url, std::string_view content,
+                                        const std::string& required_url) {
   RS_RETURN_IF_ERROR(inject_fault("create.write", url));
-  RS_RETURN_IF_ERROR(create_object(*client_, url, content));
+  RS_RETURN_IF_ERROR(create_object(*client_, url, content, required_url));
   return inject_fault("create.done", url);
 }
 

@@ -30,6 +30,8 @@ class S3Storage final : public ObjectStorage {
   Status delete_file(const std::string& url) override;
 
  private:
+  Status create_dependent_file(const std::string& url, std::string_view content,
+                               const std::string& required_url) override;
   Status delete_staged_files(const std::vector<std::string>& urls) override;
   // Fills `buffer` with one request.
   Status get_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer);

@@ -5,10 +5,11 @@ import signal
 
 import pytest
 
-from support.checker import check_output
+from support.checker import check_no_output, check_output
 from support.depot_files import DepotFiles
 from support.gated_job import GatedJob, run_to_full_output
 from support.inputs import InputTree
+from support.nightly import Nights, run_nightly
 from support.process import wait_until
 from support.records import create_job, make_records
 from support.storage import MinioServer, S3Storage
@@ -73,13 +74,13 @@ def test_sorts_to_one_url_on_two_stores_are_separate(cluster, storage, tmp_path)
     assert "attached" not in second.read_log()
 
 
-@pytest.mark.parametrize("change", ["none", "input", "max_bad_files"])
+@pytest.mark.parametrize("change", ["none", "input", "max_bad_files", "record_count"])
 def test_waiting_submit_succeeds_only_for_its_own_request(cluster, change):
     tree = InputTree(cluster)
     tree.write_files("monday/a.dat", "monday/b.dat.gz", "tuesday/a.dat", record_count=5000)
     content = cluster.storage.read_file("monday/b.dat.gz")
     cluster.storage.write_file("monday/b.dat.gz", content[:-7])
-    job = tree.create_job(["monday"])
+    job = tree.create_job(["monday"], options=("--expect-records", 10_000))
     coordinator = cluster.start_coordinator()
     client = cluster.start_process("submit", *cluster.get_coordinator_option(), *job.get_options())
     client.wait_for_log("no worker is available")
@@ -90,7 +91,10 @@ def test_waiting_submit_succeeds_only_for_its_own_request(cluster, change):
     cluster.wait_for_job(status["job_id"], expected_status=1)
     if change == "none":
         cluster.storage.write_file("monday/b.dat.gz", content)
-    cluster.run_job({"none": job, "input": tree.create_job(["tuesday"]),
+    elif change == "record_count":
+        cluster.storage.delete_file("monday/b.dat.gz")
+    cluster.run_job({"none": job, "record_count": job.replace(options=()),
+                     "input": tree.create_job(["tuesday"]),
                      "max_bad_files": job.replace(options=("--max-bad-files", 1))}[change])
     client.resume()
     assert client.wait_for_exit() == (0 if change == "none" else 1)
@@ -184,3 +188,48 @@ def test_exclusion_of_other_outputs_is_no_part_of_a_published_job(cluster, stora
         storage.delete_file("tuesday/b.dat")
         error = cluster.run_job(job.replace(options=exclusion), expected_status=2)["error"]
         assert error["reason"] == "input_changed"
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_job_checks_the_record_count_of_a_command_that_attaches(cluster, is_cut):
+    cluster.start_coordinator()
+    job = create_job(cluster.storage, make_records(2000), file_count=1)
+    job_id = cluster.submit_job(job)
+    assert cluster.submit_job(job.replace(options=("--expect-records", 2000))) == job_id
+    cluster.storage.write_file("input/scans-000000.dat",
+                               job.records[:1300 if is_cut else 2000].tobytes())
+    cluster.start(1)
+    cluster.wait_for_job(job_id, expected_status=1 if is_cut else 0)
+    (check_no_output if is_cut else check_output)(job)
+
+
+def test_empty_file_is_no_difference_under_an_added_exclusion(cluster, storage):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("monday/a.dat", "tuesday/a.dat")
+    storage.write_file("monday/idle.dat", b"")
+    job = tree.sort(["monday"], "output", ["monday/a.dat"])
+    tree.sort(["tuesday"], "neighbor", ["tuesday/a.dat"])
+    job = job.replace(options=("--exclude-sorted", tree.get_url("neighbor")))
+    assert cluster.run_job(job)["late_files"] == []
+
+    tree.write_files("monday/idle.dat")
+    assert cluster.run_job(job, expected_status=2)["error"]["reason"] == "input_changed"
+
+
+@pytest.mark.parametrize("change", ["header", "compression"])
+def test_nightly_repeat_with_corrected_options_sorts_the_omitted_file(cluster, change):
+    cluster.start(1)
+    nights, day = Nights(cluster, "--max-bad-files", 1), "2027-03-01"
+    nights.deliver_file(day, "a.dat")
+    records = nights.deliver_file(day, "b.dat", header=b"HDR".ljust(64))
+    nights.sort_day(day, expected_status=4)
+    if change == "header":
+        options = ("--header-bytes", 64, "--header-prefix", "HDR")
+    else:
+        options = ("--compression", "zstd")
+        cluster.storage.write_file(f"scans/{day}/b.dat", records.tobytes())
+    run_nightly(cluster, nights.make_job(day).replace(key="0:20"), expected_status=2)
+    nights.sort_day(day, *options)
+    assert nights.list_outputs() == [day, f"{day}-late-1"]
+    nights.check_outputs()

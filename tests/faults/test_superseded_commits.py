@@ -65,7 +65,7 @@ def test_repeated_command_publishes_the_decided_commit_and_compares_it(cluster, 
 def test_stale_manifest_that_lists_a_revoked_range_fails_the_job(cluster, storage):
     job = create_job(storage, make_records(1000), "--ranges", 4)
     leader, job_id = pause_leader_in_publication(cluster, job, "publish.manifest")
-    storage.delete_file(next(path for path in storage.list_files("output") if "/part-" in path))
+    storage.delete_file(max(path for path in storage.list_files("output") if "/part-" in path))
     cluster.start_coordinator()
     cluster.wait_for_events(job_id, "range_revoked")
     resume_publication(leader)
@@ -76,6 +76,18 @@ def test_stale_manifest_that_lists_a_revoked_range_fails_the_job(cluster, storag
     storage.delete_file("output/_manifest.json")
     assert cluster.run_job(job)["reduces"]["reruns"] == 1
     check_output(job, is_cleaned_up=False)
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_old_leader_writes_no_manifest_into_a_deleted_output(cluster, storage):
+    job = create_job(storage, make_records(1000))
+    leader, job_id = pause_leader_in_publication(cluster, job, "publish.manifest")
+    cluster.start_coordinator()
+    cluster.wait_for_job(job_id)
+    storage.delete_directory("output")
+    leader.resume()
+    assert leader.terminate() == 0  # It first finishes its storage operations.
+    assert storage.list_files("output") == []
 
 
 def start_late_job(cluster):
@@ -117,3 +129,10 @@ def test_late_job_keeps_its_ranges_if_the_new_night_lacks_its_files(cluster, sto
     sort_locally(cluster, night.replace(options=("--exclude", "late.dat")))
     late.run_to_failure()
     late.check_repeated_work(late.resume_to_success())
+
+
+def test_late_job_fails_if_another_late_output_has_taken_its_file(cluster, storage):
+    _, late = start_late_job(cluster)
+    sort_locally(cluster, late.job.replace(output="night-late-2"))
+    error = late.run_to_failure()
+    assert (error["code"], error["path"]) == ("input_changed", storage.get_url("input/late.dat"))

@@ -29,6 +29,18 @@ bool includes_values(const auto& values, const auto& subset) {
                                std::set<std::string_view>(subset.begin(), subset.end()));
 }
 
+// An empty file is no difference by its absence: --exclude-sorted leaves it out of a listing.
+InputDifference compare_files(const proto::JobRecord& job,
+                              std::span<const proto::InputFile> files) {
+  InputDifference difference(job, files);
+  const proto::PinnedInputs inputs(job);
+  std::erase_if(difference.missing_indexes, [&](uint32_t index) {
+    const proto::InputFile& file = inputs.get_file(index);
+    return file.size_bytes() == 0 && !file.is_size_estimated();
+  });
+  return difference;
+}
+
 // Exclusions count by their effect: one that is added for an unrelated file changes nothing.
 bool has_same_selection(const proto::JobRecord& job, const Submission& submission) {
   // A finished job's files are compared themselves. The outputs that it excluded come and go.
@@ -45,7 +57,7 @@ bool has_same_selection(const proto::JobRecord& job, const Submission& submissio
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
   if (files == nullptr || !(keeps_exclusions || proto::find_late_urls(job, *files).empty()))
     return false;
-  const InputDifference difference(job, *files);
+  const InputDifference difference = compare_files(job, *files);
   return difference.missing_indexes.empty() && difference.refused_indexes.empty();
 }
 
@@ -89,11 +101,15 @@ bool has_same_duplicates(const proto::JobRecord& job, const Submission& submissi
   return skipped_indexes.ok() && skipped_indexes->empty();
 }
 
+bool has_same_input(const proto::JobRecord& job, const Submission& submission) {
+  return std::ranges::equal(job.request().input_urls(), submission.request.input_urls()) &&
+         has_same_selection(job, submission) && has_same_duplicates(job, submission);
+}
+
 bool is_same_job(const proto::JobRecord& job, const Submission& submission) {
   return has_same_format(job, submission) &&
-         std::ranges::equal(job.request().input_urls(), submission.request.input_urls()) &&
          job.request().compression() == submission.request.compression() &&
-         has_same_selection(job, submission) && has_same_duplicates(job, submission);
+         has_same_input(job, submission);
 }
 
 // Returns why `job` cannot meet the --expect-records of `request`, or an empty string.
@@ -121,7 +137,7 @@ std::string compare_input(const proto::JobRecord& job, const Submission& submiss
   }
   const std::vector<proto::InputFile>* const files = get_listed_files(submission);
   if (files == nullptr) return {};
-  const InputDifference difference(job, *files);
+  const InputDifference difference = compare_files(job, *files);
   return difference.is_empty() ? ""
                                : get_message(difference.describe_first(job, submission.provenance));
 }
@@ -324,9 +340,13 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_job(const proto::JobReco
   const int64_t deadline_unix_ms = is_stopped || job.deadline_unix_ms() == 0
                                        ? request.deadline_unix_ms()
                                        : job.deadline_unix_ms();
+  // The job may still follow a change of its input, so its seal must check the count too.
+  const bool adds_count =
+      request.has_expected_record_count() && !job.request().has_expected_record_count();
   if (deadline_unix_ms != job.deadline_unix_ms() ||
-      request.priority() != job.request().priority()) {
+      request.priority() != job.request().priority() || adds_count) {
     proto::JobRequest updated = job.request();
+    if (adds_count) updated.set_expected_record_count(request.expected_record_count());
     updated.set_priority(request.priority());
     update_request(job, std::move(updated), deadline_unix_ms, /*discards_plan=*/false);
   }
@@ -342,6 +362,18 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
   // A preparation that comes too late has nothing to report.
   const bool is_compared = !submission.request.prepare() || !has_same_format(published, submission);
   if (is_compared && !is_same_job(published, submission)) {
+    // Late outputs with these options can be read together with this one.
+    if (published.request().key() == submission.request.key() &&
+        published.request().record_size() == submission.request.record_size() &&
+        has_same_input(published, submission)) {
+      const Status error = make_error(
+          StatusCode::kInvalidArgument,
+          "output={} is not empty: it holds the result of job_id={}, which had another header, "
+          "terminator or compression; nothing is overwritten, and --exclude-sorted sorts the files "
+          "that it lacks into another output",
+          output_url, published.job_id());
+      return attach_reason(error, kReasonFormatChanged);
+    }
     return make_error(StatusCode::kInvalidArgument,
                       "output={} is not empty: it holds the result of job_id={}, which had other "
                       "inputs, key or record size, or other exclusions, header, terminator, "

@@ -37,6 +37,13 @@ std::optional<std::string> verify_accepted_files(const proto::JobRecord& job) {
       record_count, checksum, input_count, input_checksum);
 }
 
+Status find_exclusion_change(const OutputResult& check) {
+  RS_RETURN_IF_ERROR(check.exclusion_error);
+  if (!check.input_changes.ok() || check.input_changes->sorted_url.empty()) return {};
+  const std::string& url = check.input_changes->sorted_url;
+  return make_path_error(StatusCode::kAlreadyExists, url, "another output now holds input={}", url);
+}
+
 void add_committed_urls(const proto::JobRecord& job, proto::CommitDecision& decision) {
   const std::set<uint64_t> known_hashes(job.committed_url_hashes().begin(),
                                         job.committed_url_hashes().end());
@@ -144,13 +151,13 @@ void OutputCommit::handle_check(const OutputResult& check) {
                                          *std::move(difference), job_.job.request().output_url());
     return job_.error->set_retryable(false);
   }
-  if (!check.exclusion_error.ok()) {
+  if (const Status change = find_exclusion_change(check); !change.ok()) {
     job_.error = proto::create_job_error(
         proto::ErrorCode::kInputChanged,
         fmt::format("--exclude-sorted has changed since the job was submitted: {}; cancel the job "
                     "if its files were sorted again or withdrawn, or else repeat its command",
-                    get_message(check.exclusion_error)),
-        get_attached_path(check.exclusion_error));
+                    get_message(change)),
+        get_attached_path(change));
     // No repetition could publish this decision, and the job could never be cancelled.
     if (job_.job.commit_decided()) withdraw_commit(/*clears_committed_urls=*/false);
     return;

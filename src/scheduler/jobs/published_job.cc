@@ -11,9 +11,6 @@ proto::JobRecord merge_published_job(proto::JobRecord record, const proto::JobRe
   request.set_compression(published.request().compression());
   request.set_columns(published.request().columns());
   request.set_prepare(false);
-  if (request.expected_record_count() != published.input_bytes() / request.record_size()) {
-    request.clear_expected_record_count();
-  }
   proto::replace_request(request, record);
   *record.mutable_provenance() = published.provenance();
   *record.mutable_late_files() = published.late_files();

@@ -1,0 +1,32 @@
+# Bug 131: with a corrected header or compression option, a repeat sorts no omitted file
+
+State: fixed
+
+Found by the model tester "operations" (find 5), on 2b3457f.
+
+## Symptom
+
+After the header recipe was applied, or compression enabled, the nightly command for an earlier
+night exited 2, and its omitted file stayed unsorted.
+
+## Cause
+
+The published output refused the other options like any other job's command, so the script stopped
+before its check for late files.
+
+## Fix
+
+If only the header, terminator or compression differs, the refusal has the reason `format_changed`.
+The script then goes on to the late files, whose check compares each file with the output's sources.
+Another key or record size still stops it, since such outputs cannot be read together.
+
+Rejected: reporting the output as the command's success. It was not written with these options.
+
+## Cost
+
+None.
+
+## Tests
+
+`test_nightly_repeat_with_corrected_options_sorts_the_omitted_file` got exit status 2 before the
+fix. The original script passes in both forms.
