@@ -14,11 +14,13 @@ During the reduces, a file was deleted, and another arrived with the same size, 
 
 ## Fix
 
-Only the full version proves a rename. Otherwise the commit's listing compares the new files with the digests of the missing ones, by the rule of `--exclude-sorted`. Listing every renamed file as late was rejected, because readers would warn about it for ever.
+Only the full version proves a rename. A new file that has only those three attributes of a missing one is read, and compared with its digest. Listing every renamed file as late was rejected, because readers would warn about it for ever.
+
+The first version took any new file with a missing file's checksum for renamed. The simulator refused that in 3 of 2,000 seeds, after 400 had passed: its checker expects every file that no rename explains to be named.
 
 ## Cost
 
-The commit's first check gets the digests, which takes one more pass over the maps' results in every job. Only if files are both missing and new, the coordinator reads the heads of the new ones, and all of each that has a missing file's head. If more than 4 GiB are missing, it reads nothing: renamed files are then `late_files`, and a late job skips them.
+The commit's first check gets the digests, which takes one more pass over the maps' results in every job. The coordinator reads up to 4 GiB of files that were renamed on POSIX after the seal. Further ones are `late_files`, and a late job skips them.
 
 ## Tests
 

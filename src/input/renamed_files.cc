@@ -3,15 +3,23 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "base/file_version.h"
 #include "base/sizes.h"
-#include "input/source_matching.h"
+#include "input/file_digest.h"
 #include "proto/input_file.h"
+#include "proto/pinned_inputs.h"
+#include "sort/extent_digester.h"
 
 namespace rangesort::input {
 namespace {
 
-// Bounds the delay of a commit. Beyond it, renamed files count as late, and a late job reads them.
-constexpr uint64_t kMaxMissingBytes = 4 * kGiB;
+// Bounds the delay of a commit. Further renamed files count as late, and a late job skips them.
+constexpr uint64_t kMaxComparedBytes = 4 * kGiB;
+
+// A rename keeps these, but a new file may have them too.
+std::pair<uint64_t, std::string> get_identity(const proto::InputFile& file) {
+  return {proto::get_stored_bytes(file), remove_change_time(file.version())};
+}
 
 }  // namespace
 
@@ -21,31 +29,36 @@ Status remove_renamed_files(const proto::JobRecord& job,
   if (late_urls.empty()) return {};
   absl::flat_hash_map<std::string_view, const proto::InputFile*> files_by_url(listed_files.size());
   for (const proto::InputFile& file : listed_files) files_by_url[file.url()] = &file;
-  output::OutputSources missing;
-  uint64_t missing_bytes = 0;
-  absl::flat_hash_map<uint64_t, int64_t> missing_counts;  // By checksum.
+  absl::flat_hash_map<std::pair<uint64_t, std::string>, const proto::InputFile*> late_files;
+  for (const std::string& url : late_urls) {
+    late_files.try_emplace(get_identity(*files_by_url.at(url)), files_by_url.at(url));
+  }
+  std::vector<proto::InputFile> candidates;  // With the sizes and digests of the missing files.
+  uint64_t compared_bytes = 0;
   const proto::PinnedInputs inputs(job);
   for (const proto::InputFile& file : inputs.get_files()) {
-    if (files_by_url.contains(file.url()) || !file.has_digest()) continue;
-    missing.files.push_back(proto::make_source_file(file));
-    missing_bytes += file.size_bytes();
-    ++missing_counts[file.digest().checksum()];
+    if (files_by_url.contains(file.url()) || !file.has_digest() ||
+        compared_bytes + file.size_bytes() > kMaxComparedBytes)
+      continue;
+    const auto late = late_files.extract(get_identity(file));
+    if (late.empty()) continue;
+    proto::InputFile& candidate = candidates.emplace_back(file);
+    candidate.set_url(late.mapped()->url());
+    candidate.set_version(late.mapped()->version());
+    compared_bytes += file.size_bytes();
   }
-  if (missing.files.empty() || missing_bytes > kMaxMissingBytes) return {};
-  std::vector<proto::InputFile> late_files;
-  late_files.reserve(late_urls.size());
-  for (const std::string& url : late_urls) late_files.push_back(*files_by_url.at(url));
-  RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
-                      match_files(proto::PinnedInputs(late_files), {&missing, 1},
-                                  job.request().record_size(), ReadDepth::kCopies, {}));
-  late_urls.clear();
-  for (size_t index = 0; index < matches.size(); ++index) {
-    const FileMatch& match = matches[index];
-    const bool is_equal = match.relation == sort::Relation::kEqual;
-    const uint64_t checksum = is_equal ? match.source.file->digest().checksum() : 0;
-    const bool is_renamed = (is_equal || match.is_empty) && --missing_counts[checksum] >= 0;
-    if (!is_renamed) late_urls.push_back(late_files[index].url());
+  const uint32_t record_size = job.request().record_size();
+  RS_ASSIGN_OR_RETURN(const auto contents,
+                      digest_files(candidates, record_size, compared_bytes + record_size, {}));
+  absl::flat_hash_set<std::string_view> renamed_urls;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    const proto::InputFile& file = candidates[index];
+    if (contents[index].ok() && contents[index]->size_bytes() == file.size_bytes() &&
+        sort::is_same_content(contents[index]->digest(), file.digest())) {
+      renamed_urls.insert(file.url());
+    }
   }
+  std::erase_if(late_urls, [&](const std::string& url) { return renamed_urls.contains(url); });
   return {};
 }
 

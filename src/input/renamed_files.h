@@ -10,8 +10,8 @@
 
 namespace rangesort::input {
 
-// Removes from `late_urls` one file for each pinned file of `job` whose URL is not in
-// `listed_files` and whose digest it has. Fails only for an outage.
+// Removes from `late_urls` each file that has the inode, the modification time and the digest of a
+// pinned file of `job` whose URL is not in `listed_files`. Fails only for an outage.
 Status remove_renamed_files(const proto::JobRecord& job,
                             std::span<const proto::InputFile> listed_files,
                             std::vector<std::string>& late_urls);
