@@ -23,6 +23,7 @@ class SourceFile:
     checksum: int | None  # Release 1.0 recorded none.
     first_record_checksum: int | None
     head_hashes: tuple[str, ...]  # Of the records after the first. Release 1.1 recorded none.
+    body_hashes: str  # Identifies a file whose head is filler. Otherwise empty.
 
     @property
     def has_head(self) -> bool:
@@ -46,6 +47,7 @@ def find_duplicates(files: Sequence[SourceFile], groups: Sequence[int]) -> dict[
                         lambda file: file.record_count == 2),
             _match_keys(files, lambda file: _get_start_key(file, 0),
                         lambda file: not file.has_head),
+            _match_keys(files, _get_body_key, lambda file: True),
             _match_names(files)):
         for index, other_index in pairs:
             if groups[index] != groups[other_index]:
@@ -67,6 +69,12 @@ def _get_start_key(file: SourceFile, hash_count: int) -> Hashable:
     if file.checksum is None or file.record_count == 1:
         return None
     return file.first_record_checksum, file.head_hashes[:hash_count]
+
+
+def _get_body_key(file: SourceFile) -> Hashable:
+    if not file.body_hashes:
+        return None
+    return file.first_record_checksum, file.head_hashes, file.body_hashes
 
 
 def _match_keys(files: Sequence[SourceFile], get_key: Callable[[SourceFile], Hashable],

@@ -273,8 +273,15 @@ Result<InputListing> list_inputs(const proto::JobRequest& request) {
 }
 
 Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
-  RS_ASSIGN_OR_RETURN(const InputSelection selection, select_inputs(job.request(), {.job = &job}));
+  RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(job.request(), {.job = &job}));
   RS_RETURN_IF_ERROR(selection.omissions.get_status());
+  absl::flat_hash_set<std::string_view> replaced_urls;
+  for (const proto::InputFile& file : selection.replaced_files) {
+    replaced_urls.insert(file.url());
+    selection.files.push_back(file);
+  }
+  std::erase_if(selection.sorted_urls,
+                [&](const auto& url) { return replaced_urls.contains(url); });
   const std::vector<proto::InputFile>& files = selection.files;
   InputChanges changes;
   changes.late_urls = proto::find_late_urls(job, files, &changes.modified_files);

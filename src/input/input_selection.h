@@ -24,7 +24,9 @@ struct InputSelection : UrlExpansion {
   std::vector<std::string> notices;
   absl::flat_hash_map<std::string, Status> bad_files;  // By URL, the faults of some of `files`.
   std::vector<std::string> sorted_urls;  // Of the files that --exclude-sorted removed.
-  RefusalList refusals;                  // Why a job may not start, besides the omissions.
+  // Those of them that the context's job has mapped with other content.
+  std::vector<proto::InputFile> replaced_files;
+  RefusalList refusals;  // Why a job may not start, besides the omissions.
 };
 
 // Errors are kUnavailable for an outage, and otherwise kInvalidArgument.

@@ -41,6 +41,7 @@ class SortedExclusion {
         const std::vector<FileMatch> matches,
         match_files(listed_files, excluded_outputs_, request_.record_size(), ReadDepth::kCopies,
                     context, selection_.provenance.mutable_copies()));
+    find_replaced_files(listed_files, matches, *context.job);
     files.reserve(matches.size());  // unmatched_files_ points into it.
     for (uint32_t index = 0; index < matches.size(); ++index) {
       if (!apply_match(files.emplace_back(listed_files.get_file(index)), matches[index])) continue;
@@ -101,6 +102,26 @@ class SortedExclusion {
       refused_output_urls_.insert(all_sources[index].output_url);
     }
     return absl::OkStatus();
+  }
+
+  // The commit must report these as changed, although they are no input any more.
+  void find_replaced_files(const proto::PinnedInputs& files, std::span<const FileMatch> matches,
+                           const proto::JobRecord& job) {
+    const proto::PinnedInputs mapped_files(job);
+    if (mapped_files.get_count() == 0) return;
+    absl::flat_hash_map<size_t, uint32_t> indexes_by_url_hash;
+    for (uint32_t index = 0; index < matches.size(); ++index) {
+      if (matches[index].is_empty || matches[index].relation == Relation::kEqual)
+        indexes_by_url_hash[absl::HashOf(files.get_file(index).url())] = index;
+    }
+    for (const proto::InputFile& mapped : mapped_files.get_files()) {
+      const auto entry = indexes_by_url_hash.find(absl::HashOf(mapped.url()));
+      if (entry == indexes_by_url_hash.end()) continue;
+      const FileMatch& match = matches[entry->second];
+      const uint64_t checksum = match.is_empty ? 0 : match.source.file->digest().checksum();
+      if (checksum != mapped.digest().checksum())
+        selection_.replaced_files.push_back(files.get_file(entry->second));
+    }
   }
 
   // Returns whether `file` needs no sorting, and records why it is skipped, bad or refused.

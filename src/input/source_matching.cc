@@ -74,6 +74,8 @@ class FileMatcher {
             sources_.size());
         (file.has_digest() ? source_sizes_ : sizes_without_digest_).insert(file.size_bytes());
         source_heads_.insert(hash_head(file.digest()));
+        if (!sort::get_identifying_body(file.digest()).empty())
+          filler_heads_.insert(hash_head(file.digest()));
         max_source_bytes_ = std::max(max_source_bytes_, file.size_bytes());
         sources_.push_back({.file = &file, .output_url = output.output_url});
       }
@@ -92,6 +94,12 @@ class FileMatcher {
       if (!match_unchanged_file(index) && !match_known_copy(index)) indexes.push_back(index);
     }
     RS_RETURN_IF_ERROR(match_contents(indexes, sort::kHeadRecordCount * record_size_));
+    std::vector<uint32_t> filler_indexes;
+    std::ranges::copy_if(indexes, std::back_inserter(filler_indexes), [&](uint32_t index) {
+      return matches_[index].relation == Relation::kDifferent &&
+             filler_heads_.contains(file_heads_[index]);
+    });
+    RS_RETURN_IF_ERROR(match_contents(filler_indexes, sort::kBodyRecordCount * record_size_));
     std::vector<uint32_t> copy_indexes;
     for (const uint32_t index : indexes) {
       const proto::InputFile& file = files_.get_file(index);
@@ -294,6 +302,7 @@ class FileMatcher {
   absl::flat_hash_set<uint64_t> sizes_without_digest_;
   uint64_t max_source_bytes_ = 0;
   absl::flat_hash_set<size_t> source_heads_;  // By hash_head.
+  absl::flat_hash_set<size_t> filler_heads_;  // Those whose sources have identifying body_hashes.
   std::vector<FileMatch> matches_;
   std::vector<size_t> file_heads_;  // By hash_head. 0 unless a file's head was read.
 };

@@ -20,8 +20,8 @@ namespace {
 constexpr uint32_t kInputListFormatVersion = 1;
 constexpr const char* kChecksumName = "list_checksum";
 constexpr uint64_t kMaxElementCount = kMaxInputListBytes / get_list_entry_bytes("");
-// get_list_entry_bytes leaves out head_hashes, which take up to 137 bytes.
-constexpr uint64_t kMaxListDocumentBytes = kMaxDocumentBytes + kMaxElementCount * 137;
+// get_list_entry_bytes leaves out head_hashes and body_hashes, which take up to 218 bytes.
+constexpr uint64_t kMaxListDocumentBytes = kMaxDocumentBytes + kMaxElementCount * 218;
 
 // By the values of RecordTerminator, SkippedFile::Reason and DuplicatePolicy.
 constexpr std::array<std::string_view, 4> kTerminatorNames = {"auto", "lf", "crlf", "none"};
@@ -46,8 +46,22 @@ OutputJson encode_file(const File& file) {
     element["ordered_checksum"] = format_checksum(digest.ordered_checksum());
     element["first_record_checksum"] = format_checksum(digest.first_record_checksum());
     element["head_hashes"] = fmt::format("{:08x}", fmt::join(digest.head_hashes(), ""));
+    if (const std::span<const uint32_t> body = sort::get_identifying_body(digest); !body.empty()) {
+      element["body_hashes"] = fmt::format("{:08x}", fmt::join(body, ""));
+    }
   }
   return element;
+}
+
+void decode_hashes(const JsonField& field, google::protobuf::RepeatedField<uint32_t>& hashes) {
+  const std::string bytes = field.get_hex_bytes();
+  for (size_t offset = 0; offset + sizeof(uint32_t) <= bytes.size() &&
+                          offset < (sort::kHeadRecordCount - 1) * sizeof(uint32_t);
+       offset += sizeof(uint32_t)) {
+    uint32_t hash = 0;
+    std::memcpy(&hash, &bytes[offset], sizeof(hash));
+    hashes.Add(be32toh(hash));
+  }
 }
 
 template <typename File>
@@ -66,14 +80,8 @@ void decode_file(const JsonField& element, File& file) {
   digest.set_checksum(element["checksum"].get_checksum());
   digest.set_ordered_checksum(element["ordered_checksum"].get_checksum());
   digest.set_first_record_checksum(element["first_record_checksum"].get_checksum());
-  const std::string bytes = element.get_optional("head_hashes").get_hex_bytes();
-  for (size_t offset = 0; offset + sizeof(uint32_t) <= bytes.size() &&
-                          offset < (sort::kHeadRecordCount - 1) * sizeof(uint32_t);
-       offset += sizeof(uint32_t)) {
-    uint32_t hash = 0;
-    std::memcpy(&hash, &bytes[offset], sizeof(hash));
-    digest.add_head_hashes(be32toh(hash));
-  }
+  decode_hashes(element.get_optional("head_hashes"), *digest.mutable_head_hashes());
+  decode_hashes(element.get_optional("body_hashes"), *digest.mutable_body_hashes());
 }
 
 void add_strings(std::string_view name, const Strings& strings, DocumentWriter& writer) {

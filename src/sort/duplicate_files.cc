@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/types/span.h>
 
 #include <algorithm>
 #include <bit>
@@ -68,6 +69,7 @@ class SourceMatcher {
     match_versions();
     match_heads();
     match_short_heads();
+    match_filler_heads();
     match_names();
     return std::move(matches_);
   }
@@ -211,6 +213,18 @@ class SourceMatcher {
     match_keys(has_two_records, Relation::kOverlapping, [&](uint32_t index) {
       return get_first_hash(index) + (has_head(index) ? get_digest(index).head_hashes(0) : 0);
     });
+  }
+
+  void match_filler_heads() {
+    absl::flat_hash_map<size_t, uint32_t> first_indexes;
+    for (uint32_t index = 0; index < sources_.size(); ++index) {
+      const std::span<const uint32_t> body = get_identifying_body(get_digest(index));
+      if (body.empty()) continue;
+      const size_t key = absl::HashOf(get_digest(index).first_record_checksum(),
+                                      absl::MakeSpan(get_digest(index).head_hashes()),
+                                      absl::MakeSpan(body.data(), body.size()));
+      add_match(index, first_indexes.try_emplace(key, index).first->second, Relation::kOverlapping);
+    }
   }
 
   // Relates two sources of several records if their keys are equal and either is selected.

@@ -84,6 +84,24 @@ TEST(DuplicateFilesTest, HeaderTrailerAndFillerMatchNothing) {
   EXPECT_EQ(relate_contents({}, {}), Relation::kDifferent);
 }
 
+TEST(DuplicateFilesTest, FilesThatStartWithFillerAreComparedAfterIt) {
+  const auto prepend_filler = [](size_t filler_count, Records records) {
+    records.insert(records.begin(), filler_count, 0);
+    return records;
+  };
+  for (const size_t filler_count : {10, 16, 100, 1024}) {
+    const Records records = prepend_filler(filler_count, make_records(1, 2000));
+    EXPECT_EQ(relate_contents(records, prepend_filler(filler_count, make_records(1, 3000))),
+              Relation::kOverlapping);
+    EXPECT_EQ(relate_contents(records, prepend_filler(filler_count, make_records(5000, 3000))),
+              Relation::kDifferent);
+  }
+  // A constant record follows the filler.
+  Records other = prepend_filler(16, make_records(5000, 100));
+  other[16] = 1;
+  EXPECT_EQ(relate_contents(prepend_filler(16, make_records(1, 100)), other), Relation::kDifferent);
+}
+
 TEST(DuplicateFilesTest, FileWithoutHeadHashesIsUndecidedAtAnEqualFirstRecord) {
   std::vector<proto::SourceFile> files = make_files({{0, 1, 2}, {0, 3, 4}, {5, 1, 7}});
   files[0].mutable_digest()->clear_head_hashes();

@@ -3,10 +3,26 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
+#include <optional>
+#include <utility>
 
 #include "sort/checksum.h"
 
 namespace rangesort::sort {
+namespace {
+
+bool has_filler_head(const proto::ContentDigest& digest) {
+  std::array<uint32_t, kHeadRecordCount - 1> hashes{};
+  if (std::cmp_not_equal(digest.head_hashes_size(), hashes.size())) return false;
+  std::ranges::copy(digest.head_hashes(), hashes.begin());
+  std::ranges::sort(hashes);
+  const size_t distinct_count = std::unique(hashes.begin(), hashes.end()) - hashes.begin();
+  return 2 * distinct_count <= hashes.size();
+}
+
+}  // namespace
 
 uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> records,
                        uint32_t record_size, uint64_t first_index, uint64_t extent_index) {
@@ -23,6 +39,10 @@ uint64_t add_to_digest(proto::ContentDigest& digest, std::span<const std::byte> 
     hashes.Resize(std::max(hashes.size(), hash_index + 1), 0);
     hashes[hash_index] = static_cast<uint32_t>(hash_record(index));
   }
+  for (uint64_t index = std::bit_ceil(std::max(first_index, kHeadRecordCount));
+       index < std::min(end_index, kBodyRecordCount); index *= 2) {
+    digest.add_body_hashes(static_cast<uint32_t>(hash_record(index)));
+  }
   const RecordChecksums sums = compute_record_checksums(records, record_size, first_index);
   digest.set_checksum(digest.checksum() + sums.unordered);
   digest.set_ordered_checksum(digest.ordered_checksum() + sums.ordered);
@@ -33,6 +53,20 @@ void append_digest(proto::ContentDigest& total, const proto::ContentDigest& next
   total.set_checksum(total.checksum() + next.checksum());
   total.set_ordered_checksum(total.ordered_checksum() + next.ordered_checksum());
   total.mutable_head_hashes()->MergeFrom(next.head_hashes());
+  total.mutable_body_hashes()->MergeFrom(next.body_hashes());
+}
+
+std::span<const uint32_t> get_identifying_body(const proto::ContentDigest& digest) {
+  if (!has_filler_head(digest)) return {};
+  const std::span<const uint32_t> hashes(digest.body_hashes().data(), digest.body_hashes_size());
+  std::optional<uint32_t> first_hash;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (hashes[index] == first_hash || std::ranges::count(digest.head_hashes(), hashes[index]) > 0)
+      continue;
+    if (first_hash) return hashes.first(index + 1);
+    first_hash = hashes[index];
+  }
+  return {};
 }
 
 }  // namespace rangesort::sort

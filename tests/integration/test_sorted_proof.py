@@ -5,10 +5,13 @@ import json
 import os
 import shutil
 
+import numpy as np
 import pytest
 
+import rangesort
 from support.checker import check_output, read_manifest
 from support.inputs import InputTree, convert_input_list_to_release_1_0, read_input_list
+from support.records import make_records
 
 MODIFICATION_TIME = 1_700_000_000
 
@@ -21,6 +24,15 @@ def tree(cluster):
 
 def exclude_output(tree, output):
     return ["--exclude-sorted", tree.get_url(output)]
+
+
+def start_until_reduce(cluster, job):
+    """Returns the job's id, and the gate that blocks its reduces."""
+    gate = cluster.create_gate()
+    cluster.start(1, faults=gate.make_rule("reduce.start"))
+    job_id = cluster.submit_job(job)
+    cluster.workers[0].wait_for_fault("reduce.start")
+    return job_id, gate
 
 
 def correct_in_place(path):
@@ -161,10 +173,7 @@ def test_file_with_the_inode_and_time_of_a_sealed_file_is_late_unless_it_is_equa
     tree = InputTree(cluster)
     tree.write_files("in/a.dat", "in/b.dat")
     job = tree.create_job(["in"], paths=["in/a.dat", "in/b.dat"])
-    gate = cluster.create_gate()
-    cluster.start(1, faults=gate.make_rule("reduce.start"))
-    job_id = cluster.submit_job(job)
-    cluster.workers[0].wait_for_fault("reduce.start")
+    job_id, gate = start_until_reduce(cluster, job)
     path = (tree.storage.root / "in/a.dat").rename(tree.storage.root / "in/c.dat")
     if is_rewritten:
         correct_in_place(path)
@@ -217,3 +226,39 @@ def test_excluded_outputs_do_not_share_the_limit_of_one_input_list(tree):
     tree.submit(tree.create_job(["next"], options=[*exclude_output(tree, "sorted/*"), "--dry-run"]),
                 expected_status=0)
     tree.check_refusal(["sorted"], "exceeds the limit")
+
+
+@pytest.mark.parametrize("replacement", ["empty", "copy"])
+def test_sealed_file_that_is_replaced_by_a_skipped_one_is_changed(cluster, replacement):
+    tree = InputTree(cluster)
+    tree.write_files("first/a.dat", "in/b.dat", "in/c.dat")
+    cluster.run_command("sort", "--workers", 1, *tree.create_job(["first"], "day").get_options())
+    job = tree.create_job(["in"], paths=["in/b.dat", "in/c.dat"],
+                          options=exclude_output(tree, "day"))
+    job_id, gate = start_until_reduce(cluster, job)
+    records = tree.records["first/a.dat"]
+    tree.write_records("in/c.dat", records[:0] if replacement == "empty" else records)
+    gate.open()
+    status = cluster.wait_for_job(job_id)
+    assert (status["changed_files"], status["late_files"]) == ([tree.get_url("in/c.dat")], [])
+    check_output(job)
+
+
+def test_grown_copy_that_starts_with_filler_is_a_duplicate(tree):
+    filler = np.repeat(make_records(1, seed=1001), 20, axis=0)
+    tree.write_files("in/a.dat", "in/b.dat", "added", record_count=100)
+    for path in ("in/a.dat", "in/b.dat"):
+        tree.write_records(path, np.vstack([filler, tree.records[path]]))
+    tree.sort(["in/a.dat"], "day", ["in/a.dat"])
+    options = exclude_output(tree, "day")
+    tree.sort(["in"], "day-late-1", ["in/b.dat"], options)
+
+    tree.write_records("in/c.dat", np.vstack([tree.records["in/a.dat"], tree.records["added"]]))
+    tree.check_duplicate(["in"], "in/a.dat", "in/c.dat", output="all")
+    tree.check_refusal(["in"], "in/c.dat: has changed", options=options)
+    tree.sort(["in/c.dat"], "grown", ["in/c.dat"])
+    urls = [tree.get_url("day"), tree.get_url("grown")]
+    assert "held twice" in tree.cluster.run_command("read", *urls, expected_status=2).stderr
+    with pytest.raises(ValueError, match="held twice"):
+        rangesort.SortedOutput(*urls)
+    rangesort.SortedOutput(tree.get_url("day"), tree.get_url("day-late-1"))

@@ -1,0 +1,37 @@
+# Bug 53: a grown copy with a short or constant head, and a copy of a range file, are sorted twice
+
+State: partly fixed
+
+Known issue: a copy under another name is sorted beside its original if records were added at its start, if the original has one record, or if it is nearly all filler. Deliver only the new records, or keep the name so that a late check refuses the file.
+
+Known from the journal, and found by the model tester "input" (find 21), on 2b3457f.
+
+## Symptom
+
+Exit status 0 with the shared records twice, for `--input day copy-of-a-range.dat`, and for a grown copy of a file that starts with constant filler, that has one record, or that grew at its start.
+
+## Cause
+
+Range files were left out of the comparison. A head needs a majority of distinct records to identify a file.
+
+## Fix
+
+Range files are compared with the job's plain files.
+
+A digest also has the hashes of the records at indexes 16, 32 and so on up to 2,048. If a head is filler, two distinct ones of those identify the file. One would not do, since a header may end with a constant record. The input list has them only for such files, so sources of earlier releases lack them.
+
+Reading the larger file's first bytes, to compare their checksum with the smaller one's, was rejected. In a format with filler, all heads are equal, so the coordinator would read the whole night.
+
+## What remains
+
+- **One record.** No rule is right. `a.dat` with record `r` and `b.dat` with `r` and more are also an idle and a busy depot with one header record, which must be sorted.
+- **Growth at the start**, and other records that are shared only after the head. Not attempted. Hashes of the last records would cover growth at one end, but a late check would have to decompress every late file on the coordinator, and a digest would double. Any overlap needs a digest that grows with the file.
+- **Filler** of over 1,024 records, or a file that ends before the second of those indexes after its filler.
+
+## Cost
+
+Up to eight more record hashes for each file, and 34 bytes in its map's result. A late check reads up to 2,049 records of a file that has a source's filler head. The optional `body_hashes` of the input list.
+
+## Tests
+
+`test_copy_of_a_range_file_is_a_duplicate` and `test_grown_copy_that_starts_with_filler_is_a_duplicate` failed on 1.2 with exit status 0. The second also sorts a distinct file with the same filler. `tests/known_bugs/test_known_duplicates.py` has the first two open cases. The script of the range copy passes. That of the grown copies passes for `constant_head`, and fails for its other two cases.
