@@ -50,6 +50,7 @@ class Scenario {
   explicit Scenario(size_t worker_count, uint32_t runs_per_worker = 2,
                     uint32_t ranges_per_worker = 1000, size_t workers_per_host = SIZE_MAX)
       : workers(worker_count),
+        runs_per_worker_(runs_per_worker),
         job_(create_job(worker_count * runs_per_worker, worker_count * ranges_per_worker)),
         scheduler_({.epoch_id = "epoch"}, create_state(), kStartUnixMs) {
     for (size_t index = 0; index < worker_count; ++index) {
@@ -64,27 +65,21 @@ class Scenario {
       workers[index].heartbeat.set_scratch_free_bytes(job_.input_bytes());
       workers[index].heartbeat.set_fetching_reduce_count(2);
       connect_worker(index);
-      proto::WorkerMessage message;
-      message.mutable_inventory()->set_run_set_id(kRunSetId);
-      for (uint32_t offset = 0; offset < runs_per_worker; ++offset) {
-        *message.mutable_inventory()->add_runs() =
-            create_stored_run(index * runs_per_worker + offset);
-      }
-      send_message(workers[index], message);
+      send_inventory(index);
     }
     run_for(std::chrono::seconds(5));
   }
 
   // Starts a new incarnation of the worker, without runs.
   void connect_worker(size_t index) {
-    ScenarioWorker& worker = workers[index];
-    worker.tasks.clear();
-    worker.session_id = ++last_session_id_;
-    worker_indexes_[worker.session_id] = index;
-    worker.hello.set_incarnation(std::to_string(worker.session_id));
-    proto::WorkerMessage message;
-    *message.mutable_hello() = worker.hello;
-    send_message(worker, message);
+    workers[index].hello.set_incarnation(std::to_string(last_session_id_ + 1));
+    open_session(index);
+  }
+
+  // The same incarnation returns with its runs.
+  void reconnect_worker(size_t index) {
+    open_session(index);
+    send_inventory(index);
   }
 
   void kill_worker(size_t index) {
@@ -198,6 +193,26 @@ class Scenario {
     scheduler_.handle_worker_message(worker.session_id, message);
   }
 
+  void open_session(size_t index) {
+    ScenarioWorker& worker = workers[index];
+    worker.tasks.clear();
+    worker.session_id = ++last_session_id_;
+    worker_indexes_[worker.session_id] = index;
+    proto::WorkerMessage message;
+    *message.mutable_hello() = worker.hello;
+    send_message(worker, message);
+  }
+
+  void send_inventory(size_t index) {
+    proto::WorkerMessage message;
+    message.mutable_inventory()->set_run_set_id(kRunSetId);
+    for (uint32_t offset = 0; offset < runs_per_worker_; ++offset) {
+      *message.mutable_inventory()->add_runs() =
+          create_stored_run(index * runs_per_worker_ + offset);
+    }
+    send_message(workers[index], message);
+  }
+
   void finish_task(ScenarioWorker& worker, const std::string& attempt_id,
                    std::optional<proto::TaskFailure::Cause> failure) {
     proto::WorkerMessage message;
@@ -277,6 +292,7 @@ class Scenario {
     }
   }
 
+  const uint32_t runs_per_worker_;
   const proto::JobRecord job_;
   Scheduler scheduler_;
   Duration time_{};

@@ -26,8 +26,8 @@ def test_moves_from_slow_holders_stay_within_the_budget():
 
 
 @mark_known_bug(119)
-def test_brief_reconnection_of_a_starved_worker_restarts_no_rerun():
-    failures = list_failures("--scenario", "starved-worker", "--seed", 2, "--count", 40)
-    assert [failure for failure in failures if "more maps reran" not in failure] == []
+def test_job_finishes_soon_although_a_stream_is_mapped_on_a_slow_worker():
+    failures = list_failures("--seed", 91020165)
+    assert [failure for failure in failures if ": I8: " not in failure] == []
     with expect_bug():
         assert failures == []

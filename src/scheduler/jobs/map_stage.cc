@@ -410,6 +410,11 @@ Need MapStage::compute_run_need(RunName name, bool is_running) {
   }
   if (availability == Availability::kLost) return Need::kRequired;
   if (!has_available_copy(name)) return Need::kRelocation;
+  // A suspect holder may run only briefly, so a running rerun continues until it has recovered.
+  const auto is_responsive = [&](WorkerIndex holder) { return job_.cluster.is_responsive(holder); };
+  if (is_running && std::ranges::none_of(runs_.get_holders(name), is_responsive)) {
+    return Need::kOptional;
+  }
   const auto is_at_risk = [&](WorkerIndex holder) {
     return job_.cluster.health.get_health(holder).runs == Availability::kAtRisk;
   };

@@ -32,6 +32,21 @@ TEST(RunLossTest, RepeatedLossesWithoutAnAcceptedRangeFailTheJob) {
   EXPECT_EQ(scenario.get_status().error().code(), "scratch_failed");
 }
 
+TEST(RunLossTest, BriefReconnectionOfASuspectHolderRestartsNoRerun) {
+  constexpr uint32_t kRunCount = 10;
+  Scenario scenario(4, kRunCount);
+  scenario.workers[0].is_silent = true;
+  scenario.run_for(4s);
+  scenario.kill_worker(0);
+  scenario.run_for(100ms);
+  const uint64_t started_count = scenario.count_map_reruns();
+  ASSERT_GT(started_count, 2);
+  ASSERT_LT(started_count, kRunCount);
+  scenario.reconnect_worker(0);
+  scenario.run_for(10s);
+  EXPECT_EQ(scenario.count_map_reruns(), kRunCount);
+}
+
 constexpr uint32_t kRecordSize = 100;
 
 // The job has one split, without a result.
