@@ -44,52 +44,50 @@ window_days=${RANGESORT_NIGHTLY_WINDOW_DAYS:-3}
   exit_with_error "$EXIT_USAGE" "RANGESORT_NIGHTLY_WINDOW_DAYS=$window_days must be a number of days"
 
 # The other commands need the options that say how to connect. The jobs after the night's first one
-# omit the options that describe the whole input. Those of other nights also omit `name_options`.
+# get `late_options`, which describe no particular input, and select from the other two lists.
 client_options=(--coordinator "$coordinator")
-wait_options=()
 late_options=()
+input_options=()
 name_options=()
 expected_count=
+timeout=
 config_path=/dev/null
 duplicate_policy=
 is_preparing=false
 for ((index = 0; index < ${#submit_options[@]}; ++index)); do
   option=${submit_options[index]}
   case $option in
-    --secret-file | --connect-timeout | --config | --timeout | --duplicate-files | --expect-records)
+    --secret-file | --connect-timeout | --config | --timeout | --duplicate-files | --expect-records | \
+      --input | --input-list | --exclude | --include)
       option+="=${submit_options[++index]-}" ;;
+    # Such as the second URL of one --input.
+    [!-]*) [[ ! ${previous_option-} =~ ^--(input|exclude|include)= ]] || option=${BASH_REMATCH[0]}$option ;;
   esac
+  previous_option=$option
   case $option in
-    --secret-file=* | --connect-timeout=*) client_options+=("$option") ;;
-    --config=*) client_options+=("$option") config_path=${option#*=} ;;
-    --timeout=*) wait_options+=("$option") ;;
-    --duplicate-files=*) duplicate_policy=${option#*=} ;;
-    --expect-records=*)
-      expected_count=${option#*=}
-      continue
-      ;;
-    --allow-empty) continue ;;
-    --exclude | --exclude=* | --include | --include=*)
-      name_options+=("$option")
-      while [[ ${submit_options[index + 1]--} != -* ]]; do
-        name_options+=("${submit_options[++index]}")
-      done
-      continue
-      ;;
-    --exclude-sorted | --exclude-sorted=*) window_days=0 ;; # The caller chooses the exclusions.
-    --prepare) is_preparing=true ;;
+    --secret-file=* | --connect-timeout=*) client_options+=("$option") ;;&
+    --config=*) client_options+=("$option") config_path=${option#*=} ;;&
+    --timeout=*) timeout=${option#*=} ;;&
+    --duplicate-files=*) duplicate_policy=${option#*=} ;;&
+    --exclude-sorted | --exclude-sorted=*) window_days=0 ;;& # The caller chooses the exclusions.
+    --prepare) is_preparing=true ;;&
+    --input=* | --input-list=*) input_options+=("$option") ;;
+    --exclude=* | --include=*) name_options+=("$option") ;;
+    --expect-records=*) expected_count=${option#*=} ;;
+    --allow-empty) ;;
+    *) late_options+=("$option") ;;
   esac
-  late_options+=("$option")
 done
 late_options+=(--expect-records=any)
 
 # Usage: get_config_word KEY_PATTERN. Prints the start of that key's value, without quotes and `_`.
 get_config_word() {
-  LC_ALL=C sed -nE "s/^(\xef\xbb\xbf)?\s*[\"']?$1[\"']?\s*=\s*[\"'+]*(\w+|.).*/\2/p" \
+  LC_ALL=C sed -nE "s/^(\xef\xbb\xbf)?\s*[\"']?$1[\"']?\s*=\s*[\"'+]*([[:alnum:]_.]+|.).*/\2/p" \
     "$config_path" 2>/dev/null | tr -d _ || true
 }
 duplicate_policy=${duplicate_policy:-$(get_config_word 'duplicate[-_]files')}
 expected_count=${expected_count:-$(get_config_word 'expect[-_]records')}
+timeout=${timeout:-$(get_config_word timeout)}
 config_exclusions=$(get_config_word 'exclude[-_]sorted')
 
 # Other nights are those whose URLs differ only in the date. An input without that date may be
@@ -214,7 +212,12 @@ find_outputs() {
       # A damaged output still has its sources, and must not prevent tonight's job.
       output_errors[$url]=$reply
     elif ! has_reason no_manifest; then
-      exit_with_reply "$EXIT_USAGE" "output=$url cannot be inspected"
+      (($1 != 0)) || exit_with_reply "$EXIT_USAGE" "output=$url cannot be inspected"
+      # The output may exist. The coordinator refuses the jobs that need it and cannot read it.
+      output_errors[$url]=$reply
+      end_indexes[$1]=$((index + 1))
+      job_urls[$1]=$(shift_date "$1" "${job_urls[0]}")
+      return
     elif ((index == 0)); then
       start_indexes[$1]=1
     else
@@ -236,17 +239,36 @@ add_output_urls() {
   done
 }
 
-# Lets one command of this user run at a time for the outputs that differ only in their digits.
-# Without the lock, as across hosts, check_overlap reports a file that two commands have sorted.
+# Prints `timeout`, such as 1h30m, in whole seconds.
+get_timeout_seconds() {
+  local rest=${timeout,,} seconds=0
+  local -A unit_seconds=([h]=3600 [m]=60 [s]=1)
+  while [[ $rest =~ ([0-9]+)[.0-9]*([a-z]+)(.*) ]]; do
+    seconds=$((seconds + 10#${BASH_REMATCH[1]} * ${unit_seconds[${BASH_REMATCH[2]}]-0}))
+    rest=${BASH_REMATCH[3]}
+  done
+  echo "$seconds"
+}
+
+# Two commands can sort one file if their nights are up to three windows apart. Each locks that many
+# nights from its own, in order. Without the locks, as across hosts, check_overlap reports the file.
 lock_nights() {
-  local path descriptor
-  path=~/.cache/rangesort/nightly-$(cksum <<<"${job_urls[0]//[0-9]/}" | tr ' ' -).lock
-  if ! mkdir -p "${path%/*}" || ! exec {descriptor}>>"$path"; then
-    echo "warning: lock_file=$path cannot be opened, so start one nightly command at a time" >&2
-  elif ! flock --nonblock "$descriptor"; then
-    echo "waiting for the nightly command that holds lock_file=$path" >&2
-    flock "$descriptor"
-  fi
+  local offset path descriptor options=()
+  [[ -z $timeout ]] || options=(--timeout $(($(get_timeout_seconds) * max_attempt_count)))
+  for ((offset = 0; offset <= 3 * window_days; ++offset)); do
+    path=~/.cache/rangesort/nightly-$(shift_date "$offset" "${job_urls[0]}" | cksum | tr ' ' -).lock
+    if ! mkdir -p "${path%/*}" || ! exec {descriptor}>>"$path"; then
+      echo "warning: lock_file=$path cannot be opened, so start one nightly command at a time" >&2
+      return
+    elif ! flock --nonblock "$descriptor"; then
+      echo "waiting for the nightly command that holds lock_file=$path" >&2
+      if ! flock "${options[@]}" "$descriptor"; then
+        reply='{"error":{"code":"deadline_exceeded","message":"another nightly command is running",'
+        reply+='"path":null,"worker":null,"retryable":true}}'
+        exit_with_reply "$EXIT_UNKNOWN" "timeout=$timeout has expired, so repeat this command"
+      fi
+    fi
+  done
 }
 
 # Finds the outputs of the window and of the nights that its jobs exclude, once no job can add one.
@@ -268,12 +290,18 @@ wait_for_outputs() {
         elif [[ ${url%-late-+([0-9])} == "${job_urls[$offset]}" ]]; then
           echo "waiting for job_id=$job, which writes output=$url" >&2
           # Its night's check reports a failure.
-          run_quietly wait --json "$job" "${client_options[@]}" "${wait_options[@]}" || true
+          run_quietly wait --json "$job" "${client_options[@]}" ${timeout:+"--timeout=$timeout"} || true
           has_waited=true
         fi
       done <<<"$unfinished_jobs"
     done
   done
+}
+
+# Usage: run_dry_run OPTION... Checks an input without excluding any output.
+run_dry_run() {
+  run_quietly submit --json --coordinator "$coordinator" --dry-run \
+    --output "$(get_output_url 0 "${end_indexes[0]}")" "$@"
 }
 
 # Usage: submit_job DAY_OFFSET LATE_INDEX OPTION... Excludes all outputs of the nights around that
@@ -305,10 +333,12 @@ report_changed_input() {
 check_job() {
   has_member state '"succeeded"' ||
     exit_with_error "$EXIT_USAGE" "output=$1 is not published: omit --detach and --dry-run"
-  has_member input_warning null || report_changed_input "output=$1 may be incomplete: see input_warning"
+  has_member input_warning null ||
+    report_changed_input "output=$1 may be incomplete: see input_warning"
 }
 
-# Sorts the input into `output_url`, unless that exists. Sets `may_lack_files`.
+# Usage: sort_first_output LATE_OPTION... Sorts the input into `output_url`, unless that exists.
+# Sets `may_lack_files`.
 is_count_unchecked=false
 sort_first_output() {
   local exit_status=0 hidden_messages=none
@@ -320,8 +350,7 @@ sort_first_output() {
   submit_job 0 0 "${submit_options[@]}" || exit_status=$?
   # A night of copies gets an empty output, which records them. One of empty files is refused.
   if ((window_days > 0)) && has_reason all_sorted; then
-    if run_quietly submit --json --coordinator "$coordinator" --output "$output_url" \
-      "${late_options[@]}" "${name_options[@]}" --dry-run || ! has_no_records; then
+    if run_dry_run "$@" || ! has_no_records; then
       exit_status=0
       submit_job 0 0 "${submit_options[@]}" --allow-empty || exit_status=$?
     fi
@@ -329,7 +358,7 @@ sort_first_output() {
   # The count of a repeat may include late files.
   if [[ $expected_count =~ ^[0-9]+$ ]] && has_reason input_changed; then
     exit_status=0
-    submit_job 0 0 "${late_options[@]}" "${name_options[@]}" || exit_status=$?
+    submit_job 0 0 "$@" || exit_status=$?
     ((exit_status != 0)) || is_count_unchecked=true
   fi
   print_reply
@@ -375,8 +404,8 @@ get_last_output_url() {
 # last output. If they would find a late file that this command excludes, adds an empty output.
 record_name_options() {
   local hidden_messages=all
-  submit_job 0 "${end_indexes[0]}" "${late_options[@]}" --allow-empty=false --dry-run \
-    --inherit-options "$(get_last_output_url 0)" || true
+  submit_job 0 "${end_indexes[0]}" "${input_options[@]}" "${late_options[@]}" --dry-run \
+    --allow-empty=false --inherit-options "$(get_last_output_url 0)" || true
   if has_reason all_sorted; then return; fi
   hidden_messages=none
   if submit_job 0 "${end_indexes[0]}" "${@:2}" --allow-empty; then
@@ -401,12 +430,12 @@ check_record_count() {
 }
 
 # Usage: sort_late_files DAY_OFFSET OPTION... Sorts what that night's outputs lack into
-# OUTPUT_URL-late-N. The second option is the input's URL.
+# OUTPUT_URL-late-N. The first option is --input=URL.
 sort_late_files() {
-  local job_count url exit_status
+  local input=${2#--} job_count url exit_status
   for ((job_count = 0; job_count < MAX_LATE_JOB_COUNT; ++job_count)); do
     url=$(get_output_url "$1" "${end_indexes[$1]}")
-    echo "checking input=$3 for late files" >&2
+    echo "checking $input for late files" >&2
     exit_status=0
     submit_job "$1" "${end_indexes[$1]}" "${@:2}" || exit_status=$?
     if ((exit_status == 0)); then
@@ -416,7 +445,7 @@ sort_late_files() {
       ! has_elements omitted_files ||
         report_problem "$EXIT_INCOMPLETE" "output=$url lacks its omitted_files"
     elif has_no_records; then
-      echo "input=$3 is empty or no longer exists" >&2
+      echo "$input is empty or no longer exists" >&2
     elif has_reason all_sorted; then
       # A dry run cannot find the copies that only a job's maps have found.
       if (($1 == 0 && ${#name_options[@]} > 0 && exit_status == EXIT_USAGE)); then
@@ -424,9 +453,9 @@ sort_late_files() {
       fi
     elif ((exit_status == EXIT_USAGE)) || has_member error '{"code":"input_' ||
       has_member error '{"code":"record_count_mismatch"'; then
-      report_changed_input "input=$3 differs from its outputs: see the error above"
+      report_changed_input "$input differs from its outputs: see the error above"
     else
-      report_problem "$EXIT_FAILURE" "the late files of input=$3 are not sorted: see the error above"
+      report_problem "$EXIT_FAILURE" "the late files of $input are not sorted: see the error above"
     fi
     return
   done
@@ -438,28 +467,30 @@ sort_late_files() {
 # They are not sorted, because the night's outputs may have been merged and deleted.
 check_unsorted_night() {
   local hidden_messages=all cause=
+  # An unreadable output of another night would hide that there is no input.
+  if ! run_dry_run "${@:2}" && has_no_records; then return; fi
   if ! submit_job "$1" 0 "${@:2}" --dry-run; then
-    if has_no_records || has_reason all_sorted; then return; fi
+    if has_reason all_sorted; then return; fi
     cause=" $reply"
   fi
-  report_problem "$EXIT_INCOMPLETE" "input=$3 is not sorted, because output=$(get_output_url "$1" 0) \
+  report_problem "$EXIT_INCOMPLETE" "${2#--} is not sorted, because output=$(get_output_url "$1" 0) \
 does not exist: run the nightly command for that night, or archive the input if its outputs were \
 merged and deleted.$cause"
 }
 
 # Usage: verify_outputs DAY_OFFSET NEW_INDEX. This command has written the outputs from NEW_INDEX.
 # Another night's first output is large, and its own command has read it, so only the sizes of its
-# files are checked again.
+# files are checked again. The check for late files has compared the input of earlier late outputs.
 verify_outputs() {
   local index url options hidden_messages=lacking_files
   for ((index = ${start_indexes[$1]}; index < ${end_indexes[$1]}; ++index)); do
     url=$(get_output_url "$1" "$index")
     options=(--output-only)
-    if [[ $verification == full ]] && $is_input_intact && (($1 == 0 || index >= $2)); then
+    if [[ $verification == full ]] && $is_input_intact && ((index == 0 || index >= $2)); then
       options=()
     fi
     if [[ -n ${output_errors[$url]-} ]]; then
-      report_problem "$EXIT_FAILURE" "output=$url is damaged: ${output_errors[$url]}"
+      report_problem "$EXIT_FAILURE" "output=$url is damaged or unreadable: ${output_errors[$url]}"
     elif [[ $verification == none ]] || (($1 != 0 && index == 0)); then
       continue
     elif run_with_retries verify "$url" "${client_options[@]}" "${options[@]}"; then
@@ -472,7 +503,16 @@ verify_outputs() {
 
 # Usage: check_night DAY_OFFSET. A following night without an output is not due yet.
 check_night() {
-  local option options=() new_index=${end_indexes[$1]}
+  local option path options=() new_index=${end_indexes[$1]}
+  for option in "${input_options[@]}"; do
+    # An input without the date is tonight's. A night without input has no list of it.
+    (($1 == 0)) || [[ $option == *"$day"* ]] || continue
+    option=$(shift_date "$1" "$option")
+    path=${option#--input-list=}
+    if (($1 == 0 || ${start_indexes[$1]} == 0)) || [[ $path == "$option" || -e ${path/#\~/$HOME} ]]; then
+      options+=("$option")
+    fi
+  done
   for option in "${late_options[@]}"; do options+=("$(shift_date "$1" "$option")"); done
   if (($1 != 0 && ${start_indexes[$1]} == 0)); then
     # Tonight's options may be meant for tonight alone, and that night may have had its own.
@@ -483,7 +523,7 @@ check_night() {
   options+=(--allow-empty=false)
   is_input_intact=true
   if (($1 == 0)); then
-    sort_first_output
+    sort_first_output "${options[@]}"
     ! $may_lack_files || sort_late_files 0 "${options[@]}"
     ! $is_count_unchecked || check_record_count
   elif ((${start_indexes[$1]} == 0)); then
@@ -495,22 +535,31 @@ check_night() {
 }
 
 # Usage: check_overlap FIRST_DAY_OFFSET LAST_DAY_OFFSET. Reports a file that two outputs of those
-# nights hold. A read of no records refuses it; one that `keep` refuses too has several keys.
+# nights hold. A read of no records refuses it, and so does a dry run of their merge, which is slower
+# but accepts outputs with different keys. `keep` tells that refusal from others.
 check_overlap() {
-  local urls=() exit_status=0 refusal
+  local urls=() command arguments exit_status refusal
   add_output_urls "$1" "$2"
   ((${#urls[@]} > 1)) || return 0
-  local arguments=(read --json --from 0 --to 0 "${urls[@]}")
-  run_quietly "${arguments[@]}" || exit_status=$?
-  refusal=$reply
-  if ((exit_status == EXIT_USAGE)); then
+  for command in read merge; do
+    arguments=(run_quietly read --json --from 0 --to 0 "${urls[@]}")
+    [[ $command == read ]] ||
+      arguments=(run_dry_run "${urls[@]/#/--input=}" "${late_options[@]}" --allow-empty)
     exit_status=0
-    run_quietly "${arguments[@]}" --duplicate-files keep || exit_status=$?
-    ((exit_status == EXIT_USAGE)) || report_problem "$EXIT_INCOMPLETE" \
-      "two outputs hold one file: sort the later night again, unless both are meant. $refusal"
-  elif ((exit_status != 0 && final_status != EXIT_FAILURE)); then
-    report_problem "$EXIT_FAILURE" "the outputs from ${urls[0]} cannot be compared: $reply"
-  fi
+    "${arguments[@]}" --duplicate-files refuse || exit_status=$?
+    refusal=$reply
+    ((exit_status != 0)) || return 0
+    if ((exit_status != EXIT_USAGE)); then
+      ((final_status == EXIT_FAILURE)) ||
+        report_problem "$EXIT_FAILURE" "the outputs from ${urls[0]} cannot be compared: $reply"
+      return
+    elif "${arguments[@]}" --duplicate-files keep; then
+      report_problem "$EXIT_INCOMPLETE" \
+        "two outputs hold one file: sort the later night again, unless both are meant. $refusal"
+      return
+    fi
+  done
+  report_problem "$EXIT_INCOMPLETE" "the outputs from ${urls[0]} cannot be compared: $reply"
 }
 
 # Nights that are further apart than `window_days` do not exclude each other, so are not compared.
@@ -533,8 +582,7 @@ check_outputs_are_visible() {
   for ((offset = -window_days; offset <= window_days; ++offset)); do
     ((offset != 0)) || continue
     url=$(get_output_url "$offset" 0)
-    if run_quietly submit --json --coordinator "$coordinator" --output "$output_url" --dry-run \
-      --input "$url" "${late_options[@]:2}" || has_reason no_records; then
+    if run_dry_run --input "$url" "${late_options[@]}" || has_reason no_records; then
       find_outputs "$offset" # A command on another host may have published it.
       ((${start_indexes[$offset]} == 0)) || exit_with_error "$EXIT_USAGE" \
         "output=$url exists for the coordinator, but not on this host: mount its storage here"
@@ -542,6 +590,7 @@ check_outputs_are_visible() {
   done
 }
 
+find_outputs 0
 if $is_preparing; then
   for ((day_offset = -window_days; day_offset <= window_days; ++day_offset)); do
     find_outputs "$day_offset"
@@ -554,7 +603,6 @@ if $is_preparing; then
   exit "$final_status"
 fi
 
-find_outputs 0
 ((window_days == 0)) || lock_nights
 wait_for_outputs
 check_outputs_are_visible

@@ -16,10 +16,12 @@ Only the command that wrote a late output verified it, and the script ignored th
 
 A command verifies all outputs of its night, and all late outputs of the window. The other nights' first outputs get the check of `ranges`, for missing and wrongly sized files. Reading those as well would quadruple each night's verification.
 
+The model tester "nights" found that the first version, with `VERIFY=full`, failed a night whose sorted late file had been renamed. Earlier late outputs are now verified without their input, which the check for late files compares.
+
 ## Cost
 
 A late output is read by up to four nights' commands instead of one.
 
 ## Tests
 
-In `tests/integration/test_nightly_window.py`: `test_damaged_late_output_fails_each_command_of_its_window` got exit status 0 before the fix. The original script passes.
+In `tests/integration/test_nightly_window.py`: `test_damaged_late_output_fails_each_command_of_its_window` got exit status 0 before the fix. The original script passes. `test_full_verification_accepts_a_renamed_late_file` failed on the first version.

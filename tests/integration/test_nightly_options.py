@@ -94,6 +94,14 @@ def test_late_output_has_the_key_and_header_of_its_night(cluster, nights):
     assert len(content) == nights.deliveries[0].nbytes + nights.deliveries[2].nbytes
 
 
+def test_refused_header_does_not_reach_the_late_files_of_another_night(nights):
+    nights.sort_day(DAYS[0])
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.sort_day(DAYS[1], "--header-bytes", 100, "--expect-records", 2001, expected_status=2)
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
 @pytest.mark.parametrize("line", ["expect_records = 2000", '\ufeff"expect-records" = 2_000'])
 def test_count_in_the_config_applies_to_the_first_output_or_to_the_night(nights, line):
     write_config(nights, f"{line}\n")

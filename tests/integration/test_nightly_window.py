@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from support.cluster import REPOSITORY
-from support.nightly import SYSTEM_PATH, Nights, run_nightly
+from support.nightly import SYSTEM_PATH, Nights, run_nightly, start_nightly
 from support.outputs import damage_range
 from support.process import wait_until
 from support.records import make_records
@@ -213,8 +213,13 @@ def test_unfinished_job_of_other_outputs_delays_no_urgent_night(cluster, storage
     assert nightly.wait_for_exit() == 0, nightly.read_log()
 
 
-def test_file_in_two_outputs_is_reported_until_a_night_is_sorted_again(nights):
+@pytest.mark.parametrize("has_other_key", [False, True])
+def test_file_in_two_outputs_is_reported_until_a_night_is_sorted_again(nights, has_other_key):
     deliver_shared_file(nights)
+    if has_other_key:
+        nights.deliver_file("2027-02-28", "a.dat")
+        nights.deliveries.pop()
+        run_nightly(nights.cluster, nights.make_job("2027-02-28").replace(key="0:10"))
     for day in DAYS[:2]:
         nights.sort_day(day, RANGESORT_NIGHTLY_WINDOW_DAYS="0")
     for day in DAYS[:2]:
@@ -222,7 +227,57 @@ def test_file_in_two_outputs_is_reported_until_a_night_is_sorted_again(nights):
         assert "two outputs hold one file" in messages and "shared.dat" in messages
     nights.delete_output(DAYS[1])
     nights.sort_day(DAYS[1])
+    if has_other_key:
+        nights.delete_output("2027-02-28")
     nights.check_outputs()
+
+
+def test_lock_delays_only_nights_that_can_share_a_file_and_obeys_the_timeout(cluster):
+    cluster.start_coordinator()
+    nights = Nights(cluster)
+    days = ["depot1/2027-03-01", "depot1/2027-03-10", "depot1/2027-03-11", "depot2/2027-03-01"]
+    for day in days:
+        nights.deliver_file(day, "a.dat")
+    start_nightly(cluster, nights.make_job(days[0]))
+    wait_until(lambda: count_jobs(cluster), "the first job is accepted")
+    for day in days[1:]:
+        result = nights.sort_day(day, "--timeout", "1s500ms", expected_status=3,
+                                 RANGESORT_NIGHTLY_ATTEMPTS="1")
+        assert json.loads(result.stdout)["error"]
+        assert ("lock_file=" in result.stderr) == (day == days[1])
+
+
+def test_unreadable_output_stops_only_the_jobs_that_exclude_it(nights):
+    (nights.storage.root / "sorted").mkdir()
+    (nights.storage.root / "sorted" / DAYS[0]).symlink_to(DAYS[0])
+    sort_new_file(nights, DAYS[4])
+    assert DAYS[0] in sort_new_file(nights, DAYS[3], expected_status=None).stderr
+    assert nights.list_outputs() == [DAYS[4]]
+
+
+@pytest.mark.parametrize("option", ["--input", "--input-list"])
+def test_other_inputs_do_not_make_a_night_without_input_unsorted(cluster, nights, option):
+    def sort_day(day):
+        nights.deliver_file(day, "a.dat")
+        nights.deliver_file("shared", f"{day}.dat")
+        value = nights.storage.get_url("scans/shared")
+        if option == "--input-list":
+            (cluster.directory / f"{day}.txt").write_text(value)
+            value = cluster.directory / f"{day}.txt"
+        nights.sort_day(day, option, value)
+
+    sort_day(DAYS[0])
+    nights.deliver_file(DAYS[0], "late.dat")
+    sort_day(DAYS[2])
+    nights.check_outputs()
+
+
+def test_full_verification_accepts_a_renamed_late_file(nights):
+    for name in ("a.dat", "late.dat"):
+        sort_new_file(nights, DAYS[0], name, RANGESORT_NIGHTLY_VERIFY="full")
+    directory = nights.storage.root / "scans" / DAYS[0]
+    (directory / "late.dat").rename(directory / "renamed.dat")
+    nights.sort_day(DAYS[0], RANGESORT_NIGHTLY_VERIFY="full")
 
 
 def test_outputs_may_differ_in_their_key_and_keep_duplicates(cluster, nights):
