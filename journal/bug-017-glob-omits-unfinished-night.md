@@ -16,6 +16,8 @@ An unfinished output is recognized by its staging directory. A queued job had no
 
 Every accepted job shows in storage. The coordinator creates a queued job's staging directory once the log holds the job, and on S3 writes the empty object `_data/JOB_ID/.unfinished`, which cleanup deletes. The merge's existing refusal then applies on both kinds of storage. `read` and Python's `find_outputs` leave such an output out, and name it in a warning.
 
+A month is merged long after a failed job's 48 hours. When its work expires, the empty staging directory or the marker therefore stays, until the job is cancelled or another job takes its output. A night whose command was refused or never run has no job, and so no name that a glob could match; the nightly command reports it.
+
 Rejected: asking the coordinator for its open jobs. Readers have no coordinator, and `sort` has its own. Creating the directory while the submission is inspected would leave one behind for each refused command.
 
 ## Cost
@@ -24,4 +26,6 @@ One PUT and one DELETE for each job on S3. A glob costs one HEAD or `stat` for e
 
 ## Tests
 
-In `tests/integration/test_read_globs.py`, on POSIX and S3: `test_glob_reports_failed_night` and `test_glob_reports_running_and_queued_nights_until_they_are_cancelled`. On 1.2 the read printed nothing. The original script passes in all three forms.
+In `tests/integration/test_read_globs.py`, on POSIX and S3: `test_glob_reports_failed_night`, `test_glob_reports_failed_night_after_its_work_has_expired` and `test_glob_reports_running_and_queued_nights_until_they_are_cancelled`. On 1.2 the read printed nothing. The original script passes in all three forms.
+
+The fault test `test_job_whose_publication_was_rejected_can_be_discarded` now expects exactly the marker after an expiry on S3, in place of no key.

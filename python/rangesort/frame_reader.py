@@ -1,7 +1,8 @@
 """Decompresses the blocks of a compressed range file, each of which is one zstd frame."""
 
 import struct
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from collections.abc import Callable
 
 import numpy as np
 import numpy.typing
@@ -64,10 +65,7 @@ class FrameReader:
         if len(indexes) < 2 * THREAD_COUNT:
             decompress_frames(indexes)
         else:
-            # The threads end with the call, so that the caller may fork.
-            with ThreadPoolExecutor(THREAD_COUNT) as executor:
-                list(executor.map(decompress_frames, (indexes[start::THREAD_COUNT]
-                                                      for start in range(THREAD_COUNT))))
+            _run_in_threads(decompress_frames, indexes)
         return content.data.toreadonly()
 
     def _read_seek_table(self) -> numpy.typing.NDArray[np.int64]:
@@ -90,3 +88,31 @@ class FrameReader:
         raise self._file.make_error(
             f"its zstd seek table is corrupt, or is not that of content_bytes="
             f"{self._content_bytes} in frames of block_bytes={self._block_bytes}")
+
+
+def _run_in_threads(function: Callable[[range], None], indexes: range) -> None:
+    """Calls `function` for THREAD_COUNT parts of `indexes`, and raises the first error.
+
+    The threads end with the call, so that the caller may fork. ThreadPoolExecutor refuses work
+    once the main thread has returned.
+    """
+    errors: list[BaseException] = []
+
+    def run_part(start: int) -> None:
+        try:
+            function(indexes[start::THREAD_COUNT])
+        except BaseException as error:
+            errors.append(error)
+
+    threads = []
+    for start in range(THREAD_COUNT):
+        thread = threading.Thread(target=run_part, args=(start,))
+        try:
+            thread.start()
+            threads.append(thread)
+        except RuntimeError:  # Python 3.12 can refuse a new thread then too.
+            run_part(start)
+    for thread in threads:
+        thread.join()
+    if errors:
+        raise errors[0]

@@ -63,6 +63,7 @@ class Manifest:
     block_record_count: int = 0  # 0 if there are no block checksums.
     checksum_files: tuple[ChecksumFile, ...] = ()
     compression: str = "none"
+    input_urls: tuple[str, ...] = ()
 
     @property
     def is_compressed(self) -> bool:
@@ -93,7 +94,8 @@ def read_manifest(directory: Directory) -> Manifest:
             checksum_files=tuple(
                 ChecksumFile(_parse_path(entry["path"]), entry["size_bytes"], entry["range_count"])
                 for entry in document.get("checksum_files", ())),
-            compression=document.get("compression", "none"))
+            compression=document.get("compression", "none"),
+            input_urls=tuple(map(decode_url, document["input_urls"])))
         if manifest.compression != COMPRESSIONS.get(document["format_version"]):
             raise ValueError(f"compression={manifest.compression} contradicts format_version")
         _check_ranges(manifest)

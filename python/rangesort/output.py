@@ -13,6 +13,7 @@ import numpy.typing
 from rangesort.layout import Key
 from rangesort.manifest import Manifest, OutputWarning, get_manifest_warnings
 from rangesort.merge import group_records, merge_streams
+from rangesort.missing_files import remove_files_of_other_outputs
 from rangesort.output_files import OutputFiles
 from rangesort.output_urls import check_late_outputs
 from rangesort.range_reader import Records, split_records
@@ -142,19 +143,11 @@ class SortedOutput:
 
 
 def _check_merged_outputs(outputs: list[OutputFiles], duplicate_files: str) -> list[str]:
-    """Returns the warnings, without the late and omitted files that a later output holds."""
+    """Returns the warnings, without the late and omitted files that another output holds."""
     sources = [OutputSources(output.directory, output.manifest) for output in outputs]
     messages = [] if duplicate_files == "keep" else check_disjoint_sources(sources)
-    for output in outputs:
-        manifest = output.manifest
-        if manifest.late_files or manifest.omitted_files:
-            held_urls = {file.url for other, other_sources in zip(outputs, sources)
-                         if other.manifest.submit_time >= manifest.submit_time
-                         for file in other_sources.files}
-            manifest = dataclasses.replace(
-                manifest,
-                late_files=tuple(url for url in manifest.late_files if url not in held_urls),
-                omitted_files=tuple(url for url in manifest.omitted_files if url not in held_urls))
+    manifests = remove_files_of_other_outputs(sources, [output.manifest for output in outputs])
+    for output, manifest in zip(outputs, manifests):
         messages += get_manifest_warnings(output.directory.url, manifest)
     return messages
 

@@ -51,6 +51,11 @@ def is_late_output_url(url: str) -> bool:
     return LATE_OUTPUT_NAME.fullmatch(url) is not None
 
 
+def get_first_output_url(url: str) -> str:
+    """Returns OUTPUT for OUTPUT-late-N, and any other URL as it is."""
+    return match[1] if (match := LATE_OUTPUT_NAME.fullmatch(url)) else url
+
+
 def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
     """Returns a warning for each finished OUTPUT-late-N that is not in `output_urls`, although
     OUTPUT is. Without permission to list the parent of OUTPUT, finds only OUTPUT-late-1."""

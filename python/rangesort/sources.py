@@ -27,6 +27,8 @@ class OutputSources:
         self.groups: list[list[SourceFile]] = []
         # Earlier outputs whose sources cannot be found. Their range files stand in for them.
         self.unknown_urls: list[str] = []
+        self.earlier_urls: set[str] = set()  # The outputs in its own input.
+        self.excluded_urls: list[str] = []  # Its --exclude-sorted.
         self._add_output(directory, manifest, generation=0)
         self.files = [file for group in self.groups for file in group]
 
@@ -43,6 +45,10 @@ class OutputSources:
                 files = [_parse_file(entry, manifest.record_size) for entry in document["files"]]
                 _check_checksum_sum(files, manifest)
                 if "inherited_sources" in document:
+                    if generation == 0:
+                        self.earlier_urls = {decode_url(entry["output"])
+                                             for entry in document["files"] if "output" in entry}
+                        self.excluded_urls += map(decode_url, document.get("exclude_sorted", ()))
                     self._add_group([*(file for file, entry in zip(files, document["files"])
                                        if "output" not in entry),
                                      *(_parse_file(entry, manifest.record_size)

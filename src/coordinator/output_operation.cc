@@ -18,6 +18,7 @@
 #include "proto/output_file.h"
 #include "proto/persistent_state.h"
 #include "scheduler/jobs/input_reconciliation.h"
+#include "storage/object_storage.h"
 #include "storage/url.h"
 
 namespace rangesort::coordinator {
@@ -226,7 +227,8 @@ OutputResult publish_output(storage::OutputStorage& storage,
 // The commit record decides what stays, because a user may have moved or replaced the manifest. A
 // manifest can only retain more: a log that was lost or restored from a backup lacks the record.
 OutputResult delete_unlisted_files(storage::OutputStorage& storage, const proto::JobRecord& job,
-                                   const std::optional<output::Manifest>& manifest) {
+                                   const std::optional<output::Manifest>& manifest,
+                                   bool keeps_unfinished_marker) {
   OutputResult result;
   if (manifest) result = confirm_manifest(storage, job, *manifest);
   if (!result.status.ok()) return result;
@@ -251,6 +253,10 @@ OutputResult delete_unlisted_files(storage::OutputStorage& storage, const proto:
     retain_file(manifest->input_list_path);
     for (const output::ManifestRange& range : manifest->ranges) retain_file(range.path);
     for (const output::ChecksumFile& file : manifest->checksum_files) retain_file(file.path);
+  }
+  if (keeps_unfinished_marker && !manifest) {
+    retained_hashes.insert(proto::hash_committed_url(
+        storage::join_url(job.staging_url(), storage::kUnfinishedMarkerName)));
   }
   // Each commit decision may write its own metadata files; only the manifest names the valid ones.
   const bool retains_metadata = is_committed && proto::is_published_in_place(job) &&
@@ -277,7 +283,9 @@ OutputResult execute_output_operation(storage::OutputStorage& storage,
   }
   const Result<std::optional<output::Manifest>> manifest = find_manifest(storage, job);
   if (!manifest.ok()) return {.status = manifest.status()};
-  if (operation.kind == Kind::kCleanUp) return delete_unlisted_files(storage, job, *manifest);
+  if (operation.kind == Kind::kCleanUp) {
+    return delete_unlisted_files(storage, job, *manifest, operation.keeps_unfinished_marker);
+  }
   if (*manifest) return confirm_manifest(storage, job, **manifest);
   if (operation.kind == Kind::kPrepare) return prepare_staging(storage, job);
   if (operation.kind == Kind::kCheck) return check_output_or_manifest(storage, job);

@@ -10,16 +10,12 @@
 #include <vector>
 
 #include "base/compressed_name.h"
+#include "base/upload_name.h"
 #include "storage/url.h"
 
 namespace rangesort::input {
 namespace {
 
-// Tools add these to the name of an unfinished upload.
-constexpr auto kUploadExtensions = std::to_array<std::string_view>(
-    {"tmp", "temp", "part", "partial", "filepart", "crdownload", "download", "downloading",
-     "upload", "uploading", "pending", "incomplete", "inprogress", "in-progress", "_copying_",
-     "gstmp", "minio", "swp"});
 // A backup may be an older version, which has other records than its original.
 constexpr auto kBackupExtensions =
     std::to_array<std::string_view>({"bak", "bkp", "backup", "old", "orig", "save"});

@@ -23,6 +23,10 @@ Result<InheritedLateFiles> find_inherited_late_files(
   if (provenance.origins().empty()) return late;
   absl::flat_hash_set<std::string> known_urls;
   for (const proto::InputFile& file : pinned_files) known_urls.insert(file.url());
+  // Another night holds these records.
+  for (const proto::SkippedCopy& copy : provenance.skipped_copies()) {
+    known_urls.insert(copy.file().url());
+  }
   const output::OutputSources sources{
       .files = {provenance.inherited_sources().begin(), provenance.inherited_sources().end()}};
   std::vector<proto::InputFile> listed_files;

@@ -11,6 +11,7 @@
 #include "input/file_checks.h"
 #include "input/file_names.h"
 #include "input/inherited_input.h"
+#include "input/inherited_lists.h"
 #include "input/input_errors.h"
 #include "input/input_selection.h"
 #include "input/renamed_files.h"
@@ -69,6 +70,10 @@ Status inherit_sources(const proto::JobRequest& request, InputSelection& selecti
   }
   std::ranges::move(output::format_unknown_sources(all_sources),
                     std::back_inserter(listing.notices));
+  if (auto lists = inherit_file_lists(selection, all_sources, listing.notices);
+      lists.ByteSizeLong() > 0) {
+    *listing.provenance.mutable_inherited_lists() = std::move(lists);
+  }
   absl::flat_hash_set<std::string> origin_urls;
   for (size_t index = 0; index < all_sources.size(); ++index) {
     output::OutputSources& sources = all_sources[index];

@@ -66,10 +66,21 @@ class UrlExpander {
         RS_RETURN_IF_ERROR(add_matches(url.substr(0, std::max<size_t>(slash, 1)), patterns));
       }
     }
+    order_outputs_by_name();
     return std::move(expansion_);
   }
 
  private:
+  // The walk puts `day-late-1/` before `day/`. A read of the same glob has `day` first.
+  void order_outputs_by_name() {
+    if (std::ranges::is_sorted(expansion_.outputs, {}, &ListedOutput::url)) return;
+    std::ranges::sort(expansion_.outputs, {}, &ListedOutput::url);
+    std::ranges::stable_sort(
+        expansion_.files, {}, [](const proto::InputFile& file) -> const auto& {
+          return file.sorted_output_url().empty() ? file.url() : file.sorted_output_url();
+        });
+  }
+
   Status add_named_url(const std::string& url) {
     RS_ASSIGN_OR_RETURN(const Entries entries, reader_.find_entries(url));
     if (entries.size() > 1) {

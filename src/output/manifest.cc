@@ -104,6 +104,15 @@ Status validate_checksum_files(const Manifest& manifest) {
 
 }  // namespace
 
+proto::BadFile convert_to_bad_file(const OmittedFile& omitted) {
+  proto::BadFile file;
+  file.set_url(omitted.url);
+  file.set_code(omitted.code);
+  file.set_message(omitted.message);
+  file.set_output_url(omitted.output_url);
+  return file;
+}
+
 std::vector<ChecksumLocation> locate_block_checksums(const Manifest& manifest) {
   std::vector<ChecksumLocation> locations;
   for (size_t file_index = 0; file_index < manifest.checksum_files.size(); ++file_index) {

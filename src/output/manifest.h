@@ -46,9 +46,12 @@ struct OmittedFile {
   std::string url;
   std::string code;
   std::string message;
+  std::string output_url;
 
   bool operator==(const OmittedFile&) const = default;
 };
+
+proto::BadFile convert_to_bad_file(const OmittedFile& omitted);
 
 struct Manifest {
   std::string job_id;

@@ -120,8 +120,11 @@ std::string serialize_manifest(const Manifest& manifest) {
   write_urls("late_files", manifest.late_files, writer);
   write_urls("changed_files", manifest.changed_files, writer);
   writer.add_array("omitted_files", manifest.omitted_files.size(), [&](size_t index) -> OutputJson {
-    const auto& [url, code, message] = manifest.omitted_files[index];
-    return {{"url", encode_bytes(url)}, {"code", code}, {"message", encode_bytes(message)}};
+    const auto& [url, code, message, output_url] = manifest.omitted_files[index];
+    OutputJson file = {
+        {"url", encode_bytes(url)}, {"code", code}, {"message", encode_bytes(message)}};
+    if (!output_url.empty()) file["output"] = encode_bytes(output_url);
+    return file;
   });
   write_urls("removed_sources", manifest.removed_sources, writer);
   writer.add_member("input_warning", encode_bytes(manifest.input_warning));
@@ -146,8 +149,9 @@ Result<Manifest> parse_manifest(std::string_view content) {
        }},
       {"omitted_files", kMaxUrlCount,
        [&](const JsonField& file) {
-         manifest.omitted_files.push_back(
-             {file["url"].get_bytes(), file["code"].get_string(), file["message"].get_bytes()});
+         manifest.omitted_files.push_back({file["url"].get_bytes(), file["code"].get_string(),
+                                           file["message"].get_bytes(),
+                                           file.get_optional("output").get_bytes()});
        }},
       stream_urls("removed_sources", manifest.removed_sources),
       stream_urls("input_urls", manifest.input_urls),

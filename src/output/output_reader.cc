@@ -1,7 +1,5 @@
 #include "output/output_reader.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <deque>
 #include <iterator>
@@ -11,6 +9,7 @@
 #include "base/parallel.h"
 #include "base/sizes.h"
 #include "output/manifest.h"
+#include "output/missing_files.h"
 #include "output/sources.h"
 
 namespace rangesort::output {
@@ -29,7 +28,7 @@ bool has_same_order(const sort::RecordLayout& left, const sort::RecordLayout& ri
          std::ranges::equal(left.get_fields(), right.get_fields(), {}, get_order, get_order);
 }
 
-// Returns the warnings, without the late and omitted files that a later one of `outputs` holds.
+// Returns the warnings, without the late and omitted files that another of `outputs` holds.
 Result<std::vector<std::string>> check_merged_outputs(
     const std::vector<OutputReader::Output>& outputs, proto::DuplicatePolicy duplicate_files) {
   std::vector<OutputSources> sources(outputs.size());
@@ -46,18 +45,12 @@ Result<std::vector<std::string>> check_merged_outputs(
     RS_RETURN_IF_ERROR(refusals.get_status());
     warnings = format_unknown_sources(sources);
   }
-  for (auto [url, manifest] : outputs) {
-    for (size_t index = 0; index < outputs.size(); ++index) {
-      if (manifest.late_files.empty() && manifest.omitted_files.empty()) break;
-      if (outputs[index].manifest.submit_unix_ms < manifest.submit_unix_ms) continue;
-      absl::flat_hash_set<std::string_view> held_urls;
-      for (const proto::SourceFile& file : sources[index].files) held_urls.insert(file.url());
-      std::erase_if(manifest.late_files,
-                    [&](const std::string& late_url) { return held_urls.contains(late_url); });
-      std::erase_if(manifest.omitted_files,
-                    [&](const OmittedFile& file) { return held_urls.contains(file.url); });
-    }
-    std::ranges::move(get_manifest_warnings(url, manifest), std::back_inserter(warnings));
+  std::vector<Manifest> manifests(outputs.size());
+  std::ranges::transform(outputs, manifests.begin(), &OutputReader::Output::manifest);
+  remove_files_of_other_outputs(sources, manifests);
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    std::ranges::move(get_manifest_warnings(outputs[index].url, manifests[index]),
+                      std::back_inserter(warnings));
   }
   return warnings;
 }

@@ -1,6 +1,5 @@
 #include "output/publication.h"
 
-#include <absl/strings/strip.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 #include "output/input_list.h"
 #include "output/json_document.h"
 #include "output/manifest.h"
+#include "proto/file_lists.h"
 #include "proto/input_file.h"
 #include "proto/output_file.h"
 #include "proto/persistent_state.h"
@@ -75,15 +75,16 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
     manifest.checksum += file.checksum();
     publication.data_files.push_back({file.url(), path, file.version()});
   }
-  manifest.late_files = {job.late_files().begin(), job.late_files().end()};
-  manifest.changed_files = {job.changed_files().begin(), job.changed_files().end()};
-  for (const proto::BadFile& file : job.provenance().bad_files()) {
-    manifest.omitted_files.push_back({file.url(), file.code(), file.message()});
+  const proto::FileLists lists = proto::get_file_lists(job, job.input_warning());
+  manifest.late_files = {lists.late_files().begin(), lists.late_files().end()};
+  manifest.changed_files = {lists.changed_files().begin(), lists.changed_files().end()};
+  for (const proto::BadFile& file : lists.omitted_files()) {
+    manifest.omitted_files.push_back({file.url(), file.code(), file.message(), file.output_url()});
   }
-  for (const proto::SourceFile& file : job.provenance().removed_sources()) {
+  for (const proto::SourceFile& file : lists.removed_sources()) {
     manifest.removed_sources.push_back(file.url());
   }
-  manifest.input_warning = proto::add_removal_warning(job.input_warning(), job.provenance());
+  manifest.input_warning = lists.input_warning();
   // A store keeps the files of a rejected publication, whose input may have been another.
   std::string input_list = serialize_job_inputs(job);
   const std::string staged_name = fmt::format(
@@ -151,11 +152,12 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
   job.set_submit_unix_ms(manifest->submit_unix_ms);
   job.set_end_unix_ms(manifest->commit_unix_ms);
   proto::set_input_set(job, std::move(packer).finish_set());
-  for (const auto& [url, code, message] : manifest->omitted_files) {
-    proto::BadFile& file = *job.mutable_provenance()->add_bad_files();
-    file.set_url(url);
-    file.set_code(code);
-    file.set_message(message);
+  for (const OmittedFile& file : manifest->omitted_files) {
+    proto::Provenance& lists = *job.mutable_provenance();
+    // An inherited file does not count against --max-bad-files.
+    *(file.output_url.empty() ? lists.add_bad_files()
+                              : lists.mutable_inherited_lists()->add_omitted_files()) =
+        convert_to_bad_file(file);
   }
   const proto::Provenance provenance = std::move(inputs.provenance).value_or(proto::Provenance());
   for (const proto::SkippedFile& file : provenance.skipped_files()) {
@@ -167,9 +169,7 @@ Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& sto
   }
   job.mutable_late_files()->Add(manifest->late_files.begin(), manifest->late_files.end());
   job.mutable_changed_files()->Add(manifest->changed_files.begin(), manifest->changed_files.end());
-  const std::string removal_warning = proto::add_removal_warning("", job.provenance());
-  job.set_input_warning(std::string(
-      absl::StripSuffix(absl::StripSuffix(manifest->input_warning, removal_warning), "; ")));
+  job.set_input_warning(proto::strip_removal_warning(manifest->input_warning, job.provenance()));
   proto::JobRequest& request = *job.mutable_request();
   for (const std::string& url : manifest->input_urls) request.add_input_urls(url);
   request.set_output_url(output_url);

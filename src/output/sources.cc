@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <regex>
 
 #include "base/file_version.h"
 #include "output/input_list.h"
@@ -20,6 +21,21 @@ namespace {
 // Bounds the recursion through outputs of release 1.0: one merge a day for over a year.
 constexpr int kMaxGenerationCount = 400;
 
+// An output with --exclude-sorted is not meant to hold all of `input_url`, unless it is the first
+// of a night: both URLs then have a date that no excluded output has. See deploy/nightly.sh.
+bool is_own_directory(const std::string& input_url, const std::string& output_url,
+                      const InputList& list) {
+  static const std::regex pattern(R"([0-9]{4}-[0-9]{2}-[0-9]{2})");
+  std::string date;
+  for (std::sregex_iterator match(output_url.begin(), output_url.end(), pattern), end; match != end;
+       ++match) {
+    date = match->str();
+  }
+  const auto has_date = [&](const std::string& url) { return url.find(date) != std::string::npos; };
+  return !date.empty() && has_date(input_url) &&
+         std::ranges::none_of(list.options.excluded_output_urls(), has_date);
+}
+
 class SourceReader {
  public:
   explicit SourceReader(OutputSources& sources) : sources_(sources) {}
@@ -34,14 +50,22 @@ class SourceReader {
     const proto::InputSet packed = std::move(packer).finish_set();
     const proto::PinnedInputs files(packed.packed_inputs());
     RS_RETURN_IF_ERROR(count_entry(output_url));
-    add_origins(manifest, list, files);
+    add_origins(output_url, manifest, list, files);
+    if (generation == 0) {
+      const auto& excluded_urls = list.options.excluded_output_urls();
+      sources_.excluded_urls = {excluded_urls.begin(), excluded_urls.end()};
+    }
     sources_.group_starts.push_back(sources_.files.size());
     sources_.has_earlier_output |=
         generation > 0 || (list.provenance && !list.provenance->inherited_sources().empty());
     if (!list.provenance) return add_unmarked_files(files.copy_files(), manifest, generation);
     sources_.files.reserve(files.get_count() + list.provenance->inherited_sources_size());
     for (const proto::InputFile& file : files.get_files()) {
-      if (file.sorted_output_url().empty()) RS_RETURN_IF_ERROR(add_file(file));
+      if (file.sorted_output_url().empty()) {
+        RS_RETURN_IF_ERROR(add_file(file));
+      } else if (generation == 0) {
+        sources_.earlier_urls.insert(file.sorted_output_url());
+      }
     }
     for (proto::SourceFile& source : *list.provenance->mutable_inherited_sources()) {
       RS_RETURN_IF_ERROR(add_source(std::move(source)));
@@ -57,13 +81,12 @@ class SourceReader {
  private:
   using Files = std::vector<const proto::InputFile*>;
 
-  void add_origins(const Manifest& manifest, const InputList& list,
+  void add_origins(const std::string& output_url, const Manifest& manifest, const InputList& list,
                    const proto::PinnedInputs& files) {
     if (list.provenance) {
       std::ranges::copy(list.provenance->origins(), std::back_inserter(sources_.origins));
     }
-    // An output of late files is not meant to hold all of its input.
-    if (!list.options.excluded_output_urls().empty()) return;
+    const bool has_exclusions = !list.options.excluded_output_urls().empty();
     absl::flat_hash_set<std::string_view> urls(manifest.input_urls.begin(),
                                                manifest.input_urls.end());
     for (const proto::InputFile& file : files.get_files()) {
@@ -71,7 +94,8 @@ class SourceReader {
       urls.erase(file.sorted_output_url());
     }
     for (const std::string& url : manifest.input_urls) {
-      if (!urls.contains(url)) continue;
+      if (!urls.contains(url) || (has_exclusions && !is_own_directory(url, output_url, list)))
+        continue;
       proto::Origin& origin = sources_.origins.emplace_back();
       origin.set_url(url);
       origin.set_header_bytes(list.options.header_bytes());

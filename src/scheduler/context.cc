@@ -128,6 +128,9 @@ std::optional<OutputResult> Context::poll_output_operation(
   if (kind == OutputOperation::Kind::kPrepare && job.has_commit_decided()) {
     *operation.job.mutable_accepted_files() = job.accepted_files();
   }
+  if (kind == OutputOperation::Kind::kCleanUp && job.state() == proto::FAILED) {
+    operation.keeps_unfinished_marker = find_latest_job(job.request().output_url()) == &job;
+  }
   if (kind == OutputOperation::Kind::kListInput) {
     *operation.job.mutable_packed_inputs() = job.packed_inputs();
     *operation.job.mutable_provenance()->mutable_copies() = job.provenance().copies();
@@ -144,6 +147,14 @@ std::optional<OutputResult> Context::poll_output_operation(
   }
   add_effect(std::move(operation));
   return std::nullopt;
+}
+
+const proto::JobRecord* Context::find_latest_job(const std::string& output_url) const {
+  const auto& jobs = get_state().jobs();
+  const auto match = std::find_if(jobs.rbegin(), jobs.rend(), [&](const proto::JobRecord& job) {
+    return job.request().output_url() == output_url;
+  });
+  return match == jobs.rend() ? nullptr : &*match;
 }
 
 void Context::handle_output_result(const std::string& job_id, OutputResult result) {

@@ -34,6 +34,8 @@ class Context {
 
   const SchedulerOptions& get_options() const { return options_; }
   const proto::PersistentState& get_state() const { return state_; }
+  // Returns the last job that was created for `output_url`, or null.
+  const proto::JobRecord* find_latest_job(const std::string& output_url) const;
   Instant get_now() const { return now_; }
   void set_time(int64_t now_ms) { now_ = Instant(Duration(now_ms)); }
 

@@ -80,6 +80,8 @@ struct OutputOperation {
   // provenance.copies. packed_inputs has the digests for kPublish, and for --exclude-sorted.
   proto::JobRecord job;
   std::optional<SteadyTime> listing_expiry_time;  // For kPublish: that of the preceding kCheck.
+  // For kCleanUp: the job has failed and no later one has its output, which is thus still missing.
+  bool keeps_unfinished_marker = false;
 };
 
 struct OutputResult {

@@ -67,7 +67,8 @@ class OutputStorage : public Storage {
   virtual Status sync_output(const std::string& output_url) = 0;
 
   // Deletes unfinished writes and all files below `staging_url` but the retained ones, and on POSIX
-  // the staging directories that this leaves empty.
+  // the staging directories that this leaves empty. There `staging_url` itself is the unfinished
+  // marker, so it stays if kUnfinishedMarkerName below it is retained.
   virtual Status delete_staging(const std::string& staging_url,
                                 const UrlPredicate& is_retained) = 0;
 };

@@ -12,6 +12,7 @@
 #include "base/late_output.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "storage/object_storage.h"
 #include "storage/posix_access.h"
 #include "storage/posix_files.h"
 #include "storage/posix_storage.h"
@@ -158,7 +159,8 @@ Result<bool> delete_tree(const std::string& path, const UrlPredicate& is_retaine
   // A stale attempt may add an entry until the directory is gone, but cannot create it again.
   for (int pass_count = 0; pass_count < kMaxDeletePassCount; ++pass_count) {
     RS_ASSIGN_OR_RETURN(const std::vector<std::string> names, read_directory(path));
-    bool has_retained_entry = false;
+    bool has_retained_entry =
+        is_staging_directory(path) && is_retained(join_url(path, kUnfinishedMarkerName));
     bool has_renamed_entry = false;
     for (const std::string& name : names) {
       const std::string entry_path = join_url(path, name);

@@ -86,7 +86,10 @@ def test_job_whose_publication_was_rejected_can_be_discarded(cluster, expires):
         cluster.run_client("cancel", gated.job_id)
     wait_until(lambda: cluster.get_status(gated.job_id)["cleaned_up"], "the job is cleaned up")
     gated.wait_for_empty_scratch()
-    assert [path for path in cluster.storage.list_files() if "output" in path] == []
+    # Readers learn from the empty marker that the output of an expired job is still missing.
+    has_marker = expires and cluster.storage.name == "s3"
+    assert [path for path in cluster.storage.list_files() if "output" in path] == (
+        [f"output/_data/{gated.job_id}/.unfinished"] if has_marker else [])
 
 
 @pytest.mark.all_storages

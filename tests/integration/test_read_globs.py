@@ -3,7 +3,6 @@
 import json
 import os
 import subprocess
-import warnings
 
 import numpy as np
 import pytest
@@ -13,6 +12,7 @@ from support.cluster import BINARY
 from support.gated_job import GatedJob
 from support.outputs import get_output_url, publish_records
 from support.process import wait_until
+from support.reader_warnings import call_with_warnings, list_warnings
 from support.records import KEY, Job, create_job, encode_integers, make_records, sort_records
 from support.s3_proxy import insert_s3_proxy, make_error_action
 
@@ -38,13 +38,6 @@ def make_parcel_records(parcel_numbers, seed):
     return records
 
 
-def call_with_warnings(function, *arguments):
-    with warnings.catch_warnings(record=True) as caught:
-        warnings.simplefilter("always")
-        return function(*arguments), [f"warning: {item.message}" for item in caught
-                                      if item.category is rangesort.OutputWarning]
-
-
 def read_shard(cluster, urls, index):
     """Returns the records of a shard, on which both readers agree."""
     output, _ = call_with_warnings(rangesort.SortedOutput, *urls)
@@ -52,13 +45,6 @@ def read_shard(cluster, urls, index):
     assert cluster.run_command("read", *urls, "--shard",
                                f"{index}/{SHARD_COUNT}").stdout == b"".join(records)
     return records
-
-
-def list_warnings(cluster, *urls):
-    """Returns the warnings on which both readers agree."""
-    lines = cluster.run_command("read", *urls).stderr.splitlines()
-    assert call_with_warnings(rangesort.SortedOutput, *urls)[1] == lines
-    return lines
 
 
 @pytest.mark.parametrize(("first_numbers", "late_numbers"), [
@@ -172,6 +158,30 @@ def test_glob_reports_running_and_queued_nights_until_they_are_cancelled(cluster
 
 
 @pytest.mark.all_storages
+@pytest.mark.parametrize("action", ["cancel", "repeat"])
+def test_glob_reports_failed_night_after_its_work_has_expired(cluster, storage, action):
+    cluster.start_coordinator("--retain-failed", "1s")
+    cluster.start(1)
+    finished = create_night(storage, "03-01", make_records(500))
+    cluster.run_job(finished)
+    failed = create_night(storage, "03-02", make_records(500, seed=3))
+    storage.write_file("scans/03-02/copy.dat", failed.records.tobytes())
+    job_id = cluster.run_job(failed, expected_status=1)["job_id"]
+    wait_until(lambda: cluster.get_status(job_id)["cleaned_up"], "the failed job has expired")
+    check_unfinished_night(cluster, "sorted/03-*", finished, failed)
+
+    if action == "cancel":
+        cluster.run_client("cancel", job_id)
+    else:
+        storage.delete_file("scans/03-02/copy.dat")
+        assert cluster.run_job(failed)["job_id"] != job_id
+        wait_until(lambda: cluster.get_status(job_id)["cleaned_up"], "the marker is deleted")
+    assert cluster.run_command("read", storage.get_url("sorted/03-*")).stderr == ""
+    assert [path for path in storage.list_files("sorted") + storage.list_temporary_entries(
+        failed.output) if job_id in path] == []
+
+
+@pytest.mark.all_storages
 def test_output_that_lost_its_manifest_is_not_taken_for_unfinished(cluster, storage):
     cluster.start(1)
     urls = [publish_night(cluster, f"03-0{day}", make_records(50, seed=2 * day)) for day in (1, 2)]
@@ -212,6 +222,20 @@ def test_reader_that_may_not_list_still_names_first_late_output(cluster, minio_s
     [warning] = list_warnings(cluster, urls[0])
     assert urls[1] in warning and list_warnings(cluster, urls[2]) == []
     assert all(rule.match_count > 0 for rule in rules)
+
+
+@pytest.mark.all_storages
+def test_merge_and_read_of_one_glob_order_equal_keys_alike(cluster, storage):
+    cluster.start(1)
+    names = ["03-01", "03-01-late-1", "03-01-late-2", "03-02"]
+    parts = [make_records(200, parcel_count=3, seed=2 * index) for index in range(len(names))]
+    for name, records in zip(names, parts):
+        publish_night(cluster, name, records)
+    expected = sort_records(np.concatenate(parts), KEY).tobytes()
+    assert cluster.run_command("read", storage.get_url("sorted/03-*")).stdout == expected
+    for output, input_path in [("from-glob", "sorted/03-*"), ("from-directory", "sorted")]:
+        cluster.run_job(Job(storage, parts[0], (input_path,), output))
+        assert cluster.run_command("read", storage.get_url(output)).stdout == expected
 
 
 def test_glob_keeps_its_outer_brackets(cluster, storage):

@@ -7,7 +7,6 @@ import pytest
 
 from support.arrow_python import run_arrow_code
 from support.cluster import BINARY
-from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
 from support.outputs import get_output_url, publish_records
 from support.records import make_records
@@ -47,21 +46,6 @@ def test_child_that_is_forked_while_a_thread_reads_batches_exits(cluster):
     assert isinstance(wait_status, int), wait_status
     with expect_bug():
         assert wait_status == 0
-
-
-@mark_known_bug(110)
-def test_merged_read_does_not_warn_of_an_upload_that_a_late_output_holds(cluster):
-    cluster.start(1)
-    tree = InputTree(cluster)
-    tree.write_files("input/a.dat", "input/b.dat.part")
-    tree.sort(["input"], "night", ["input/a.dat"], ("--max-bad-files", 1))
-    tree.move_file("input/b.dat.part", "input/b.dat")
-    tree.sort(["input"], "night-late-1", ["input/b.dat"],
-              ("--exclude-sorted", tree.get_url("night")))
-    result = cluster.run_command("read", tree.get_url("night*"))
-    assert len(result.stdout) == 100 * 100
-    with expect_bug():
-        assert result.stderr == ""
 
 
 @mark_known_bug(111)

@@ -43,6 +43,11 @@ bool JobRegistry::is_outranked(const proto::JobRecord& job) const {
 const proto::JobRecord& JobRegistry::create_job(proto::JobRecord job) {
   // A job that has left the history may have had this id.
   released_run_set_ids_.erase(job.run_set_id());
+  // The new job's unfinished marker replaces that of an expired one.
+  const proto::JobRecord* previous = context_.find_latest_job(job.request().output_url());
+  if (previous != nullptr && previous->state() == proto::FAILED) {
+    cleanup_.repeat_cleanup(previous->job_id());
+  }
   const std::string job_id = job.job_id();
   proto::LogRecord record;
   record.set_job_id(job_id);

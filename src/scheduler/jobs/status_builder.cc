@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "proto/file_lists.h"
 #include "proto/input_file.h"
 #include "proto/persistent_state.h"
 #include "proto/worker_state.h"
@@ -123,11 +124,14 @@ proto::JobStatus build_job_status(const proto::JobRecord& job, proto::JobState d
   const bool is_input_final = proto::is_sealed(job) || job.state() == proto::SUCCEEDED;
   status.set_input_warning(format_input_warning(job));
   if (is_input_final) {
-    *status.mutable_omitted_files() = provenance.bad_files();
-    for (const proto::SourceFile& file : provenance.removed_sources()) {
+    const proto::FileLists lists = proto::get_file_lists(job, status.input_warning());
+    *status.mutable_late_files() = lists.late_files();
+    *status.mutable_changed_files() = lists.changed_files();
+    *status.mutable_omitted_files() = lists.omitted_files();
+    for (const proto::SourceFile& file : lists.removed_sources()) {
       status.add_removed_sources(file.url());
     }
-    status.set_input_warning(proto::add_removal_warning(status.input_warning(), provenance));
+    status.set_input_warning(lists.input_warning());
   }
   status.set_reexecuted_bytes(job.reexecuted_bytes());
   status.set_shuffle_bytes(job.shuffle_bytes());

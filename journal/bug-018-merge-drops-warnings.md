@@ -1,0 +1,31 @@
+# Bug 18: a merged month loses its nights' warnings about omitted and withdrawn files
+
+State: fixed
+
+Found by the model testers "clients" (find 3) and "operator" (find 12), on 2b3457f.
+
+## Symptom
+
+A read of the nights warned of an omitted or withdrawn file. Their merge had empty lists, and no reader warned. Once the nights were deleted, nothing recorded the missing file.
+
+## Cause
+
+A merge inherited only sources and origins. It relied on a new listing of the origins, which finds nothing after a file has moved. An output with `--exclude-sorted` recorded no origin at all, and the nightly command passes that option for every night but the first.
+
+## Fix
+
+A job inherits `late_files`, `changed_files`, `omitted_files`, `removed_sources` and `input_warning` of its earlier outputs, and publishes them with its own. It drops the late and omitted files that it reads itself, or that another of its outputs holds. That is the readers' rule ([bug 44](bug-044-merged-read-hides-late-file.md)), in the same function. The job prints the remaining warnings when it is submitted, and its status has the lists.
+
+An inherited entry of `omitted_files` names its `output`, so that it does not count against `--max-bad-files` when a repeated command finds the manifest.
+
+An output with exclusions records its origin if it is a night's first: both URLs have a date that no excluded output has. Its skipped copies are not late.
+
+Rejected: an origin for every output with exclusions, which calls the earlier days of a cumulative input late. Also rejected: dropping an entry if the file now at its URL equals a source, which hides the file when a depot reuses one name.
+
+## Cost
+
+The commit of a month's merge lists every night's input directory that still exists, not only the first night's, and reads only files that match no source by version. The manifest and the job's record have optional new fields; no format version changes. A merge that 1.2 published keeps its empty lists.
+
+## Tests
+
+In `tests/integration/test_merge_warnings.py`: `test_merge_inherits_the_lists_of_its_outputs_after_their_input_is_gone`, `test_repeated_merge_is_accepted_after_its_state_is_lost`, `test_repaired_file_is_not_reported_where_it_is_held` and `test_merge_finds_late_files_of_a_night_that_excluded_other_nights`. On 1.2 the lists were empty. Both original scripts pass.

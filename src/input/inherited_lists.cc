@@ -1,0 +1,67 @@
+#include "input/inherited_lists.h"
+
+#include <algorithm>
+
+#include "output/missing_files.h"
+#include "proto/file_lists.h"
+#include "proto/input_file.h"
+
+namespace rangesort::input {
+namespace {
+
+constexpr std::string_view kInheritedWarningPrefix = "earlier output=";
+
+proto::FileLists convert_to_lists(const std::string& output_url, const output::Manifest& manifest) {
+  proto::FileLists lists;
+  lists.mutable_late_files()->Add(manifest.late_files.begin(), manifest.late_files.end());
+  lists.mutable_changed_files()->Add(manifest.changed_files.begin(), manifest.changed_files.end());
+  for (const output::OmittedFile& omitted : manifest.omitted_files) {
+    proto::BadFile& file = *lists.add_omitted_files() = output::convert_to_bad_file(omitted);
+    if (file.output_url().empty()) file.set_output_url(output_url);
+  }
+  proto::Provenance removals;
+  for (const std::string& url : manifest.removed_sources) {
+    removals.add_removed_sources()->set_url(url);
+  }
+  *lists.mutable_removed_sources() = removals.removed_sources();
+  std::string warning = proto::strip_removal_warning(manifest.input_warning, removals);
+  if (!warning.empty() && !warning.starts_with(kInheritedWarningPrefix)) {
+    warning = fmt::format("{}{}: {}", kInheritedWarningPrefix, output_url, warning);
+  }
+  lists.set_input_warning(warning);
+  return lists;
+}
+
+}  // namespace
+
+proto::FileLists inherit_file_lists(const InputSelection& selection,
+                                    std::span<const output::OutputSources> sources,
+                                    std::vector<std::string>& notices) {
+  std::vector<output::Manifest> manifests(selection.outputs.size());
+  std::ranges::transform(selection.outputs, manifests.begin(), [](const ListedOutput& output) {
+    output::Manifest manifest = output.manifest;
+    manifest.ranges = std::vector<output::ManifestRange>();  // Needs no warning about checksums.
+    return manifest;
+  });
+  output::remove_files_of_other_outputs(sources, manifests);
+  absl::flat_hash_set<std::string_view> read_urls;
+  for (const proto::InputFile& file : selection.files) {
+    if (file.sorted_output_url().empty() && !proto::is_empty_file(file) &&
+        !selection.bad_files.contains(file.url())) {
+      read_urls.insert(file.url());
+    }
+  }
+  proto::FileLists lists;
+  size_t warning_count = 0;
+  for (size_t index = 0; index < manifests.size(); ++index) {
+    const std::string& url = selection.outputs[index].url;
+    output::remove_held_files(read_urls, manifests[index]);
+    proto::add_file_lists(convert_to_lists(url, manifests[index]), lists);
+    for (std::string& warning : output::get_manifest_warnings(url, manifests[index])) {
+      if (++warning_count <= RefusalList::kMaxShownCount) notices.push_back(std::move(warning));
+    }
+  }
+  return lists;
+}
+
+}  // namespace rangesort::input

@@ -1,0 +1,55 @@
+#include "proto/file_lists.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+
+#include "proto/input_file.h"
+
+namespace rangesort::proto {
+namespace {
+
+template <typename List, typename GetUrl = std::identity>
+void add_new_entries(const List& other, List& list, GetUrl get_url = {}) {
+  if (other.empty()) return;
+  absl::flat_hash_set<std::string> urls;
+  for (const auto& entry : list) urls.insert(std::invoke(get_url, entry));
+  for (const auto& entry : other) {
+    if (urls.insert(std::invoke(get_url, entry)).second) *list.Add() = entry;
+  }
+}
+
+}  // namespace
+
+void add_file_lists(const FileLists& other, FileLists& lists) {
+  add_new_entries(other.late_files(), *lists.mutable_late_files());
+  add_new_entries(other.changed_files(), *lists.mutable_changed_files());
+  add_new_entries(other.omitted_files(), *lists.mutable_omitted_files(), &BadFile::url);
+  add_new_entries(other.removed_sources(), *lists.mutable_removed_sources(), &SourceFile::url);
+  std::string& warning = *lists.mutable_input_warning();
+  if (warning.find(other.input_warning()) != std::string::npos) return;
+  warning.append(warning.empty() ? "" : "; ").append(other.input_warning());
+}
+
+FileLists get_file_lists(const JobRecord& job, const std::string& own_warning) {
+  FileLists lists;
+  *lists.mutable_late_files() = job.late_files();
+  *lists.mutable_changed_files() = job.changed_files();
+  *lists.mutable_omitted_files() = job.provenance().bad_files();
+  *lists.mutable_removed_sources() = job.provenance().removed_sources();
+  lists.set_input_warning(own_warning);
+  add_file_lists(job.provenance().inherited_lists(), lists);
+  Provenance removals;
+  *removals.mutable_removed_sources() = lists.removed_sources();
+  lists.set_input_warning(add_removal_warning(lists.input_warning(), removals));
+  return lists;
+}
+
+std::string strip_removal_warning(std::string_view input_warning, const Provenance& provenance) {
+  for (const std::string& suffix : {add_removal_warning("", provenance), std::string("; ")}) {
+    if (input_warning.ends_with(suffix)) input_warning.remove_suffix(suffix.size());
+  }
+  return std::string(input_warning);
+}
+
+}  // namespace rangesort::proto
