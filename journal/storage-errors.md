@@ -39,4 +39,4 @@ New connections go to the address that failed longest ago, and a connection atte
 
 Only the retries of a map that found a file unreadable get references, so other maps read nothing more. The read before matters because an outage can end between the failure and the read after. A reference must be on the same file system or bucket, and its first pages are evicted from the page cache. The candidates are at distances 1, 2, 4 and so on in input order, so the scheduler needs no list of readable files. The coordinator applies the same rule to the heads that a listing reads.
 
-Without a reference, the job fails and can be resumed. That includes a job of one file, where an omission could only publish an empty output. A preparation still omits the file, because the next command reads it again. An outage of one server of a striped file system can still look like bad sectors. No test shows the eviction's effect: that needs a device that fails while its pages stay cached.
+Without a reference, the job fails and can be resumed. That includes a job of one file, where an omission could only publish an empty output. A preparation still omits the file, because the next command reads it again. An outage of one server of a striped file system looks like bad sectors, so since [bug 54](bug-054-partial-outage-omits-files.md) `EIO` omits no file. No test shows the eviction's effect: that needs a device that fails while its pages stay cached.

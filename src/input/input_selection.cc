@@ -12,6 +12,7 @@
 #include "input/input_errors.h"
 #include "input/named_ranges.h"
 #include "input/sorted_exclusion.h"
+#include "input/uncovered_directories.h"
 #include "proto/input_file.h"
 #include "storage/extents.h"
 #include "storage/url.h"
@@ -55,8 +56,10 @@ void check_not_empty(const proto::JobRequest& request, const std::string& url,
                      InputSelection& selection) {
   if (has_matches(expansion)) return;
   const auto& skipped = expansion.skipped_files;
-  if (request.prepare())
+  if (request.prepare()) {
+    selection.provenance.add_empty_input_urls(url);
     return selection.notices.push_back(fmt::format("input={} matches no file yet", url));
+  }
   // Among several URLs, an empty directory is more likely a missing mount than an empty dataset.
   // A prefix without any key may be misspelled.
   if (request.allow_empty() && request.input_urls_size() == 1 &&
@@ -192,6 +195,7 @@ Result<InputSelection> select_files(const proto::JobRequest& request,
                                     const ListingContext& context) {
   InputSelection selection;
   RS_RETURN_IF_ERROR(expand_urls(request, selection, context));
+  RS_RETURN_IF_ERROR(check_uncovered_directories(*context.job, selection.files));
   refuse_possible_prefixes(selection);
   RS_RETURN_IF_ERROR(identify_outputs(request.input_options(), selection));
   RS_RETURN_IF_ERROR(skip_headers(request.input_options(), selection, context));

@@ -271,9 +271,14 @@ Status StateLog::replay_listing(const Listing& listing, bool verify_head) {
   }
   RS_ASSIGN_OR_RETURN(const std::vector<std::string> contents,
                       storage_->read_files(urls, kMaxFileBytes));
+  const auto decode_segment = [&](size_t index) -> Result<proto::LogSegment> {
+    if (index == urls.size()) return absl::OutOfRangeError("the log ends");
+    return decode_log_segment(contents[index], urls[index]);
+  };
+  Result<proto::LogSegment> next = decode_segment(0);
   for (size_t index = 0; index < urls.size(); ++index) {
     RS_ASSIGN_OR_RETURN(const proto::LogSegment segment,
-                        decode_log_segment(contents[index], urls[index]));
+                        std::exchange(next, decode_segment(index + 1)));
     if (rereads_head && get_segment_checksum(contents[index]) == head_.previous_checksum()) break;
     if (rereads_head || segment.number() != head_.number() + 1 ||
         segment.previous_checksum() != head_.previous_checksum()) {
@@ -282,10 +287,20 @@ Status StateLog::replay_listing(const Listing& listing, bool verify_head) {
           "corrupt state log: number={} log_id={} does not follow number={} log_id={}",
           segment.number(), segment.log_id(), head_.number(), head_.log_id());
     }
-    apply_segment(segment, contents[index]);
+    if (!next.ok() || !try_restore_epoch_segment(*next)) apply_segment(segment, contents[index]);
   }
   // A listing can miss a segment that was created during it.
   return head_.number() < last_number ? replay_listing(listing, verify_head) : Status();
+}
+
+// A store that ignores If-None-Match lets the delayed write of a fenced leader replace its
+// successor's epoch segment. That has no records, so the next segment determines its content, and
+// proves it by its checksum. Applies the segment if so.
+bool StateLog::try_restore_epoch_segment(const proto::LogSegment& next) {
+  const PendingSegment original(make_epoch_segment(next.epoch_id(), next.epoch()));
+  if (get_segment_checksum(original.content) != next.previous_checksum()) return false;
+  apply_segment(original.segment, original.content);
+  return true;
 }
 
 void StateLog::apply_segment(const proto::LogSegment& segment, std::string_view content) {

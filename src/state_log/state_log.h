@@ -97,6 +97,7 @@ class StateLog {
   Result<Listing> list_log();
   Status replay_log(bool verify_head);
   Status replay_listing(const Listing& listing, bool verify_head);
+  bool try_restore_epoch_segment(const proto::LogSegment& next);
   void apply_segment(const proto::LogSegment& segment, std::string_view content);
   proto::LogSegment make_next_segment() const;
   proto::LogSegment make_epoch_segment(const std::string& epoch_id, uint64_t minimum_epoch) const;

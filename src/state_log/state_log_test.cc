@@ -272,6 +272,22 @@ TEST(StateLogTest, SubmissionIsReplayableAfterTheDeletionOfAnyFile) {
   }
 }
 
+TEST(StateLogTest, EpochSegmentThatADelayedWriteReplacedIsRestored) {
+  LogDirectory directory;
+  StateLog old_leader = directory.start_leader("first");
+  const storage::MemoryStorage::Files files = directory.storage.get_files();
+  ASSERT_EQ(append_name(old_leader, "delayed"), Status());
+  const std::string url = fmt::format("/state/{:020}.segment", 2);
+  const std::string delayed_content = *directory.storage.get_files().at(url).content;
+  directory.storage.set_files(files);
+  StateLog successor = directory.start_leader("second");
+  ASSERT_EQ(append_name(successor, "confirmed"), Status());
+  directory.storage.put_file(url, delayed_content);
+  const StateLog last = directory.start_leader("last");
+  EXPECT_EQ(get_names(last), Names{"confirmed"});
+  EXPECT_EQ(last.get_epoch(), 3);
+}
+
 TEST(StateLogTest, DetectsEveryCorruptByteTruncationAndGap) {
   LogDirectory directory;
   StateLog leader = directory.start_leader("first");

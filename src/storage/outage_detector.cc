@@ -70,7 +70,8 @@ Result<OutageDetector> OutageDetector::create(std::span<const std::string> candi
   return detector;
 }
 
-bool OutageDetector::may_be_outage(const std::string& url) const {
+bool OutageDetector::may_be_outage(const std::string& url, const Status& error) const {
+  if (absl::IsInternal(error)) return true;
   const auto reference = reference_urls_.find(find_storage_id(url));
   return reference == reference_urls_.end() || !read_head(reference->second, 1).ok();
 }
@@ -87,7 +88,7 @@ void refuse_possible_outage(std::span<const proto::InputFile> files,
     if (!absl::IsInternal(error) && !absl::IsPermissionDenied(error)) continue;
     const Result<OutageDetector> detector =
         OutageDetector::create(select_reference_urls(index, files.size(), get_url));
-    if (!detector.ok() || read_head(url, kHeadBytes).ok() || detector->may_be_outage(url)) {
+    if (!detector.ok() || read_head(url, kHeadBytes).ok() || detector->may_be_outage(url, error)) {
       return refusals.add_refusal(url, "{}; {}", get_message(error), kOutageAdvice);
     }
   }

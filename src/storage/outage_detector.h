@@ -1,6 +1,7 @@
-// An outage, a missing mount and revoked credentials give the same errors as a damaged or forbidden
-// file. A file is itself unreadable only if another file on its storage, a *reference*, can be read
-// both before and after the read that fails. See journal/storage-errors.md.
+// A missing mount and revoked credentials give the same errors as an absent or forbidden file. A
+// file is itself unreadable only if another file on its storage, a *reference*, can be read both
+// before and after the read that fails. No reference explains an I/O error, since one server of a
+// file system can fail alone. See journal/storage-errors.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -19,8 +20,8 @@
 namespace rangesort::storage {
 
 inline constexpr char kOutageAdvice[] =
-    "--max-bad-files omits an unreadable file only while another input file on its storage can be "
-    "read; restore the storage, or skip the file with --exclude";
+    "--max-bad-files omits no file with an I/O error, and a forbidden one only while another input "
+    "file on its storage can be read; restore the storage, or skip the file with --exclude";
 
 // Returns candidates for the references of a file, nearest first. Their distances double, so that
 // few reach beyond a directory of unreadable files.
@@ -33,8 +34,8 @@ class OutageDetector {
   // Call it before the read. Fails only with kUnavailable.
   static Result<OutageDetector> create(std::span<const std::string> candidate_urls);
 
-  // Call it after the read of `url` has failed. Thread-safe.
-  bool may_be_outage(const std::string& url) const;
+  // Call it after the read of `url` has failed with `error`. Thread-safe.
+  bool may_be_outage(const std::string& url, const Status& error) const;
 
  private:
   std::map<std::string, std::string> reference_urls_;  // By file system or bucket.

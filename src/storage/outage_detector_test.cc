@@ -26,6 +26,7 @@ class OutageDetectorTest : public testing::Test {
     return OutageDetector::create(urls).value();
   }
 
+  const Status denial_ = absl::PermissionDeniedError("forbidden");
   const std::filesystem::path root_ =
       std::filesystem::temp_directory_path() / ("rangesort-outage-" + generate_random_id());
 };
@@ -44,17 +45,18 @@ TEST_F(OutageDetectorTest, ReferenceMustBeReadableBeforeAndAfterTheFailure) {
   const OutageDetector early_detector = create_detector(candidate_urls);
   write_file("reference");
   const OutageDetector detector = create_detector(candidate_urls);
-  EXPECT_TRUE(early_detector.may_be_outage(url));
-  EXPECT_FALSE(detector.may_be_outage(url));
+  EXPECT_TRUE(early_detector.may_be_outage(url, denial_));
+  EXPECT_FALSE(detector.may_be_outage(url, denial_));
+  EXPECT_TRUE(detector.may_be_outage(url, make_errno_error(EIO, "read", url)));
   std::filesystem::remove(root_ / "reference");
-  EXPECT_TRUE(detector.may_be_outage(url));
+  EXPECT_TRUE(detector.may_be_outage(url, denial_));
 }
 
 TEST_F(OutageDetectorTest, ReferenceSaysNothingAboutOtherStorageOrAnAbsentFile) {
   const OutageDetector detector = create_detector({write_file("reference")});
-  EXPECT_TRUE(detector.may_be_outage("s3://bucket/key"));
-  EXPECT_TRUE(detector.may_be_outage("/proc/version"));
-  EXPECT_TRUE(detector.may_be_outage(root_ / "absent"));
+  EXPECT_TRUE(detector.may_be_outage("s3://bucket/key", denial_));
+  EXPECT_TRUE(detector.may_be_outage("/proc/version", denial_));
+  EXPECT_TRUE(detector.may_be_outage(root_ / "absent", denial_));
 }
 
 }  // namespace

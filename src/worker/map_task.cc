@@ -172,7 +172,7 @@ class SplitMapper {
     bad_file.set_code(proto::convert_to_job_error(failure, "").code());
     bad_file.set_message(failure.message());
     bad_file.set_may_be_outage(failure.cause() == Failure::INPUT_UNREADABLE &&
-                               state_.outage_detector.may_be_outage(file.url()));
+                               state_.outage_detector.may_be_outage(file.url(), status));
     if (!has_bad_file() || (failure.cause() == Failure::INPUT_UNREADABLE &&
                             file_failure_.cause() != Failure::INPUT_UNREADABLE)) {
       first_file_error_ = status;

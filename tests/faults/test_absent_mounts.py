@@ -154,6 +154,54 @@ def test_standby_of_another_host_waits_for_a_mount_that_it_has_not_used(cluster)
     check_output(job.replace(storage=mount.volume, output="sorted"))
 
 
+@pytest.mark.parametrize("point", ["coordinator.seal_listing", "coordinator.late_files"])
+def test_job_waits_while_a_file_server_shows_its_bare_mount_point(cluster, storage, point):
+    """The cluster's own mount table does not change. A link stands for the server's mount."""
+    bare_path, volume = cluster.directory / "bare", PosixStorage(cluster.directory / "volume")
+    bare_path.mkdir()
+    # File times advance in ticks of the kernel.
+    wait_until(lambda: volume.root.touch() or volume.root.stat().st_ctime_ns
+               > bare_path.stat().st_ctime_ns, "the files get a later time than the directory")
+    parts = [make_records(2000, seed=seed) for seed in (1, 3)]
+    write_records(volume, "night", parts[0], file_count=1)
+    write_records(storage, "depots/b/night", parts[1], file_count=1)
+    job = Job(storage, np.vstack(parts), inputs=("depots/*/night",))
+
+    def link_depot(target_path):
+        (storage.root / "link").symlink_to(target_path)
+        (storage.root / "link").rename(storage.root / "depots/a")
+
+    link_depot(volume.root)
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule(point))
+    cluster.start(1)
+    job_id = cluster.submit_job(job)
+    coordinator.wait_for_fault(point)
+    link_depot(bare_path)
+    gate.open()
+    wait_until(lambda: coordinator.count_faults(point) > 1
+               or cluster.get_status(job_id)["state"] != "running", "a second listing, or the end")
+    assert cluster.get_status(job_id)["state"] == "running"
+    link_depot(volume.root)
+    assert cluster.wait_for_job(job_id)["input_warning"] is None
+    check_output(job)
+
+
+def test_preparation_whose_input_matches_nothing_keeps_its_runs(cluster, storage):
+    parts = [make_records(2000, seed=seed) for seed in (1, 3)]
+    write_records(storage, "a", parts[0])
+    write_records(storage, "b", parts[1])
+    job = Job(storage, np.vstack(parts), inputs=("a", "b"))
+    preparation = job.replace(options=("--prepare",))
+    cluster.start(1)
+    attempt_count = cluster.run_job(preparation)["maps"]["attempts"]
+    moved_path = (storage.root / "b").rename(storage.root / "moved")
+    assert cluster.run_job(preparation)["state"] == "prepared"
+    moved_path.rename(storage.root / "b")
+    assert cluster.run_job(job)["maps"]["attempts"] == attempt_count
+    check_output(job)
+
+
 def test_file_that_is_deleted_from_a_present_mount_is_a_removed_source(cluster):
     mount = Mount(cluster, "depots/a")
     job = create_depot_job(cluster, mount)

@@ -77,13 +77,21 @@ def test_forbidden_files_are_omitted(cluster, minio_server, tree, options):
     assert rule.match_count > 0
 
 
-def test_two_files_with_bad_sectors_are_omitted(cluster, tree):
+def test_files_with_io_errors_are_left_out_only_by_exclusion(cluster, tree):
+    """Two bad sectors look like the outage of one server of a striped file system."""
     bad_urls = [tree.get_url(path) for path in PATHS[:2]]
     trace_path = cluster.directory / "logs/system_calls.txt"
     cluster.start_coordinator()
     cluster.start(1, prefix=(
         "strace", "--daemonize", "--follow-forks", "-o", trace_path, "--trace=pread64",
         "--inject=pread64:error=EIO", *(f"--trace-path={url}" for url in bad_urls)))
-    job = tree.sort(["in"], "day", PATHS[2:], OPTIONS)
-    assert list_omitted_urls(job) == bad_urls
+    job = tree.create_job(["in"], options=OPTIONS)
+    error = cluster.run_job(job, expected_status=1)["error"]
     assert "(INJECTED)" in trace_path.read_text()
+    assert error["code"] == "input_unreadable" and "--exclude" in error["message"]
+    assert all(url in error["message"] for url in bad_urls)
+    check_no_output(job)
+
+    job = tree.create_job(["in"], paths=PATHS[2:], options=[*OPTIONS, "--exclude", "[ab].dat"])
+    cluster.run_job(job)
+    check_output(job)

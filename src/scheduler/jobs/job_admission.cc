@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/refusal_reason.h"
+#include "input/file_names.h"
 #include "partition/identity_hash.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
@@ -191,6 +192,17 @@ void add_columns_notice(const proto::JobRecord& job, Submission& submission) {
       job.job_id()));
 }
 
+// Whether an input URL of a preparation matches nothing, although the job has files from it.
+bool has_emptied_input_url(const proto::JobRecord& job, const InputDifference& difference,
+                           const Submission& submission) {
+  proto::JobRequest request;
+  *request.mutable_input_urls() = submission.provenance.empty_input_urls();
+  const proto::PinnedInputs inputs(job);
+  return std::ranges::any_of(difference.missing_indexes, [&](uint32_t index) {
+    return input::is_selected(request, inputs.get_file(index).url());
+  });
+}
+
 }  // namespace
 
 const proto::JobRecord* JobAdmission::find_latest_job(const std::string& output_url) const {
@@ -270,6 +282,12 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   RS_RETURN_IF_ERROR(submission.output_status);
   proto::JobRequest request = submission.request;
   const InputDifference difference(job, *files);
+  if (has_emptied_input_url(job, difference, submission)) {
+    submission.notices.push_back(fmt::format(
+        "job_id={} keeps its files, since an input that matches nothing may be an absent mount",
+        job.job_id()));
+    return &job;
+  }
   // New files would cost a job its ranges, so they are late unless it loses those anyway.
   const bool takes_new_files = job.accepted_files().empty() && submission.inputs.ok() &&
                                !proto::find_late_urls(job, *files).empty();

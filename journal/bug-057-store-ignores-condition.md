@@ -1,0 +1,29 @@
+# Bug 57: a store that ignores `If-None-Match` lets a delayed PUT replace a segment or a manifest
+
+State: partly fixed
+
+Known issue: on MinIO before October 2025 without read quorum, a delayed PUT of a takeover can replace a log segment, which stops the next coordinator with `corrupt state log`, and one of a manifest can replace a manifest; use a later MinIO, and `verify` the outputs committed around such an outage.
+
+Known from journal/store-trust.md, and reproduced by the model tester "known" (K3), on 2b3457f.
+
+## Symptom
+
+A fenced leader's delayed PUT replaced its successor's epoch segment. The next start ended with `corrupt state log`, and the successor's jobs were lost.
+
+## Cause
+
+The store applied a conditional PUT without its condition.
+
+## Fix
+
+A fenced leader can hit only one number, that of its successor's epoch segment. That segment has no records, so the segment after it determines all its fields. The replay rebuilds it, and uses the result only if it has the checksum that the next segment names.
+
+The rest has no fix in a client. A delayed takeover can replace a segment with records, of which no other copy exists; a second copy would be written with the same broken operation, and without compare-and-set two coordinators can both be told that they lead. A replaced manifest is likewise gone after its job has ended. The first case stays a loud failure.
+
+## Cost
+
+One encoding of about 70 bytes for each replayed segment. No request, and no format change.
+
+## Tests
+
+`StateLogTest.EpochSegmentThatADelayedWriteReplacedIsRestored`, and `test_delayed_put_of_a_fenced_leader_loses_no_job`, whose restart ends with `corrupt state log` on 2b3457f. `known/delayed_put_replaces_log_segment.py` passes. `test_delayed_takeover_replaces_no_segment_of_the_leader` is the expected failure.

@@ -1,0 +1,73 @@
+#include "input/uncovered_directories.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
+
+#include <cerrno>
+#include <string_view>
+
+#include "base/file_version.h"
+#include "proto/pinned_inputs.h"
+#include "storage/posix_files.h"
+#include "storage/url.h"
+
+namespace rangesort::input {
+namespace {
+
+std::string_view get_directory(std::string_view url) { return url.substr(0, url.rfind('/')); }
+
+// False if `version` has no change time.
+bool is_before_change_time(const timespec& time, const std::string& version) {
+  if (remove_change_time(version) == version) return false;
+  const std::string text = version.substr(version.rfind(kVersionSeparator) + 1);
+  const size_t point = text.find('.');
+  timespec change_time{};
+  if (!absl::SimpleAtoi(text.substr(0, point), &change_time.tv_sec) ||
+      !absl::SimpleAtoi(text.substr(point + 1), &change_time.tv_nsec)) {
+    return false;
+  }
+  // This host may see whole seconds where an earlier leader saw more.
+  if (time.tv_sec != change_time.tv_sec || time.tv_nsec == 0) {
+    return time.tv_sec < change_time.tv_sec;
+  }
+  return time.tv_nsec < change_time.tv_nsec;
+}
+
+Status check_file(const proto::InputFile& file) {
+  std::string path = storage::get_parent_url(file.url());
+  struct stat attributes {};
+  while (storage::stat_uncached(path, attributes) != 0) {
+    // The listing reports any other error on its way.
+    if (errno != ENOENT || path == "/") return {};
+    path = storage::get_parent_url(path);
+  }
+  if (!S_ISDIR(attributes.st_mode) || !is_before_change_time(attributes.st_ctim, file.version())) {
+    return {};
+  }
+  const Result<std::vector<std::string>> names = storage::read_directory(path);
+  if (!names.ok() || !names->empty()) return {};
+  return make_path_error(
+      StatusCode::kUnavailable, file.url(),
+      "path={} is absent, and directory={} is empty and older than it, like a mount point without "
+      "its mount; mount it, or if its files were deleted, remove that directory",
+      file.url(), path);
+}
+
+}  // namespace
+
+Status check_uncovered_directories(const proto::JobRecord& job,
+                                   std::span<const proto::InputFile> listed_files) {
+  const proto::PinnedInputs inputs(job);
+  if (inputs.get_count() == 0) return {};
+  absl::flat_hash_set<std::string_view> listed_directories;
+  for (const proto::InputFile& file : listed_files) {
+    listed_directories.insert(get_directory(file.url()));
+  }
+  for (const proto::InputFile& file : inputs.get_files()) {
+    if (is_s3_url(file.url()) || listed_directories.contains(get_directory(file.url()))) continue;
+    RS_RETURN_IF_ERROR(check_file(file));
+  }
+  return {};
+}
+
+}  // namespace rangesort::input
