@@ -1,0 +1,162 @@
+"""Open bugs of restored state, alerts, start-up checks and the staging directory."""
+
+import contextlib
+import os
+import re
+import shutil
+
+import pytest
+
+from support.checker import is_published
+from support.gated_job import RANGE_COUNT, run_to_full_output
+from support.http_api import HttpApi
+from support.known_bug import expect_bug, mark_known_bug
+from support.namespace import Namespace
+from support.nightly import Nights
+from support.process import wait_until
+from support.records import create_job, make_records
+
+DAY, NEXT_DAY = "2027-03-01", "2027-03-02"
+
+
+def sum_metric(api, name):
+    return sum(value for series, value in api.get_metrics().items() if series.split()[0] == name)
+
+
+@mark_known_bug(134)
+def test_restored_state_does_not_publish_a_job_that_was_cancelled_after_the_backup(cluster):
+    coordinator = cluster.start_coordinator()
+    job = create_job(cluster.storage, make_records(1000))
+    job_id = cluster.submit_job(job)
+    state_directory, backup_directory = cluster.storage.root / "state", cluster.directory / "backup"
+    coordinator.kill()
+    shutil.copytree(state_directory, backup_directory)
+    coordinator.start()
+    assert cluster.run_client("cancel", job_id)["state"] == "cancelled"
+    cluster.start(1)
+    coordinator.kill()
+    shutil.rmtree(state_directory)
+    shutil.copytree(backup_directory, state_directory)
+    coordinator.start()
+    cluster.wait_for_job(job_id, expected_status=None)
+    with expect_bug():
+        assert not is_published(job)
+
+
+@mark_known_bug(135)
+def test_no_job_counts_as_failed_once_its_bad_file_is_given_up(cluster, storage):
+    api = HttpApi(cluster)
+    cluster.start(1)
+    nights = Nights(cluster, "--max-bad-files", 1)
+    for day, name in ((DAY, "a.dat"), (DAY, "bad.dat.gz"), (NEXT_DAY, "a.dat")):
+        nights.deliver_file(day, name)
+    bad_path = f"scans/{DAY}/bad.dat.gz"
+    storage.write_file(bad_path, storage.read_file(bad_path)[:-200])
+    nights.sort_day(DAY, expected_status=4)
+    nights.sort_day(NEXT_DAY, expected_status=4)
+    assert sum_metric(api, "rangesort_job_failed") == 1
+    storage.delete_file(bad_path)
+    nights.sort_day(DAY)
+    failed_count = sum_metric(api, "rangesort_job_failed")
+    with expect_bug():
+        assert failed_count == 0
+
+
+@mark_known_bug(135)
+def test_no_job_counts_as_prepared_after_a_night_without_files(cluster):
+    api = HttpApi(cluster)
+    cluster.start(1)
+    nights = Nights(cluster)
+    nights.sort_day(DAY, "--prepare")
+    nights.sort_day(DAY, expected_status=2)
+    prepared_count = sum_metric(api, "rangesort_job_prepared")
+    with expect_bug():
+        assert prepared_count == 0
+
+
+@mark_known_bug(139)
+def test_cluster_is_not_ready_if_only_the_workers_of_other_hosts_have_joined(cluster):
+    cluster.start(1)
+    regular_file = cluster.directory / "file"
+    regular_file.touch()
+    host = cluster.start_process(
+        "cluster", "--directory", cluster.directory / "host", *cluster.get_coordinator_option(),
+        "--workers", 1, "--scratch", regular_file)
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: "cluster ready" in host.read_log() or not host.is_running(),
+                   "the command reports readiness or exits")
+    assert len(cluster.list_workers()) == 1
+    with expect_bug():
+        assert "cluster ready" not in host.read_log()
+
+
+@mark_known_bug(140)
+def test_http_address_beyond_loopback_needs_an_explicit_secret_file(cluster):
+    namespace = cluster.enter_context(Namespace("net"))
+    namespace.run_command("ip", "link", "set", "lo", "up")
+    del cluster.environment["RANGESORT_SECRET_FILE"]
+    address_path = cluster.directory / "addresses"
+    coordinator = cluster.start_process(
+        "coordinator", "--state", cluster.state_url, "--listen", "127.0.0.1:0",
+        "--http", "0.0.0.0:0", "--address-file", address_path, prefix=namespace.prefix)
+    wait_until(lambda: address_path.exists() or not coordinator.is_running(),
+               "the coordinator listens or exits")
+    with expect_bug():
+        assert not address_path.exists(), address_path.read_text()
+    assert coordinator.wait_for_exit() == 2
+
+
+@mark_known_bug(164)
+def test_deletion_of_the_staging_directory_is_synced_before_the_job_is_cleaned_up(cluster):
+    """Without an fsync of the parent directory, a power loss can undo the deletion."""
+    trace_path = cluster.directory / "trace"
+    cluster.start_coordinator(prefix=(
+        "strace", "--follow-forks", "--seccomp-bpf", "--decode-fds=path", "-o", trace_path,
+        "--trace=rmdir,unlinkat,fsync"))
+    cluster.start(1)
+    job_id = cluster.run_job(create_job(cluster.storage, make_records(1000),
+                                        output="sorted/output"))["job_id"]
+    wait_until(lambda: cluster.get_status(job_id)["cleaned_up"], "cleaned_up=true")
+    trace = trace_path.read_text()
+    deletions = list(re.finditer(rf'(rmdir|unlinkat)\(.*\.output\.rangesort-{job_id}"', trace))
+    assert deletions, trace
+    with expect_bug():
+        assert re.search(r"fsync\(\d+<[^>]*/sorted>", trace[deletions[-1].end():])
+
+
+@mark_known_bug(167)
+@pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="needs /dev/fuse")
+def test_output_storage_without_rename_is_refused_before_any_map(cluster):
+    namespace = cluster.enter_context(Namespace("mount"))
+    directory = cluster.storage.root / "mount"
+    directory.mkdir()
+    namespace.run_command("bindfs", "--no-allow-other", "--rename-deny", directory, directory)
+    cluster.callback(namespace.run_command, "umount", "--lazy", directory)
+    cluster.prefix = namespace.prefix
+    cluster.start(1, faults="map.start=sleep:0")
+    job = create_job(cluster.storage, make_records(1000), output="mount/output")
+    error = cluster.run_job(job, expected_status=None)["error"]
+    assert "rename" in error["message"]
+    with expect_bug():
+        assert cluster.count_faults("map.start") == 0
+
+
+@mark_known_bug(168)
+def test_failed_night_keeps_its_ranges_after_the_next_night_is_published(cluster):
+    nights = Nights(cluster)
+    records = nights.deliver_file(DAY, "a.dat")
+    job = nights.make_job(DAY, "--ranges", RANGE_COUNT).replace(records=records)
+    gated = run_to_full_output(cluster, job)
+    cluster.workers[0].restart()
+    cluster.wait_for_workers()
+    nights.deliver_file(DAY, "late.dat")
+    nights.deliver_file(NEXT_DAY, "a.dat")
+    nights.sort_day(NEXT_DAY, expected_status=None)
+    assert nights.list_outputs() == [NEXT_DAY]
+    attempt_count = cluster.get_status(gated.job_id)["reduces"]["attempts"]
+    nights.sort_day(DAY, "--ranges", RANGE_COUNT)
+    nights.check_outputs()
+    status = cluster.get_status(gated.job_id)
+    assert status["state"] == "succeeded"
+    with expect_bug():
+        assert status["reduces"]["attempts"] - attempt_count < RANGE_COUNT
