@@ -1,0 +1,23 @@
+# Bug 121: small needless waits and refusals
+
+State: open
+
+Known issue: Each nightly command maps a reordered copy of a sorted file again, some faults add waits of 30 s or more, and files with very similar first records can be refused as duplicates. Remove the copy, wait, or pass `--duplicate-files keep` for distinct files.
+
+First recorded in [audit-of-promises.md](audit-of-promises.md), [audit-of-environments.md](audit-of-environments.md), [runs-belong-to-files.md](runs-belong-to-files.md) and [duplicate-files.md](duplicate-files.md), and listed as open by the model tester "known", on 2b3457f.
+
+## Symptom
+
+A reordered copy left a cancelled job on every command. A job with a renamed file waited 30 s for a lost worker. A lost MinIO host stalled a job for 33 s, and slow S3 replies restarted one range repeatedly. On S3, a decided commit that had lost a range could not be cancelled. Distinct files were refused if 256 comparisons did not decide, or if they shared a first record with a file that release 1.1 sorted.
+
+## Cause
+
+Only a map shows that a reordered file is a copy, and the cancelled job records that nowhere. The waits are the timeouts of `src/scheduler/failure_policy.h` and `src/storage/s3_client.cc`. `find_duplicate_files` (`src/sort/duplicate_files.cc`) refuses what it cannot decide.
+
+## Fix
+
+Not attempted yet. Earlier changes corrected the copy's exit status (c4bdfa5), and repeat a stalled upload after 15 s.
+
+## Tests
+
+Expected failure in `tests/known_bugs/test_known_coordinator.py`: `test_reordered_copy_of_a_sorted_file_is_not_mapped_by_every_nightly_command`. It covers only the reordered copy.

@@ -1,0 +1,23 @@
+# Bug 134: a restored state publishes a job that was cancelled after the backup
+
+State: open
+
+Known issue: Restoring a backup of `--state` resumes the jobs that were unfinished in it, even those that were cancelled since, and publishes them. Stop the workers before the restore, and `cancel` such jobs before starting the workers again.
+
+Found by the model tester "operations" (find 11), on 2b3457f.
+
+## Symptom
+
+The cancelled job was published without any command, because the runbook leaves the workers running.
+
+## Cause
+
+`JobRegistry::find_next_job` (`src/scheduler/jobs/job_registry.cc`) runs every unfinished job, and the backup cannot hold the cancellation.
+
+## Fix
+
+Not attempted yet.
+
+## Tests
+
+Expected failure in `tests/known_bugs/test_known_operations.py`: `test_restored_state_does_not_publish_a_job_that_was_cancelled_after_the_backup`. It would still fail if only the runbook got a step to review the jobs.
