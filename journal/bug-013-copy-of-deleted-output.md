@@ -33,8 +33,8 @@ A copy that first arrives after the deletion is compared with nothing, like one 
 
 ## Cost
 
-An optional member of the input list, with one entry for each copy. One manifest read for each holder that is not named. If a holder is gone, the heads of the late files are read a second time, and the night's late files wait until the copy is removed. A late copy costs an empty job.
+An optional member of the input list, with one entry for each copy. A holder that is not named is read too, unless another output has the content. If a holder is gone, the heads of the late files are read a second time, and the night's late files wait until the copy is removed. A late copy costs an empty job.
 
 ## Tests
 
-Five tests of `test_skipped_copies.py` failed on 1.2, where the copy was sorted or left no record. The other three cover the nearest ordinary cases. The tester's script passes.
+Five tests of `test_skipped_copies.py` failed on 1.2, where the copy was sorted or left no record. Others cover the nearest ordinary cases. The tester's script passes.

@@ -111,20 +111,35 @@ class ExcludedOutputReader {
         get_first_output_url(orphans.output_url) == get_first_output_url(request_.output_url());
     const std::vector<proto::SkippedCopy> copies = excluded_.outputs[output_index].skipped_copies;
     for (const proto::SkippedCopy& copy : copies) {
-      if (!has_same_input && !is_selected(request_, copy.file().url())) continue;
+      if (copy.output_url().empty() ||
+          !(has_same_input || is_selected(request_, copy.file().url())) || is_held(copy))
+        continue;
       RS_ASSIGN_OR_RETURN(const bool has_holder, try_add_holder(copy.output_url()));
       // A night that was sorted again has only its first output.
       RS_ASSIGN_OR_RETURN(const bool has_first_output,
                           try_add_holder(std::string(get_first_output_url(copy.output_url()))));
-      if (!has_holder && !has_first_output) orphans.files.push_back(copy.file());
+      if (!has_holder && !has_first_output) {
+        orphans.files.push_back(copy.file());
+      } else if (!is_held(copy)) {
+        excluded_.released_copy_urls.insert(copy.file().url());
+      }
     }
     if (!orphans.files.empty()) excluded_.orphaned_copies.push_back(std::move(orphans));
     return {};
   }
 
+  bool is_held(const proto::SkippedCopy& copy) {
+    for (; indexed_output_count_ < excluded_.outputs.size(); ++indexed_output_count_) {
+      for (const proto::SourceFile& source : excluded_.outputs[indexed_output_count_].files) {
+        held_checksums_.insert(source.digest().checksum());
+      }
+    }
+    return copy.file().has_digest() && held_checksums_.contains(copy.file().digest().checksum());
+  }
+
   // Returns whether the output at `url` exists, or is the one that the request writes.
   Result<bool> try_add_holder(const std::string& url) {
-    if (url.empty() || absent_urls_.contains(url)) return false;
+    if (absent_urls_.contains(url)) return false;
     if (urls_.contains(url)) return true;
     Result<output::Manifest> manifest = output::read_manifest(url);
     if (absl::IsNotFound(manifest.status())) {
@@ -145,6 +160,8 @@ class ExcludedOutputReader {
   absl::flat_hash_set<std::string> urls_;
   absl::flat_hash_set<std::string> absent_urls_;
   ExcludedOutputs excluded_;
+  absl::flat_hash_set<uint64_t> held_checksums_;  // Of the first indexed_output_count_ outputs.
+  size_t indexed_output_count_ = 0;
   RefusalList refusals_;
 };
 

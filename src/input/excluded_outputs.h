@@ -1,6 +1,8 @@
 // Finds and reads the outputs that --exclude-sorted covers.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <string>
 #include <vector>
 
@@ -13,8 +15,10 @@ namespace rangesort::input {
 struct ExcludedOutputs {
   std::vector<output::OutputSources> outputs;
   // For each of `outputs`, with its URL: the files of the request's input that it skipped as copies
-  // of a source of an output that no longer exists, or is unknown. They are in `files`.
+  // of a source of an output that no longer exists. They are in `files`.
   std::vector<output::OutputSources> orphaned_copies;
+  // The URLs of the copies whose holder was sorted again without them.
+  absl::flat_hash_set<std::string> released_copy_urls;
 };
 
 // Reads the outputs that `request` names, their late outputs, and those that hold a file which one

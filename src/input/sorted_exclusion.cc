@@ -50,6 +50,7 @@ class SortedExclusion {
     }
     check_missing_sources();
     RS_RETURN_IF_ERROR(refuse_orphaned_copies(excluded.orphaned_copies, context));
+    refuse_changed_copies(excluded.released_copy_urls);
     selection_.provenance.set_has_new_copies(has_new_copies());
     std::erase_if(selection_.outputs, [&](const ListedOutput& output) {
       return held_output_urls_.contains(output.url);
@@ -212,6 +213,33 @@ class SortedExclusion {
           match.source.file->url() == file.url() ? "it" : match.source.file->url());
     }
     return {};
+  }
+
+  // Which of two equal files became the source is an accident of their names, so a correction may
+  // replace either.
+  void refuse_changed_copies(const absl::flat_hash_set<std::string>& released_urls) {
+    if (keeps_duplicates_) return;
+    absl::flat_hash_map<std::string_view, std::string_view> output_urls;  // By the copy's name.
+    for (const output::OutputSources& output : excluded_outputs_) {
+      for (const proto::SkippedCopy& copy : output.skipped_copies) {
+        if (released_urls.contains(copy.file().url())) continue;
+        output_urls[remove_compression_extension(copy.file().url())] = output.output_url;
+      }
+    }
+    for (proto::InputFile& file : selection_.files) {
+      const auto entry = output_urls.find(remove_compression_extension(file.url()));
+      if (entry == output_urls.end() || file.is_refused() ||
+          selection_.bad_files.contains(file.url()))
+        continue;
+      file.set_is_refused(true);
+      selection_.refusals.add_refusal(
+          file.url(),
+          "has changed since output={} skipped it as a copy, or the output that held it is "
+          "missing; if all its records are new, rename it or pass --duplicate-files keep; if a "
+          "merged output holds them, remove it; for a correction, remove the outdated copies and "
+          "sort the whole input into a new output",
+          entry->second);
+    }
   }
 
   // Finds the sources that were rewritten under their names, or withdrawn. A copy of the earlier

@@ -67,6 +67,7 @@ class FileMatcher {
       copy_checksums_[copies.identity_hashes(index)] = copies.checksums(index);
     }
     for (const output::OutputSources& output : outputs) {
+      for (const auto& copy : output.skipped_copies) copy_names_.insert(hash_name(copy.file()));
       for (const proto::SourceFile& file : output.files) {
         by_name_.emplace_back(hash_name(file), sources_.size());
         by_content_.emplace_back(
@@ -104,8 +105,11 @@ class FileMatcher {
     for (const uint32_t index : indexes) {
       const proto::InputFile& file = files_.get_file(index);
       const Relation relation = matches_[index].relation;
-      // A known head also shows a possible copy that starts with constant filler.
-      if (relation == Relation::kDifferent && !source_heads_.contains(file_heads_[index])) continue;
+      // A head hides a copy that starts with constant filler, or whose records are reordered.
+      const bool may_be_copy = relation != Relation::kDifferent ||
+                               source_heads_.contains(file_heads_[index]) ||
+                               (file_heads_[index] != 0 && copy_names_.contains(hash_name(file)));
+      if (!may_be_copy) continue;
       if (relation != Relation::kEqual && !match_renamed_file(index) &&
           depth == ReadDepth::kCopies &&
           (proto::is_compressed(file) || source_sizes_.contains(file.size_bytes()))) {
@@ -301,6 +305,7 @@ class FileMatcher {
   absl::flat_hash_set<uint64_t> source_sizes_;  // Of those with a digest.
   absl::flat_hash_set<uint64_t> sizes_without_digest_;
   uint64_t max_source_bytes_ = 0;
+  absl::flat_hash_set<size_t> copy_names_;    // By hash_name, the files that `outputs` skipped.
   absl::flat_hash_set<size_t> source_heads_;  // By hash_head.
   absl::flat_hash_set<size_t> filler_heads_;  // Those whose sources have identifying body_hashes.
   std::vector<FileMatch> matches_;

@@ -1,5 +1,6 @@
 #include "output/input_list.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/match.h>
 #include <endian.h>
 #include <fmt/ranges.h>
@@ -126,11 +127,15 @@ void add_provenance(const proto::Provenance& provenance, DocumentWriter& writer)
   });
 }
 
-// Up to release 1.2, a list has only the URLs of its copies.
+// A list has only the URLs of the copies of its own night, and up to release 1.2 of all copies.
 void derive_skipped_copies(proto::Provenance& provenance) {
+  absl::flat_hash_set<std::string_view> urls;
+  for (const proto::SkippedCopy& copy : provenance.skipped_copies()) urls.insert(copy.file().url());
   for (const proto::SkippedFile& file : provenance.skipped_files()) {
-    if (file.reason() != proto::SkippedFile::SORTED) continue;
-    provenance.add_skipped_copies()->mutable_file()->set_url(file.url());
+    const bool is_copy = file.reason() == proto::SkippedFile::SORTED ||
+                         file.reason() == proto::SkippedFile::DUPLICATE;
+    if (is_copy && !urls.contains(file.url()))
+      provenance.add_skipped_copies()->mutable_file()->set_url(file.url());
   }
 }
 
@@ -260,7 +265,7 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
   if (root.has_member("inherited_sources")) {
     root["inherited_sources"].require_array();
     root["unknown_sources"].require_array();
-    if (!root.has_member("skipped_copies")) derive_skipped_copies(provenance);
+    derive_skipped_copies(provenance);
     list.provenance = std::move(provenance);
   }
   list.options.set_header_bytes(root.get_optional("header_bytes").get_unsigned());

@@ -221,7 +221,8 @@ def test_unreadable_file_with_another_version_is_bad(cluster, header_options):
     (cluster.storage.root / "in/sorted.dat").chmod(0o600)
     job = tree.sort(["in"], "readable", ["in/late.dat"], (
         *header_options, "--exclude-sorted", tree.get_url("day"), "--max-bad-files", 1))
-    assert len(read_manifest(job)["omitted_files"]) == 1
+    assert [file["url"] for file in read_manifest(job)["omitted_files"]] == [
+        tree.get_url("in/rewritten.dat")]
 
 
 def test_hidden_directories_are_skipped_without_being_read(cluster):

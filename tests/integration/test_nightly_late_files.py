@@ -76,7 +76,8 @@ def test_copy_with_reordered_records_needs_no_action(nights, is_late):
     assert nights.list_outputs() == DAYS[:2]
     nights.check_outputs()
     jobs = nights.cluster.run_client("status")["jobs"]
-    assert {job["state"] for job in jobs} == {"succeeded", "cancelled"}
+    # Only a job's maps identify a copy that no output names.
+    assert {job["state"] for job in jobs} == {"succeeded", *(["cancelled"] if is_late else [])}
 
 
 def test_night_sorts_the_late_files_of_the_three_preceding_nights(nights):

@@ -66,11 +66,15 @@ def test_copy_is_refused_under_any_name_once_its_holder_is_deleted(tree):
     sort_late_files(tree, ["in/2/renamed.dat"], "--duplicate-files", "keep")
 
 
-def test_other_content_under_the_name_of_a_copy_is_late(tree):
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_other_content_under_the_name_of_a_copy_is_refused_until_it_is_renamed(tree, is_merged):
     sort_second_night_with_copy(tree)
-    merge_first_night(tree)
+    if is_merged:
+        merge_first_night(tree)
     tree.write_files(COPY_PATH)
-    sort_late_files(tree, [COPY_PATH])
+    check_late_refusal(tree, f"{tree.get_url(COPY_PATH)}: has changed")
+    tree.move_file(COPY_PATH, "in/2/new.dat.gz")
+    sort_late_files(tree, ["in/2/new.dat.gz"])
 
 
 def test_copy_stays_skipped_while_its_holder_exists_without_being_named(tree):
@@ -122,5 +126,5 @@ def test_copy_that_release_1_2_skipped_is_refused_by_its_url(tree):
     assert "skipped_copies" not in json.loads(content)
     tree.storage.write_file(path, content)
     merge_first_night(tree)
-    check_copy_refusal(tree)
+    check_late_refusal(tree, f"{tree.get_url(COPY_PATH)}: has changed since output=")
     sort_late_files(tree, [], tree.get_url("month"))

@@ -78,14 +78,21 @@ def test_backup_does_not_hide_a_corrected_file(tree, copy_path):
     assert read_manifest(job)["removed_sources"] == []
 
 
-def test_skipped_duplicate_does_not_hide_a_corrected_file(tree):
+@pytest.mark.parametrize("path", ["in/a.dat", "in/resent.dat"], ids=["source", "duplicate"])
+def test_skipped_duplicate_does_not_hide_a_corrected_file(tree, path):
     tree.write_files("in/a.dat")
     tree.write_records("in/resent.dat", tree.records["in/a.dat"])
     options = ["--duplicate-files", "skip"]
     tree.sort(["in"], "day", ["in/a.dat"], options)
-    tree.write_files("in/a.dat")
-    tree.check_refusal(["in"], f"{tree.get_url('in/a.dat')}: has changed",
-                       options=[*options, *exclude_output(tree, "day")])
+    tree.sort(["day"], "month", ["in/a.dat"])
+    tree.check_refusal(["in"], "has no records that", options=exclude_output(tree, "month"))
+    tree.write_files(path)
+    for output in ("day", "month"):
+        tree.check_refusal(["in"], f"{tree.get_url(path)}: has changed",
+                           options=[*options, *exclude_output(tree, output)])
+
+    tree.move_file(path, "in/new.dat")
+    tree.sort(["in"], "day-late-1", ["in/new.dat"], exclude_output(tree, "day"))
 
 
 def test_rotated_log_is_sorted_on_request(tree):
