@@ -27,6 +27,13 @@ count in their names. A list whose count the log has passed is accounted for.
 Rejected: letting a rejected publisher delete its list. A stale one would delete that of its
 successor's manifest.
 
+Retaining files also raises the count above those of all staged lists. Without that, a second
+publication reused the first one's list, and a second restore deleted its ranges (model tester
+"identity", find 10; `test_files_of_a_second_moved_manifest_survive_a_second_restore`).
+
+The state keeps format 3. Release 1.2 skips the new record and fields, and then behaves as it would
+on a log of its own, with this bug.
+
 ## Cost
 
 On S3, one more small listing each time a job prepares its staging prefix, and one in each cleanup.

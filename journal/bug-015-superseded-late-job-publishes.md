@@ -26,15 +26,19 @@ The listing alone would not do: a night that is sorted again without a withdrawn
 overlap. Commit times would depend on clocks. A decided commit is withdrawn in this case, since no
 repetition could publish it.
 
+The late outputs that a named output implies are pinned too. The first fix missed them (model tester
+"identity", find 9; `test_late_job_fails_once_an_earlier_late_output_is_deleted`).
+
 ## Cost
 
-One more read of each named manifest at the submission, and one at the commit. Deleting an excluded
-output now fails a job until its commit, as it already did until its seal. The request gains an
-optional field.
+At the submission, one more listing for each named output, and one more read of its manifest and of
+those of its late outputs; at the commit, one read of each. Deleting an excluded output now fails a
+job until its commit, as it already did until its seal. The request gains an optional field.
 
 ## Tests
 
 `test_late_job_fails_once_its_night_is_superseded` and
 `test_late_job_fails_if_another_late_output_has_taken_its_file`: the job succeeded before the fix.
 `test_late_job_keeps_its_ranges_if_the_new_night_lacks_its_files` covers the recovery. The original
-script passes in its three forms.
+script passes with the restored backup. Its two `--running` forms wait for a second job, which the
+nightly command now submits only after the late job has ended; without that wait, both pass.

@@ -23,6 +23,10 @@ exempt, since it is meant to be continued. The same command from elsewhere leave
 Rejected: submitting again to compare. That accepts an output that omits files under another
 command's `--max-bad-files`.
 
+The tag is logged with the request. At first the replay computed it, so it changed when a log of
+release 1.2 was opened, and a waiting command failed (model tester "identity", find 8). Only that
+tester's script covers this, since it needs both releases.
+
 ## Cost
 
 An optional field in the state and in the protocol.

@@ -17,13 +17,14 @@ files were never looked at again.
 ## Fix
 
 - A job without accepted ranges takes new files, unless a new job would be refused for one of them.
-- The list is kept only while each omitted file is still bad. A file
-  that a map found malformed counts as that while it has the same version.
-- Only the maps show whether a file of equal size has changed. If they do, the seal takes the new
-  files as well, once for each submission.
+- A continued job tries each omitted file again, unless the listing shows it as bad, or a map found
+  this version malformed. New files stay late meanwhile.
+- Only the maps show whether a file of equal size has changed, or an omitted one was repaired. If
+  so, the ranges are lost, and the seal takes the new files as well, once for each submission.
 
 Rejected: taking new files whenever a version differs. A file that is merely sent again would then
-cost all ranges.
+cost all ranges. The first fix made that mistake for omitted files, as the model tester "identity"
+showed (find 3).
 
 ## Cost
 
@@ -33,6 +34,8 @@ optional field.
 ## Tests
 
 `test_continued_job_that_keeps_no_range_takes_a_new_file` and
-`test_continued_job_sorts_a_repaired_file`: the file was late or omitted before the fix. The case
-`failed` of `test_bad_file_that_is_repaired_during_its_job_is_named_and_sorted_later` asserted the
-bug, and the second test replaces it. The original scripts pass.
+`test_continued_job_gives_up_its_ranges_only_for_a_repaired_file`: the file was late or omitted
+before the fix, and after the first fix a file that was sent again, still bad, cost the ranges. The
+case `failed` of `test_bad_file_that_is_repaired_during_its_job_is_named_and_sorted_later` asserted
+the bug. The second test replaces it, with the exact number of reduces and no rerun wherever the
+ranges can be kept. The original scripts pass.

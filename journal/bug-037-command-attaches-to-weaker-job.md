@@ -14,8 +14,13 @@ The comparison with an unfinished job ignored `--max-bad-files`, `--include` and
 
 ## Fix
 
-An unfinished job refuses a command if one of these options lets it accept more than the command
-does. A more lenient command still attaches: at worst it reports a failure.
+An unfinished job refuses a command if its `--max-bad-files` or `--include` lets it accept more than
+the command does. A more lenient command still attaches: at worst it reports a failure.
+
+`--allow-empty` counts by its effect: a command without it gets the refusal of its own empty
+listing. The first fix refused it with a message of its own, which stopped the repeat of a night of
+copies (model tester "identity", find 6;
+`test_job_with_allow_empty_leaves_the_refusal_of_an_empty_input_as_it_is`).
 
 A *finished* output is still reported whatever the command's limit, with its `omitted_files`.
 Refusing it would stop the late job of a repaired file after one night had been rescued with

@@ -17,18 +17,23 @@ job reads one file but lists the whole night, and the S3 client repeats a reques
 
 ## Fix
 
-The listing has no timeout of its own, like the seal's, which does the same work. If it finds the
-storage unavailable, the scheduler repeats it for 15 minutes, as it does a task, and the status has
-a `blocked_reason`. Only a permanent error or a longer outage still gives the warning.
+If the listing finds the storage unavailable, the scheduler repeats it for 15 minutes, as it does a
+task. A listing that is merely slow gets the same 15 minutes: after 10 s the commit's check returns,
+and the next one waits for the same listing. Meanwhile the status has a `blocked_reason`, and the
+job can be cancelled or suspended. Only a permanent error or a longer wait still gives the warning.
 
 Rejected: a timeout from the number of listed files and excluded sources. The listing may have to
 read files, as after `chmod -R`, so no count bounds it.
 
+The first fix removed the timeout altogether. The model tester "nights" (find 2) showed that a hung
+input mount then held the commit, `cancel` and urgent jobs without limit or message. Its find 6,
+`ENOTCONN` in this listing, is bug 89.
+
 ## Cost
 
-An outage of the input's storage now delays a commit by up to 15 minutes instead of 10 s. A call
-that never returns, as on a hard NFS mount, holds the commit until the mount is back, as it holds
-every earlier phase. Nothing changes without a fault.
+An outage of the input's storage now delays a commit by up to 15 minutes instead of 10 s. While a
+listing runs, the staged files are listed again every 10 s, and the job is shown as blocked. A
+listing of over 15 minutes, which needs many files to be read again, still leaves the warning.
 
 ## Tests
 
@@ -36,3 +41,6 @@ every earlier phase. Nothing changes without a fault.
 `OutputCommitTest.ListingIsRepeatedAfterAnOutageOfTheInput` covers the repetition.
 `DecisionRecordsAFailedListingAndKeepsTheKnownLateFiles` now lets the outage last 15 minutes. Both
 original scripts pass.
+
+The three tests of a hung or slow listing in `test_commit_listing.py` got no `blocked_reason` after
+the first fix.

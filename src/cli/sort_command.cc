@@ -90,7 +90,7 @@ class LocalSort {
     console::print_notice("attached to the job of a running `rangesort sort`");
     const Status status = monitor.wait_for_end();
     if (absl::IsUnavailable(status)) return status;
-    // With other credentials, one endpoint may serve another bucket under the same name.
+    // The other `sort` may have the same URL on another S3 store.
     if (monitor.get_job().state() == proto::SUCCEEDED) {
       const Result<output::Manifest> manifest = output::read_manifest(request_.output_url());
       if (!manifest.ok() || manifest->job_id != monitor.get_job().job_id()) {

@@ -29,6 +29,11 @@ using ManifestState = scheduler::OutputResult::Manifest;
 using input::InputChanges;
 using scheduler::OutputResult;
 
+// No size predicts how long a listing takes, and a hung mount never ends it. After this long a
+// kCheck returns, so that the job can report it, be cancelled or be suspended. The next one waits
+// again.
+constexpr std::chrono::seconds kListingWait{10};
+
 Result<InputChanges> list_input_changes(const proto::JobRecord& job) {
   RS_RETURN_IF_ERROR(inject_fault("coordinator.late_files"));
   return input::find_input_changes(job);
@@ -121,9 +126,9 @@ OutputResult prepare_staging(storage::OutputStorage& storage, const proto::JobRe
   if (Status status = storage.prepare_directory(job.staging_url()); !status.ok()) {
     return {.status = std::move(status)};
   }
-  Result<std::vector<uint64_t>> url_hashes = output::find_unlogged_publications(storage, job);
-  if (!url_hashes.ok()) return {.status = url_hashes.status()};
-  return {.retained_url_hashes = *std::move(url_hashes)};
+  Result<proto::RetainedFiles> retained = output::find_unlogged_publications(storage, job);
+  if (!retained.ok()) return {.status = retained.status()};
+  return {.retained_files = *std::move(retained)};
 }
 
 // Whether a staged file is as its reducer left it. `listed_files` are sorted by URL.
@@ -240,11 +245,11 @@ OutputResult delete_unlisted_files(storage::OutputStorage& storage, const proto:
   if (!is_committed && job.state() == proto::SUCCEEDED && proto::is_published_in_place(job)) {
     return result;
   }
-  const Result<std::vector<uint64_t>> unlogged_hashes = output::find_unlogged_publications(
+  const Result<proto::RetainedFiles> unlogged = output::find_unlogged_publications(
       storage, job,
       manifest ? storage::join_url(job.request().output_url(), manifest->input_list_path) : "");
-  if (!unlogged_hashes.ok()) return {.status = unlogged_hashes.status()};
-  retained_hashes.insert(unlogged_hashes->begin(), unlogged_hashes->end());
+  if (!unlogged.ok()) return {.status = unlogged.status()};
+  retained_hashes.insert(unlogged->url_hashes().begin(), unlogged->url_hashes().end());
   if (manifest) {
     const auto retain_file = [&](const std::string& path) {
       retained_hashes.insert(
@@ -298,22 +303,28 @@ OutputResult run_output_operation(
   const Result<storage::OutputStorage*> storage =
       storage::get_output_storage(operation->job.request().output_url());
   if (!storage.ok()) return {.status = storage.status()};
-  const AsyncValue<Result<InputChanges>> input_changes;
-  if (operation->kind == Kind::kCheck) {
-    threads.start_thread([=] { input_changes.set_value(list_input_changes(operation->job)); });
-  }
   const SteadyTime start_time = get_steady_time();
+  const scheduler::PendingListing listing =
+      operation->pending_listing.value_or(scheduler::PendingListing{.start_time = start_time});
+  if (operation->kind == Kind::kCheck && !operation->pending_listing) {
+    threads.start_thread([=] { listing.changes.set_value(list_input_changes(operation->job)); });
+  }
   OutputResult result = execute_output_operation(**storage, *operation, epoch_id, get_unix_ms());
   if (operation->kind != Kind::kCheck || !is_publishable(result)) return result;
   // The publisher reuses this listing for as long as it took: a new one would be at least half as
   // old.
   const SteadyTime end_time = get_steady_time();
   result.listing_expiry_time = end_time + (end_time - start_time);
-  // The manifest keeps a failure for good, and no size predicts how long a listing takes. As at the
-  // seal, only the timeouts of the storage's own requests apply.
-  std::optional<Result<InputChanges>> changes;
-  while (!changes) changes = input_changes.take_value(std::chrono::minutes(1));
-  result.input_changes = *std::move(changes);
+  if (auto changes = listing.changes.take_value(kListingWait)) {
+    result.input_changes = *std::move(changes);
+  } else {
+    const auto duration =
+        std::chrono::floor<std::chrono::seconds>(get_steady_time() - listing.start_time);
+    result.input_changes =
+        make_error(StatusCode::kUnavailable,
+                   "the listing of the input has not ended after seconds={}", duration.count());
+    result.pending_listing = listing;
+  }
   result.exclusion_error = check_excluded_outputs(operation->job.request());
   if (absl::IsUnavailable(result.exclusion_error)) return {.status = result.exclusion_error};
   return result;

@@ -204,6 +204,10 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
     RS_RETURN_IF_ERROR(
         repin_equal_files(*submission.published_job, files, submission.input_warning, stop_token));
     RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission, files, stop_token)));
+    if (!request.prepare()) {
+      RS_RETURN_IF_ERROR(convert_to_refusal(
+          check_dropped_exclusions(*submission.published_job, submission.request, files)));
+    }
   }
   RS_RETURN_IF_ERROR(inject_fault("coordinator.after_inspection", request.output_url()));
   return submission;

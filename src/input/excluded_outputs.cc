@@ -8,10 +8,7 @@
 #include "storage/url.h"
 
 namespace rangesort::input {
-namespace {
 
-// Returns the finished outputs named OUTPUT-late-*. Without them, the advice to exclude OUTPUT
-// would put a late file into a second output.
 Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
                                                     proto::DuplicatePolicy policy) {
   const std::string prefix = storage::get_base_name(output_url).append(kLateOutputInfix);
@@ -46,6 +43,8 @@ Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_ur
   }
   return outputs;
 }
+
+namespace {
 
 class ExcludedOutputReader {
  public:

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "input/url_expansion.h"
 #include "output/sources.h"
 #include "proto/job.pb.h"
 
@@ -20,6 +21,11 @@ struct ExcludedOutputs {
   // The URLs of the copies whose holder was sorted again without them.
   absl::flat_hash_set<std::string> released_copy_urls;
 };
+
+// Returns the finished outputs named OUTPUT-late-*. Without them, the advice to exclude OUTPUT
+// would put a late file into a second output.
+Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
+                                                    proto::DuplicatePolicy policy);
 
 // Reads the outputs that `request` names, their late outputs, and those that hold a file which one
 // of them skipped in the same input. Adds a line to `notices` for each that was not named. Fails if

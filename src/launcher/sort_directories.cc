@@ -11,7 +11,6 @@
 #include "base/parallel.h"
 #include "base/random_id.h"
 #include "launcher/local_cluster.h"
-#include "storage/s3_settings.h"
 #include "storage/url.h"
 
 namespace rangesort::launcher {
@@ -68,15 +67,12 @@ Result<SortDirectories> SortDirectories::locate(const std::string& output_url,
                                                 const std::vector<std::string>& scratch_options,
                                                 bool is_dry_run) {
   SortDirectories directories;
+  directories.name_ =
+      fmt::format(".rangesort-{}-{}", is_dry_run ? "dry-run" : "sort", format_hash(output_url));
   std::string parent = storage::get_parent_url(output_url);
-  std::string identity = output_url;
   if (is_s3_url(output_url)) {
     RS_ASSIGN_OR_RETURN(parent, resolve_directory_option("TMPDIR", get_temporary_directory()));
-    RS_ASSIGN_OR_RETURN(const storage::S3Settings settings, storage::read_s3_settings(std::getenv));
-    if (settings.custom_endpoint) identity += '\n' + settings.custom_endpoint->host_header;
   }
-  directories.name_ =
-      fmt::format(".rangesort-{}-{}", is_dry_run ? "dry-run" : "sort", format_hash(identity));
   directories.work_directory_ = storage::join_url(parent, directories.name_);
   for (const std::string& option : scratch_options) {
     RS_ASSIGN_OR_RETURN(const std::string path, resolve_directory_option("--scratch", option));

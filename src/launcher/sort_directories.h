@@ -8,8 +8,8 @@
 
 namespace rangesort::launcher {
 
-// The private directories of one `sort`. Their names depend only on the output URL and its S3
-// endpoint, so the same command finds them again. Not thread-safe.
+// The private directories of one `sort`. Their names depend only on the output URL, so the same
+// command finds them again. Not thread-safe.
 class SortDirectories {
  public:
   // Creates nothing. `scratch_options` are the values of --scratch. A dry run has directories of

@@ -113,28 +113,27 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
   return publication;
 }
 
-Result<std::vector<uint64_t>> find_unlogged_publications(storage::Storage& storage,
-                                                         const proto::JobRecord& job,
-                                                         const std::string& known_list_url) {
-  std::vector<uint64_t> url_hashes;
-  if (!proto::is_published_in_place(job)) return url_hashes;
+Result<proto::RetainedFiles> find_unlogged_publications(storage::Storage& storage,
+                                                        const proto::JobRecord& job,
+                                                        const std::string& known_list_url) {
+  proto::RetainedFiles retained;
+  if (!proto::is_published_in_place(job)) return retained;
   const uint32_t logged_count = job.publication_index() + (job.commit_decided() ? 1 : 0);
-  bool is_found = false;
   RS_RETURN_IF_ERROR(storage.list_keys(
       {storage::join_url(job.staging_url(), kInputListStem)}, [&](const storage::FileInfo& file) {
-        is_found =
-            parse_publication_index(file.url) >= logged_count && file.url != known_list_url &&
-            std::ranges::count(job.committed_url_hashes(), proto::hash_committed_url(file.url)) ==
-                0;
-        return !is_found;
+        const std::optional<uint32_t> index = parse_publication_index(file.url);
+        if (index && *index >= logged_count && file.url != known_list_url) {
+          retained.set_publication_index(std::max(retained.publication_index(), *index + 1));
+        }
+        return true;
       }));
-  if (!is_found) return url_hashes;
+  if (retained.publication_index() == 0) return retained;
   RS_ASSIGN_OR_RETURN(const auto files, storage.list_files(job.staging_url()));
   for (const storage::FileInfo& file : files) {
     if (storage::get_base_name(file.url) == storage::kUnfinishedMarkerName) continue;
-    url_hashes.push_back(proto::hash_committed_url(file.url));
+    retained.add_url_hashes(proto::hash_committed_url(file.url));
   }
-  return url_hashes;
+  return retained;
 }
 
 Result<std::optional<proto::JobRecord>> read_published_job(storage::Storage& storage,

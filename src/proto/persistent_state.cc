@@ -75,7 +75,8 @@ uint64_t hash_request(const JobRequest& request) {
 }
 
 void apply_request_change(const RequestChange& change, JobRecord& job) {
-  replace_request(change.request(), job);
+  *job.mutable_request() = change.request();
+  job.set_request_tag(change.request_tag());
   job.set_deadline_unix_ms(change.deadline_unix_ms());
   if (!change.discards_plan()) return;
   job.clear_plan();
@@ -223,6 +224,7 @@ void apply_job_change(const LogRecord& record, JobRecord& job) {
       job.set_publication_index(job.publication_index() + 1);
       return job.set_commit_decided(false);
     case LogRecord::kRetainedFiles:
+      job.set_publication_index(record.retained_files().publication_index());
       return job.mutable_committed_url_hashes()->MergeFrom(record.retained_files().url_hashes());
     case LogRecord::kRelease:
       return release_job(job);
@@ -259,10 +261,9 @@ void update_known_workers(const LogRecord& record, PersistentState& state) {
 
 }  // namespace
 
-void replace_request(const JobRequest& request, JobRecord& job) {
+uint64_t compute_request_tag(const JobRecord& job, const JobRequest& request) {
   const uint64_t hash = hash_request(request);
-  if (hash != hash_request(job.request())) job.set_request_tag(hash);
-  *job.mutable_request() = request;
+  return hash == hash_request(job.request()) ? job.request_tag() : hash;
 }
 
 JobRecord& find_or_add_job(PersistentState& state, std::string_view job_id) {

@@ -47,8 +47,8 @@ bool is_published_in_place(const JobRecord& job);
 // file.
 uint64_t hash_committed_url(std::string_view url);
 
-// Sets job.request and job.request_tag.
-void replace_request(const JobRequest& request, JobRecord& job);
+// Returns the request_tag that `job` has once it takes `request`.
+uint64_t compute_request_tag(const JobRecord& job, const JobRequest& request);
 
 // The two parts of apply_log_record that records of format 2 share.
 JobRecord& find_or_add_job(PersistentState& state, std::string_view job_id);

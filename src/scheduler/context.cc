@@ -112,6 +112,7 @@ std::optional<OutputResult> Context::poll_output_operation(
   state.in_flight = true;
   state.result.reset();
   OutputOperation operation{.kind = kind, .listing_expiry_time = listing_expiry_time};
+  operation.pending_listing = std::exchange(state.pending_listing, std::nullopt);
   if (kind == OutputOperation::Kind::kCheck || kind == OutputOperation::Kind::kPublish) {
     operation.job = job;
     operation.job.clear_mapped_splits();
@@ -165,6 +166,7 @@ void Context::handle_output_result(const std::string& job_id, OutputResult resul
   const Status error = waits_for_input ? result.input_changes.status() : result.status;
   if (absl::IsUnavailable(error)) {
     state.last_error = error;
+    state.pending_listing = std::move(result.pending_listing);
     if (!state.first_error_time) state.first_error_time = now_;
     state.retry_time = now_ + kPolicy.output_retry_delay;
   } else {

@@ -86,6 +86,7 @@ class Context {
     std::optional<OutputResult> result;
     Status last_error;
     std::optional<Instant> first_error_time;
+    std::optional<PendingListing> pending_listing;
   };
 
   void append_event(const proto::JobRecord& job, std::string type, std::string message);

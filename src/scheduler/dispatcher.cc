@@ -294,9 +294,11 @@ void Dispatcher::apply_priorities() {
 
 bool Dispatcher::try_suspend_job() {
   const proto::JobRecord& job = execution_->get_job();
-  // A commit takes seconds, and its publisher must learn the outcome.
-  if (job.phase() == proto::COMMIT || !std::exchange(may_be_outranked_, false) ||
-      !registry_.is_outranked(job)) {
+  // A commit takes seconds unless it waits for storage, and its publisher must learn the outcome.
+  const bool is_committing =
+      job.phase() == proto::COMMIT &&
+      (job.commit_decided() || context_.get_storage_error(job.job_id()).ok());
+  if (is_committing || !std::exchange(may_be_outranked_, false) || !registry_.is_outranked(job)) {
     return false;
   }
   context_.record_event(job, "job_suspended", "a job with a higher priority runs first");

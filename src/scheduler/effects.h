@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/background_threads.h"
 #include "base/refusal_reason.h"
 #include "base/runtime.h"
 #include "base/status.h"
@@ -59,6 +60,12 @@ struct RaiseEpoch {
   uint64_t highest_epoch;
 };
 
+// A listing of the input that continues after the kCheck which started it has returned.
+struct PendingListing {
+  AsyncValue<Result<input::InputChanges>> changes;
+  SteadyTime start_time;
+};
+
 // A storage operation on a job's output. Answer with Scheduler::handle_output_result. A job has
 // at most one in flight. Each first reads the output's manifest: if that is this job's, the
 // result is kPublished (after making it durable), and only kCleanUp has more to do. Once the job
@@ -80,6 +87,7 @@ struct OutputOperation {
   // provenance.copies. packed_inputs has the digests for kPublish, and for --exclude-sorted.
   proto::JobRecord job;
   std::optional<SteadyTime> listing_expiry_time;  // For kPublish: that of the preceding kCheck.
+  std::optional<PendingListing> pending_listing;  // For kCheck: that of its previous attempt.
   // For kCleanUp: the job has failed and no later one has its output, which is thus still missing.
   bool keeps_unfinished_marker = false;
 };
@@ -91,12 +99,13 @@ struct OutputResult {
   std::string foreign_job_id;  // With kForeign, if the other data has a manifest.
   // With kPublished, if the log lacks the commit: see output::read_published_job.
   std::optional<proto::JobRecord> published_job;
-  std::vector<uint64_t> retained_url_hashes;    // Set by kPrepare; see proto::RetainedFiles.
+  proto::RetainedFiles retained_files;          // Set by kPrepare.
   std::vector<uint32_t> damaged_range_indexes;  // Absent, or of another size or version.
   input::InputListing listing;                  // Set by kListInput.
   // Set by kCheck. For the time, see storage::PublishRequest.
   Result<input::InputChanges> input_changes = input::InputChanges();
   std::optional<SteadyTime> listing_expiry_time;
+  std::optional<PendingListing> pending_listing;  // If so, input_changes is kUnavailable.
   Status exclusion_error;  // Set by kCheck, unless the outputs in --exclude-sorted are as pinned.
   bool was_repeated = false;  // Set by the scheduler: an earlier attempt had an unknown outcome.
 };

@@ -12,6 +12,7 @@ from support.inputs import InputTree
 from support.nightly import Nights, run_nightly
 from support.process import wait_until
 from support.records import create_job, make_records
+from support.s3_proxy import insert_s3_proxy
 from support.storage import MinioServer, S3Storage
 
 
@@ -64,14 +65,24 @@ def test_sorts_to_one_url_on_two_stores_are_separate(cluster, storage, tmp_path)
     first, gate = start_blocked_sort(cluster, job, "reduce.start")
     cluster.environment = {**cluster.environment, **other_storage.environment}
     second = cluster.start_process(*get_sort_arguments(other_job))
-    wait_until(lambda: not second.is_running() or "attached" in second.read_log(),
-               "the second sort ends or attaches")
+    second.wait_for_log("attached")
     gate.open()
     assert (first.wait_for_exit(), second.wait_for_exit()) == (0, 0)
     assert other_storage.list_files("output") != []
     check_output(job)
     check_output(other_job)
-    assert "attached" not in second.read_log()
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_interrupted_sort_resumes_through_another_name_of_its_store(cluster, storage, minio_server):
+    job = create_job(storage, make_records(1000))
+    process, _ = start_blocked_sort(cluster, job, "reduce.start")
+    assert process.terminate() == 3
+    insert_s3_proxy(cluster, minio_server)
+    result = cluster.run_command(*get_sort_arguments(job))
+    assert json.loads(result.stdout)["job_id"] == json.loads(
+        process.stdout_path.read_text())["job_id"]
+    check_output(job)
 
 
 @pytest.mark.parametrize("change", ["none", "input", "max_bad_files", "record_count"])
@@ -101,8 +112,8 @@ def test_waiting_submit_succeeds_only_for_its_own_request(cluster, change):
     assert ("another command" in client.read_log()) == (change != "none")
 
 
-@pytest.mark.parametrize("options", [("--max-bad-files", 1), ("--include", "*.dat"),
-                                     ("--allow-empty",)], ids=lambda options: options[0])
+@pytest.mark.parametrize("options", [("--max-bad-files", 1), ("--include", "*.dat")],
+                         ids=lambda options: options[0])
 def test_command_does_not_attach_to_a_job_that_accepts_more(cluster, options):
     cluster.start_coordinator()
     job = create_job(cluster.storage, make_records(100))
@@ -113,6 +124,18 @@ def test_command_does_not_attach_to_a_job_that_accepts_more(cluster, options):
 
     cluster.run_client("cancel", job_id)
     assert cluster.submit_job(job) == cluster.submit_job(job.replace(options=options))
+
+
+def test_job_with_allow_empty_leaves_the_refusal_of_an_empty_input_as_it_is(cluster, storage):
+    """The nightly command adds --allow-empty after that refusal."""
+    cluster.start_coordinator()
+    cluster.submit_job(create_job(storage, make_records(10), directory="other", output="first"))
+    job = create_job(storage, make_records(0), file_count=1)  # It is queued behind that job.
+    job_id = cluster.submit_job(job.replace(options=("--allow-empty",)))
+    error = cluster.run_client("submit", "--detach", *job.get_options(), expected_status=2)["error"]
+    assert error["reason"] == "no_records"
+    storage.write_file("input/new.dat", make_records(10).tobytes())
+    assert cluster.submit_job(job) == job_id
 
 
 @pytest.mark.parametrize("name", ["truncated.dat", "upload.dat.part"])
@@ -154,23 +177,46 @@ def test_continued_job_that_keeps_no_range_takes_a_new_file(cluster, cause):
 
 
 @pytest.mark.parametrize("name", ["raw.dat", "gzip.gz"])
-@pytest.mark.parametrize("is_repaired", [False, True])
-def test_continued_job_sorts_a_repaired_file(cluster, name, is_repaired):
-    """If the file is still bad, the job keeps its ranges, and a new file is late."""
+@pytest.mark.parametrize("change", ["repaired", "none", "resent", "deleted"])
+def test_continued_job_gives_up_its_ranges_only_for_a_repaired_file(cluster, name, change):
     files = DepotFiles(cluster, name, file_count=3)
     files.truncate_file(1)
-    run_to_full_output(cluster, files.get_job("--max-bad-files", 1))
+    failed = cluster.get_status(
+        run_to_full_output(cluster, files.get_job("--max-bad-files", 1)).job_id)
     cluster.workers[0].restart()
-    if is_repaired:
+    if change in ("repaired", "resent"):
         files.write_file(1)
+    if change == "resent":
+        files.truncate_file(1)
+    if change == "deleted":
+        files.delete_file(1)
     files.write_file(3)
+    is_repaired = change == "repaired"
     job = files.get_job("--max-bad-files", 1, without=[] if is_repaired else [1, 3])
     status = cluster.run_job(job)
-    assert len(status["omitted_files"]) == len(status["late_files"]) == (0 if is_repaired else 1)
-    check_output(job)
+    manifest = check_output(job)
+    assert status["reduces"]["attempts"] - failed["reduces"]["attempts"] == (
+        files.range_count - (0 if is_repaired else failed["reduces"]["completed"]))
+    assert is_repaired or status["reduces"]["reruns"] == 0
+    for document in (status, manifest):
+        assert document["late_files"] == ([] if is_repaired else [files.get_url(3)])
+        assert [entry["url"] for entry in document["omitted_files"]] == (
+            [files.get_url(1)] if change in ("none", "resent") else [])
 
 
-@pytest.mark.parametrize("change", ["exclusion_deleted", "exclusion_added"])
+def test_command_for_the_whole_input_is_refused_by_an_output_of_its_late_files(cluster):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    tree.write_files("input/a.dat")
+    tree.sort(["input"], "first", ["input/a.dat"])
+    tree.write_files("input/b.dat")
+    job = tree.sort(["input"], "rest", ["input/b.dat"], ("--exclude-sorted", tree.get_url("first")))
+    error = cluster.run_job(job.replace(options=()), expected_status=2)["error"]
+    assert tree.get_url("input/a.dat") in error["message"]
+    assert cluster.run_job(job)["late_files"] == []
+
+
+@pytest.mark.parametrize("change", ["exclusion_deleted", "exclusion_dropped", "exclusion_added"])
 def test_exclusion_of_other_outputs_is_no_part_of_a_published_job(cluster, storage, change):
     cluster.start(1)
     tree = InputTree(cluster)
@@ -178,10 +224,11 @@ def test_exclusion_of_other_outputs_is_no_part_of_a_published_job(cluster, stora
     tree.sort(["monday"], "neighbor", ["monday/a.dat"])
     exclusion = ("--exclude-sorted", tree.get_url("neighbor"))
     job = tree.sort(["tuesday"], "output", ["tuesday/a.dat", "tuesday/b.dat"],
-                    exclusion if change == "exclusion_deleted" else ())
+                    () if change == "exclusion_added" else exclusion)
     tree.write_files("tuesday/late.dat")
     if change == "exclusion_deleted":
         storage.delete_directory("neighbor")
+    if change != "exclusion_added":
         status = cluster.run_job(job.replace(options=()))
         assert status["late_files"] == [tree.get_url("tuesday/late.dat")]
     else:

@@ -19,6 +19,7 @@ def coordinator(cluster):
 
 def back_up_state(cluster, coordinator):
     coordinator.kill()
+    shutil.rmtree(cluster.directory / "backup", ignore_errors=True)
     shutil.copytree(cluster.state_url, cluster.directory / "backup")
     coordinator.start()
 
@@ -109,3 +110,18 @@ def test_files_of_a_moved_manifest_are_kept(cluster, storage, coordinator, state
     assert not any(path.endswith(".unfinished") for path in storage.list_files("output"))
     storage.write_file("output/_manifest.json", manifest)
     cluster.run_command("verify", storage.get_url("output"), "--output-only")
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_files_of_a_second_moved_manifest_survive_a_second_restore(cluster, storage, coordinator):
+    cluster.start(1)
+    job = create_job(storage, make_records(1000), "--ranges", 4)
+    for _ in range(2):
+        job_id = cluster.run_client("submit", "--prepare", *job.get_options())["job_id"]
+        back_up_state(cluster, coordinator)
+        cluster.run_job(job)
+        storage.delete_file("output/_manifest.json")
+        versions = get_output_versions(job)
+        restore_state(cluster, coordinator)
+    assert cluster.run_client("cancel", job_id)["cleaned_up"]
+    assert get_output_versions(job) == versions

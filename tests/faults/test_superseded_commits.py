@@ -136,3 +136,18 @@ def test_late_job_fails_if_another_late_output_has_taken_its_file(cluster, stora
     sort_locally(cluster, late.job.replace(output="night-late-2"))
     error = late.run_to_failure()
     assert (error["code"], error["path"]) == ("input_changed", storage.get_url("input/late.dat"))
+
+
+def test_late_job_fails_once_an_earlier_late_output_is_deleted(cluster, storage):
+    """--exclude-sorted covers that output without naming it."""
+    night = create_job(storage, make_records(1000), output="night")
+    sort_locally(cluster, night)
+    options = ("--ranges", 8, "--exclude-sorted", storage.get_url("night"))
+    storage.write_file("input/first.dat", make_records(100, seed=5).tobytes())
+    sort_locally(cluster, night.replace(output="night-late-1", options=options))
+    storage.write_file("input/second.dat", make_records(1000, seed=7).tobytes())
+    late = GatedJob(cluster, job=night.replace(output="night-late-2", options=options))
+    late.add_workers(1)
+    late.run_to_gate()
+    storage.delete_directory("night-late-1")
+    assert late.run_to_failure()["path"] == storage.get_url("night-late-1")

@@ -183,9 +183,10 @@ def test_exclusions_identify_a_job_by_their_effect(tree):
     job = tree.sort(["in"], "output", ["in/a.dat", "in/b.dat"], ["--exclude", "c.dat"])
     for options in (["--exclude", "c*"], ["--exclude", "c.dat", "--exclude", "*.md5"]):
         assert "already finished" in tree.submit(job.replace(options=options), 0).stderr
-    for options in ([], ["--exclude", "c.dat", "--exclude", "b.dat"],
-                    ["--exclude", "c.dat", "--record-terminator", "lf"]):
+    for options in ([], ["--exclude", "c.dat", "--exclude", "b.dat"]):
         assert "other exclusions" in tree.submit(job.replace(options=options), 2).stderr
+    options = ["--exclude", "c.dat", "--record-terminator", "lf"]
+    assert "another header, terminator" in tree.submit(job.replace(options=options), 2).stderr
     check_output(job, is_cleaned_up=False)
 
 

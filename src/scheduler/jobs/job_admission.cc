@@ -1,5 +1,7 @@
 #include "scheduler/jobs/job_admission.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -153,12 +155,13 @@ std::string_view find_weaker_check(const proto::JobRequest& running,
   if (!includes_values(options.include_patterns(), running.input_options().include_patterns())) {
     return "--include";
   }
-  return running.allow_empty() && !requested.allow_empty() ? "--allow-empty" : "";
+  return {};
 }
 
-// Whether each file that `job` omits is known to be still bad.
-bool has_same_bad_files(const proto::JobRecord& job, std::span<const proto::InputFile> files,
-                        const proto::Provenance& listed_provenance) {
+// Returns the files that `job` omits, except those that are known to be still bad.
+std::set<std::string> find_retried_urls(const proto::JobRecord& job,
+                                        std::span<const proto::InputFile> files,
+                                        const proto::Provenance& listed_provenance) {
   std::map<std::string_view, std::string_view> versions;  // Of those that may have been repaired.
   for (const proto::BadFile& file : job.provenance().bad_files()) {
     // Access to a file may be restored without a new version.
@@ -171,7 +174,28 @@ bool has_same_bad_files(const proto::JobRecord& job, std::span<const proto::Inpu
     const auto entry = versions.find(file.url());
     if (entry != versions.end() && entry->second == file.version()) versions.erase(entry);
   }
-  return versions.empty();
+  std::set<std::string> urls;
+  for (const auto& [url, version] : versions) urls.emplace(url);
+  return urls;
+}
+
+// Gives `job` its own files and those of `retried_urls`. New files stay late, so that it keeps its
+// ranges if those turn out to be still bad; otherwise the seal adds them.
+void retry_bad_files(Context& context, const proto::JobRecord& job,
+                     const std::set<std::string>& retried_urls, const Submission& submission) {
+  absl::flat_hash_set<std::string> urls(retried_urls.begin(), retried_urls.end());
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) urls.insert(file.url());
+  std::vector<proto::InputFile> files;
+  std::ranges::copy_if(*submission.inputs, std::back_inserter(files),
+                       [&](const proto::InputFile& file) { return urls.contains(file.url()); });
+  proto::Provenance provenance = job.provenance();
+  provenance.clear_bad_files();
+  for (const proto::BadFile& file : job.provenance().bad_files()) {
+    if (!retried_urls.contains(file.url())) *provenance.add_bad_files() = file;
+  }
+  replace_input(context, job, std::move(files), std::move(provenance), submission.sorted_urls,
+                /*change_count=*/0);
 }
 
 bool has_same_ranges(const proto::JobRequest& left, const proto::JobRequest& right) {
@@ -293,7 +317,6 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
                                !proto::find_late_urls(job, *files).empty();
   const bool keeps_files =
       !job.ranges().empty() && !takes_new_files && can_keep_files(job, difference) &&
-      has_same_bad_files(job, *files, submission.provenance) &&
       serialize_selection(request) == serialize_selection(job.request()) &&
       is_same_job(job, submission) && compare_record_count(job, request).empty() &&
       job.provenance().bad_files().size() <=
@@ -313,10 +336,14 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   const bool is_running = job.state() == proto::RUNNING;
   if (!is_running) dispatcher_.queue_job(job);
   update_request(job, std::move(request), deadline_unix_ms, discards_plan);
-  const bool is_unchanged = keeps_files && difference.is_empty() && proto::is_sealed(job);
+  const std::set<std::string> retried_urls = find_retried_urls(job, *files, submission.provenance);
+  const bool is_unchanged =
+      keeps_files && retried_urls.empty() && difference.is_empty() && proto::is_sealed(job);
   if (!keeps_files) {
     replace_input(context_, job, *std::move(submission.inputs), std::move(submission.provenance),
                   submission.sorted_urls, /*change_count=*/0);
+  } else if (!retried_urls.empty() && submission.inputs.ok()) {
+    retry_bad_files(context_, job, retried_urls, submission);
   } else if (!is_unchanged) {
     update_versions(context_, job, difference, /*change_count=*/0);
   }
@@ -329,6 +356,7 @@ void JobAdmission::update_request(const proto::JobRecord& job, proto::JobRequest
                                   int64_t deadline_unix_ms, bool discards_plan) {
   proto::LogRecord record;
   proto::RequestChange& change = *record.mutable_request_change();
+  change.set_request_tag(proto::compute_request_tag(job, request));
   *change.mutable_request() = std::move(request);
   change.set_deadline_unix_ms(deadline_unix_ms);
   change.set_discards_plan(discards_plan);
@@ -341,6 +369,12 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_job(const proto::JobReco
   if (const std::string change = compare_record_count(job, request); !change.empty()) {
     return make_error(StatusCode::kInvalidArgument, "job_id={} already writes output={}, and {}",
                       job.job_id(), request.output_url(), change);
+  }
+  // Without --allow-empty, the command is refused as it would be without that job.
+  if (const std::string reason = get_attached_reason(submission.inputs.status());
+      job.request().allow_empty() &&
+      (reason == kReasonNoFiles || reason == kReasonNoRecords || reason == kReasonAllSorted)) {
+    return submission.inputs.status();
   }
   if (const std::string_view option = find_weaker_check(job.request(), request); !option.empty()) {
     return make_error(StatusCode::kInvalidArgument,

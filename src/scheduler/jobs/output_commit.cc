@@ -132,10 +132,9 @@ bool OutputCommit::handle_result(const OutputResult& result) {
     if (job_.job.commit_decided() && !result.foreign_job_id.empty()) {
       withdraw_commit(/*clears_committed_urls=*/false);
     }
-  } else if (!result.retained_url_hashes.empty()) {
+  } else if (result.retained_files.url_hashes_size() > 0) {
     proto::LogRecord record;
-    record.mutable_retained_files()->mutable_url_hashes()->Add(result.retained_url_hashes.begin(),
-                                                               result.retained_url_hashes.end());
+    *record.mutable_retained_files() = result.retained_files;
     job_.context.update_job(job_.job, std::move(record));
   } else if (!result.status.ok()) {
     job_.error = proto::convert_to_job_error(proto::ErrorCode::kOutputUnwritable, result.status);

@@ -11,7 +11,8 @@ proto::JobRecord merge_published_job(proto::JobRecord record, const proto::JobRe
   request.set_compression(published.request().compression());
   request.set_columns(published.request().columns());
   request.set_prepare(false);
-  proto::replace_request(request, record);
+  record.set_request_tag(proto::compute_request_tag(record, request));
+  *record.mutable_request() = std::move(request);
   *record.mutable_provenance() = published.provenance();
   *record.mutable_late_files() = published.late_files();
   *record.mutable_changed_files() = published.changed_files();
