@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue: A process aborts when it has no free file descriptor, which idle `--http` connections or many S3 reads can cause within the documented limits. Raise the hard open-file limit well above those, and restart the process.
+Known issue: A process aborts when it has no free file descriptor, which many S3 reads or idle `--http` connections can cause within the documented limits. Raise the hard open-file limit well above those, and restart the process.
 
 Found by the model testers "datapath" (find 8) and "storage" (find 9), on 2b3457f.
 
@@ -20,4 +20,4 @@ Not attempted yet.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_processes.py`: `test_coordinator_survives_idle_connections_that_take_every_descriptor`. It covers the coordinator's abort, not the worker's or the documented limits.
+Expected failure in `tests/known_bugs/test_known_descriptors.py`: `test_worker_names_a_run_without_opening_the_random_device`. It makes the device unopenable in the private mount namespace of a worker, and covers neither a real shortage nor the documented limits. Idle HTTP connections no longer abort a coordinator reliably, because an append now first opens another file, whose `EMFILE` is retried.
