@@ -89,3 +89,147 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [depot-files-on-vms](depot-files-on-vms.md): 500 GB of depot files, 10 and 40 TB, and what they changed.
 - [projection](projection.md): the cost model for 40 and 400 TB. Its separate plan above 8.6 TB is **replaced** by one planner.
 - [measurements-1.1](measurements-1.1.md): the full tables up to release 1.1.
+
+## Bugs
+
+Model testers found these in release 1.2. Those from 122 were found later, and are not in order of severity.
+
+| Bug | Effect | State |
+|---|---|---|
+| [1](bug-001-timer-skips-dst-day.md) | The timer skips the day on which daylight saving time starts | fixed |
+| [2](bug-002-night-without-output.md) | A night with files but no output is never reported | fixed |
+| [3](bug-003-empty-night-skips-late-check.md) | An empty or failed night does not check the preceding nights | fixed |
+| [4](bug-004-shards-of-changing-outputs.md) | Shards of a night's glob lose or repeat records when a late output appears | fixed |
+| [5](bug-005-resumed-sort-ignores-changes.md) | A resumed `sort` publishes a file that was deleted or replaced | fixed |
+| [6](bug-006-stale-manifest-counts-as-success.md) | An old leader's manifest, of other input, counts as the job's success | fixed |
+| [7](bug-007-output-beneath-mount-point.md) | After an unmount, the output is published beneath the mount point | fixed |
+| [8](bug-008-absent-input-mount.md) | An absent input mount is taken for deleted files | fixed |
+| [9](bug-009-absent-state-mount.md) | A short absence of the state's mount loses jobs and corrupts the log | fixed |
+| [10](bug-010-restored-state-deletes-published-files.md) | A restored state deletes the ranges of a moved manifest on S3 | fixed |
+| [11](bug-011-stale-digest.md) | `--exclude-sorted` skips a file by the digest of its previous version | fixed |
+| [12](bug-012-backup-hides-correction.md) | A corrected file passes as late if its old content still exists | fixed |
+| [13](bug-013-copy-of-deleted-output.md) | After month end, a copy that a night had skipped is sorted again | fixed |
+| [14](bug-014-resorted-night-drops-skipped-copy.md) | Sorting a night again drops a file that the next night had skipped | fixed |
+| [15](bug-015-superseded-late-job-publishes.md) | A late job publishes after its night was sorted again | fixed |
+| [16](bug-016-concurrent-nights.md) | Two nights that run at once both sort one file | fixed |
+| [17](bug-017-glob-omits-unfinished-night.md) | A month's glob silently omits a failed or unfinished night | fixed |
+| [18](bug-018-merge-drops-warnings.md) | A merged month loses its nights' warnings about omitted and withdrawn files | fixed |
+| [19](bug-019-verify-ignores-replaced-duplicate.md) | `verify --input` passes although a replaced duplicate's records are in no output | fixed |
+| [20](bug-020-restored-state-misreports-output.md) | After a state restore, a repeat answers from the backup | fixed |
+| [21](bug-021-sort-attaches-across-stores.md) | `sort` attaches to a `sort` on another S3 store | fixed |
+| [22](bug-022-submit-succeeds-for-other-input.md) | A waiting `submit` exits 0 for another command's input | fixed |
+| [29](bug-029-window-silently-off.md) | The window is off on a date without midnight, and with month directories | fixed |
+| [30](bug-030-archived-second-input.md) | With two inputs, archiving one hides the late files of the other | fixed |
+| [31](bug-031-late-output-not-verified.md) | A night is called complete although its late output is damaged | fixed |
+| [32](bug-032-correction-with-equal-time.md) | A correction that keeps size and modification time counts as sorted | fixed |
+| [33](bug-033-late-output-stat-error.md) | A late output whose `stat` fails is ignored | fixed |
+| [34](bug-034-reused-inode.md) | A new file that reuses a sorted file's inode is not reported as late | fixed |
+| [35](bug-035-moved-input-of-1-0.md) | Moving the input of nights that 1.0 sorted sorts them a second time | fixed |
+| [36](bug-036-continued-job-leaves-files-out.md) | A continued job leaves out a new or repaired file although it keeps no range | fixed |
+| [37](bug-037-command-attaches-to-weaker-job.md) | A command without `--max-bad-files` attaches to a job that has it | fixed |
+| [38](bug-038-repeat-erases-late-bad-file.md) | A repeat erases a late bad file from the status | fixed |
+| [39](bug-039-stale-manifest-revives-deleted-output.md) | On S3, an old leader writes its manifest into a deleted output | partly fixed |
+| [41](bug-041-moved-output-reports-old-url.md) | The command for a moved output reports the old URL | fixed |
+| [42](bug-042-deleted-log-files.md) | Log files that are deleted under a leader lose the jobs that it accepts afterwards | fixed |
+| [44](bug-044-merged-read-hides-late-file.md) | A merged read hides the warning about a late file that no other output holds | fixed |
+| [45](bug-045-first-output-hides-late-outputs.md) | Reading a night's first output alone does not warn that late outputs exist | fixed |
+| [46](bug-046-python-thread-after-main.md) | Python threads read no record of a zstd output once the main thread has returned | fixed |
+| [47](bug-047-read-drops-brackets.md) | `read '[12]'` loses its brackets, and reads another output | fixed |
+| [48](bug-048-merge-and-read-order-ties.md) | One glob orders equal keys differently in a merge and in a read | fixed |
+| [53](bug-053-grown-copies.md) | A grown copy with a short or constant head, and a copy of a range file, are sorted twice | partly fixed |
+| [54](bug-054-partial-outage-omits-files.md) | `--max-bad-files` omits intact files during a partial outage | fixed |
+| [57](bug-057-store-ignores-condition.md) | A store that ignores `If-None-Match` lets a delayed PUT replace a segment or a manifest | partly fixed |
+| [59](bug-059-unchecked-maps-and-suppressed-warnings.md) | The commit's count comes from the maps alone, and late-file warnings can be suppressed | partly fixed |
+| [60](bug-060-state-keeps-input-lists.md) | Finished jobs grow the state until the coordinator aborts | open |
+| [61](bug-061-hung-scratch-disk.md) | One hung scratch disk stops the job | open |
+| [62](bug-062-excluded-sources-share-limit.md) | The nightly command refuses every night once the excluded nights total 1.4 million files | fixed |
+| [63](bug-063-drain-of-only-large-worker.md) | Draining the only worker that can decode a file blocks the queue | open |
+| [64](bug-064-unreadable-parent-blocks-commit.md) | A permanent error of the last fsync blocks the cluster | open |
+| [65](bug-065-slow-segment-takeover-loop.md) | A slow log segment causes takeovers without end | open |
+| [66](bug-066-abort-without-descriptors.md) | A process aborts without a free file descriptor | open |
+| [67](bug-067-foreign-scratch-directory.md) | A worker adopts another user's directory | open |
+| [68](bug-068-late-output-access.md) | The late output of a restricted night is readable by every user | fixed |
+| [70](bug-070-quadratic-input-list.md) | --input-list with --exclude-sorted takes quadratic time | open |
+| [71](bug-071-commit-without-large-worker.md) | A commit waits for a large worker to compare a file | open |
+| [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | open |
+| [73](bug-073-duplicate-check-blocks-coordinator.md) | The duplicate check blocks the coordinator | open |
+| [75](bug-075-drained-with-runs.md) | A worker is listed as drained while its disk holds records | open |
+| [76](bug-076-log-injection.md) | File names reach the logs unescaped | open |
+| [77](bug-077-stale-pid-file.md) | After a reboot, start_host.sh can exit 0 without workers | fixed |
+| [78](bug-078-losses-postpone-shortage.md) | Each lost worker postpones the failure of a job that cannot fit | open |
+| [79](bug-079-unreadable-log-segment.md) | A partly stored log segment blocks all jobs, and submit hides a failure | open |
+| [80](bug-080-unbounded-exit-threads-and-read.md) | A blocked task, a failed thread creation and a read of many outputs are not handled | open |
+| [81](bug-081-preparation-without-mount.md) | One `--prepare` while the input is unmounted deletes the day's runs | fixed |
+| [82](bug-082-lost-runs-count-as-scratch.md) | Lost runs of a stopped job count as used scratch | open |
+| [83](bug-083-neighbouring-output-refuses-repeat.md) | A repeat exits 2 once a neighbouring night's output appears or is deleted | fixed |
+| [84](bug-084-last-listing-timeout.md) | A slow or stalled last listing leaves a permanent `input_warning` | fixed |
+| [85](bug-085-damaged-s3-night-blocks-next.md) | On S3, a damaged preceding night prevents tonight's job | fixed |
+| [86](bug-086-nightly-exit-statuses.md) | Wrong exit statuses for late jobs, an empty night and a night of copies | fixed |
+| [87](bug-087-missing-alerts.md) | No alert fires for an omitted file or a refused night | fixed |
+| [88](bug-088-s3-glob-fails-during-job.md) | On S3, a glob cannot read finished nights while a matching job is unfinished | fixed |
+| [90](bug-090-one-failed-scratch-directory.md) | One failed scratch disk of several fails the job | open |
+| [91](bug-091-damaged-run-with-full-peers.md) | One damaged run fails the job if the other workers are full | open |
+| [92](bug-092-failed-disk-on-large-worker.md) | A failed disk on the large worker fails a job that a smaller one could run | open |
+| [93](bug-093-documented-scratch-too-small.md) | Scratch of the documented size is not enough | open |
+| [94](bug-094-runs-expire-after-72-hours.md) | Workers delete runs after 72 hours, whatever --retain-failed says | open |
+| [95](bug-095-drain-drops-runs.md) | Drain deletes the runs of a job that is not running | open |
+| [96](bug-096-forgotten-runs.md) | After a loss of state, a job can neither use nor delete its own runs | open |
+| [97](bug-097-discarded-ranges-fill-output.md) | A continued job keeps the ranges that it discards | open |
+| [98](bug-098-bad-stream-exhausts-scratch.md) | The runs of a bad stream exhaust scratch | open |
+| [99](bug-099-lower-memory-restarts-sort.md) | Sort with a lower --memory starts from zero | open |
+| [100](bug-100-overestimated-stream.md) | An overestimated stream fails the plan | open |
+| [101](bug-101-resent-object-is-bad.md) | An S3 object that is deleted and sent again is called unreadable | open |
+| [102](bug-102-expected-count-with-copy.md) | With a skipped raw copy, no --expect-records value is accepted | open |
+| [103](bug-103-named-link-loses-extension.md) | A named link to a compressed file is refused | open |
+| [104](bug-104-foreign-manifest.md) | Another program's _manifest.json refuses the input | open |
+| [105](bug-105-remaining-ranges-refused.md) | The remaining ranges of a damaged output are refused as duplicates | open |
+| [106](bug-106-upload-refuses-plain-objects.md) | On S3, an unfinished upload makes --prepare refuse objects without an extension | open |
+| [107](bug-107-verify-fails-correct-outputs.md) | `verify --input` fails correct outputs | fixed |
+| [108](bug-108-unchanged-input-reported-changed.md) | Unchanged input is reported as changed | open |
+| [109](bug-109-s3-glob-lists-every-range.md) | On S3, a glob of over 64 outputs lists every range, and is refused for a year | fixed |
+| [110](bug-110-completed-upload-warns.md) | A completed upload warns for ever | fixed |
+| [112](bug-112-python-follows-moved-link.md) | Python reports damage when a link to the output moves | fixed |
+| [113](bug-113-gateway-replies-misclassified.md) | A truncated reply counts as damage, and a gateway's 404 as absence | open |
+| [114](bug-114-output-directory-with-mapped-owner.md) | An empty output directory fails the commit on a mount that maps owners | open |
+| [116](bug-116-events-show-undurable-cancellation.md) | Events shows a cancellation that a restart takes back | open |
+| [117](bug-117-status-inaccuracies.md) | The status drops advice and warnings, misestimates, and misses lost workers | open |
+| [119](bug-119-restarted-reruns-and-missing-backups.md) | A brief reconnection restarts running reruns, and a slow stream gets no backup | partly fixed |
+| [120](bug-120-host-loss-at-scale.md) | The fix for excess reruns after a host loss is not shown on real processes | open |
+| [121](bug-121-small-waits-and-refusals.md) | Small needless waits and refusals | open |
+| [122](bug-122-next-night-sorts-excluded-file.md) | The next night publishes a file that a night had excluded | fixed |
+| [123](bug-123-keep-applies-to-other-nights.md) | `--duplicate-files keep` for one night sorts another night's grown file again | fixed |
+| [124](bug-124-late-output-outlives-first.md) | A repeat sorts files twice if only a night's first output was deleted | fixed |
+| [125](bug-125-late-output-inside-first.md) | An output URL that ends with `//` puts the late output inside the first one | fixed |
+| [126](bug-126-detached-late-job.md) | With `--detach`, an unpublished late output counts as complete | fixed |
+| [127](bug-127-timer-without-local-time.md) | The timer has no event on a date without 00:30 | fixed |
+| [128](bug-128-late-output-with-other-key.md) | After a change of key, a late output gets the new key | fixed |
+| [129](bug-129-damaged-metadata-blocks-nights.md) | One damaged metadata file prevents the next three nights | partly fixed |
+| [130](bug-130-expected-count-in-config.md) | `expect_records` in the configuration file blocks late files | fixed |
+| [131](bug-131-corrected-options-refuse-repeat.md) | With a corrected header or compression option, a repeat sorts no omitted file | fixed |
+| [132](bug-132-empty-file-refuses-repeat.md) | An empty file makes a night's repeat exit 2 once the next night exists | fixed |
+| [134](bug-134-restored-state-revives-cancelled-job.md) | A restored state publishes a job that was cancelled after the backup | open |
+| [135](bug-135-alerts-for-jobs-without-work.md) | Alerts stay on for jobs that have no work left | open |
+| [136](bug-136-restart-abandons-scratch-subdirectory.md) | A restarted worker abandons its runs on a shared --scratch | open |
+| [137](bug-137-late-check-raises-no-alert.md) | No metric shows a file that only a later night's check finds | fixed |
+| [138](bug-138-start-host-ignores-exit.md) | Start_host.sh exits 0 although a service exits at once | fixed |
+| [139](bug-139-cluster-ready-without-own-workers.md) | Cluster --coordinator counts other hosts' workers as its own | open |
+| [140](bug-140-http-without-secret-file.md) | --http listens beyond loopback without an explicit secret file | open |
+| [141](bug-141-reused-url-hides-omitted-file.md) | A merged read hides an omitted file if a later night reuses its URL | fixed |
+| [142](bug-142-verify-ignores-late-bad-file.md) | `verify --input` passes although a late truncated or unfinished file is in no output | fixed |
+| [145](bug-145-config-exclusions-overridden.md) | The nightly script drops a configuration's `exclude_sorted` | fixed |
+| [153](bug-153-python-ignores-rotated-credentials.md) | The Python reader does not reread a rotated credentials file | open |
+| [154](bug-154-python-short-outage.md) | An S3 outage of 20 s fails a Python read | open |
+| [155](bug-155-duckdb-buffers-table.md) | A slow DuckDB query holds the whole table in memory | open |
+| [156](bug-156-aws-config-misparsed.md) | The program misparses two forms of the AWS configuration | open |
+| [157](bug-157-script-host-without-mount.md) | A nightly command on a host without the outputs' mount excludes nothing | fixed |
+| [158](bug-158-emptied-file-is-not-listed.md) | A file that is emptied, or overwritten with a sorted file, after the seal is in no list | fixed |
+| [159](bug-159-attached-record-count-is-dropped.md) | `submit --expect-records` exits 0 for another count after it attached to a job | fixed |
+| [160](bug-160-scratch-unmount-leaks-runs.md) | A short absence of the scratch mount leaks every run | open |
+| [161](bug-161-failed-urgent-job-keeps-scratch.md) | A failed urgent job fails the job that it suspended | open |
+| [162](bug-162-drain-discards-ranges.md) | Draining the large workers discards the accepted ranges at once | open |
+| [163](bug-163-slow-deletion-fails-next-job.md) | A job fails while the preceding job's runs are being deleted | open |
+| [164](bug-164-power-loss-revives-staging.md) | A power loss brings back the deleted staging directory | open |
+| [165](bug-165-lost-worker-runs-on-shared-scratch.md) | A lost worker's runs stay on a shared scratch disk | open |
+| [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | open |
+| [167](bug-167-rename-not-probed.md) | Output storage without rename is not refused before the work | open |
+| [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | open |

@@ -43,3 +43,12 @@ def test_journal_index_lists_every_entry():
     index_path = REPOSITORY / "journal/README.md"
     assert set(re.findall(r"\]\(([\w.-]+)\)", index_path.read_text())) == {
         path.name for path in index_path.parent.glob("*.md") if path != index_path}
+
+
+def test_readme_lists_the_known_issue_of_each_bug_that_is_not_fixed():
+    entries = [path.read_text() for path in REPOSITORY.glob("journal/bug-*.md")]
+    expected_lines = [re.search(r"^Known issue: (.*)", entry, re.MULTILINE)[1]
+                      for entry in entries if "\nState: fixed\n" not in entry]
+    section = (REPOSITORY / "README.md").read_text().partition("## Known issues")[2]
+    assert entries and sorted(re.findall(r"^- (.*)", section, re.MULTILINE)) == sorted(
+        expected_lines)

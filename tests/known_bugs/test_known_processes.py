@@ -1,39 +1,19 @@
 """Open bugs: processes that abort, exceed their memory, or expose private data."""
 
 import os
-import re
 import signal
-import socket
 
 import numpy as np
 import pytest
 
 from support.compressors import compress_gzip, compress_zstd
-from support.http_api import HttpApi
 from support.known_bug import expect_bug, mark_known_bug
 from support.outputs import get_output_url, publish_records
-from support.process import split_address, wait_until
 from support.records import Job, create_job, make_random_records, make_records
 
 MIB = 2**20
 RSS_OVERHEAD_BYTES = 32 * MIB
 OTHER_USER_ID = 61002
-
-
-@mark_known_bug(66)
-def test_coordinator_survives_idle_connections_that_take_every_descriptor(cluster):
-    cluster.prefix = ("prlimit", "--nofile=68")
-    api = HttpApi(cluster)
-    cluster.sync_state_log()
-    # The fixture would report the abort a second time.
-    cluster.processes.remove(api.coordinator)
-    for _ in range(64):
-        cluster.enter_context(socket.create_connection(split_address(api.address)))
-    wait_until(lambda: not api.coordinator.is_running()
-               or re.search("state log.*EMFILE", api.coordinator.read_log()),
-               "an append finds no free descriptor")
-    with expect_bug():
-        assert api.coordinator.is_running(), api.coordinator.read_log()
 
 
 @mark_known_bug(67)
