@@ -59,9 +59,10 @@ def write_shard(output_urls: list[str], shard: tuple[int, int], directory: str) 
 
 def write_totals(output_urls: list[str], csv_path: Path, shard_count: int) -> None:
     """Creates `csv_path` only after every shard has succeeded."""
+    pinned_urls = rangesort.SortedOutput(*output_urls).pinned_urls
     with (tempfile.TemporaryDirectory(prefix=".totals-", dir=csv_path.parent) as directory,
           concurrent.futures.ProcessPoolExecutor(min(shard_count, os.cpu_count() or 1)) as pool):
-        futures = [pool.submit(write_shard, output_urls, (index, shard_count), directory)
+        futures = [pool.submit(write_shard, pinned_urls, (index, shard_count), directory)
                    for index in range(shard_count)]
         with open(Path(directory, "totals.csv"), "wb") as totals:
             totals.write(b"parcel_id,scan_count\n")

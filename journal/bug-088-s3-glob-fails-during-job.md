@@ -14,9 +14,14 @@ The glob returned every matching prefix. An unfinished output looked like one th
 
 ## Fix
 
-A prefix without a manifest is unfinished if it has the marker of [bug 17](bug-017-glob-omits-unfinished-night.md), or staged keys but no input list, which precedes every manifest. A read leaves it out with a warning, and `--exclude-sorted` leaves it out as on POSIX. Any other prefix still fails.
+A prefix without a manifest is unfinished if it has the marker of [bug 17](bug-017-glob-omits-unfinished-night.md), or staged keys but no input list, which precedes every manifest. A read leaves it out with a warning. Any other prefix still fails.
 
 A first version required a staged key, and one lookup of the original script still failed. A prefix that is listed but has no key, as on MinIO during its first PUT, now counts as unfinished too.
+
+The model tester "identity" found two regressions of that version:
+
+- Find 1: a glob in `--exclude-sorted` left the unfinished output out silently, so a file was sorted twice. Such a glob is now refused, on POSIX too, where 1.2 was silent. The job's own output does not count, and the repeat of a published job is not refused.
+- Find 7: the marker of a job whose state was lost made a lost manifest a warning. An input list without a marker beside it now always means a lost manifest.
 
 ## Cost
 
@@ -24,4 +29,4 @@ See bug 17.
 
 ## Tests
 
-In `tests/integration/test_read_globs.py`: `test_glob_reports_running_and_queued_nights_until_they_are_cancelled[s3]` (on 1.2, exit 2) and `test_output_that_lost_its_manifest_is_not_taken_for_unfinished`. Both original scripts pass.
+In `tests/integration/test_read_globs.py`: `test_glob_reports_running_and_queued_nights_until_they_are_cancelled[s3]` (on 1.2, exit 2) and `test_output_that_lost_its_manifest_is_not_taken_for_unfinished`. Both original scripts pass. `test_exclusion_glob_is_refused_while_it_matches_another_unfinished_output` covers find 1, and the tester's scripts pass.

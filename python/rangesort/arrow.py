@@ -2,6 +2,7 @@
 
 import atexit
 import inspect
+import os
 import re
 import threading
 import time
@@ -52,6 +53,16 @@ def _stop_generators() -> None:
     while is_busy:
         is_busy = inspect.GEN_RUNNING in map(inspect.getgeneratorstate, list(_generators))
         time.sleep(EXIT_POLL_SECONDS)
+
+
+def _forget_running_generators() -> None:
+    """Their threads do not exist in a forked child, so they would never stop."""
+    for generator in list(_generators):
+        if generator.gi_running:
+            _generators.discard(generator)
+
+
+os.register_at_fork(after_in_child=_forget_running_generators)
 
 
 def make_batch_reader(fields: list[KeyField],

@@ -33,6 +33,7 @@ def remove_files_of_other_outputs(sources: Sequence[OutputSources],
             held_urls = {file.url for file in other.files}
             if not _is_sorted_after(other, output):
                 held_urls &= set(other_manifest.input_urls)
+            held_urls.add(other.output_url)  # A merge lists an unfinished output as late.
             manifest = dataclasses.replace(
                 manifest, late_files=_remove_held_urls(manifest.late_files, held_urls),
                 omitted_files=_remove_held_urls(manifest.omitted_files, held_urls))

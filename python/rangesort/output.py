@@ -15,7 +15,7 @@ from rangesort.manifest import Manifest, OutputWarning, get_manifest_warnings
 from rangesort.merge import group_records, merge_streams
 from rangesort.missing_files import remove_files_of_other_outputs
 from rangesort.output_files import OutputFiles
-from rangesort.output_urls import check_late_outputs
+from rangesort.output_urls import check_late_outputs, split_pinned_url
 from rangesort.range_reader import Records, split_records
 from rangesort.selection import Selection, count_records, locate_selection
 from rangesort.sources import OutputSources, check_disjoint_sources
@@ -36,23 +36,25 @@ class SortedOutput:
 
     Raises FileNotFoundError if a URL holds no manifest, and ValueError if the outputs differ in
     key or record size, or hold a source file twice and `duplicate_files` is not "keep". Issues
-    OutputWarning if they may lack input records. Open it again in each process, with the same
-    URLs.
+    OutputWarning if they may lack input records. Open it again in each process, with its
+    `pinned_urls`.
     """
 
     def __init__(self, url: str | os.PathLike[str], *more_urls: str | os.PathLike[str],
                  duplicate_files: str = "refuse") -> None:
         if duplicate_files not in ("refuse", "keep"):
             raise ValueError(f'duplicate_files={duplicate_files!r} is not "refuse" or "keep"')
-        self.url = os.fspath(url)
-        self._outputs = [OutputFiles(os.fspath(item)) for item in (url, *more_urls)]
+        self.url = split_pinned_url(os.fspath(url))[0]
+        self._outputs = [_open_output(os.fspath(item)) for item in (url, *more_urls)]
         self.manifests = tuple(output.manifest for output in self._outputs)
         self._layout = self._outputs[0].layout
         for output in self._outputs[1:]:
             _check_same_order(self._outputs[0], output)
         messages = (_check_merged_outputs(self._outputs, duplicate_files) if more_urls
                     else get_manifest_warnings(self.url, self.manifest))
-        messages += check_late_outputs([output.directory.url for output in self._outputs])
+        messages += check_late_outputs(list(dict.fromkeys(
+            [output.directory.url for output in self._outputs]
+            + [output.directory.link_url for output in self._outputs])))
         for message in messages:
             warnings.warn(message, OutputWarning, stacklevel=2)
 
@@ -63,6 +65,12 @@ class SortedOutput:
             raise AttributeError(f"output_count={len(self.manifests)} outputs have no single "
                                  "manifest: use `manifests`")
         return self.manifests[0]
+
+    @property
+    def pinned_urls(self) -> list[str]:
+        """URLs that open exactly these outputs, and raise ValueError once one is replaced."""
+        return [f"{output.directory.url}#job_id={output.manifest.job_id}"
+                for output in self._outputs]
 
     @property
     def field_names(self) -> list[str]:
@@ -140,6 +148,16 @@ class SortedOutput:
             checks_last_file=not selection.has_key) for interval in intervals]
         return group_records(merge_streams(self._layout, streams),
                              MAX_ARRAY_BYTES // self._layout.record_size)
+
+
+def _open_output(argument: str) -> OutputFiles:
+    url, job_id = split_pinned_url(argument)
+    output = OutputFiles(url)
+    if job_id not in ("", output.manifest.job_id):
+        raise ValueError(f"output={url} was replaced: it has job_id={output.manifest.job_id}, not "
+                         f"job_id={job_id}; discard the results of all shards, and list the "
+                         "outputs again")
+    return output
 
 
 def _check_merged_outputs(outputs: list[OutputFiles], duplicate_files: str) -> list[str]:

@@ -13,14 +13,16 @@ from rangesort.storage import Directory, S3Directory, open_directory
 LATE_OUTPUT_NAME = re.compile(r"(.*)-late-[0-9]*", re.DOTALL)
 POSIX_STAGING_NAME = re.compile(r"\.(.+)\.rangesort-[0-9A-Fa-f]{8,}", re.DOTALL)
 UNFINISHED_MARKER_NAME = ".unfinished"
+PINNED_URL = re.compile(r"(.*)#job_id=([0-9A-Fa-f]{8,})", re.DOTALL)
 GLOB_CHARACTER = re.compile(r"[*?\[]")
 
 
 def find_outputs(glob: str | os.PathLike[str]) -> list[str]:
     """Returns the URLs of the outputs that `glob` matches, in bytewise order.
 
-    Only its last component is a pattern. Issues OutputWarning for the output of an unfinished job,
-    which is left out. Raises FileNotFoundError if no other output matches.
+    Only its last component is a pattern. Issues OutputWarning for an output that is left out,
+    because its job is unfinished or its name starts with `_`. Raises FileNotFoundError if no other
+    output matches.
     """
     head, slash, pattern = os.fspath(glob).rstrip("/").rpartition("/")
     parent = open_directory(head + slash or ".")
@@ -28,6 +30,10 @@ def find_outputs(glob: str | os.PathLike[str]) -> list[str]:
     for name in parent.list_directories(GLOB_CHARACTER.split(pattern)[0]):
         if _matches_pattern(name, pattern):
             staging_urls.setdefault(name, "")
+        elif (name.startswith("_") and _matches_name(name, pattern)
+              and _has_file(parent, f"{name}/{MANIFEST_NAME}")):
+            warnings.warn(f"output={_join_url(parent, name)} is left out: a glob skips names that "
+                          "start with '_', so name it", OutputWarning, stacklevel=2)
     if not _is_s3_url(parent.url):
         for name in parent.list_directories("."):
             match = POSIX_STAGING_NAME.fullmatch(name)
@@ -45,6 +51,11 @@ def find_outputs(glob: str | os.PathLike[str]) -> list[str]:
     if not urls:
         raise FileNotFoundError(f"glob={_join_url(parent, pattern)} matches no output")
     return urls
+
+
+def split_pinned_url(url: str) -> tuple[str, str]:
+    """Returns the URL and the job id of URL#job_id=JOB_ID. Any other URL has an empty job id."""
+    return (match[1], match[2]) if (match := PINNED_URL.fullmatch(url)) else (url, "")
 
 
 def is_late_output_url(url: str) -> bool:
@@ -93,22 +104,29 @@ def _find_s3_staging_url(parent: Directory, name: str) -> str:
     if not isinstance(parent, S3Directory):
         return ""
     staging_path = f"{name}/_data"  # MinIO lists a prefix before its first object is complete.
-    has_other_key = False
+    marked_path, has_other_key = "", False
     for path in parent.list_files(f"{name}/"):
         if not path.startswith(f"{name}/_data/"):
             has_other_key = True
             continue
         staging_path, _, file_name = path.rpartition("/")
         if file_name == UNFINISHED_MARKER_NAME:
-            return _join_url(parent, staging_path)
-        has_other_key |= file_name.startswith("_inputs")  # The input list precedes every manifest.
+            marked_path = staging_path
+        # The input list precedes every manifest. Another job's marker may have outlived its state.
+        if file_name.startswith("_inputs") and staging_path != marked_path:
+            return ""
     # The marker is absent during the store's probe and during cleanup, and up to release 1.2.
-    return "" if has_other_key else _join_url(parent, staging_path)
+    return "" if has_other_key and not marked_path else _join_url(parent,
+                                                                  marked_path or staging_path)
 
 
 def _matches_pattern(name: str, pattern: str) -> bool:
     if _is_hidden_name(name) and not _is_hidden_name(pattern):
         return False
+    return _matches_name(name, pattern)
+
+
+def _matches_name(name: str, pattern: str) -> bool:
     return name == pattern or fnmatch.fnmatchcase(name, pattern.replace("[^", "[!"))
 
 

@@ -45,14 +45,41 @@ def _find_endpoint_url(session: Any) -> str:
     return services.get("s3", {}).get("endpoint_url") or profile.get("endpoint_url", "")
 
 
+def _strip_web_identity_token(params: dict[str, str], **_: object) -> None:
+    """botocore sends the token file with its final line feed."""
+    params["WebIdentityToken"] = params["WebIdentityToken"].strip()
+
+
 def create_s3_client() -> Any:
     """Raises ValueError for a plain HTTP endpoint on another host, unless AWS_ALLOW_HTTP=true."""
-    import botocore.session  # The optional dependency `s3`.
+    # The optional dependency `s3`.
+    import botocore.config
+    import botocore.configprovider
+    import botocore.credentials
+    import botocore.session
 
+    # As in the program, surrounding whitespace is ignored, and an empty variable is unset.
+    variables = {name: value.strip() for name, value in os.environ.items() if value.strip()}
     session = botocore.session.Session()
+
+    def set_setting(name: str, value: str | bool | None) -> None:
+        session.get_component("config_store").set_config_provider(
+            name, botocore.configprovider.ConstantProvider(value))
+
+    set_setting("profile", variables.get("AWS_DEFAULT_PROFILE") or variables.get("AWS_PROFILE"))
+    # These two also apply to the token service. An empty path would turn verification off.
+    set_setting("ca_bundle", variables.get("AWS_CA_BUNDLE")
+                or session.get_scoped_config().get("ca_bundle")
+                or variables.get("REQUESTS_CA_BUNDLE") or True)
+    session.set_default_client_config(botocore.config.Config(proxies={}))
+    session.register("provide-client-params.sts.AssumeRoleWithWebIdentity",
+                     _strip_web_identity_token)
     endpoint_url = _find_endpoint_url(session)
     _check_endpoint(endpoint_url)
     sources = session.get_component("credential_provider")
+    sources.providers = [
+        botocore.credentials.EnvProvider(variables) if source.METHOD == "env" else source
+        for source in sources.providers]
     # The program does not read these files of boto 2, so it would have another identity.
     sources.remove("ec2-credentials-file")
     sources.remove("boto-config")
@@ -61,4 +88,4 @@ def create_s3_client() -> Any:
             or os.environ.get("AWS_EC2_METADATA_SERVICE_ENDPOINT")):
         sources.remove("iam-role")
     return session.create_client(
-        "s3", endpoint_url=endpoint_url or None, region_name=os.environ.get("AWS_REGION") or None)
+        "s3", endpoint_url=endpoint_url or None, region_name=variables.get("AWS_REGION"))

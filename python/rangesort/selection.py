@@ -4,7 +4,7 @@ import dataclasses
 from collections.abc import Iterable, Iterator, Sequence
 
 from rangesort.documents import DataLossError
-from rangesort.layout import Key, KeyPattern, RecordLayout
+from rangesort.layout import Key, KeyField, KeyPattern, RecordLayout
 from rangesort.output_files import OutputFiles
 from rangesort.output_urls import is_late_output_url
 
@@ -138,14 +138,33 @@ def _locate_shard_start(intervals: list[Interval], deciding_outputs: Sequence[Ou
     appears must agree, so the other outputs alone decide at which first field value one starts."""
     deciding = [interval for interval in intervals if interval.output in deciding_outputs]
     boundary = _find_field_boundary(deciding, count_records(deciding) * shard_index // shard_count)
-    if len(deciding) == len(intervals):
-        return boundary
     if shard_index == 0:
         return [interval.positions.start for interval in intervals]
-    values = [interval.output.read_key(position)[:interval.output.layout.fields[0].length]
+    field = deciding_outputs[0].layout.fields[0]
+    values = [interval.output.read_key(position)[:field.length]
               for interval, position in zip(deciding, boundary) if position in interval.positions]
-    return [interval.output.find_lower_bound(min(values), interval.positions) if values
-            else interval.positions.stop for interval in intervals]
+    if not values:
+        return [interval.positions.stop for interval in intervals]
+    value = min(values)
+    first_value = _get_first_padding(field, value)
+    # Another shard may start at a value between the two paddings.
+    if first_value != value and all(
+            interval.output.find_prefix(first_value, interval.positions).stop
+            == interval.output.find_lower_bound(value, interval.positions)
+            for interval in deciding):
+        value = first_value
+    return [interval.output.find_lower_bound(value, interval.positions) for interval in intervals]
+
+
+def _get_first_padding(field: KeyField, value: bytes) -> bytes:
+    """`key` and text columns take a text for one value, whether spaces or NUL bytes pad it. Returns
+    the normalized `value` with the padding that sorts first, or as it is if it is no such text."""
+    mask, first_padding, last_padding = ((0xff, b" ", b"\0") if field.is_descending
+                                         else (0, b"\0", b" "))
+    text = bytes(byte ^ mask for byte in value).rstrip(last_padding)
+    if field.is_integer or not text or min(text) < ord(" "):
+        return value
+    return bytes(byte ^ mask for byte in text.ljust(len(value), first_padding))
 
 
 def _find_field_boundary(candidates: list[Interval], rank: int) -> list[int]:

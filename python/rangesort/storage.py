@@ -18,6 +18,7 @@ class Directory(Protocol):
     """Paths are relative to the directory. An absent file raises FileNotFoundError."""
 
     url: str  # Without a trailing slash.
+    link_url: str  # As `url`, but without resolving a symbolic link in the last component.
 
     def get_size(self, path: str) -> int:
         ...
@@ -31,8 +32,11 @@ class Directory(Protocol):
 
 class PosixDirectory:
     def __init__(self, url: str) -> None:
-        self._root = Path(os.path.realpath(Path(url).expanduser()))
-        self.url = str(self._root)
+        path = Path(url).expanduser()
+        self._root = Path(os.path.realpath(path))
+        self.url = self.link_url = str(self._root)
+        if path.is_symlink():
+            self.link_url = os.path.join(os.path.realpath(path.parent), path.name)
 
     def get_size(self, path: str) -> int:
         return self._locate_file(path).stat().st_size
@@ -60,9 +64,10 @@ class PosixDirectory:
 
 class S3Directory:
     def __init__(self, bucket_and_prefix: str) -> None:
-        self.url = f"s3://{bucket_and_prefix.rstrip('/')}"
+        self.url = self.link_url = f"s3://{bucket_and_prefix.rstrip('/')}"
         self._bucket, _, self._prefix = f"{bucket_and_prefix.rstrip('/')}/".partition("/")
-        self._client = create_s3_client()
+        with self._translate_errors(""):
+            self._client = create_s3_client()
 
     def get_size(self, path: str) -> int:
         with self._translate_errors(path):
@@ -109,11 +114,18 @@ class S3Directory:
 
     @contextlib.contextmanager
     def _translate_errors(self, path: str) -> Iterator[None]:
-        from botocore.exceptions import BotoCoreError, ClientError  # The optional dependency `s3`.
+        # The optional dependency `s3`.
+        from botocore.exceptions import BotoCoreError, ClientError, ConfigParseError
 
         try:
             yield
+        except ConfigParseError as error:
+            # Its cause quotes a line of the file.
+            raise OSError(f"{error}; it must be an INI file without a byte order mark") from None
         except (BotoCoreError, ClientError) as error:
+            if "Invalid header value" in str(error):  # That value may be the session token.
+                raise OSError(f"url={self.url}/{path}: the credentials contain a control "
+                              "character") from None
             http_status = (isinstance(error, ClientError)
                            and error.response["ResponseMetadata"]["HTTPStatusCode"])
             message = f"url={self.url}/{path}: {error}"

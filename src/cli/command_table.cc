@@ -294,12 +294,8 @@ void declare_drain(OptionSet& set, CommandOptions& options) {
   declare_client(set, options);
 }
 
-void declare_output(OptionSet& set, CommandOptions& options) {
-  set.add_url({"OUTPUT", "", "Output directory of a job"}, options.job.output_url)->required();
-}
-
 void declare_verify(OptionSet& set, CommandOptions& options) {
-  declare_output(set, options);
+  set.add_url({"OUTPUT", "", "Output directory of a job"}, options.job.output_url)->required();
   CLI::Option* input =
       set.add_strings({"--input", "URL", "Input to compare with (default: the job's input files)"},
                       options.job.input_urls);
@@ -311,7 +307,8 @@ void declare_verify(OptionSet& set, CommandOptions& options) {
 }
 
 void declare_ranges(OptionSet& set, CommandOptions& options) {
-  declare_output(set, options);
+  // Late outputs may be named after a symbolic link, so it is not resolved yet.
+  set.add_string({"OUTPUT", "", "Output directory of a job"}, options.job.output_url)->required();
   declare_json(set, options);
 }
 
@@ -338,7 +335,7 @@ void declare_read(OptionSet& set, CommandOptions& options) {
                 selection.exact_key, validate_key);
   set.add_value({"--shard", "I/N", "Part I, from 0, of N; never divides a first key field value"},
                 selection.shard, parse_shard);
-  set.add_flag("--list-outputs", "Only print the outputs' URLs, to pass the same to all shards",
+  set.add_flag("--list-outputs", "Only print the outputs' pinned URLs, to pass to all shards",
                options.lists_outputs);
   set.add_value({"--duplicate-files", "refuse|keep",
                  "For two outputs with the same records (default refuse)"},

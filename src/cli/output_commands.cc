@@ -27,12 +27,20 @@ constexpr int kPipeBytes = kMiB;
 
 // Prints the outputs' warnings.
 Result<output::OutputReader> open_outputs(
-    const std::vector<std::string>& urls,
+    const client::OutputUrls& outputs,
     proto::DuplicatePolicy duplicate_files = proto::DUPLICATES_REFUSE) {
   RS_ASSIGN_OR_RETURN(output::OutputReader reader,
-                      output::OutputReader::open(urls, duplicate_files));
+                      output::OutputReader::open(outputs.urls, duplicate_files));
+  for (size_t index = 0; index < outputs.job_ids.size(); ++index) {
+    const auto& [url, manifest] = reader.get_outputs()[index];
+    if (outputs.job_ids[index].empty() || outputs.job_ids[index] == manifest.job_id) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} was replaced: it has job_id={}, not job_id={}; discard the "
+                      "results of all shards, and list the outputs again",
+                      url, manifest.job_id, outputs.job_ids[index]);
+  }
   for (const std::string& warning : reader.get_warnings()) console::print_warning(warning);
-  RS_ASSIGN_OR_RETURN(const auto late_warnings, client::check_late_outputs(urls));
+  RS_ASSIGN_OR_RETURN(const auto late_warnings, client::check_late_outputs(outputs));
   for (const std::string& warning : late_warnings) console::print_warning(warning);
   return reader;
 }
@@ -50,7 +58,11 @@ Status check_shard_outputs(const output::RecordSelection& selection,
                     outputs.multiple_match_glob);
 }
 
-Status print_output_urls(const std::vector<std::string>& urls, bool is_json) {
+Status print_pinned_urls(const output::OutputReader& reader, bool is_json) {
+  std::vector<std::string> urls;
+  for (const auto& [url, manifest] : reader.get_outputs()) {
+    urls.push_back(client::format_pinned_url(url, manifest.job_id));
+  }
   if (is_json) {
     console::print_json({{"outputs", urls}});
     return absl::OkStatus();
@@ -164,9 +176,9 @@ Result<console::ExitStatus> write_json_records(const output::OutputReader& reade
 }  // namespace
 
 Result<console::ExitStatus> run_ranges(const CommandOptions& options) {
-  RS_ASSIGN_OR_RETURN(const std::string url,
-                      client::resolve_url_option("OUTPUT", options.job.output_url));
-  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs({url}));
+  client::OutputUrls outputs;
+  RS_RETURN_IF_ERROR(client::add_output_url("OUTPUT", options.job.output_url, outputs));
+  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(outputs));
   RS_RETURN_IF_ERROR(reader.check_files());
   if (options.client.json) {
     print_ranges_json(reader);
@@ -188,12 +200,12 @@ Result<console::ExitStatus> run_read(const CommandOptions& options) {
   }
   RS_ASSIGN_OR_RETURN(const auto outputs, client::resolve_output_urls("OUTPUT", options.read_urls));
   for (const std::string& warning : outputs.warnings) console::print_warning(warning);
+  if (!options.lists_outputs) RS_RETURN_IF_ERROR(check_shard_outputs(options.selection, outputs));
+  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(outputs, options.job.duplicate_files));
   if (options.lists_outputs) {
-    RS_RETURN_IF_ERROR(print_output_urls(outputs.urls, options.client.json));
+    RS_RETURN_IF_ERROR(print_pinned_urls(reader, options.client.json));
     return console::ExitStatus::kSuccess;
   }
-  RS_RETURN_IF_ERROR(check_shard_outputs(options.selection, outputs));
-  RS_ASSIGN_OR_RETURN(const auto reader, open_outputs(outputs.urls, options.job.duplicate_files));
   ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);  // Fails harmlessly unless it is a pipe.
   if (options.client.json) return write_json_records(reader, options.selection);
   RS_RETURN_IF_ERROR(row_format ? write_rows(reader, *row_format, options)

@@ -44,10 +44,9 @@ Result<proto::InputOptions> make_input_options(const JobOptions& options,
     RS_ASSIGN_OR_RETURN(*input_options.add_include_patterns(),
                         input::normalize_name_pattern("--include", text));
   }
-  RS_ASSIGN_OR_RETURN(
-      const OutputUrls excluded,
-      resolve_output_urls("--exclude-sorted", options.excluded_output_urls, output_url));
-  input_options.mutable_excluded_output_urls()->Add(excluded.urls.begin(), excluded.urls.end());
+  RS_ASSIGN_OR_RETURN(const std::vector<std::string> excluded_urls,
+                      resolve_excluded_urls(options.excluded_output_urls, output_url));
+  input_options.mutable_excluded_output_urls()->Add(excluded_urls.begin(), excluded_urls.end());
   if (options.header_prefix.size() > options.header_bytes) {
     return make_error(StatusCode::kInvalidArgument,
                       "--header-prefix has size_bytes={} and needs --header-bytes of at least that",

@@ -17,9 +17,12 @@
 namespace rangesort::client {
 namespace {
 
+constexpr std::string_view kPinInfix = "#job_id=";
+
 struct GlobMatch {
   std::string url;
   std::string staging_url;  // Of an unfinished job; empty if there is none.
+  bool is_hidden = false;   // A shell's pattern matches it, but a job's skips it.
 };
 
 Status check_manifest_exists(const std::string& output_url) {
@@ -32,8 +35,9 @@ Result<std::string> find_s3_staging_url(const std::string& output_url) {
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
   const std::string data_url = output_url + "/_data";
   std::string staging_url = data_url;  // MinIO lists a prefix before its first object is complete.
-  bool is_marked = false;
+  std::string marked_url;
   bool has_other_key = false;
+  bool was_published = false;
   RS_RETURN_IF_ERROR(storage->list_keys({output_url + '/'}, [&](const storage::FileInfo& key) {
     const std::string name = storage::get_base_name(key.url);
     if (!storage::is_below_url(key.url, data_url)) {
@@ -41,12 +45,37 @@ Result<std::string> find_s3_staging_url(const std::string& output_url) {
       return key.url < data_url;
     }
     staging_url = storage::get_parent_url(key.url);
-    has_other_key |= name.starts_with("_inputs");  // The input list precedes every manifest.
-    is_marked = name == storage::kUnfinishedMarkerName;
-    return !is_marked;
+    if (name == storage::kUnfinishedMarkerName) marked_url = staging_url;
+    // The input list precedes every manifest. Another job's marker may have outlived its state.
+    was_published = name.starts_with("_inputs") && staging_url != marked_url;
+    return !was_published;
   }));
+  if (was_published) return "";
   // The marker is absent during the store's probe and during cleanup, and up to release 1.2.
-  return is_marked || !has_other_key ? staging_url : "";
+  return marked_url.empty() && !has_other_key ? staging_url : marked_url;
+}
+
+Result<std::vector<GlobMatch>> find_matches(const std::string& glob);
+
+// Adds the outputs that `glob` would match if it did not skip `hidden_url`, whose name starts
+// with an underscore.
+Status add_hidden_matches(const std::string& glob, const std::string& hidden_url,
+                          std::vector<GlobMatch>& matches) {
+  size_t offset = 0;
+  for (auto count = std::ranges::count(hidden_url, '/'); count >= 0; --count) {
+    offset = std::min(glob.find('/', offset), glob.size()) + 1;
+  }
+  const std::string rest = glob.substr(offset - 1);
+  std::vector<GlobMatch> candidates = {{hidden_url + rest}};
+  if (rest.find_first_of(input::kGlobCharacters) != std::string::npos) {
+    RS_ASSIGN_OR_RETURN(candidates, find_matches(hidden_url + rest));
+  }
+  for (const GlobMatch& candidate : candidates) {
+    Status status = check_manifest_exists(candidate.url);
+    if (absl::IsUnavailable(status)) return status;
+    if (status.ok()) matches.push_back({.url = candidate.url, .is_hidden = true});
+  }
+  return absl::OkStatus();
 }
 
 // Returns the matches in bytewise order. Any other fault of an output is left to its reader.
@@ -70,7 +99,7 @@ Result<std::vector<GlobMatch>> find_matches(const std::string& glob) {
   for (const auto& [url, staging_url] : staging_urls) matches.push_back({url, staging_url});
   RS_RETURN_IF_ERROR(run_in_parallel(matches.size(), output::kOutputConcurrency,
                                      [&](size_t index, size_t) -> Status {
-                                       auto& [url, staging_url] = matches[index];
+                                       auto& [url, staging_url, is_hidden] = matches[index];
                                        if (!absl::IsNotFound(check_manifest_exists(url))) {
                                          staging_url.clear();
                                        } else if (is_s3_url(url)) {
@@ -78,6 +107,10 @@ Result<std::vector<GlobMatch>> find_matches(const std::string& glob) {
                                        }
                                        return absl::OkStatus();
                                      }));
+  for (const proto::SkippedFile& file : expansion.skipped_files) {
+    if (!storage::get_base_name(file.url()).starts_with('_')) continue;
+    RS_RETURN_IF_ERROR(add_hidden_matches(glob, file.url(), matches));
+  }
   return matches;
 }
 
@@ -117,32 +150,72 @@ Result<std::vector<std::string>> find_late_outputs(const std::string& parent_url
   return urls;
 }
 
+// Returns the URL and the job id, which is empty unless `argument` is pinned.
+std::pair<std::string, std::string> split_pinned_url(const std::string& argument) {
+  const size_t offset = argument.rfind(kPinInfix);
+  if (offset == std::string::npos) return {argument, ""};
+  std::string job_id = argument.substr(offset + kPinInfix.size());
+  if (!input::is_job_id(job_id)) return {argument, ""};
+  return {argument.substr(0, offset), std::move(job_id)};
+}
+
+// Adds the path of `argument` without resolving its last component, if that is a symbolic link.
+void add_link_url(std::string_view argument, const std::string& url, OutputUrls& outputs) {
+  if (is_s3_url(url)) return;
+  argument = argument.substr(0, argument.find_last_not_of('/') + 1);
+  const size_t name_offset = argument.rfind('/') + 1;
+  const std::string_view name = argument.substr(name_offset);
+  const Result<std::string> parent_url =
+      storage::normalize_url(name_offset == 0 ? "." : argument.substr(0, name_offset));
+  if (!parent_url.ok() || name.empty() || name == "." || name == "..") return;
+  std::string link_url = storage::join_url(*parent_url, name);
+  if (link_url != url) outputs.link_urls.push_back(std::move(link_url));
+}
+
 }  // namespace
+
+std::string format_pinned_url(std::string_view url, std::string_view job_id) {
+  return fmt::format("{}{}{}", url, kPinInfix, job_id);
+}
+
+Status add_output_url(std::string_view option_name, const std::string& argument,
+                      OutputUrls& outputs) {
+  const auto [text, job_id] = split_pinned_url(argument);
+  RS_ASSIGN_OR_RETURN(const std::string url, resolve_url_option(option_name, text));
+  outputs.urls.push_back(url);
+  outputs.job_ids.push_back(job_id);
+  add_link_url(text, url, outputs);
+  return absl::OkStatus();
+}
 
 Result<OutputUrls> resolve_output_urls(std::string_view option_name,
                                        const std::vector<std::string>& arguments,
                                        const std::string& own_output_url) {
   OutputUrls outputs;
   for (const std::string& argument : arguments) {
-    RS_ASSIGN_OR_RETURN(const std::string url, resolve_url_option(option_name, argument));
     // The working directory is no pattern, and a URL without one needs no access to the storage.
-    if (argument.find_first_of(input::kGlobCharacters) == std::string::npos) {
-      outputs.urls.push_back(url);
+    if (!split_pinned_url(argument).second.empty() ||
+        argument.find_first_of(input::kGlobCharacters) == std::string::npos) {
+      RS_RETURN_IF_ERROR(add_output_url(option_name, argument, outputs));
       continue;
     }
+    RS_ASSIGN_OR_RETURN(const std::string url, resolve_url_option(option_name, argument));
     RS_ASSIGN_OR_RETURN(const std::vector<GlobMatch> matches, find_matches(url));
     size_t match_count = 0;
     std::string unfinished_text;
     for (const GlobMatch& match : matches) {
       if (match.url == own_output_url) continue;
-      if (match.staging_url.empty()) {
+      if (match.staging_url.empty() && !match.is_hidden) {
         outputs.urls.push_back(match.url);
+        outputs.job_ids.emplace_back();
         ++match_count;
         continue;
       }
-      outputs.warnings.push_back(
-          fmt::format("output={} is left out: its job is unfinished or has failed (staging={})",
-                      match.url, match.staging_url));
+      outputs.warnings.push_back(fmt::format(
+          "output={} is left out: {}", match.url,
+          match.is_hidden ? "a glob skips names that start with '_', so name it"
+                          : fmt::format("its job is unfinished or has failed (staging={})",
+                                        match.staging_url)));
       unfinished_text = "; " + outputs.warnings.back();
     }
     if (match_count == 0) {
@@ -154,7 +227,26 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
   return outputs;
 }
 
-Result<std::vector<std::string>> check_late_outputs(const std::vector<std::string>& output_urls) {
+Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::string>& arguments,
+                                                       const std::string& own_output_url) {
+  RS_ASSIGN_OR_RETURN(OutputUrls outputs,
+                      resolve_output_urls("--exclude-sorted", arguments, own_output_url));
+  if (std::ranges::any_of(outputs.job_ids, [](const auto& job_id) { return !job_id.empty(); })) {
+    return make_error(StatusCode::kInvalidArgument, "--exclude-sorted takes no URL with {}",
+                      kPinInfix);
+  }
+  if (outputs.warnings.empty() || check_manifest_exists(own_output_url).ok()) {
+    return std::move(outputs.urls);
+  }
+  return make_error(StatusCode::kInvalidArgument,
+                    "--exclude-sorted: {}; its files could be sorted twice, so finish or cancel an "
+                    "unfinished job first, or name the outputs one by one",
+                    outputs.warnings.front());
+}
+
+Result<std::vector<std::string>> check_late_outputs(const OutputUrls& outputs) {
+  std::vector<std::string> output_urls = outputs.urls;
+  output_urls.insert(output_urls.end(), outputs.link_urls.begin(), outputs.link_urls.end());
   std::map<std::string, std::set<std::string>> first_urls_by_parent;
   for (const std::string& url : output_urls) {
     const std::string parent_url = storage::get_parent_url(url);

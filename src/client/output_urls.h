@@ -10,9 +10,19 @@ namespace rangesort::client {
 
 struct OutputUrls {
   std::vector<std::string> urls;
-  std::vector<std::string> warnings;  // One for each unfinished output that a glob matches.
+  std::vector<std::string> job_ids;  // For each of `urls`; empty unless its argument is pinned.
+  // The arguments that are symbolic links, unresolved. Late outputs are named after either path.
+  std::vector<std::string> link_urls;
+  std::vector<std::string> warnings;  // One for each output that a glob leaves out.
   std::string multiple_match_glob;    // A glob that stands for several of `urls`, or empty.
 };
+
+// Returns URL#job_id=JOB_ID, which names the output at `url` only while it is that job's.
+std::string format_pinned_url(std::string_view url, std::string_view job_id);
+
+// Adds the output that `argument` names. It may be pinned, and is not taken for a glob.
+Status add_output_url(std::string_view option_name, const std::string& argument,
+                      OutputUrls& outputs);
 
 // Returns the normalized URLs of the outputs that `arguments` name. A glob stands for the
 // directories that it matches, in bytewise order, other than `own_output_url` and the outputs of
@@ -22,8 +32,13 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
                                        const std::vector<std::string>& arguments,
                                        const std::string& own_output_url = "");
 
-// Returns a warning for each finished OUTPUT-late-N that is not in `output_urls`, although OUTPUT
+// As resolve_output_urls, for the outputs whose files a job must not sort again. Refuses a glob
+// that leaves out another output, unless `own_output_url` is already published.
+Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::string>& arguments,
+                                                       const std::string& own_output_url);
+
+// Returns a warning for each finished OUTPUT-late-N that is not in `outputs`, although OUTPUT
 // is. Without permission to list the parent of OUTPUT, finds only OUTPUT-late-1.
-Result<std::vector<std::string>> check_late_outputs(const std::vector<std::string>& output_urls);
+Result<std::vector<std::string>> check_late_outputs(const OutputUrls& outputs);
 
 }  // namespace rangesort::client

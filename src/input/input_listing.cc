@@ -226,6 +226,20 @@ void check_record_count(const proto::JobRequest& request, const InputListing& li
   }
 }
 
+// An output whose job was accepted after `job` is late as a whole, and hides no other file.
+Status check_omissions_are_late(const proto::JobRecord& job, const InputSelection& selection) {
+  const std::vector<std::string>& urls = selection.unfinished_output_urls;
+  if (selection.omissions.get_count() > urls.size()) return selection.omissions.get_status();
+  if (urls.empty()) return absl::OkStatus();
+  const proto::PinnedInputs inputs(job);
+  for (const proto::InputFile& file : inputs.get_files()) {
+    if (std::ranges::count(urls, file.sorted_output_url()) > 0) {
+      return selection.omissions.get_status();
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 Result<InputListing> inspect_inputs(const proto::JobRequest& request,
@@ -279,7 +293,7 @@ Result<InputListing> list_inputs(const proto::JobRequest& request) {
 
 Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
   RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(job.request(), {.job = &job}));
-  RS_RETURN_IF_ERROR(selection.omissions.get_status());
+  RS_RETURN_IF_ERROR(check_omissions_are_late(job, selection));
   absl::flat_hash_set<std::string_view> replaced_urls;
   for (const proto::InputFile& file : selection.replaced_files) {
     replaced_urls.insert(file.url());
@@ -295,6 +309,7 @@ Result<InputChanges> find_input_changes(const proto::JobRecord& job) {
       InheritedLateFiles late,
       find_inherited_late_files(job.provenance(), files, job.request().record_size(), {}));
   for (const proto::InputFile& file : late.files) changes.late_urls.push_back(file.url());
+  std::ranges::move(selection.unfinished_output_urls, std::back_inserter(changes.late_urls));
   changes.warning = std::move(late.warning);
   if (selection.sorted_urls.empty()) return changes;
   const absl::flat_hash_set<std::string_view> sorted_urls(selection.sorted_urls.begin(),

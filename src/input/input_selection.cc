@@ -121,6 +121,7 @@ Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
     append_elements(std::move(expansion.directory_urls), selection.directory_urls);
     append_elements(std::move(expansion.possible_prefixes), selection.possible_prefixes);
     append_elements(std::move(expansion.skipped_files), selection.skipped_files);
+    append_elements(std::move(expansion.unfinished_output_urls), selection.unfinished_output_urls);
     selection.omissions.add_list(expansion.omissions);
   }
   return {};

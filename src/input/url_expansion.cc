@@ -167,10 +167,14 @@ class UrlExpander {
   Result<Entries> find_name_or_staging(const std::string& directory_url, const std::string& name) {
     Result<Entries> entries = reader_.find_entries(storage::join_url(directory_url, name));
     if (!entries.ok() || !entries->empty() || is_s3_url(directory_url)) return entries;
+    return find_staging(directory_url, name);
+  }
+
+  Result<Entries> find_staging(const std::string& directory_url, const std::string& name) {
     const auto is_staging = [&](const std::string& other) {
       return parse_staging_name(other) == name;
     };
-    entries = reader_.read_entries(directory_url, {.is_selected = is_staging});
+    Result<Entries> entries = reader_.read_entries(directory_url, {.is_selected = is_staging});
     return absl::IsPermissionDenied(entries.status()) ? Entries() : entries;
   }
 
@@ -231,13 +235,28 @@ class UrlExpander {
       RS_ASSIGN_OR_RETURN(const bool is_staging, is_data_directory(url));
       if (!is_staging) return absl::OkStatus();
     }
+    refuse_unfinished_output(output_url, url);
+    return absl::OkStatus();
+  }
+
+  // A job stages beside the target of a symbolic link, which is an empty directory until then.
+  Status check_link_target(const std::string& url) {
+    const std::string target_url = is_s3_url(url) ? url : storage::normalize_url(url).value_or(url);
+    if (target_url == url || target_url == own_output_url_) return absl::OkStatus();
+    RS_ASSIGN_OR_RETURN(const Entries entries, find_staging(storage::get_parent_url(target_url),
+                                                            storage::get_base_name(target_url)));
+    if (!entries.empty()) refuse_unfinished_output(url, entries.front().file.url);
+    return absl::OkStatus();
+  }
+
+  void refuse_unfinished_output(const std::string& output_url, const std::string& staging_url) {
+    expansion_.unfinished_output_urls.push_back(output_url);
     expansion_.omissions.add_refusal(
         output_url,
         "its records are in {}, and are read only through its manifest: the job is unfinished, "
         "the manifest is missing, or a pattern selects the files within the output; finish that "
         "job, name the output itself, or skip it with --exclude",
-        url);
-    return absl::OkStatus();
+        staging_url);
   }
 
   Result<bool> is_data_directory(const std::string& url) {
@@ -272,6 +291,7 @@ class UrlExpander {
   Status add_directory(const std::string& url) {
     expansion_.directory_urls.push_back(url);
     RS_ASSIGN_OR_RETURN(Entries entries, read_entries(url, {}));
+    if (entries.empty()) RS_RETURN_IF_ERROR(check_link_target(url));
     if (const Entry* const entry = find_entry(entries, output::kManifestName);
         entry != nullptr && entry->type != Type::kDirectory) {
       if (!entry->error.ok()) return add_omission(entry->error);

@@ -27,6 +27,7 @@ struct UrlExpansion {
   std::vector<proto::SkippedFile> skipped_files;
   // Names that may stand for records which `files` lacks, such as broken links.
   RefusalList omissions;
+  std::vector<std::string> unfinished_output_urls;  // Each is one of the omissions.
 
   void add_skipped_file(const std::string& url, proto::SkippedFile::Reason reason);
 };

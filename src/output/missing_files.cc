@@ -49,7 +49,9 @@ void remove_files_of_other_outputs(std::span<const OutputSources> sources,
       const bool is_related = is_sorted_after(sources[other_index], sources[index]);
       const absl::flat_hash_set<std::string_view> named_urls(other.input_urls.begin(),
                                                              other.input_urls.end());
+      // A merge lists an output as late if its job was unfinished.
       absl::flat_hash_set<std::string_view> held_urls;
+      held_urls.insert(sources[other_index].output_url);
       for (const proto::SourceFile& file : sources[other_index].files) {
         if (is_related || named_urls.contains(file.url())) held_urls.insert(file.url());
       }

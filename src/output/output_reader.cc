@@ -137,7 +137,9 @@ Status OutputReader::read_records(const RecordSelection& selection,
                          /*checks_last_file=*/!selection.has_key());
     RS_RETURN_IF_ERROR(streams.back().start_reads());
   }
-  return merge_streams(layout_, streams, consume);
+  const Status status = merge_streams(layout_, streams, consume);
+  if (!absl::IsNotFound(status)) return status;
+  return change_error_code(status, StatusCode::kDataLoss);  // Deleted since open_ranges.
 }
 
 }  // namespace rangesort::output

@@ -1,6 +1,7 @@
 #include "output/record_selection.h"
 
 #include <algorithm>
+#include <atomic>
 #include <iterator>
 #include <utility>
 
@@ -164,10 +165,42 @@ Result<std::vector<uint64_t>> find_field_boundary(Intervals candidates, uint64_t
   return boundary;
 }
 
+// --key and text columns take a text for one value, whether spaces or NUL bytes pad it. Returns the
+// normalized `value` with the padding that sorts first, or as it is if it is no such text.
+std::string get_first_padding(const sort::KeyField& field, const std::string& value) {
+  if (field.is_integer()) return value;
+  const auto apply_mask = [&](char byte) -> char { return field.descending ? ~byte : byte; };
+  const char last_padding = apply_mask(field.descending ? '\0' : ' ');
+  std::string text = value.substr(0, value.find_last_not_of(last_padding) + 1);
+  const auto is_control = [&](char byte) { return static_cast<uint8_t>(apply_mask(byte)) < ' '; };
+  if (text.empty() || std::ranges::any_of(text, is_control)) return value;
+  text.resize(value.size(), apply_mask(field.descending ? ' ' : '\0'));
+  return text;
+}
+
+// Moves `value` back to its other padding, unless a further value of `intervals` is between them,
+// where another shard may start.
+Status include_first_padding(const sort::KeyField& field, const Intervals& intervals,
+                             std::span<RecordLocator> locators, std::string& value) {
+  std::string first_value = get_first_padding(field, value);
+  if (first_value == value) return absl::OkStatus();
+  std::atomic<bool> has_value_between = false;
+  RS_RETURN_IF_ERROR(visit_intervals(intervals, [&](size_t index) -> Status {
+    const auto& [output_index, positions] = intervals[index];
+    RecordLocator& locator = locators[output_index];
+    RS_ASSIGN_OR_RETURN(const uint64_t begin, locator.find_upper_bound(first_value, positions));
+    RS_ASSIGN_OR_RETURN(const uint64_t end, locator.find_lower_bound(value, positions));
+    if (begin < end) has_value_between = true;
+    return absl::OkStatus();
+  }));
+  if (!has_value_between) value = std::move(first_value);
+  return absl::OkStatus();
+}
+
 // Returns one position in each of `whole`. Shards that run before and after a late output appears
 // must agree, so the other outputs alone decide at which value of the first key field one starts.
 Result<std::vector<uint64_t>> locate_shard_start(Shard shard, const Intervals& whole,
-                                                 uint32_t first_field_size,
+                                                 const sort::KeyField& first_field,
                                                  std::span<RecordLocator> locators,
                                                  const std::vector<bool>& is_late) {
   const bool has_first_output = std::ranges::count(is_late, false) > 0;
@@ -178,15 +211,18 @@ Result<std::vector<uint64_t>> locate_shard_start(Shard shard, const Intervals& w
   std::ranges::copy_if(whole, std::back_inserter(deciding), is_deciding);
   const uint64_t rank = __uint128_t{count_records(deciding)} * shard.index / shard.count;
   RS_ASSIGN_OR_RETURN(std::vector<uint64_t> boundary,
-                      find_field_boundary(deciding, rank, first_field_size, locators));
-  if (deciding.size() == whole.size()) return boundary;
+                      find_field_boundary(deciding, rank, first_field.length, locators));
+  if (deciding.size() == whole.size() && (rank == 0 || first_field.is_integer())) return boundary;
   std::optional<std::string> first_value;
   for (size_t index = 0; index < deciding.size(); ++index) {
     if (boundary[index] == deciding[index].positions.end) continue;
     RS_ASSIGN_OR_RETURN(std::string value,
                         locators[deciding[index].output_index].read_key(boundary[index]));
-    value.resize(first_field_size);
+    value.resize(first_field.length);
     if (!first_value || value < *first_value) first_value = std::move(value);
+  }
+  if (first_value) {
+    RS_RETURN_IF_ERROR(include_first_padding(first_field, deciding, locators, *first_value));
   }
   std::vector<uint64_t> starts(whole.size());
   RS_RETURN_IF_ERROR(visit_intervals(whole, [&](size_t index) -> Status {
@@ -200,12 +236,11 @@ Result<std::vector<uint64_t>> locate_shard_start(Shard shard, const Intervals& w
   return starts;
 }
 
-Result<Intervals> locate_shard(Shard shard, const Intervals& whole, uint32_t first_field_size,
-                               std::span<RecordLocator> locators,
+Result<Intervals> locate_shard(Shard shard, const Intervals& whole,
+                               const sort::KeyField& first_field, std::span<RecordLocator> locators,
                                const std::vector<bool>& is_late) {
   const auto find_shard_start = [&](uint32_t shard_index) {
-    return locate_shard_start({shard_index, shard.count}, whole, first_field_size, locators,
-                              is_late);
+    return locate_shard_start({shard_index, shard.count}, whole, first_field, locators, is_late);
   };
   RS_ASSIGN_OR_RETURN(const std::vector<uint64_t> begins, find_shard_start(shard.index));
   RS_ASSIGN_OR_RETURN(const std::vector<uint64_t> ends, find_shard_start(shard.index + 1));
@@ -248,8 +283,7 @@ Result<std::vector<SelectedInterval>> locate_selection(const RecordSelection& se
   RS_ASSIGN_OR_RETURN(const auto conditions, parse_conditions(selection, layout));
   RS_ASSIGN_OR_RETURN(Intervals intervals, locate_keys(conditions, locators));
   if (!selection.shard) return intervals;
-  return locate_shard(*selection.shard, intervals, layout.get_first_field_size(), locators,
-                      is_late);
+  return locate_shard(*selection.shard, intervals, layout.get_fields()[0], locators, is_late);
 }
 
 }  // namespace rangesort::output

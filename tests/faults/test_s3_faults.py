@@ -3,8 +3,6 @@
 import io
 import itertools
 import re
-import ssl
-import subprocess
 
 import pytest
 
@@ -12,7 +10,7 @@ import rangesort
 from support.checker import check_no_output, check_output
 from support.process import wait_until
 from support.records import create_job, make_random_records, make_records
-from support.s3_proxy import Reply, Request, insert_s3_proxy, make_error_action
+from support.s3_proxy import Reply, Request, enable_tls, insert_s3_proxy, make_error_action
 
 pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
@@ -314,19 +312,6 @@ def test_wrong_region_is_named(cluster, proxy):
                   {"x-amz-bucket-region": "eu-west-1"})
     proxy.add_rule("", itertools.repeat(lambda request: request.send_reply(reply)))
     assert "set AWS_REGION=eu-west-1" in run_failing_command(cluster)
-
-
-def enable_tls(cluster, proxy, host, certificate_name):
-    """Gives the proxy a self-signed certificate, and returns its path."""
-    certificate_path, key_path = cluster.directory / "server.crt", cluster.directory / "server.key"
-    subprocess.run(
-        ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test", "-addext",
-         f"subjectAltName={certificate_name}", "-keyout", key_path, "-out", certificate_path],
-        check=True, capture_output=True)
-    proxy.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    proxy.tls_context.load_cert_chain(certificate_path, key_path)
-    cluster.environment["AWS_ENDPOINT_URL"] = f"https://{host}:{proxy.server_port}"
-    return str(certificate_path)
 
 
 @pytest.mark.parametrize("host, certificate_name", [("127.0.0.1", "IP:127.0.0.1"),

@@ -82,8 +82,9 @@ def test_shard_of_glob_fails_once_another_output_matches(cluster, storage, new_n
     result = cluster.run_command("read", glob_url, "--shard", f"1/{SHARD_COUNT}", expected_status=2)
     assert result.stdout == b"" and "--list-outputs" in result.stderr
 
-    listed_urls = cluster.run_command("read", glob_url, "--list-outputs").stdout.decode()
-    assert listed_urls.splitlines() == rangesort.find_outputs(glob_url) == urls
+    assert rangesort.find_outputs(glob_url) == urls
+    urls = cluster.run_command("read", glob_url, "--list-outputs").stdout.decode().splitlines()
+    assert urls == rangesort.SortedOutput(*rangesort.find_outputs(glob_url)).pinned_urls
     assert json.loads(cluster.run_command("read", glob_url, "--list-outputs", "--json").stdout) == {
         "outputs": urls}
     expected = sort_records(np.concatenate(parts), KEY).tobytes()
@@ -121,8 +122,6 @@ def test_glob_reports_failed_night(cluster, storage, suffix, glob):
     glob_url = storage.get_url(glob)
     cluster.run_job(Job(storage, finished.records, (glob,), "partial",
                         options=("--exclude", f"03-02{suffix}")))
-    cluster.run_job(create_night(storage, "04-01", make_records(9, seed=5),
-                                 "--exclude-sorted", glob_url))
     storage.delete_file(f"{failed.inputs[0]}/grown.dat")
     cluster.run_job(failed)
     result = cluster.run_command("read", glob_url)
@@ -182,10 +181,87 @@ def test_glob_reports_failed_night_after_its_work_has_expired(cluster, storage, 
 
 
 @pytest.mark.all_storages
+def test_exclusion_glob_is_refused_while_it_matches_another_unfinished_output(cluster, storage):
+    cluster.start(1)
+    option = ("--exclude-sorted", storage.get_url("sorted/03-*"))
+    publish_night(cluster, "03-01", make_records(50))
+    second, third, fourth = (create_night(storage, f"03-0{day}", make_records(50, seed=2 * day),
+                                          *option) for day in (2, 3, 4))
+    job_id = cluster.run_job(second)["job_id"]
+    cluster.run_job(third.replace(options=(*option, "--prepare")))
+    message = cluster.run_job(fourth, expected_status=2)["error"]["message"]
+    assert f"output={get_output_url(third)} is left out" in message
+    assert cluster.run_job(second)["job_id"] == job_id
+    for job in (third, fourth):
+        assert cluster.run_job(job)["state"] == "succeeded"
+
+
+@pytest.mark.all_storages
+def test_night_that_is_queued_behind_a_merge_is_late_for_it(cluster, storage):
+    night = create_night(storage, "03-01", make_records(500), "--ranges", 1)
+    gated = GatedJob(cluster, job=Job(storage, night.records, ("sorted/03-*",), "month"))
+    [worker] = gated.add_workers(1)
+    cluster.run_job(night)
+    gated.submit()
+    worker.wait_for_fault("reduce.start", "block")
+    storage.write_file("scans/03-01/late.dat", make_records(5, seed=3).tobytes())
+    queued = create_night(storage, "03-02", make_records(50, seed=5))
+    queued_id = cluster.submit_job(queued)
+    wait_until(lambda: "03-02" in cluster.run_command("read", storage.get_url("sorted/*")).stderr,
+               "a read names the queued night")
+    status = gated.run_to_success()
+    late_url = storage.get_url("scans/03-01/late.dat")
+    assert status["input_warning"] is None
+    assert status["late_files"] == [late_url, get_output_url(queued)]
+    cluster.wait_for_job(queued_id)
+    [warning] = list_warnings(cluster, storage.get_url("month"), get_output_url(queued))
+    assert "file_count=1" in warning and late_url in warning
+
+
+@pytest.mark.all_storages
+def test_glob_names_the_output_that_it_skips_for_its_underscore(cluster, storage):
+    cluster.start(1)
+    url, hidden_url = (publish_night(cluster, f"x/{name}", make_records(50, seed=seed))
+                       for name, seed in [("a", 1), ("_urgent", 3)])
+    storage.write_file("sorted/x/_logs/a.txt", b"no output")
+    glob_url = storage.get_url("sorted/x/*")
+    [warning] = cluster.run_command("read", glob_url).stderr.splitlines()
+    assert f"output={hidden_url} is left out" in warning
+    assert call_with_warnings(rangesort.find_outputs, glob_url) == ([url], [warning])
+    nested_url = publish_night(cluster, "_y/a", make_records(50, seed=5))
+    for glob in ("sorted/*/a", "sorted/*/a*"):
+        assert nested_url in cluster.run_command("read", storage.get_url(glob)).stderr
+    result = cluster.run_command("read", storage.get_url("sorted/x/_u*"))
+    assert (len(result.stdout), result.stderr) == (50 * 100, "")
+
+
+def test_night_that_is_a_symbolic_link_hides_no_output(cluster, storage):
+    cluster.start(1)
+    finished = create_night(storage, "03-01", make_records(50))
+    cluster.run_job(finished)
+    (storage.root / "disk/night").mkdir(parents=True)
+    os.symlink("../disk/night", storage.root / "sorted/03-02")
+    linked = create_night(storage, "03-02", make_records(50, seed=3))
+    url = get_output_url(linked)
+    merge = Job(storage, finished.records, ("sorted/03-*",), "month")
+    cluster.run_job(linked.replace(options=("--prepare",)))
+    assert url in cluster.run_job(merge, expected_status=2)["error"]["message"]
+    cluster.run_job(linked)
+    late_url = publish_night(cluster, "03-02-late-1", make_records(50, seed=5))
+    [warning] = list_warnings(cluster, url)
+    assert late_url in warning and late_url in cluster.run_command("ranges", url).stderr
+    assert list_warnings(cluster, url, late_url) == []
+    assert cluster.run_job(merge)["input_bytes"] == 150 * 100
+
+
+@pytest.mark.all_storages
 def test_output_that_lost_its_manifest_is_not_taken_for_unfinished(cluster, storage):
     cluster.start(1)
     urls = [publish_night(cluster, f"03-0{day}", make_records(50, seed=2 * day)) for day in (1, 2)]
     storage.delete_file("sorted/03-02/_manifest.json")
+    if storage.name == "s3":  # Of jobs whose state was lost.
+        for job_id in ("0" * 16, "f" * 16):
+            storage.write_file(f"sorted/03-02/_data/{job_id}/.unfinished", b"")
     glob_url = storage.get_url("sorted/03-*")
     assert urls[1] in cluster.run_command("read", glob_url, expected_status=2).stderr
     with pytest.raises(FileNotFoundError, match="03-02"):

@@ -148,7 +148,8 @@ def test_both_readers_prefer_a_role_to_static_keys(cluster, service, use_source)
     assert "_manifest.json" in read_error(cluster) and service.fetch_count > 0
     service.fetch_count = 0
     code = f"import rangesort\nrangesort.SortedOutput({cluster.storage.get_url('output')!r})"
-    assert "FileNotFoundError" in run_arrow_code(cluster, code, "None") and service.fetch_count > 0
+    error_line = run_arrow_code(cluster, code, "None").splitlines()[-1]
+    assert error_line.startswith("FileNotFoundError") and service.fetch_count > 0
 
 
 def test_chained_role_is_refused_beside_static_keys(cluster, service):

@@ -5,6 +5,8 @@ import dataclasses
 import http.client
 import http.server
 import re
+import ssl
+import subprocess
 import threading
 
 from support.process import split_address
@@ -149,3 +151,16 @@ def insert_s3_proxy(cluster, minio_server):
     proxy = cluster.enter_context(S3Proxy(minio_server.address))
     cluster.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{proxy.server_port}"
     return proxy
+
+
+def enable_tls(cluster, proxy, host, certificate_name):
+    """Gives the proxy a self-signed certificate, and returns its path."""
+    certificate_path, key_path = cluster.directory / "server.crt", cluster.directory / "server.key"
+    subprocess.run(
+        ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test", "-addext",
+         f"subjectAltName={certificate_name}", "-keyout", key_path, "-out", certificate_path],
+        check=True, capture_output=True)
+    proxy.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    proxy.tls_context.load_cert_chain(certificate_path, key_path)
+    cluster.environment["AWS_ENDPOINT_URL"] = f"https://{host}:{proxy.server_port}"
+    return str(certificate_path)

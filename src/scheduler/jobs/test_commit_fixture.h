@@ -1,6 +1,8 @@
 // Steps the real scheduler through the end of a job, answering each operation and task by hand.
 #pragma once
 
+#include <set>
+
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -274,6 +276,8 @@ class CommitFixture : public testing::Test {
         } else if (auto* next_operation = std::get_if<OutputOperation>(&effect)) {
           if (next_operation->job.state() == proto::QUEUED) {
             EXPECT_EQ(next_operation->kind, Kind::kPrepare);
+            EXPECT_NE(next_operation->job.job_id(), "job");
+            EXPECT_TRUE(staged_job_ids_.insert(next_operation->job.job_id()).second);
             scheduler_->handle_output_result(next_operation->job.job_id(), {});
             continue;
           }
@@ -288,6 +292,7 @@ class CommitFixture : public testing::Test {
 
   proto::PersistentState state_;
   std::optional<Scheduler> scheduler_;
+  std::set<std::string> staged_job_ids_;  // Each other queued job may be staged once.
   int64_t now_ms_ = 1'800'000'000'000;
   uint64_t last_sequence_ = 0;
   bool is_log_blocked_ = false;

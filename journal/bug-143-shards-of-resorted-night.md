@@ -1,0 +1,28 @@
+# Bug 143: shards of one URL mix two outputs if the night is sorted again
+
+State: partly fixed
+Known issue: if a night is deleted and sorted again between two shards that name it by its plain URL, both succeed, and records are lost or repeated. Give the shards the pinned URLs of `read --list-outputs` or `SortedOutput.pinned_urls`, as the manual's recipes do.
+
+Found by the model tester "connectors" (find 3), on 2b3457f.
+
+## Symptom
+
+Shards 0 and 1 read a night, which was then sorted again. Shards 2 and 3 read the new output. All exited 0, and 1,950 of 20,000 unchanged records were in none.
+
+## Cause
+
+Each shard opens the URL itself, and no reader could require a particular output.
+
+## Fix
+
+`URL#job_id=JOB_ID` opens only that job's output, in both readers. `read --list-outputs` and `SortedOutput.pinned_urls` give such URLs. Every recipe whose shards are separate processes uses them: the shell's, `examples/total_scans.py` and Spark's.
+
+A plain URL cannot be protected. After the deletion, storage and the command line are the same as for the first shard of a night that was sorted once, which must succeed. Refusing `--shard` with any plain URL would close the gap, but break every existing billing script.
+
+## Cost
+
+The example opens its outputs once more. An output's name must not end with `#job_id=` and eight or more hex digits.
+
+## Tests
+
+`test_shard_of_pinned_url_fails_once_the_night_is_sorted_again` in `tests/integration/test_read_shards.py`; 1.2 has no such URLs. `test_shards_of_plain_url_do_not_mix_two_outputs` is an expected failure, and the original script, which uses a plain URL, still fails. The changed Spark recipe was not run on Spark.

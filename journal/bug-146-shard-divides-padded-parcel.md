@@ -1,0 +1,29 @@
+# Bug 146: a shard divides a parcel whose id is padded with spaces and with NUL bytes
+
+State: fixed
+
+Found by the model tester "connectors" (find 6), on 2b3457f.
+
+## Symptom
+
+`--key` and `text` columns showed one parcel, whose scans were in two shards.
+
+## Cause
+
+Boundaries compared the first field's raw bytes.
+
+## Fix
+
+In both readers, a boundary at a text with the padding that sorts last moves back to the same text with the other padding. That also holds if only a late output has that padding.
+
+It stays if another value lies between the two, which takes a control byte in an id. Moving it regardless would put boundaries out of order and repeat records. Stripping both paddings from any value was rejected too: a binary counter after a text prefix starts with NUL bytes, so all ids would be one parcel.
+
+The sort order is unchanged: the parcel's scans are in time order within each padding.
+
+## Cost
+
+For a `bytes` field, one key read for each boundary, and two or three more searches in each output, mostly in cached blocks.
+
+## Tests
+
+In `tests/integration/test_read_shards.py`: `test_shard_does_not_divide_a_parcel_with_two_paddings`, in which 1.2 divided parcels, and `test_value_between_two_paddings_is_in_one_shard`. The original script passes.

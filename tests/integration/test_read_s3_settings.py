@@ -1,0 +1,70 @@
+"""The Python reader treats S3 settings as the program does."""
+
+import traceback
+
+import pytest
+
+import rangesort
+from support.outputs import get_output_url, publish_records
+from support.records import make_records
+from support.s3_proxy import S3Proxy, enable_tls, insert_s3_proxy
+
+pytestmark = [pytest.mark.usefixtures("storage_environment"),
+              pytest.mark.parametrize("storage", ["s3"], indirect=True)]
+
+
+@pytest.fixture
+def url(cluster, monkeypatch):
+    monkeypatch.setenv("HOME", str(cluster.directory))
+    return get_output_url(publish_records(cluster, make_records(100), range_count=1))
+
+
+def count_records(url):
+    return len(list(rangesort.SortedOutput(url).read_records()))
+
+
+@pytest.mark.parametrize("name", ["AWS_CA_BUNDLE", "REQUESTS_CA_BUNDLE"])
+def test_empty_ca_bundle_does_not_disable_verification(cluster, minio_server, url, monkeypatch,
+                                                       name):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    certificate_path = enable_tls(cluster, proxy, "127.0.0.1", "IP:127.0.0.1")
+    monkeypatch.setenv("AWS_ENDPOINT_URL", cluster.environment["AWS_ENDPOINT_URL"])
+    monkeypatch.setenv("AWS_MAX_ATTEMPTS", "1")
+    monkeypatch.delenv("AWS_CA_BUNDLE", raising=False)
+    monkeypatch.setenv(name, "")
+    with pytest.raises(OSError, match="CERTIFICATE_VERIFY_FAILED"):
+        count_records(url)
+    assert proxy.request_count == 0
+    monkeypatch.setenv(name, certificate_path)
+    assert count_records(url) == 100
+
+
+def test_proxy_variable_is_ignored(cluster, minio_server, url, monkeypatch):
+    proxy = cluster.enter_context(S3Proxy(minio_server.address))
+    for name in ("no_proxy", "NO_PROXY"):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{proxy.server_port}")
+    monkeypatch.setenv("AWS_MAX_ATTEMPTS", "1")
+    assert count_records(url) == 100 and proxy.request_count == 0
+
+
+def test_variables_may_be_empty_or_end_with_carriage_return(storage, url, monkeypatch):
+    monkeypatch.setenv("AWS_PROFILE", "")
+    for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION"):
+        monkeypatch.setenv(name, storage.environment[name] + "\r")
+    assert count_records(url) == 100
+
+
+@pytest.mark.parametrize("source", ["token", "token with line break", "file", "profile"])
+def test_bad_setting_raises_os_error_without_the_secret(cluster, url, monkeypatch, source):
+    secret = "session-secret"
+    path = cluster.directory / "credentials"
+    path.write_text(f"\ufeffaws_session_token = {secret}\n")
+    monkeypatch.setenv("AWS_MAX_ATTEMPTS", "1")
+    monkeypatch.setenv(*{"token": ("AWS_SESSION_TOKEN", f"{secret}\r"),
+                         "token with line break": ("AWS_SESSION_TOKEN", f"{secret}\nrest"),
+                         "file": ("AWS_SHARED_CREDENTIALS_FILE", str(path)),
+                         "profile": ("AWS_PROFILE", "absent")}[source])
+    with pytest.raises(OSError) as caught:
+        count_records(url)
+    assert secret not in "".join(traceback.format_exception(caught.value))

@@ -1,0 +1,80 @@
+"""Reads of a replaced or deleted output, and shards of a parcel whose id has two paddings."""
+
+import itertools
+import shutil
+import subprocess
+
+import numpy as np
+import pytest
+
+import rangesort
+from support.cluster import BINARY
+from support.outputs import get_output_url, publish_records
+from support.records import make_records, sort_records
+
+pytestmark = pytest.mark.usefixtures("storage_environment")
+
+
+@pytest.mark.all_storages
+def test_shard_of_pinned_url_fails_once_the_night_is_sorted_again(cluster, storage):
+    job = publish_records(cluster, make_records(1000))
+    url = get_output_url(job)
+    [pinned_url] = cluster.run_command("read", url, "--list-outputs").stdout.decode().splitlines()
+    assert rangesort.SortedOutput(url).pinned_urls == [pinned_url]
+    first_shard = cluster.run_command("read", pinned_url, "--shard", "0/2").stdout
+    second_shard = b"".join(rangesort.SortedOutput(pinned_url).read_records(shard=(1, 2)))
+    assert first_shard + second_shard == sort_records(job.records, job.key).tobytes()
+
+    storage.delete_directory(job.output)
+    publish_records(cluster, make_records(1500))
+    result = cluster.run_command("read", pinned_url, "--shard", "1/2", expected_status=2)
+    assert result.stdout == b"" and "was replaced" in result.stderr
+    with pytest.raises(ValueError, match="was replaced"):
+        rangesort.SortedOutput(pinned_url)
+
+
+def make_id_records(parcel_ids, seed):
+    records = make_records(len(parcel_ids), seed=seed)
+    records[:, :20] = np.frombuffer(b"".join(parcel_ids), np.uint8).reshape(-1, 20)
+    return records
+
+
+def read_shards(cluster, urls, shard_count):
+    """Returns the records of each shard, on which both readers agree."""
+    output = rangesort.SortedOutput(*urls)
+    shards = [list(output.read_records(shard=(index, shard_count))) for index in range(shard_count)]
+    for index, shard in enumerate(shards):
+        assert cluster.run_command("read", *urls, "--shard",
+                                   f"{index}/{shard_count}").stdout == b"".join(shard)
+    return shards
+
+
+@pytest.mark.parametrize("key", ["0:20", "0:20:desc"])
+@pytest.mark.parametrize("has_late_output", [False, True])
+def test_shard_does_not_divide_a_parcel_with_two_paddings(cluster, key, has_late_output):
+    paddings = [b"\0", b" "] if "desc" in key else [b" ", b"\0"]
+    parts = [make_id_records([f"JD{number}".encode().ljust(20, padding) for number in range(15)],
+                             seed=2 * index) for index, padding in enumerate(paddings)]
+    jobs = [publish_records(cluster, records, 1, key=key, directory=f"input-{name}", output=name)
+            for name, records in zip(["night", "night-late-1"],
+                                     parts if has_late_output else [np.concatenate(parts)])]
+    shards = read_shards(cluster, list(map(get_output_url, jobs)), 6)
+    assert all(shards)
+    assert b"".join(itertools.chain(*shards)) == sort_records(np.concatenate(parts), key).tobytes()
+    assert sum(len({record[:20].rstrip(b" \0") for record in shard}) for shard in shards) == 15
+
+
+def test_value_between_two_paddings_is_in_one_shard(cluster):
+    records = make_id_records([b"JD".ljust(20, padding) for padding in (b"\0", b"\1", b" ")], 1)
+    url = get_output_url(publish_records(cluster, records, 1))
+    assert read_shards(cluster, [url], 3) == [[record.tobytes()] for record in records]
+
+
+def test_read_of_an_output_that_is_deleted_meanwhile_exits_with_status_1(cluster):
+    url = get_output_url(publish_records(cluster, make_records(1_200_000), range_count=16))
+    with subprocess.Popen([BINARY, "read", url], stdout=subprocess.PIPE,
+                          env=cluster.environment) as reader:
+        assert reader.stdout.read(1)
+        shutil.rmtree(url)
+        assert len(reader.stdout.read()) < 119_000_000
+    assert reader.returncode == 1
