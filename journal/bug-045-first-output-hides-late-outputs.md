@@ -14,7 +14,7 @@ Readers took their warnings only from the manifest, which cannot name a later fi
 
 ## Fix
 
-`read`, `ranges` and `SortedOutput` list the parent of their outputs, and warn of each finished `OUTPUT-late-N` that they were not given. A reader that may not list the parent looks for the manifest of `-late-1`. `verify` judges one output against its own input, so it does not look.
+`read`, `ranges` and `SortedOutput` list the parent of their outputs, and warn of each finished `OUTPUT-late-N` that they were not given. A reader that may not list the parent, or whose gateway answers a listing with 404, looks for the manifest of `-late-1`. `verify` judges one output against its own input, so it does not look.
 
 The model tester "identity" (find 12) showed that a night that is a symbolic link hid its late outputs. Readers now look beside both the link and its target.
 

@@ -80,7 +80,7 @@ def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
         parent = open_directory(parent_url)
         try:
             names, is_listed = parent.list_directories(os.path.commonprefix(first_names)), True
-        except PermissionError:
+        except (FileNotFoundError, PermissionError):  # A gateway may serve only objects.
             names, is_listed = [f"{name}-late-1" for name in first_names], False
         for name in names:
             match, url = LATE_OUTPUT_NAME.fullmatch(name), _join_url(parent, name)

@@ -133,7 +133,8 @@ Result<std::vector<std::string>> find_late_outputs(const std::string& parent_url
     for (const input::Entry& entry : *entries) {
       if (entry.type == input::Entry::Type::kDirectory) candidates.push_back(entry.file.url);
     }
-  } else if (absl::IsPermissionDenied(entries.status())) {
+  } else if (absl::IsPermissionDenied(entries.status()) || absl::IsNotFound(entries.status())) {
+    // A gateway may serve only objects.
     for (const std::string& url : first_urls) {
       candidates.push_back(fmt::format("{}{}1", url, kLateOutputInfix));
     }

@@ -287,13 +287,15 @@ def test_readers_name_the_late_outputs_that_they_were_not_given(cluster, storage
 
 
 @pytest.mark.parametrize("storage", ["s3"], indirect=True)
-def test_reader_that_may_not_list_still_names_first_late_output(cluster, minio_server, monkeypatch):
+@pytest.mark.parametrize("error", [(403, "AccessDenied"), (404, "NoSuchKey")], ids=str)
+def test_reader_that_may_not_list_still_names_first_late_output(cluster, minio_server, monkeypatch,
+                                                                error):
     cluster.start(1)
     urls = [publish_night(cluster, name, make_records(50, seed=2 * index))
             for index, name in enumerate(["03-01", "03-01-late-1", "03-02"])]
     proxy = insert_s3_proxy(cluster, minio_server)
     monkeypatch.setenv("AWS_ENDPOINT_URL", cluster.environment["AWS_ENDPOINT_URL"])
-    rules = [proxy.add_rule(pattern, [make_error_action(403, "AccessDenied")] * 100)
+    rules = [proxy.add_rule(pattern, [make_error_action(*error)] * 100)
              for pattern in ("list-type=2", "03-02-late-1")]
     [warning] = list_warnings(cluster, urls[0])
     assert urls[1] in warning and list_warnings(cluster, urls[2]) == []
