@@ -229,17 +229,9 @@ bool has_emptied_input_url(const proto::JobRecord& job, const InputDifference& d
 
 }  // namespace
 
-const proto::JobRecord* JobAdmission::find_latest_job(const std::string& output_url) const {
-  const auto& jobs = context_.get_state().jobs();
-  const auto match = std::find_if(jobs.rbegin(), jobs.rend(), [&](const proto::JobRecord& job) {
-    return job.request().output_url() == output_url;
-  });
-  return match == jobs.rend() ? nullptr : &*match;
-}
-
 Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submission) {
   const proto::JobRequest& request = submission.request;
-  const proto::JobRecord* latest = find_latest_job(request.output_url());
+  const proto::JobRecord* latest = context_.find_latest_job(request.output_url());
   const bool is_in_use = latest != nullptr && !latest->released();
   if (submission.published_job) {
     if (is_in_use && latest->job_id() == submission.published_job->job_id()) {

@@ -19,7 +19,6 @@ class JobAdmission {
   Result<const proto::JobRecord*> admit_submission(Submission& submission);
 
  private:
-  const proto::JobRecord* find_latest_job(const std::string& output_url) const;
   // Lets an open job end whose manifest a submission has found.
   void settle_published_job(const proto::JobRecord& job, const proto::JobRecord& published);
   Result<const proto::JobRecord*> attach_to_published_job(const Submission& submission);
