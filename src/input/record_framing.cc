@@ -78,8 +78,7 @@ Status FramingChecker::inspect_first_block(std::string_view records) {
   const auto resembles_lines = [&] {
     const size_t line_feed_offset = records.find('\n');
     return line_feed_offset < records.size() &&
-           (count_text_bytes(records.substr(0, line_feed_offset)) == line_feed_offset ||
-            records.ends_with('\n'));
+           (is_padded_text(records.substr(0, line_feed_offset)) || records.ends_with('\n'));
   };
   const bool has_head = is_head || offset_bytes_ == 0 || (is_automatic && resembles_lines());
   if (has_head && !is_head) {

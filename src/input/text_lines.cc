@@ -21,6 +21,15 @@ constexpr size_t kBytesPerControlCharacter = 16384;
 // Lines that describe_line_format compares.
 constexpr size_t kSampleLineCount = 100;
 
+// Lines that show a regular size in a file with control characters.
+constexpr size_t kMinRegularLineCount = 8;
+// Shorter lines of NUL bytes and text may be an array of integers.
+constexpr size_t kMinPaddedLineBytes = 16;
+constexpr double kMinRegularByteShare = 0.9;
+// Line feeds from which, and up to which, has_other_line_period tries a period.
+constexpr size_t kPeriodStartCount = 4;
+constexpr size_t kPeriodEndCount = 32;
+
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 bool is_control(unsigned char byte) {
@@ -60,13 +69,53 @@ bool is_one_line_for_each_record(std::string_view records, uint32_t record_size)
   return line_count == records.size() / record_size;
 }
 
-std::vector<std::string_view> split_first_lines(std::string_view text) {
+std::vector<std::string_view> split_first_lines(std::string_view text, size_t max_line_count) {
   std::vector<std::string_view> lines;
-  while (lines.size() < kSampleLineCount && text.find('\n') != std::string_view::npos) {
+  while (lines.size() < max_line_count && text.find('\n') != std::string_view::npos) {
     lines.push_back(text.substr(0, text.find('\n') + 1));
     text.remove_prefix(lines.back().size());
   }
   return lines;
+}
+
+bool is_commensurate(size_t line_bytes, uint32_t record_size) {
+  return record_size % line_bytes == 0 || line_bytes % record_size == 0;
+}
+
+// Returns whether `head` has a line feed at a constant distance that no field of a record gives.
+bool has_other_line_period(std::string_view head, uint32_t record_size) {
+  const std::vector<std::string_view> lines = split_first_lines(head, kPeriodEndCount);
+  for (size_t first = 0; first < std::min(lines.size(), kPeriodStartCount); ++first) {
+    size_t period = 0;
+    for (size_t last = first + 1; last < lines.size(); ++last) {
+      period += lines[last].size();
+      size_t offset = &lines[first].back() - head.data();
+      size_t line_count = 0;
+      for (; offset < head.size() && head[offset] == '\n'; offset += period) ++line_count;
+      if (offset >= head.size() && line_count >= kMinRegularLineCount) {
+        return !is_commensurate(period, record_size);
+      }
+    }
+  }
+  return false;
+}
+
+// Returns whether `head` is text with NUL-padded fields, in lines that nearly all have one size.
+bool has_padded_lines(std::string_view head, uint32_t record_size) {
+  if (!is_padded_text(head)) return false;
+  const std::vector<std::string_view> lines = split_first_lines(head, head.size());
+  if (lines.size() < kMinRegularLineCount) return false;
+  const size_t line_bytes = lines[lines.size() / 2].size();
+  const size_t regular_bytes =
+      line_bytes * std::ranges::count(lines, line_bytes, &std::string_view::size);
+  const auto ends_record = [&](std::string_view line) {
+    return (line.data() + line.size() - head.data()) % record_size == 0;
+  };
+  // An integer field with the value 10 gives line feeds at constant offsets inside records.
+  return line_bytes >= kMinPaddedLineBytes &&
+         static_cast<double>(regular_bytes) >= kMinRegularByteShare * head.size() &&
+         (!is_commensurate(line_bytes, record_size) || ends_record(lines.front()) ||
+          ends_record(lines.back()));
 }
 
 std::optional<std::string_view> identify_text_format(const std::vector<std::string_view>& lines) {
@@ -81,10 +130,14 @@ std::optional<std::string_view> identify_text_format(const std::vector<std::stri
   return std::nullopt;
 }
 
-}  // namespace
-
 size_t count_text_bytes(std::string_view data) {
   return std::ranges::find_if(data, is_control) - data.begin();
+}
+
+}  // namespace
+
+bool is_padded_text(std::string_view data) {
+  return std::ranges::none_of(data, [](char byte) { return byte != 0 && is_control(byte); });
 }
 
 bool is_text_with_lines(std::string_view head, uint32_t record_size) {
@@ -99,10 +152,13 @@ bool is_text_with_lines(std::string_view head, uint32_t record_size) {
   const bool is_text =
       offset > text.size() &&
       (text.size() >= kMinTextBytes || (text.size() >= kMinUtf8Bytes && is_valid_utf8(text)));
+  if (!is_text) {
+    return has_padded_lines(head, record_size) || has_other_line_period(head, record_size);
+  }
   // Records that end with CR alone have the right size. Other such lines are refused for lack of
   // LF.
-  return is_text && (text.find('\n') != text.npos ||
-                     (text.find('\r') != text.npos && text.find('\r') != record_size - 1));
+  return text.find('\n') != text.npos ||
+         (text.find('\r') != text.npos && text.find('\r') != record_size - 1);
 }
 
 std::string_view get_terminator_bytes(proto::RecordTerminator terminator) {
@@ -130,7 +186,7 @@ std::string describe_line_format(std::string_view head, uint32_t record_size) {
   if (head.starts_with(kByteOrderMark)) {
     return "the file starts with a UTF-8 byte-order mark; save it without one";
   }
-  const std::vector<std::string_view> lines = split_first_lines(head);
+  const std::vector<std::string_view> lines = split_first_lines(head, kSampleLineCount);
   if (lines.empty()) return "its lines end with CR alone; convert them to LF";
   const bool is_fixed_width =
       std::ranges::all_of(lines, [&](auto line) { return line.size() == lines.front().size(); });

@@ -1,0 +1,46 @@
+"""Lines with NUL-padded or binary fields are checked like other lines."""
+
+import numpy as np
+import pytest
+
+from support.inputs import InputTree
+
+
+@pytest.fixture
+def tree(cluster):
+    cluster.start(1)
+    return InputTree(cluster)
+
+
+def make_lines(line_count, terminator=b"\n", field=b"AMS\0\0\0\0\0"):
+    return [(b"%010d" % (index * 7919 % 10007) + field).ljust(99, b"x") + terminator
+            for index in range(line_count)]
+
+
+def write_lines(tree, lines):
+    tree.write_records("input/a.dat", np.frombuffer(b"".join(lines), np.uint8).reshape(-1, 100))
+
+
+@pytest.mark.parametrize("field", [b"AMS\0\0\0\0\0", b"\0\1\n\2"])
+def test_lines_of_another_size_are_refused(tree, field):
+    write_lines(tree, make_lines(1000, b"\r\n", field))
+    tree.check_refusal(["input"], "a.dat", "not record_size=100")
+    tree.sort(["input"], "output", ["input/a.dat"], ("--record-terminator", "none"))
+
+
+@pytest.mark.parametrize("line_index", [0, 5, 3000])
+def test_short_line_among_padded_lines_fails_the_job(tree, line_index):
+    lines = make_lines(4000)
+    lines[line_index] = lines[line_index][1:]
+    lines[line_index + 100] = b"0" + lines[line_index + 100]
+    write_lines(tree, lines)
+    result = tree.submit(tree.create_job(["input"]), expected_status=None)
+    assert result.returncode in (1, 2)
+    assert f"line {line_index + 1} has 99 bytes" in result.stderr
+
+
+@pytest.mark.parametrize("terminator, field", [(b"\n", b"AMS\0\0\0\0\0"), (b"x", b"\0\0\0\n"),
+                                               (b"\n", b"\0\0\0\n"), (b"\n", b"\0\1\n\2")])
+def test_aligned_records_with_line_feeds_are_sorted(tree, terminator, field):
+    write_lines(tree, make_lines(1000, terminator, field))
+    tree.sort(["input"], "output", ["input/a.dat"])
