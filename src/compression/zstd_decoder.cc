@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 
 #include "compression/decoder.h"
 
@@ -12,6 +13,10 @@ namespace {
 
 // That of `zstd --long=31`, and the largest that the library decodes.
 constexpr uint64_t kMaxWindowBytes = uint64_t{1} << ZSTD_WINDOWLOG_MAX;
+
+// pzstd precedes each frame with a skippable one, which holds the frame's size.
+constexpr std::string_view kPzstdMagic = "\x50\x2a\x4d\x18";
+constexpr uint64_t kPzstdHeaderContentBytes = 4;
 
 // The context, one block of input, and the window, which need not exceed the content.
 uint64_t compute_required_bytes(const ZSTD_frameHeader& header) {
@@ -57,6 +62,11 @@ class ZstdDecoder final : public Decoder {
   bool is_at_boundary() const override { return state_ == State::kBoundary; }
   uint64_t get_required_bytes() const override { return required_bytes_; }
 
+  Status check_complete() const override {
+    if (!is_pzstd_ || !expects_frame_) return {};
+    return absl::DataLossError("the frame that the last header of pzstd announces is missing");
+  }
+
  private:
   enum class State : uint8_t { kBoundary, kHeader, kBody };
 
@@ -76,6 +86,9 @@ class ZstdDecoder final : public Decoder {
     if (ZSTD_isError(result) != 0) return absl::DataLossError(ZSTD_getErrorName(result));
     if (result > 0) return {};
     state_ = State::kBody;
+    expects_frame_ = header_start_.starts_with(kPzstdMagic) &&
+                     header.frameContentSize == kPzstdHeaderContentBytes;
+    if (std::exchange(is_first_frame_, false)) is_pzstd_ = expects_frame_;
     if (header.frameType == ZSTD_skippableFrame) return {};
     if (header.dictID != 0) {
       return make_error(StatusCode::kUnimplemented,
@@ -95,6 +108,9 @@ class ZstdDecoder final : public Decoder {
   ZSTD_DStream* const stream_;
   State state_ = State::kBoundary;
   std::string header_start_;
+  bool is_first_frame_ = true;
+  bool is_pzstd_ = false;
+  bool expects_frame_ = false;
   // A skippable frame needs the context and a small buffer too.
   uint64_t required_bytes_ = compute_required_bytes({.frameContentSize = ZSTD_CONTENTSIZE_UNKNOWN});
 };
