@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "cli/commands.h"
+#include "client/input_paths.h"
 #include "console/progress_display.h"
 #include "tools/verifier.h"
 
@@ -147,7 +148,7 @@ Result<console::ExitStatus> run_verify(const CommandOptions& options) {
                               .is_output_only = options.is_output_only};
   for (const std::string& url : options.job.input_urls) {
     RS_ASSIGN_OR_RETURN(verify.input_urls.emplace_back(),
-                        client::resolve_url_option("--input", url));
+                        client::resolve_input_url("--input", url));
   }
   RS_ASSIGN_OR_RETURN(const tools::VerifyReport report,
                       tools::verify_output(verify, make_task_runner(options.client, "verify")));

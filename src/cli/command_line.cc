@@ -90,6 +90,22 @@ void apply_defaults(CommandOptions& options) {
   }
 }
 
+// CLI11 reads `--name=` as `--name`, which would take the next argument as its value.
+std::vector<std::string> split_empty_values(const std::vector<std::string>& arguments) {
+  std::vector<std::string> result;
+  bool is_positional = false;
+  for (const std::string& argument : arguments) {
+    result.push_back(argument);
+    is_positional |= argument == "--";
+    if (is_positional || !argument.starts_with("--") || argument.find('=') != argument.size() - 1) {
+      continue;
+    }
+    result.back().pop_back();
+    result.emplace_back();
+  }
+  return result;
+}
+
 Result<console::ExitStatus> run_command(std::vector<std::string> arguments,
                                         CommandOptions& options) {
   if (!arguments.empty() && arguments[0] == "help") {
@@ -137,7 +153,7 @@ Result<console::ExitStatus> run_command(std::vector<std::string> arguments,
 
 console::ExitStatus run_command_line(const std::vector<std::string>& arguments) {
   CommandOptions options;
-  const Result<console::ExitStatus> result = run_command(arguments, options);
+  const Result<console::ExitStatus> result = run_command(split_empty_values(arguments), options);
   if (!result.ok()) return console::report_error(result.status(), options.client.json);
   const Status flush_status = console::flush_output();
   return flush_status.ok() ? *result : console::report_error(flush_status, /*json=*/false);

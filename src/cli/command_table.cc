@@ -115,8 +115,9 @@ void declare_job(OptionSet& set, CommandOptions& options) {
                   job.max_bad_file_count, 0, UINT32_MAX);
   set.add_integer({"--header-bytes", "N", "Bytes to skip at the start of each input file"},
                   job.header_bytes, 0, INT64_MAX);
-  set.add_string({"--header-prefix", "TEXT", "Only files that start with TEXT have a header"},
-                 job.header_prefix);
+  set.add_literal_string(
+      {"--header-prefix", "TEXT", "Only files that start with TEXT have a header"},
+      job.header_prefix);
   set.add_value({"--record-terminator", "auto|lf|crlf|none",
                  "Bytes that must end each record (default auto: LF in lines of text)"},
                 job.record_terminator, output::parse_terminator_name);

@@ -46,9 +46,12 @@ CLI::Option* OptionSet::add_flag(const std::string& name, const std::string& hel
 }
 
 CLI::Option* OptionSet::add_string(const Description& description, std::string& target) {
+  return add_literal_string(description, target)->transform(expand_home_directory);
+}
+
+CLI::Option* OptionSet::add_literal_string(const Description& description, std::string& target) {
   return command_.add_option(description.name, target, description.help)
       ->type_name(description.value_name)
-      ->transform(expand_home_directory)
       ->check(check_not_empty);
 }
 

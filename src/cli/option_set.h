@@ -37,7 +37,9 @@ class OptionSet {
 
   CLI::Option* add_flag(const std::string& name, const std::string& help, bool& target);
 
-  // Refuse empty values, which usually come from an unset shell variable.
+  // Refuse empty values, which usually come from an unset shell variable. All but the first expand
+  // a leading `~`.
+  CLI::Option* add_literal_string(const Description& description, std::string& target);
   CLI::Option* add_string(const Description& description, std::string& target);
   CLI::Option* add_strings(const Description& description, std::vector<std::string>& target);
 

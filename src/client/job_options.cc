@@ -1,9 +1,9 @@
 #include "client/job_options.h"
 
 #include "base/text_file.h"
+#include "client/input_paths.h"
 #include "client/output_urls.h"
 #include "input/directory_reader.h"
-#include "input/file_names.h"
 #include "output/columns.h"
 #include "output/input_list.h"
 #include "sort/record_layout.h"
@@ -12,38 +12,36 @@
 namespace rangesort::client {
 namespace {
 
-Status add_input_url(std::string_view option_name, std::string_view text,
+Status add_input_url(std::string_view option_name, std::string_view text, InputPaths& paths,
                      proto::JobRequest& request) {
-  RS_ASSIGN_OR_RETURN(const std::string url, resolve_url_option(option_name, text));
+  RS_ASSIGN_OR_RETURN(const std::string url, paths.add_input(option_name, text));
   request.add_input_urls(url);
-  if (is_s3_url(url) && text.ends_with('/')) request.add_prefix_urls(url);
+  if (is_s3_url(url) && text.ends_with('/') && !url.ends_with('/')) request.add_prefix_urls(url);
   return absl::OkStatus();
 }
 
-Status add_listed_urls(const std::string& path, proto::JobRequest& request) {
+Status add_listed_urls(const std::string& path, InputPaths& paths, proto::JobRequest& request) {
   RS_ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
   const int given_count = request.input_urls_size();
   input::ListingBudget budget;
   RS_RETURN_IF_ERROR(visit_nonblank_lines(text, [&](std::string_view line) -> Status {
     RS_RETURN_IF_ERROR(
-        add_input_url("--input-list", expand_home_directory(std::string(line)), request));
+        add_input_url("--input-list", expand_home_directory(std::string(line)), paths, request));
     return budget.add_bytes(path, output::get_list_entry_bytes(*request.input_urls().rbegin()));
   }));
   if (request.input_urls_size() > given_count) return absl::OkStatus();
   return make_error(StatusCode::kInvalidArgument, "--input-list {} holds no URL", path);
 }
 
-Result<proto::InputOptions> make_input_options(const JobOptions& options,
+Result<proto::InputOptions> make_input_options(const JobOptions& options, const InputPaths& paths,
                                                const std::string& output_url) {
   proto::InputOptions input_options;
-  for (const std::string& text : options.exclude_patterns) {
-    RS_ASSIGN_OR_RETURN(*input_options.add_exclude_patterns(),
-                        input::normalize_name_pattern("--exclude", text));
-  }
-  for (const std::string& text : options.include_patterns) {
-    RS_ASSIGN_OR_RETURN(*input_options.add_include_patterns(),
-                        input::normalize_name_pattern("--include", text));
-  }
+  RS_ASSIGN_OR_RETURN(const auto exclusions,
+                      paths.resolve_patterns("--exclude", options.exclude_patterns));
+  input_options.mutable_exclude_patterns()->Add(exclusions.begin(), exclusions.end());
+  RS_ASSIGN_OR_RETURN(const auto inclusions,
+                      paths.resolve_patterns("--include", options.include_patterns));
+  input_options.mutable_include_patterns()->Add(inclusions.begin(), inclusions.end());
   RS_ASSIGN_OR_RETURN(const std::vector<std::string> excluded_urls,
                       resolve_excluded_urls(options.excluded_output_urls, output_url));
   input_options.mutable_excluded_output_urls()->Add(excluded_urls.begin(), excluded_urls.end());
@@ -78,16 +76,17 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
                       sort::RecordLayout::parse(options.key, options.record_size));
 
   proto::JobRequest request;
+  RS_ASSIGN_OR_RETURN(InputPaths paths, InputPaths::create(options.exclude_patterns));
   for (const std::string& url : options.input_urls) {
-    RS_RETURN_IF_ERROR(add_input_url("--input", url, request));
+    RS_RETURN_IF_ERROR(add_input_url("--input", url, paths, request));
   }
   if (!options.input_list_file.empty()) {
-    RS_RETURN_IF_ERROR(add_listed_urls(options.input_list_file, request));
+    RS_RETURN_IF_ERROR(add_listed_urls(options.input_list_file, paths, request));
   }
   RS_ASSIGN_OR_RETURN(*request.mutable_output_url(),
                       resolve_url_option("--output", options.output_url));
   RS_ASSIGN_OR_RETURN(*request.mutable_input_options(),
-                      make_input_options(options, request.output_url()));
+                      make_input_options(options, paths, request.output_url()));
   request.set_key(layout.format_specification());
   RS_ASSIGN_OR_RETURN(*request.mutable_columns(),
                       output::normalize_columns(options.columns, layout));

@@ -1,8 +1,8 @@
 #include "input/file_names.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
-#include <fnmatch.h>
 
 #include <algorithm>
 #include <array>
@@ -11,6 +11,7 @@
 
 #include "base/compressed_name.h"
 #include "base/upload_name.h"
+#include "input/glob_matching.h"
 #include "storage/url.h"
 
 namespace rangesort::input {
@@ -58,18 +59,23 @@ bool is_upload_name(std::string_view name) {
          (name.find('.') != std::string_view::npos || !is_equal_ignoring_case(previous, "part"));
 }
 
-bool matches_last_components(const google::protobuf::RepeatedPtrField<std::string>& patterns,
-                             const std::string& url) {
-  return std::ranges::any_of(patterns, [&](const std::string& pattern) {
-    // An absolute pattern has as many components as the URLs that it matches.
-    size_t offset = url.size();
-    for (auto count = std::ranges::count(pattern, '/'); count >= 0; --count) {
-      offset = offset == 0 || offset == std::string::npos ? std::string::npos
-                                                          : url.rfind('/', offset - 1);
+std::string_view take_last_component(std::string_view& path) {
+  const size_t slash = path.rfind('/');
+  const std::string_view name = path.substr(slash + 1);
+  path = path.substr(0, slash == std::string_view::npos ? 0 : slash);
+  return name;
+}
+
+// An absolute pattern has as many components as the URLs that it matches.
+bool matches_last_components(std::string_view pattern, std::string_view url) {
+  if (pattern.ends_with('/')) pattern.remove_suffix(1);
+  const bool starts_at_root = pattern.starts_with('/');
+  while (!pattern.empty()) {
+    if (url.empty() || !matches_pattern(take_last_component(pattern), take_last_component(url))) {
+      return false;
     }
-    const char* const suffix = url.c_str() + (offset == std::string::npos ? 0 : offset + 1);
-    return pattern == suffix || fnmatch(pattern.c_str(), suffix, FNM_PATHNAME) == 0;
-  });
+  }
+  return !starts_at_root || url.empty();
 }
 
 }  // namespace
@@ -90,25 +96,30 @@ bool may_name_directory(std::string_view name) {
          !name.starts_with("part-") && !name.ends_with("_$folder$");
 }
 
-bool matches_pattern(const std::string& pattern, const std::string& name) {
-  return pattern == name || fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+bool matches_pattern(std::string_view pattern, std::string_view name) {
+  return pattern == name || matches_glob(pattern, name);
 }
 
 bool is_matched_by_glob(const std::string& glob, const std::string& url) {
-  const std::vector<std::string> patterns = absl::StrSplit(glob, '/');
+  std::vector<std::string> patterns = absl::StrSplit(glob, '/');
   const std::vector<std::string> names = absl::StrSplit(url, '/');
-  return names.size() >= patterns.size() &&
-         std::equal(patterns.begin(), patterns.end(), names.begin(),
-                    [](const std::string& pattern, const std::string& name) {
+  if (names.size() < patterns.size()) return false;
+  if (patterns.back().empty()) patterns.pop_back();
+  return std::equal(patterns.begin(), patterns.end(), names.begin(),
+                    [](std::string_view pattern, std::string_view name) {
                       return matches_pattern(pattern, name) &&
                              (!is_hidden_name(name) || is_hidden_name(pattern));
                     });
 }
 
 Result<std::string> normalize_name_pattern(std::string_view option_name, std::string pattern) {
-  while (pattern.ends_with('/')) pattern.pop_back();
-  while (pattern.starts_with("./")) pattern.erase(0, 2);
-  if (pattern.empty() || pattern.find('\0') != std::string::npos) {
+  const std::string_view root = is_s3_url(pattern)         ? kS3Scheme
+                                : pattern.starts_with('/') ? "/"
+                                                           : "";
+  std::vector<std::string> names =
+      absl::StrSplit(pattern.substr(root.size()), '/', absl::SkipEmpty());
+  std::erase(names, ".");
+  if (names.empty() || pattern.find('\0') != std::string::npos) {
     return make_error(StatusCode::kInvalidArgument, "{}: the pattern is empty or has a NUL byte",
                       option_name);
   }
@@ -117,25 +128,65 @@ Result<std::string> normalize_name_pattern(std::string_view option_name, std::st
                       "{} {}: ** is not supported; a pattern applies at every depth", option_name,
                       pattern);
   }
-  return pattern;
+  return fmt::format("{}{}{}", root, absl::StrJoin(names, "/"),
+                     pattern.ends_with('/') && is_glob(names.back()) ? "/" : "");
 }
 
-bool is_excluded(const proto::InputOptions& options, const std::string& url) {
-  return matches_last_components(options.exclude_patterns(), url);
+bool is_excluded(const proto::InputOptions& options, std::string_view url, bool is_file) {
+  return std::ranges::any_of(options.exclude_patterns(), [&](const std::string& pattern) {
+    return !(is_file && pattern.ends_with('/')) && matches_last_components(pattern, url);
+  });
 }
 
-bool is_included(const proto::InputOptions& options, const std::string& url) {
-  return matches_last_components(options.include_patterns(), url);
+bool is_included(const proto::InputOptions& options, std::string_view url) {
+  return std::ranges::any_of(options.include_patterns(), [&](const std::string& pattern) {
+    return matches_last_components(pattern, url);
+  });
+}
+
+bool matches_ancestor(std::string_view pattern, std::string_view url) {
+  for (take_last_component(url); !url.empty() && !url.ends_with('/'); take_last_component(url)) {
+    if (matches_last_components(pattern, url)) return true;
+  }
+  return false;
+}
+
+std::string_view get_root_url(std::string_view input_url) {
+  if (!is_glob(input_url)) return input_url;
+  const size_t slash = input_url.rfind('/', input_url.find_first_of(kGlobCharacters));
+  return input_url.substr(0, std::max<size_t>(slash, 1));
+}
+
+bool is_input_url_excluded(const proto::InputOptions& options, std::string_view input_url,
+                           bool is_file) {
+  const std::string_view url = is_file ? input_url : get_root_url(input_url);
+  return is_excluded(options, url, is_file) ||
+         std::ranges::any_of(options.exclude_patterns(), [&](const std::string& pattern) {
+           return (is_file || pattern.starts_with('/') || is_s3_url(pattern)) &&
+                  matches_ancestor(pattern, url);
+         });
+}
+
+bool is_input_list_excluded(const proto::InputOptions& options, std::string_view output_url) {
+  return std::ranges::any_of(options.exclude_patterns(), [&](const std::string& pattern) {
+    return storage::get_base_name(pattern) == kInputListName &&
+           matches_last_components(pattern, storage::join_url(output_url, kInputListName));
+  });
 }
 
 bool is_selected(const proto::JobRequest& request, const std::string& url) {
-  for (std::string path = url; path.find('/') != std::string::npos; path.resize(path.rfind('/'))) {
-    if (is_excluded(request.input_options(), path)) return false;
-  }
+  const proto::InputOptions& options = request.input_options();
   return std::ranges::any_of(request.input_urls(), [&](const std::string& input_url) {
-    return input_url.find_first_of(kGlobCharacters) == std::string::npos
-               ? url == input_url || storage::is_below_url(url, input_url)
-               : is_matched_by_glob(input_url, url);
+    if (url == input_url) return !is_input_url_excluded(options, url, /*is_file=*/true);
+    if (!(is_glob(input_url) ? is_matched_by_glob(input_url, url)
+                             : storage::is_below_url(url, input_url))) {
+      return false;
+    }
+    const size_t root_size = get_root_url(input_url).size();
+    for (std::string_view path = url; path.size() > root_size; take_last_component(path)) {
+      if (is_excluded(options, path, /*is_file=*/path.size() == url.size())) return false;
+    }
+    return !is_input_url_excluded(options, input_url, /*is_file=*/false);
   });
 }
 

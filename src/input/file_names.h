@@ -26,17 +26,40 @@ std::string_view get_extension(std::string_view url);
 // Hadoop gives to files.
 bool may_name_directory(std::string_view name);
 
-bool matches_pattern(const std::string& pattern, const std::string& name);
+inline bool is_glob(std::string_view url) {
+  return url.find_first_of(kGlobCharacters) != std::string_view::npos;
+}
 
-// Returns whether `url`, or a directory that holds it, matches `glob`.
+// Compares one component. A name also matches itself, although it may have glob characters.
+bool matches_pattern(std::string_view pattern, std::string_view name);
+
+// Returns whether `url`, or a directory that holds it, matches `glob`. With a final slash in
+// `glob`, only such a directory counts.
 bool is_matched_by_glob(const std::string& glob, const std::string& url);
 
-// Returns the canonical form of a value of --exclude or --include, or kInvalidArgument.
+// Returns the canonical form of a value of --exclude or --include, or kInvalidArgument. A last
+// component with glob characters keeps its final slash, with which it excludes only directories.
 Result<std::string> normalize_name_pattern(std::string_view option_name, std::string pattern);
 
 // Return whether a pattern of --exclude or of --include matches the last components of `url`.
-bool is_excluded(const proto::InputOptions& options, const std::string& url);
-bool is_included(const proto::InputOptions& options, const std::string& url);
+bool is_excluded(const proto::InputOptions& options, std::string_view url, bool is_file = false);
+bool is_included(const proto::InputOptions& options, std::string_view url);
+
+// Returns whether `pattern` matches a directory above `url`.
+bool matches_ancestor(std::string_view pattern, std::string_view url);
+
+// Returns the directory in which the walk for a glob starts, or `input_url` if it is no glob.
+std::string_view get_root_url(std::string_view input_url);
+
+// Returns whether --exclude skips all of `input_url`. A file is skipped for any directory above
+// it. Above the root of a directory or glob, only an absolute pattern counts: `--exclude tmp` is
+// meant for the subdirectories of /tmp/scans.
+bool is_input_url_excluded(const proto::InputOptions& options, std::string_view input_url,
+                           bool is_file);
+
+// Returns whether --exclude has the input list's own name, which accepts the ranges of an output
+// without its manifest. A glob such as *.json is meant for other files.
+bool is_input_list_excluded(const proto::InputOptions& options, std::string_view output_url);
 
 // Returns whether a file at `url` would be in the input of `request`.
 bool is_selected(const proto::JobRequest& request, const std::string& url);

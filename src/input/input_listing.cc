@@ -22,6 +22,7 @@
 #include "proto/pinned_inputs.h"
 #include "storage/extents.h"
 #include "storage/listing_cache.h"
+#include "storage/url.h"
 
 namespace rangesort::input {
 namespace {
@@ -137,12 +138,24 @@ void settle_bad_files(const proto::JobRequest& request, InputSelection& selectio
 // A misspelled pattern would leave its files in the input without a notice.
 void report_unused_patterns(const proto::InputOptions& options, const InputSelection& selection,
                             InputListing& listing) {
+  // For a path through a symbolic link, the client adds an absolute pattern with the same end.
+  const auto is_translation_used = [&](const std::string& pattern, const std::string& url) {
+    return pattern.find('/') != std::string::npos &&
+           std::ranges::any_of(options.exclude_patterns(), [&](const std::string& other) {
+             return other.starts_with('/') && is_matched_by_glob(other, url) &&
+                    storage::get_base_name(other) == storage::get_base_name(pattern);
+           });
+  };
   for (const std::string& pattern : options.exclude_patterns()) {
     proto::InputOptions single_pattern;
     single_pattern.add_exclude_patterns(pattern);
-    const bool is_used = std::ranges::any_of(
-        selection.skipped_files,
-        [&](const proto::SkippedFile& file) { return is_excluded(single_pattern, file.url()); });
+    const bool is_used =
+        std::ranges::any_of(selection.skipped_files, [&](const proto::SkippedFile& file) {
+          return is_excluded(single_pattern, file.url()) ||
+                 (file.reason() == proto::SkippedFile::EXCLUDED &&
+                  (matches_ancestor(pattern, file.url()) ||
+                   is_translation_used(pattern, file.url())));
+        });
     if (!is_used) listing.notices.push_back(fmt::format("--exclude {} skips nothing", pattern));
   }
 }

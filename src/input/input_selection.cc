@@ -36,8 +36,7 @@ void check_output_outside(const std::string& output_url, const std::string& inpu
     return storage::is_below_url(range_url,
                                  storage::normalize_url(directory_url).value_or(directory_url));
   };
-  const bool is_glob = input_url.find_first_of(kGlobCharacters) != std::string::npos;
-  if ((is_glob && is_matched_by_glob(input_url, range_url)) ||
+  if ((is_glob(input_url) && is_matched_by_glob(input_url, range_url)) ||
       std::ranges::any_of(expansion.directory_urls, holds_output)) {
     refusals.add_refusal(input_url, "output={} is inside the input; choose an output outside it",
                          output_url);
@@ -80,6 +79,29 @@ void check_not_empty(const proto::JobRequest& request, const std::string& url,
       has_any_matches ? "" : kReasonNoFiles));
 }
 
+// Above a directory or glob, a relative pattern may be meant for its subdirectories, or for the URL
+// itself, as after a shell has expanded scans/*/2027-03-01. One that is above every URL leaves no
+// input in the second meaning.
+void check_patterns_above(const proto::InputOptions& options,
+                          std::span<const std::string* const> urls,
+                          std::span<const UrlExpansion> expansions, RefusalList& refusals) {
+  for (const std::string& pattern : options.exclude_patterns()) {
+    const auto is_below_match = [&](const std::string* url) {
+      return matches_ancestor(pattern, get_root_url(*url));
+    };
+    if (std::ranges::all_of(urls, is_below_match)) continue;
+    for (size_t index = 0; index < urls.size(); ++index) {
+      const UrlExpansion& expansion = expansions[index];
+      if (expansion.files.empty() || !is_below_match(urls[index])) continue;
+      refusals.add_refusal(*urls[index],
+                           "--exclude {} matches a directory above this URL, but not above all "
+                           "input URLs; to skip it, pass that directory's absolute path, and to "
+                           "sort it, pass a pattern that matches only below it",
+                           pattern);
+    }
+  }
+}
+
 template <typename Element>
 void append_elements(std::vector<Element> source, std::vector<Element>& target) {
   if (target.empty()) return target.swap(source);
@@ -111,6 +133,7 @@ Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
             expand_url(prefix_urls.contains(url) ? url + '/' : url, request, budget));
         return absl::OkStatus();
       }));
+  check_patterns_above(request.input_options(), distinct_urls, expansions, refusals);
   const bool has_any_matches = std::ranges::any_of(expansions, has_matches);
   for (size_t index = 0; index < expansions.size(); ++index) {
     UrlExpansion& expansion = expansions[index];
@@ -167,14 +190,19 @@ void refuse_possible_prefixes(InputSelection& selection) {
   absl::flat_hash_set<std::string_view> data_extensions;
   absl::flat_hash_set<std::string> data_directory_urls;
   for (const proto::InputFile& file : selection.files) {
-    if (proto::is_empty_file(file) || !file.sorted_output_url().empty()) continue;
+    if (proto::is_empty_file(file) || !file.sorted_output_url().empty() ||
+        classify_file(file) != NameKind::kData) {
+      continue;
+    }
     data_extensions.insert(get_extension(file.url()));
     data_directory_urls.insert(storage::get_parent_url(file.url()));
   }
   data_extensions.erase("");
   for (const storage::FileInfo& object : selection.possible_prefixes) {
     const std::string_view extension = get_extension(object.url);
-    if (data_extensions.contains(extension)) continue;
+    if (data_extensions.contains(extension) || classify_name(object.url) == NameKind::kUpload) {
+      continue;
+    }
     if (data_extensions.empty() &&
         (!extension.empty() || data_directory_urls.contains(storage::get_parent_url(object.url)))) {
       if (object.size_bytes == 0 && selection.notices.size() < RefusalList::kMaxShownCount) {

@@ -33,7 +33,7 @@ Status check_missing_manifest(const proto::InputOptions& options, const std::str
   }
   const std::string list_url = storage::join_url(output_url, kInputListName);
   const Status status = storage::pin_file(list_url).status();
-  if (status.ok() && !is_excluded(options, list_url)) {
+  if (status.ok() && !is_input_list_excluded(options, output_url)) {
     refusals.add_refusal(output_url,
                          "is an output without its manifest, so it may be an incomplete copy");
   }
@@ -45,7 +45,7 @@ Status check_unnamed_ranges(const proto::InputOptions& options, const std::strin
                             const RangesByUrl& unnamed_ranges, RefusalList& refusals) {
   std::vector<output::ManifestRange> ranges;
   for (const auto& [url, range] : unnamed_ranges) {
-    if (!is_excluded(options, url)) ranges.push_back(*range);
+    if (!is_excluded(options, url, /*is_file=*/true)) ranges.push_back(*range);
   }
   std::vector<proto::InputFile> files(ranges.size());
   Status status = output::pin_range_files(output_url, ranges, files);

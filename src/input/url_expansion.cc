@@ -2,12 +2,12 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
-#include <fnmatch.h>
 
 #include <algorithm>
 #include <string_view>
 
 #include "input/file_names.h"
+#include "input/glob_matching.h"
 #include "output/sources.h"
 #include "storage/extents.h"
 #include "storage/url.h"
@@ -30,6 +30,10 @@ const Entry* find_entry(const Entries& entries, std::string_view name) {
   return entry == entries.end() ? nullptr : &*entry;
 }
 
+bool is_file(const Entry& entry) {
+  return entry.type == Type::kFile || entry.type == Type::kSpecial;
+}
+
 bool is_range_file(const Entry& entry) {
   return entry.type == Type::kFile && output::get_range_output_url(entry.file.url);
 }
@@ -46,24 +50,27 @@ class UrlExpander {
         budget_(budget) {}
 
   Result<UrlExpansion> expand_url(std::string url) {
-    const bool is_prefix = is_s3_url(url) && url.ends_with('/');
-    if (is_prefix) url.pop_back();
-    const size_t glob_offset = url.find_first_of(kGlobCharacters);
-    if (glob_offset == std::string::npos) {
-      if (!is_prefix) {
+    names_directories_ = url.size() > 1 && url.ends_with('/');
+    if (names_directories_) url.pop_back();
+    input_url_ = url;
+    const std::string root_url(get_root_url(url));
+    if (!is_glob(url)) {
+      if (!names_directories_) {
         RS_RETURN_IF_ERROR(add_named_url(url));
       } else if (!skip_if_excluded({Type::kDirectory, {.url = url}})) {
         RS_RETURN_IF_ERROR(add_directory(url));
       }
+    } else if (is_input_url_excluded(options_, url, /*is_file=*/false)) {
+      expansion_.add_skipped_file(root_url, proto::SkippedFile::EXCLUDED);
     } else {
-      const size_t slash = url.rfind('/', glob_offset);
-      const std::vector<std::string> patterns = absl::StrSplit(url.substr(slash + 1), '/');
+      const std::vector<std::string> patterns =
+          absl::StrSplit(url.substr(root_url.size()), '/', absl::SkipEmpty());
       // Treating it as `*` would leave out the files at other depths without a notice.
       if (std::ranges::count(patterns, "**") > 0) {
         expansion_.omissions.add_refusal(
             url, "** is not supported; name the directory, which is read recursively");
       } else {
-        RS_RETURN_IF_ERROR(add_matches(url.substr(0, std::max<size_t>(slash, 1)), patterns));
+        RS_RETURN_IF_ERROR(add_matches(root_url, patterns));
       }
     }
     order_outputs_by_name();
@@ -108,7 +115,7 @@ class UrlExpander {
     RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, patterns));
     find_possible_prefixes(entries);
     for (Entry& entry : entries) {
-      if (!is_last && (entry.type == Type::kFile || entry.type == Type::kSpecial)) continue;
+      if ((!is_last || names_directories_) && is_file(entry)) continue;
       if (const Selection selection = select_entry(entry, pattern);
           selection != Selection::kInput) {
         if (selection == Selection::kHidden && selects_ranges) {
@@ -135,7 +142,7 @@ class UrlExpander {
       return is_last || needs_only_names ? find_name_or_staging(directory_url, pattern)
                                          : reader_.find_directory(literal_url);
     }
-    const bool matches_itself = fnmatch(pattern.c_str(), pattern.c_str(), 0) == 0;
+    const bool matches_itself = matches_glob(pattern, pattern);
     // A list of many names with brackets must not read the directory for each.
     if (!matches_itself && !is_s3_url(directory_url)) {
       Result<Entries> literal = reader_.find_entries(literal_url);
@@ -301,7 +308,7 @@ class UrlExpander {
       if (!absl::IsNotFound(manifest.status())) return add_omission(manifest.status());
     }
     if (const Entry* const entry = find_entry(entries, kInputListName);
-        entry != nullptr && !is_excluded(options_, entry->file.url) &&
+        entry != nullptr && !is_input_list_excluded(options_, url) &&
         std::ranges::any_of(entries, is_range_file)) {
       expansion_.omissions.add_refusal(
           url, "is an output without its manifest, so it may be an incomplete copy");
@@ -349,7 +356,11 @@ class UrlExpander {
   }
 
   bool skip_if_excluded(const Entry& entry) {
-    if (!is_excluded(options_, entry.file.url)) return false;
+    const std::string& url = entry.file.url;
+    if (!(url == input_url_ ? is_input_url_excluded(options_, url, is_file(entry))
+                            : is_excluded(options_, url, is_file(entry)))) {
+      return false;
+    }
     expansion_.add_skipped_file(entry.file.url, proto::SkippedFile::EXCLUDED);
     return true;
   }
@@ -366,6 +377,8 @@ class UrlExpander {
   const std::string& own_output_url_;
   const bool is_preparing_;
   ListingBudget& budget_;
+  std::string input_url_;  // Without its final slash.
+  bool names_directories_ = false;
   UrlExpansion expansion_;
   std::vector<storage::FileIdentity> ancestors_;
 };

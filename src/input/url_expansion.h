@@ -33,7 +33,7 @@ struct UrlExpansion {
 };
 
 // One walk serves names, directories and globs, so all three skip and refuse the same entries. A
-// URL that matches nothing is no error. An S3 URL with a final slash names no object. GLOB/. gives
+// URL that matches nothing is no error. A URL with a final slash names no file. GLOB/. gives
 // only directory_urls, and reads none of them. Errors mean that the listing is incomplete.
 Result<UrlExpansion> expand_url(const std::string& url, const proto::JobRequest& request,
                                 ListingBudget& budget);

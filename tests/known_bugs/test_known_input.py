@@ -95,13 +95,6 @@ def test_remaining_ranges_of_a_damaged_output_are_no_duplicates_of_their_source(
     check_output(job)
 
 
-@mark_known_bug(106)
-@on_s3
-def test_unfinished_upload_does_not_refuse_objects_without_an_extension(tree):
-    tree.write_files("input/scans-0", "input/scans-1", "input/scans-2.part")
-    check_acceptance(tree, tree.create_job(["input"], options=("--prepare",)))
-
-
 @mark_known_bug(113)
 @on_s3
 def test_404_of_a_gateway_without_an_s3_error_code_is_retried(cluster, minio_server):
