@@ -1,6 +1,8 @@
 # Bug 7: after an unmount, the output is published beneath the mount point
 
-State: fixed
+State: partly fixed
+
+Known issue: a coordinator that starts while a mount is absent, and without its file of known mounts (a new host name or home directory, as in a new container), uses the directory beneath the mount point for input, output and state, as does one whose mount was moved by renaming a directory above it; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, and start services with `RequiresMountsFor`.
 
 Found by the model tester "storage" (find 1), on 2b3457f.
 
@@ -18,6 +20,8 @@ A failed reduce returns the commit to `preparing`, which creates every missing a
 
 A coordinator keeps the mount points that it has used in a local file, so that a restart without the mount waits too. `sort` keeps that file in its work directory.
 
+The model tester "mounts" broke the first version in five ways, now fixed: a file of mount points that vanished with its own mount made the process forget them; a container's volume stayed a mount point while it showed the host's bare directory, so the mounted directory is now compared too; the removal of a mount point's parent hid it; the file was read after every change of the mount table, which a hung home directory blocked; and a resumed `sort` waited without a message.
+
 Rejected:
 
 - Creating ancestors only before a job's first range. It misses a queued job, a new job, and an output directly below the mount point, and refuses a parent that was deleted on purpose.
@@ -32,4 +36,4 @@ One `poll` for each check, and one more path resolution for each listed director
 
 ## Tests
 
-In `tests/faults/test_absent_mounts.py`, `test_output_is_not_published_beneath_its_mount_point`, `test_queued_job_waits_for_the_mount_of_its_output` and `test_standby_of_another_host_waits_for_a_mount_that_it_has_not_used` fail on 2b3457f. The ordinary cases are `test_deleted_parent_of_an_output_on_a_mount_is_created_again` and `test_mount_that_was_removed_permanently_can_be_left_out`. `storage/unmounted_output.py` passes.
+In `tests/faults/test_absent_mounts.py`, `test_output_is_not_published_beneath_its_mount_point`, `test_queued_job_waits_for_the_mount_of_its_output` and `test_standby_of_another_host_waits_for_a_mount_that_it_has_not_used` fail on 2b3457f. The ordinary cases are `test_deleted_parent_of_an_output_on_a_mount_is_created_again` and `test_mount_that_was_removed_permanently_can_be_left_out`. `storage/unmounted_output.py` passes. `test_coordinator_with_a_new_host_name_knows_its_mounts` is the expected failure.

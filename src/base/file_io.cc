@@ -7,8 +7,8 @@
 
 namespace rangesort {
 
-Result<FileDescriptor> open_file(const std::string& path, int flags) {
-  FileDescriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, 0666)));
+Result<FileDescriptor> open_file(const std::string& path, int flags, mode_t mode) {
+  FileDescriptor file(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, mode)));
   if (!file.is_open()) return make_errno_error(errno, "open", path);
   return file;
 }

@@ -1,6 +1,8 @@
 // System calls on local files that complete short transfers and return errors naming `path`.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -17,8 +19,8 @@ namespace rangesort {
 // are in the processor's cache. A read may never call it, start over, or still fail.
 using FillCallback = std::function<void(size_t filled_bytes)>;
 
-// Calls open(2) with `flags` | O_CLOEXEC and mode 0666.
-Result<FileDescriptor> open_file(const std::string& path, int flags);
+// Calls open(2) with `flags` | O_CLOEXEC.
+Result<FileDescriptor> open_file(const std::string& path, int flags, mode_t mode = 0666);
 
 // Fills `buffer` from `offset`. Returns kDataLoss if the file ends first.
 Status read_fully(int descriptor, std::span<std::byte> buffer, uint64_t offset,

@@ -55,6 +55,7 @@ Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest 
                                                            bool warns_of_outage) {
   request.set_has_other_coordinators(addresses_.size() > 1);
   std::optional<Clock::time_point> outage_start;
+  bool has_seen_storage_error = false;
   for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
     const Clock::time_point round_start = Clock::now();
     std::string causes;
@@ -84,7 +85,12 @@ Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest 
     Status outage =
         absl::UnavailableError(storage_error.empty() ? "no coordinator is available: " + causes
                                                      : "storage is unavailable: " + storage_error);
-    if (!outage_start && warns_of_outage) options_.on_warning(get_message(outage));
+    // Even a client that expects restarts of its coordinator cannot expect storage to return.
+    const bool is_first_storage_error =
+        !storage_error.empty() && !std::exchange(has_seen_storage_error, true);
+    if ((!outage_start && warns_of_outage) || is_first_storage_error) {
+      options_.on_warning(get_message(outage));
+    }
     // The leader has already retried its storage requests for the whole round.
     if (!outage_start) outage_start = storage_error.empty() ? Clock::now() : round_start;
     const std::optional<milliseconds> timeout = options_.connect_timeout;

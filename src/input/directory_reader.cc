@@ -45,6 +45,9 @@ class PosixReader final : public DirectoryReader {
   Result<Entries> find_directory(const std::string& url) override { return find_entries(url); }
 
   Result<Entries> read_entries(const std::string& directory_url, const EntryQuery& query) override {
+    if (const storage::ListingCacheGuard* guard = budget_.get_cache_guard()) {
+      RS_RETURN_IF_ERROR(guard->wait_for_directory(directory_url));
+    }
     Status status;
     const auto is_selected = [&](const std::string& name) {
       if (!status.ok() || !query.is_selected(name)) return false;

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "storage/listing_cache.h"
 #include "storage/posix_listing.h"
 
 namespace rangesort::input {
@@ -22,7 +23,12 @@ using Entries = std::vector<Entry>;
 // Stops a listing before it exceeds output::kMaxInputListBytes. Thread-safe.
 class ListingBudget {
  public:
-  explicit ListingBudget(std::stop_token stop_token = {}) : stop_token_(std::move(stop_token)) {}
+  explicit ListingBudget(std::stop_token stop_token = {},
+                         const storage::ListingCacheGuard* cache_guard = nullptr)
+      : stop_token_(std::move(stop_token)), cache_guard_(cache_guard) {}
+
+  // Null if the listing may be as old as the caches of its mounts.
+  const storage::ListingCacheGuard* get_cache_guard() const { return cache_guard_; }
 
   // Returns kInvalidArgument, naming `url`, once the limit is exceeded, and kCancelled after a stop
   // request.
@@ -31,6 +37,7 @@ class ListingBudget {
 
  private:
   const std::stop_token stop_token_;
+  const storage::ListingCacheGuard* const cache_guard_;
   std::atomic<uint64_t> used_bytes_ = 0;
 };
 

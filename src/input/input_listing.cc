@@ -266,8 +266,13 @@ Result<InputListing> inspect_inputs(const proto::JobRequest& request,
                       request.input_urls_size(), request.record_size(),
                       static_cast<int>(terminator));
   }
-  storage::wait_for_listing_caches(request, context.stop_token);
-  RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request, context));
+  const storage::ListingCacheGuard cache_guard(
+      [&](const std::string& path) { return is_included(request.input_options(), path); },
+      context.stop_token);
+  RS_RETURN_IF_ERROR(convert_to_refusal(cache_guard.wait_for_urls(request)));
+  ListingContext guarded_context = context;
+  guarded_context.cache_guard = &cache_guard;
+  RS_ASSIGN_OR_RETURN(InputSelection selection, select_inputs(request, guarded_context));
   storage::wait_for_version_resolution(selection.files);
   InputListing listing{.notices = std::move(selection.notices),
                        .provenance = std::move(selection.provenance),

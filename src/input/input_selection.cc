@@ -123,7 +123,7 @@ Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
   }
   const absl::flat_hash_set<std::string_view> prefix_urls(request.prefix_urls().begin(),
                                                           request.prefix_urls().end());
-  ListingBudget budget(context.stop_token);
+  ListingBudget budget(context.stop_token, context.cache_guard);
   std::vector<UrlExpansion> expansions(distinct_urls.size());
   RS_RETURN_IF_ERROR(
       run_in_parallel(expansions.size(), kListingConcurrency, [&](size_t index, size_t) -> Status {

@@ -10,6 +10,7 @@
 #include "output/sources.h"
 #include "proto/pinned_inputs.h"
 #include "sort/duplicate_files.h"
+#include "storage/listing_cache.h"
 
 namespace rangesort::input {
 
@@ -18,6 +19,7 @@ struct ListingContext {
   std::stop_token stop_token;
   // No file is read whose version has a digest in its packed_inputs, or is in its copies.
   const proto::JobRecord* job = &proto::JobRecord::default_instance();
+  const storage::ListingCacheGuard* cache_guard = nullptr;
 };
 
 struct FileMatch {

@@ -141,6 +141,8 @@ struct FailurePolicy {
   uint32_t max_losses_per_run = 16;
   // Tasks that fail on unavailable storage for this long fail the job. A store restarts sooner.
   Duration storage_outage_timeout = Minutes(15);
+  // A failure after this long without one starts another outage. An attempt gives up sooner.
+  Duration storage_outage_gap = Minutes(5);
 
   // Planning.
 

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 
+#include <cerrno>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -33,6 +34,12 @@ Status append_line(const std::string& file_path, const std::string& line) {
 // How a mount point became known, which decides how an operator can make it unknown.
 enum class Origin : uint8_t { kProcessStart, kUnsavedUse, kFile };
 
+struct KnownMount {
+  Origin origin;
+  // A container's volume is a mount point even while it shows the bare mount point of its host.
+  std::string root;
+};
+
 class KnownMounts {
  public:
   void set_file_path(std::string file_path) {
@@ -46,20 +53,17 @@ class KnownMounts {
     const MutexLock lock(&mutex_);
     RS_RETURN_IF_ERROR(update_table());
     const std::string mount_point = table_->find_mount_point(path);
-    // An operator may have deleted the file.
+    // An operator may have deleted the line.
     if (find_absent_mount(path, mount_point)) load_file();
     if (const std::optional<std::string> absent = find_absent_mount(path, mount_point)) {
-      return make_path_error(
-          StatusCode::kUnavailable, path,
-          "path={}: mount_point={} is no longer mounted; mount it again, or if it was removed "
-          "permanently, {}",
-          path, *absent,
-          origins_.at(*absent) == Origin::kFile ? "delete its line from " + file_path_
-                                                : "restart this process");
+      return make_absence_error(path, *absent);
     }
-    const auto known = origins_.find(mount_point);
-    if (mount_point != "/" && (known == origins_.end() || known->second == Origin::kProcessStart)) {
-      origins_[mount_point] = try_save(mount_point) ? Origin::kFile : Origin::kUnsavedUse;
+    const auto known = mounts_.find(mount_point);
+    if (mount_point != "/" &&
+        (known == mounts_.end() || known->second.origin == Origin::kProcessStart)) {
+      const std::string& root = table_->mounts.at(mount_point).root;
+      mounts_[mount_point] = {try_save(mount_point, root) ? Origin::kFile : Origin::kUnsavedUse,
+                              root};
     }
     return {};
   }
@@ -68,32 +72,68 @@ class KnownMounts {
     const MutexLock lock(&mutex_);
     std::vector<std::string> names;
     if (!update_table().ok()) return names;  // check_mount reports the error.
-    for (const auto& [mount_point, origin] : origins_) {
-      if (get_parent_url(mount_point) == directory_path && !table_->types.contains(mount_point)) {
-        names.push_back(get_base_name(mount_point));
-      }
+    const size_t name_offset = join_url(directory_path, "").size();
+    for (const std::string& path : list_absent_below(directory_path)) {
+      names.push_back(path.substr(name_offset, path.find('/', name_offset) - name_offset));
     }
     return names;
   }
 
+  Status check_mounts_below(const std::string& path) {
+    const MutexLock lock(&mutex_);
+    if (!list_absent_below(path).empty()) load_file();
+    const std::vector<std::string> absent_paths = list_absent_below(path);
+    return absent_paths.empty() ? Status() : make_absence_error(path, absent_paths.front());
+  }
+
  private:
+  Status make_absence_error(const std::string& path, const std::string& mount_point) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return make_path_error(
+        StatusCode::kUnavailable, path,
+        "path={}: mount_point={} is no longer mounted; mount it again, or if it was removed "
+        "permanently, {}",
+        path, mount_point,
+        mounts_.at(mount_point).origin == Origin::kFile ? "delete its line from " + file_path_
+                                                        : "restart this process");
+  }
+
+  std::vector<std::string> list_absent_below(const std::string& directory_path) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    std::vector<std::string> paths;
+    const std::string prefix = join_url(directory_path, "");
+    for (auto entry = mounts_.upper_bound(prefix);
+         entry != mounts_.end() && entry->first.starts_with(prefix); ++entry) {
+      if (!table_->mounts.contains(entry->first)) paths.push_back(entry->first);
+    }
+    return paths;
+  }
+
   Status update_table() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     RS_ASSIGN_OR_RETURN(const std::shared_ptr<const MountTable> table, read_mount_table());
     // A standby uses the mounts of a job only after its takeover.
     if (table_ == nullptr) {
-      for (const auto& [path, type] : table->types) origins_.emplace(path, Origin::kProcessStart);
+      for (const auto& [path, mount] : table->mounts) {
+        mounts_.emplace(path, KnownMount{Origin::kProcessStart, mount.root});
+      }
     }
-    // A standby shares the file with a leader on its host.
-    if (std::exchange(table_, table) != table) load_file();
+    table_ = table;
     return {};
   }
 
-  // Returns a known mount point that encloses `path` more closely than `mount_point`.
+  // Returns a known mount point that encloses `path` more closely than `mount_point`, or that one
+  // if it showed another directory when it was used.
   std::optional<std::string> find_absent_mount(std::string_view path,
-                                               std::string_view mount_point) const
+                                               const std::string& mount_point) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     for (; path.starts_with('/') && path != mount_point; path = path.substr(0, path.rfind('/'))) {
-      if (origins_.contains(path)) return std::string(path);
+      if (mounts_.contains(path)) return std::string(path);
+    }
+    const auto known = mounts_.find(mount_point);
+    if (mount_point != "/" && known != mounts_.end() &&
+        known->second.origin != Origin::kProcessStart &&
+        known->second.root != table_->mounts.at(mount_point).root) {
+      return mount_point;
     }
     return std::nullopt;
   }
@@ -101,20 +141,29 @@ class KnownMounts {
   void load_file() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (file_path_.empty()) return;
     const Result<std::string> text = read_text_file(file_path_);
-    std::error_code error;
-    // Only an absent file forgets the mounts, and an unreadable one does not.
-    if (!text.ok() && (std::filesystem::exists(file_path_, error) || error)) return;
-    std::erase_if(origins_, [](const auto& entry) { return entry.second == Origin::kFile; });
-    const std::string lines = text.value_or("");
-    for (const absl::string_view line : absl::StrSplit(lines, absl::ByAnyChar("\r\n"))) {
+    // The file's own mount may be absent, so only a readable file makes a mount unknown.
+    if (!text.ok()) {
+      for (auto& [path, mount] : mounts_) {
+        if (mount.origin == Origin::kFile) mount.origin = Origin::kUnsavedUse;
+      }
+      return;
+    }
+    std::erase_if(mounts_, [](const auto& entry) { return entry.second.origin == Origin::kFile; });
+    for (const std::string& line : split_nonblank_lines(*text)) {
+      const std::pair<std::string, std::string> fields = absl::StrSplit(line, '\t');
       std::string path;
-      if (absl::CUnescape(line, &path) && path.starts_with('/')) origins_[path] = Origin::kFile;
+      if (absl::CUnescape(fields.first, &path) && path.starts_with('/')) {
+        mounts_[path] = {Origin::kFile, fields.second};
+      }
     }
   }
 
-  bool try_save(const std::string& mount_point) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+  bool try_save(const std::string& mount_point, const std::string& root)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (file_path_.empty()) return false;
-    const Status status = append_line(file_path_, absl::Utf8SafeCEscape(mount_point) + '\n');
+    // An editor may have left the last line without its end.
+    const Status status = append_line(
+        file_path_, fmt::format("\n{}\t{}\n", absl::Utf8SafeCEscape(mount_point), root));
     if (!status.ok()) {
       log_warning("a restart will forget mount_point={}; set {} to a writable path: {}",
                   mount_point, kKnownMountsVariable, get_message(status));
@@ -125,7 +174,8 @@ class KnownMounts {
   Mutex mutex_;
   std::string file_path_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const MountTable> table_ ABSL_GUARDED_BY(mutex_);
-  std::map<std::string, Origin, std::less<>> origins_ ABSL_GUARDED_BY(mutex_);  // By mount point.
+  std::map<std::string, KnownMount, std::less<>> mounts_
+      ABSL_GUARDED_BY(mutex_);  // By mount point.
 };
 
 KnownMounts& get_known_mounts() {
@@ -142,7 +192,11 @@ void persist_known_mounts(std::string file_path) {
 Status check_mount(const std::string& path) { return get_known_mounts().check_mount(path); }
 
 Status explain_by_absent_mount(const std::string& path, Status error) {
-  Status status = check_mount(normalize_url(path).value_or(path));
+  const std::string real_path = normalize_url(path).value_or(path);
+  Status status = check_mount(real_path);
+  if (status.ok() && has_error_number(error, ENOENT)) {
+    status = get_known_mounts().check_mounts_below(real_path);
+  }
   return status.ok() ? std::move(error) : std::move(status);
 }
 

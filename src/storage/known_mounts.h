@@ -14,7 +14,7 @@ namespace rangesort::storage {
 inline constexpr char kKnownMountsVariable[] = "RANGESORT_KNOWN_MOUNTS_FILE";
 
 // From now on keeps the used mount points in the local file `file_path` too, one on each line, so
-// that they outlive this process. Deleting the file or a line forgets them.
+// that they outlive this process. Deleting a line forgets its mount.
 void persist_known_mounts(std::string file_path);
 
 // Returns kUnavailable if `path` is on a known mount that is absent. Otherwise remembers its mount.
@@ -24,7 +24,8 @@ Status check_mount(const std::string& path);
 // Returns `error` unless an absent mount explains it.
 Status explain_by_absent_mount(const std::string& path, Status error);
 
-// Returns the names in a directory at which a known mount is absent. An automounter removes them.
+// Returns the names in a directory at or below which a known mount is absent. An automounter
+// removes them.
 std::vector<std::string> list_absent_mount_names(const std::string& directory_path);
 
 }  // namespace rangesort::storage

@@ -1,19 +1,21 @@
 #include "storage/mount_table.h"
 
-#include <mntent.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
-#include <climits>
 #include <cstdio>
+#include <vector>
 
 #include "base/mutex.h"
 
 namespace rangesort::storage {
 namespace {
 
-constexpr char kTablePath[] = "/proc/self/mounts";
+constexpr char kTablePath[] = "/proc/self/mountinfo";
 
 // The kernel reports each change once for each open file.
 bool has_changed(FILE* file) {
@@ -21,13 +23,25 @@ bool has_changed(FILE* file) {
   return ::poll(&request, 1, 0) != 0;
 }
 
+// See proc_pid_mountinfo(5). Paths have octal escapes.
 MountTable parse_table(FILE* file) {
-  MountTable table;
+  constexpr size_t kRootIndex = 3;
+  constexpr size_t kMountPointIndex = 4;
+  std::string text;
   std::rewind(file);
-  mntent entry{};
-  std::array<char, size_t{4} * PATH_MAX> line{};
-  while (::getmntent_r(file, &entry, line.data(), line.size()) != nullptr) {
-    if (std::string_view(entry.mnt_type) != "autofs") table.types[entry.mnt_dir] = entry.mnt_type;
+  std::array<char, 4096> buffer{};
+  while (const size_t size = std::fread(buffer.data(), 1, buffer.size(), file)) {
+    text.append(buffer.data(), size);
+  }
+  MountTable table;
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    const size_t type_index = std::ranges::find(fields, "-") - fields.begin() + 1;
+    std::string mount_point;
+    if (type_index > kMountPointIndex && type_index < fields.size() &&
+        fields[type_index] != "autofs" && absl::CUnescape(fields[kMountPointIndex], &mount_point)) {
+      table.mounts[mount_point] = {fields[type_index], fields[kRootIndex]};
+    }
   }
   return table;
 }
@@ -37,7 +51,7 @@ class MountTableCache {
   Result<std::shared_ptr<const MountTable>> read_table() {
     const MutexLock lock(&mutex_);
     if (file_ == nullptr) {
-      file_ = ::setmntent(kTablePath, "re");
+      file_ = std::fopen(kTablePath, "re");
       if (file_ == nullptr && errno == ENOENT) return table_;
       if (file_ == nullptr) return make_errno_error(errno, "open", kTablePath);
       table_ = std::make_shared<const MountTable>(parse_table(file_));
@@ -57,7 +71,7 @@ class MountTableCache {
 
 std::string MountTable::find_mount_point(std::string_view path) const {
   for (; path.starts_with('/'); path = path.substr(0, path.rfind('/'))) {
-    if (types.contains(path)) return std::string(path);
+    if (mounts.contains(path)) return std::string(path);
   }
   return "/";
 }

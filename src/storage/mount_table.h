@@ -11,12 +11,17 @@
 
 namespace rangesort::storage {
 
+struct Mount {
+  std::string type;
+  std::string root;  // The directory of the file system that is mounted: "/" unless it is bound.
+};
+
 struct MountTable {
   // Returns the innermost mount point that is the normalized `path` or an ancestor of it.
   std::string find_mount_point(std::string_view path) const;
 
-  // By mount point, the type of its topmost file system. Automount triggers are left out.
-  std::map<std::string, std::string, std::less<>> types;
+  // By mount point, the topmost mount. Automount triggers are left out.
+  std::map<std::string, Mount, std::less<>> mounts;
 };
 
 // Returns the current table, which is the same object until a mount changes, and then costs one

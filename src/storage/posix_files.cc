@@ -93,8 +93,8 @@ Result<std::vector<std::string>> read_directory(const std::string& path) {
   }
 }
 
-Status write_new_file(const std::string& path, std::string_view content) {
-  RS_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL));
+Status write_new_file(const std::string& path, std::string_view content, mode_t mode) {
+  RS_ASSIGN_OR_RETURN(FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_EXCL, mode));
   RS_RETURN_IF_ERROR(write_fully(file.get(), std::as_bytes(std::span(content)), 0, path));
   return close_written_file(std::move(file), /*make_durable=*/true, path);
 }

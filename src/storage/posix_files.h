@@ -33,7 +33,7 @@ Result<std::optional<FileInfo>> find_unchanged_file(const FileDescriptor& file,
 Result<std::vector<std::string>> read_directory(const std::string& path);
 
 // Creates `path`, which must not exist, and makes its content (not its name) durable.
-Status write_new_file(const std::string& path, std::string_view content);
+Status write_new_file(const std::string& path, std::string_view content, mode_t mode = 0666);
 
 // Calls link(2). On NFS, kAlreadyExists may be the effect of this call's own retransmission.
 Status link_file(const std::string& source_path, const std::string& target_path);

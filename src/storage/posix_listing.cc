@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "storage/io_error_classifier.h"
 #include "storage/known_mounts.h"
 #include "storage/posix_files.h"
 #include "storage/posix_storage.h"
@@ -28,7 +29,9 @@ constexpr size_t kMinEntriesPerThread = 64;
 // The attributes of this many entries take 2 MB, and amortize the start of the threads.
 constexpr size_t kEntriesPerBatch = 16384;
 
-bool is_hidden(std::string_view name) { return name.starts_with('.') || name.starts_with('_'); }
+bool is_hidden(std::string_view name) {
+  return name.starts_with('.') || name.starts_with('_') || name == "lost+found";
+}
 
 class DirectoryWalker {
  public:
@@ -77,8 +80,8 @@ Result<struct stat> read_attributes(const std::string& path) {
 }
 
 DirectoryEntry make_entry(std::string path, const Result<struct stat>& result) {
-  if (!result.ok()) {
-    Status error = explain_by_absent_mount(path, result.status());
+  if (Status status = classify_io_status({"lstat", path}, result.status()); !status.ok()) {
+    Status error = explain_by_absent_mount(path, std::move(status));
     return {.file = {.url = std::move(path)}, .error = std::move(error)};
   }
   const struct stat& attributes = *result;
@@ -132,7 +135,9 @@ Result<std::vector<DirectoryEntry>> read_directory_entries(
   for (int read_count = 0; read_count < kMaxDirectoryReadCount; ++read_count) {
     absl::flat_hash_set<std::string> visited_names;
     for (const DirectoryEntry& entry : entries) visited_names.insert(get_base_name(entry.file.url));
-    RS_ASSIGN_OR_RETURN(std::vector<std::string> names, read_directory(path));
+    Result<std::vector<std::string>> result = read_directory(path);
+    RS_RETURN_IF_ERROR(classify_io_status({"readdir", path}, result.status()));
+    std::vector<std::string> names = *std::move(result);
     RS_RETURN_IF_ERROR(check_mount(real_path));
     std::ranges::move(list_absent_mount_names(real_path), std::back_inserter(names));
     // The entries are then allocated in the order in which callers read them.

@@ -27,11 +27,6 @@ constexpr std::string_view kAssemblyPrefix = "publish-";
 constexpr size_t kMaxStagingStemBytes = 128;
 constexpr int kMaxDeletePassCount = 8;
 
-bool is_staging_directory(const std::string& path) {
-  const std::string name = get_base_name(path);
-  return name.starts_with('.') && name.find(kStagingInfix) != std::string::npos;
-}
-
 // Renames an assembly directory before its files are deleted, so that a paused publisher cannot
 // publish what is left of it, and the deletion cannot follow it into OUTPUT.
 Status discard_assembly(const std::string& path) {
@@ -120,9 +115,10 @@ Status create_directories(const std::string& path) {
   const mode_t mode = is_staging_directory(path) ? S_IRWXU : ACCESSPERMS;
   if (::mkdir(path.c_str(), mode) == 0) return sync_directory(parent_path);
   const int error_number = errno;
-  std::error_code ignored;
-  if (!std::filesystem::is_directory(path, ignored)) {
+  std::error_code error;
+  if (!std::filesystem::is_directory(path, error)) {
     if (error_number != EEXIST) return make_errno_error(error_number, "mkdir", path);
+    if (error && error.value() != ENOENT) return make_errno_error(error.value(), "stat", path);
     return make_storage_error(StatusCode::kInvalidArgument, path, "not a directory");
   }
   // Its creator may have crashed before syncing. That is possible only where we can write.
@@ -184,6 +180,11 @@ Result<bool> delete_tree(const std::string& path, const UrlPredicate& is_retaine
 }
 
 }  // namespace
+
+bool is_staging_directory(const std::string& path) {
+  const std::string name = get_base_name(path);
+  return name.starts_with('.') && name.find(kStagingInfix) != std::string::npos;
+}
 
 Status PosixStorage::prepare_directory(const std::string& directory_url) {
   RS_RETURN_IF_ERROR(create_directories(directory_url));

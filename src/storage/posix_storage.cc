@@ -170,7 +170,9 @@ Status PosixStorage::create_if_absent(const std::string& url, std::string_view c
   const std::string temporary_path = make_temporary_path(url);
   const absl::Cleanup delete_temporary_file = [&] { ::unlink(temporary_path.c_str()); };
   RS_RETURN_IF_ERROR(inject_fault("create.write", url));
-  RS_RETURN_IF_ERROR(write_new_file(temporary_path, content));
+  // A staged file keeps its mode in the output, and until then its directory protects it.
+  const mode_t mode = is_staging_directory(get_parent_url(url)) ? DEFFILEMODE : S_IRUSR | S_IWUSR;
+  RS_RETURN_IF_ERROR(write_new_file(temporary_path, content, mode));
   RS_RETURN_IF_ERROR(inject_fault("create.link", url));
   Status link_status = link_file(temporary_path, url);
   RS_RETURN_IF_ERROR(ignore_already_exists(link_status));

@@ -4,6 +4,8 @@
 
 namespace rangesort::storage {
 
+bool is_staging_directory(const std::string& path);
+
 // Storage in a local or shared POSIX file system that supports hard links.
 class PosixStorage : public OutputStorage {
  public:

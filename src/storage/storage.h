@@ -43,7 +43,7 @@ class Storage {
   // Returns all files below `directory_url`, recursively, in bytewise order of URL. An absent
   // directory gives an empty list. Follows symbolic links, except to an enclosing directory. A
   // broken link, an unreadable directory or a special file is an error, unless its name or that of
-  // a directory between starts with `.` or `_`.
+  // a directory between starts with `.` or `_`, or is lost+found.
   virtual Result<std::vector<FileInfo>> list_files(const std::string& directory_url) = 0;
 
   // Calls `visit_key` for each key that `query` selects, in the store's order, until it returns
@@ -73,7 +73,8 @@ class Storage {
       const std::string& url, std::optional<uint64_t> size_bytes, std::span<std::byte> buffer) = 0;
 
   // Atomically and durably creates `url` in an existing directory. Returns kAlreadyExists if it
-  // exists, which may be the effect of this call's own retry; it is then durable too.
+  // exists, which may be the effect of this call's own retry; it is then durable too. On POSIX only
+  // its owner can open it, unless it is staged for an output.
   virtual Status create_if_absent(const std::string& url, std::string_view content) = 0;
 
   // Durably creates a directory and its parents. Returns kInvalidArgument if a probe shows that

@@ -265,12 +265,74 @@ def test_mount_that_was_removed_permanently_can_be_left_out(cluster, remedy):
         job = job.replace(options=("--exclude", "a"))
     else:
         with open(match[1], "r+") as file:
-            lines = [line for line in file if line != f"{mount.path}\n"]
+            lines = [line for line in file if not line.startswith(f"{mount.path}\t")]
             file.seek(0)
             file.truncate()
             file.writelines(lines)
     cluster.run_job(job)
     check_output(job)
+
+
+def test_mount_stays_known_while_the_file_of_known_mounts_is_absent(cluster):
+    mount = Mount(cluster, "depots/a")
+    job = create_depot_job(cluster, mount)
+    cluster.start(1)
+    cluster.run_job(job)
+    (cluster.directory / ".local").rename(cluster.directory / "absent-home")
+    mount.detach()
+    client = start_submit(cluster, job.replace(output="second"))
+    wait_for_outage_or_exit(client)
+    assert ABSENT_MOUNT_MESSAGE in client.read_log()
+
+
+def test_absent_mount_is_noticed_after_the_removal_of_its_parent(cluster):
+    mount = Mount(cluster, "depots/a/export")
+    job = create_depot_job(cluster, mount, ("depots",))
+    cluster.start(1)
+    cluster.run_job(job)
+    mount.detach()
+    cluster.storage.delete_directory("depots/a")
+    client = start_submit(cluster, job.replace(output="second"))
+    wait_for_outage_or_exit(client)
+    assert ABSENT_MOUNT_MESSAGE in client.read_log()
+
+
+def test_resumed_sort_names_the_mount_that_it_waits_for(cluster):
+    mount = Mount(cluster, "depots/a")
+    job = create_depot_job(cluster, mount)
+    gate = cluster.create_gate()
+    process = cluster.start_process(
+        "sort", *job.get_options(), "--workers", 1, "--memory", "16MiB", "--scratch",
+        cluster.directory / "scratch", faults=gate.make_rule("map.start"))
+    wait_until(lambda: any("point=map.start" in path.read_text() for path
+                           in cluster.storage.root.glob(".rangesort-sort-*/logs/*")),
+               "a map starts")
+    process.terminate()
+    mount.detach()
+    process.start()
+    wait_for_outage_or_exit(process)
+    assert ABSENT_MOUNT_MESSAGE in process.read_log()
+    mount.attach()
+    assert process.wait_for_exit() == 0
+    check_output(job)
+
+
+def test_container_whose_volume_shows_a_bare_mount_point_waits(cluster):
+    mount = Mount(cluster, "mount")
+    coordinator = cluster.start_coordinator(prefix=(
+        *cluster.prefix, "unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$0" && exec "$@"',
+        mount.path))
+    job = create_job(cluster.storage, make_records(1000), output="mount/night")
+    job_id = cluster.submit_job(job)
+    mount.detach()
+    coordinator.restart()
+    cluster.start(1)
+    assert wait_for_outage(cluster, job_id)["state"] == "running"
+    assert mount.list_hidden_paths() == []
+    mount.attach()
+    coordinator.restart()
+    cluster.wait_for_job(job_id)
+    check_output(job.replace(storage=mount.volume, output="night"))
 
 
 @pytest.mark.parametrize("state_path", ["mount", "mount/state"])

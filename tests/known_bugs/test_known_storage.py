@@ -1,9 +1,18 @@
-"""The open parts of bugs in storage that breaks its own contract."""
+"""Open bugs with absent, caching or faulty storage, and with files that are removed."""
+
+import subprocess
 
 import pytest
 
+from support.checker import read_manifest
 from support.delayed_segment import replace_segment_by_delayed_put
+from support.fuse_mounts import mount_storage
+from support.gated_job import GatedJob
+from support.hosts import make_host_name_prefix
 from support.known_bug import expect_bug, mark_known_bug
+from support.namespace import Namespace
+from support.nightly import Nights
+from support.process import wait_until
 from support.records import create_job, make_records
 
 
@@ -14,3 +23,90 @@ def test_delayed_takeover_replaces_no_segment_of_the_leader(cluster, storage, mi
     _, log = replace_segment_by_delayed_put(cluster, minio_server, job, is_takeover=True)
     with expect_bug():
         assert "corrupt state log" not in log
+
+
+@mark_known_bug(49)
+def test_cache_beneath_another_mount_hides_no_file(cluster, storage):
+    job = create_job(storage, make_records(1000))
+    namespace = cluster.enter_context(Namespace("mount"))
+    mount_storage(cluster, namespace, ["dcache_timeout=3000"], "sshfs")
+    cluster.prefix = mount_storage(cluster, namespace)
+    cluster.start(1)
+    list_command = [*cluster.prefix, "ls", storage.get_url("input")]
+    names = subprocess.check_output(list_command)
+    storage.write_file("input/new.dat", make_records(500, seed=3).tobytes())
+    assert subprocess.check_output(list_command) == names
+    status = cluster.run_job(job, expected_status=None)
+    with expect_bug():
+        assert status.get("state") != "succeeded" or read_manifest(job)["record_count"] == 1500
+
+
+@mark_known_bug(169)
+def test_job_outlasts_one_host_that_cannot_write_the_output(cluster, storage):
+    gated = GatedJob(cluster)
+    gated.add_workers(1)
+    host = cluster.enter_context(Namespace("mount"))
+    gated.add_workers(4, prefix=make_host_name_prefix(host, "other-host"))
+    gated.run_to_gate()
+    host.run_command("mount", "--bind", "-o", "ro", storage.root, storage.root)
+    healthy_worker = cluster.workers[0]
+    healthy_worker.pause()  # Its slots stay taken, as by long reduces.
+    gated.gate.open()
+    assert "EROFS" in gated.wait_for_events("task_failed")[0]["message"]
+    wait_until(lambda: len(gated.list_events("task_failed")) > 60
+               or cluster.get_status(gated.job_id)["state"] == "failed", "the tasks are retried")
+    healthy_worker.resume()
+    status = cluster.wait_for_job(gated.job_id, expected_status=None)
+    with expect_bug():
+        assert status["state"] == "succeeded"
+
+
+def prepare_night_and_remove_file(cluster):
+    """Returns the Nights and the content of a file that 2027-03-01 was prepared with."""
+    cluster.start(1)
+    nights = Nights(cluster)
+    nights.deliver_file("2027-03-01", "a.dat")
+    content = nights.deliver_file("2027-03-01", "b.dat").tobytes()
+    job = nights.make_job("2027-03-01", "--prepare").replace(records=nights.deliveries[0])
+    cluster.run_job(job)
+    cluster.storage.delete_file("scans/2027-03-01/b.dat")
+    return nights, content
+
+
+@mark_known_bug(133)
+def test_night_is_complete_once_its_misfiled_file_is_sorted_in_its_own_night(cluster, storage):
+    nights, content = prepare_night_and_remove_file(cluster)
+    storage.write_file("scans/2027-02-28/b.dat", content)
+    for day in ("2027-02-28", "2027-03-01"):
+        nights.sort_day(day, expected_status=None)
+    nights.check_outputs()
+    with expect_bug():
+        assert nights.sort_day("2027-03-01", expected_status=None).returncode == 0
+
+
+@mark_known_bug(170)
+def test_night_is_complete_once_its_restored_file_is_sorted(cluster, storage):
+    nights, content = prepare_night_and_remove_file(cluster)
+    nights.sort_day("2027-03-01", expected_status=4)
+    storage.write_file("scans/2027-03-01/b.dat", content)
+    nights.sort_day("2027-03-01", expected_status=None)
+    nights.check_outputs()
+    with expect_bug():
+        assert nights.sort_day("2027-03-01", expected_status=None).returncode == 0
+
+
+@mark_known_bug(7)
+def test_coordinator_with_a_new_host_name_knows_its_mounts(cluster, storage):
+    host = cluster.enter_context(Namespace("mount"))
+    mount_point = storage.root / "mount"
+    host.mount_tmpfs(mount_point, 10_000_000)
+    cluster.state_url = mount_point / "state"
+    cluster.reserve_standby_address()
+    coordinator = cluster.start_coordinator(prefix=make_host_name_prefix(host, "first"))
+    coordinator.wait_for_log("became leader")
+    coordinator.kill()
+    host.run_command("umount", mount_point)
+    successor = cluster.start_coordinator(prefix=make_host_name_prefix(host, "second"))
+    successor.wait_for_log("became leader|no longer mounted")
+    with expect_bug():
+        assert list(mount_point.iterdir()) == []

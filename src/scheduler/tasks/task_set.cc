@@ -367,9 +367,11 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
   if (attempt.is_optional || needs_[task_index] != Need::kRequired) return false;
   if (is_input_at_fault) return true;
   if (failure.cause() == Failure::STORAGE_UNAVAILABLE) {
-    if (outage_message_.empty()) outage_start_time_ = context_.get_now();
+    const Instant now = context_.get_now();
+    const Duration gap = now - std::exchange(outage_failure_time_, now);
+    if (outage_message_.empty() || gap > kPolicy.storage_outage_gap) outage_start_time_ = now;
     outage_message_ = failure.message();
-    return context_.get_now() - outage_start_time_ > kPolicy.storage_outage_timeout;
+    return now - outage_start_time_ > kPolicy.storage_outage_timeout;
   }
   record_failure(attempt.worker_index, task_index);
   if (failure.cause() != Failure::SCRATCH_FULL && failure.cause() != Failure::SCRATCH_FAILED) {

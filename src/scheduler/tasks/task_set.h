@@ -158,6 +158,7 @@ class TaskSet {
   std::map<uint32_t, TaskFailures> failures_;
   std::string outage_message_;
   Instant outage_start_time_;
+  Instant outage_failure_time_;  // Of the last such failure.
 };
 
 }  // namespace rangesort::scheduler

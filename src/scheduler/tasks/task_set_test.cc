@@ -330,6 +330,21 @@ TEST(FailureTest, StorageOutageBlocksTheJobAndLaterFailsIt) {
   EXPECT_EQ(scenario.get_status().error().code(), "storage_unavailable");
 }
 
+TEST(FailureTest, TwoBriefOutagesWithoutAFinishedTaskBetweenFailNoJob) {
+  Scenario scenario(4);
+  set_all_workers(scenario, &ScenarioWorker::reduce_failure, Failure::STORAGE_UNAVAILABLE);
+  scenario.run_for(1min);
+  for (ScenarioWorker& worker : scenario.workers) {
+    worker.reduce_failure.reset();
+    worker.reduce_duration = 1h;
+  }
+  scenario.run_for(16min);
+  set_all_workers(scenario, &ScenarioWorker::reduce_failure, Failure::STORAGE_UNAVAILABLE);
+  scenario.run_for(1min);
+  EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("storage is unavailable"));
+  EXPECT_FALSE(scenario.get_status().has_error());
+}
+
 TEST(PlacementTest, WorkerRunsAsManyTasksAsItsArenaHolds) {
   Scenario scenario(4);
   scenario.workers[0].hello.set_max_task_count(8);

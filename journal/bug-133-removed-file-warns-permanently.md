@@ -1,0 +1,23 @@
+# Bug 133: removing a duplicate or moving a misfiled file leaves a correct night at status 4
+
+State: open
+
+Known issue: if a file that a failed or prepared job has read is removed on purpose or moved to its own night, every later command for that night exits with 4 and readers warn, although the outputs are right; check `removed_sources`, or sort the night again.
+
+Found by the model tester "operations" (find 8), on 2b3457f.
+
+## Symptom
+
+Every repeat exits with 4. The same input gives 0 if no command had read the file.
+
+## Cause
+
+`removed_sources` is fixed in the manifest and always gives an `input_warning`, which the nightly script turns into status 4.
+
+## Fix
+
+Not attempted, for lack of time. The warning also reports a file that was lost by mistake, so it needs an acknowledgement, or proof that another output holds the file.
+
+## Tests
+
+`test_night_is_complete_once_its_misfiled_file_is_sorted_in_its_own_night` is the expected failure.
