@@ -16,10 +16,12 @@ Publishing copied access rules only from an empty directory of the output's own 
 
 Without its own directory, `OUTPUT-late-N` gets the group, mode, ACLs and label of `OUTPUT`. That also covers late jobs that are submitted by hand. Creating the directory in the script was rejected: while it is empty, a read of the night's glob is refused.
 
+The model tester "proof" found that the first version refused every late job below a setgid parent whose group the user lacks, and failed it on a mount that maps owners. It had treated the first output like a prepared directory. The rules are now compared with those that the new directory has anyway, and only a difference is applied.
+
 ## Cost
 
-Five system calls for each submission and commit of a late output. A late job is refused if the coordinator's user cannot give it the first output's group, and that group affects access.
+Five system calls for each commit of a late output. A late job fails if the coordinator's user cannot give it the first output's group, and that group affects access.
 
 ## Tests
 
-`test_late_output_has_the_access_of_the_first_one` in `tests/integration/test_output_access.py`. Before the fix, its cases with a mode and an ACL failed, and the unrestricted one passed. The original script passes.
+`test_late_output_has_the_access_of_the_first_one` in `tests/integration/test_output_access.py`. Before the fix, its cases with a mode and an ACL failed, and the unrestricted one passed. The original script passes. `test_late_output_inherits_a_group_of_which_the_user_is_no_member` failed on the first version.

@@ -36,12 +36,21 @@ Status discard_assembly(const std::string& path) {
 }
 
 // Returns the rules of the empty OUTPUT that the output will replace. Without that directory,
-// OUTPUT-late-N has those of OUTPUT, whose records it completes. Otherwise there are none.
-Result<std::optional<AccessRules>> find_output_rules(const std::string& output_path) {
+// OUTPUT-late-N has those of OUTPUT, whose records it completes. Returns none if the rules that the
+// assembly has inherited are the right ones.
+Result<std::optional<AccessRules>> find_output_rules(const std::string& output_path,
+                                                     const std::string& assembly_path) {
   Result<AccessRules> rules = make_replacement_rules(output_path);
   const std::string first_path(get_first_output_url(output_path));
   if (absl::IsNotFound(rules.status()) && first_path != output_path && !first_path.ends_with('/')) {
-    rules = make_replacement_rules(first_path);
+    RS_ASSIGN_OR_RETURN(const AccessRules inherited, read_access_rules(assembly_path));
+    rules = read_access_rules(first_path);
+    if (rules.ok() && *rules == inherited) return std::optional<AccessRules>();
+    // A mount may choose the owner. A chmod clears the setgid bit unless the user has the group.
+    if (rules.ok() && (rules->owner != inherited.owner || rules->group != inherited.group ||
+                       (rules->mode & S_ISGID) != 0)) {
+      rules = make_replacement_rules(first_path);
+    }
   }
   if (absl::IsNotFound(rules.status())) return std::optional<AccessRules>();
   RS_RETURN_IF_ERROR(rules.status());
@@ -52,7 +61,8 @@ Result<std::optional<AccessRules>> find_output_rules(const std::string& output_p
 // Returns whether there are any.
 Result<bool> copy_directory_rules(const std::string& output_path,
                                   const std::string& assembly_path) {
-  RS_ASSIGN_OR_RETURN(std::optional<AccessRules> rules, find_output_rules(output_path));
+  RS_ASSIGN_OR_RETURN(std::optional<AccessRules> rules,
+                      find_output_rules(output_path, assembly_path));
   if (!rules) return false;
   rules->mode |= S_IRWXU;
   RS_RETURN_IF_ERROR(apply_access_rules(assembly_path, *rules).status());
@@ -208,7 +218,7 @@ std::string PosixStorage::get_published_path(const std::string& /*output_url*/,
 Status PosixStorage::check_output_unused(const std::string& output_url) {
   struct statx attributes {};
   if (::statx(AT_FDCWD, output_url.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &attributes) != 0) {
-    if (errno == ENOENT) return find_output_rules(output_url).status();
+    if (errno == ENOENT) return {};
     if (errno != ENOTDIR) return make_errno_error(errno, "stat", output_url);
     return make_storage_error(StatusCode::kInvalidArgument, output_url,
                               "a parent of the output is not a directory");

@@ -117,6 +117,20 @@ def test_group_is_kept_by_a_member_and_refused_by_another_user(cluster):
 
 
 @needs_root
+def test_late_output_inherits_a_group_of_which_the_user_is_no_member(cluster):
+    root = create_directory(cluster.storage.root / "sorted", mode=0o2750, owner=SERVICE_ID,
+                            group=BILLING_GROUP_ID)
+    use_service_user(cluster)
+    cluster.start(1)
+    nights, day = Nights(cluster), "2027-03-01"
+    for name in ("a.dat", "b.dat"):
+        nights.deliver_file(day, name)
+        nights.sort_day(day)
+    assert {path.stat().st_gid for path in root.glob("2027*/*")} == {BILLING_GROUP_ID}
+    assert get_rules(root / f"{day}-late-1") == get_rules(root / day)
+
+
+@needs_root
 def test_former_owner_keeps_access_through_the_acl(cluster):
     service_entry = (NAMED_USER, 7, SERVICE_ID)
     output = create_directory(cluster.storage.root / "output", owner=ANALYST_ID, group=SERVICE_ID,
