@@ -99,20 +99,26 @@ if [[ -z $day || $input_url != *"$day"* || $output_url =~ $LATE_OUTPUT_PATTERN ]
   window_days=0
 fi
 
-# Usage: shift_date DAY_OFFSET TEXT. Prints TEXT for the night that is DAY_OFFSET days later. In a
-# TEXT with the date, directories such as 2027, 2027-03, 2027/03/01 or year=2027/month=03 follow it.
+# Usage: shift_date DAY_OFFSET TEXT [unpadded]. Prints TEXT for the night that is DAY_OFFSET days
+# later. In a TEXT with the date, directories such as 2027, 2027-03, 2027/03/01 or year=2027/month=3
+# follow it. They get leading zeros unless TEXT lacks one, or the third argument is given.
 shift_date() {
   if (($1 == 0)) || [[ $2 != *"$day"* ]]; then
     printf '%s\n' "$2"
     return
   fi
-  local date start='(^|[/=])' separator='([-_.]?|/|/[a-z]+=)'
+  local date start='(^|[/=])' end='(/|$)' separator='([-_.]?|/|/[a-z]+=)'
   date=$(date --utc --iso-8601 --date "$day $1 days")
-  local year=${day:0:4} month=${day:5:2} new_year=${date:0:4} new_month=${date:5:2}
+  local year=${day:0:4} month=$((10#${day:5:2})) month_day=$((10#${day:8}))
+  local new_year=${date:0:4} new_month=${date:5:2} new_day=${date:8}
+  if [[ -n ${3-} ]] || { ((month < 10)) && [[ $2 =~ $start$year$separator$month$end ]]; } ||
+    { ((month_day < 10)) && [[ $2 =~ $start$year${separator}0?$month$separator$month_day$end ]]; }; then
+    new_month=${new_month#0} new_day=${new_day#0}
+  fi
   LC_ALL=C sed -E "
-    s#$start$year$separator$month$separator${day:8}/#\1$new_year\2$new_month\3${date:8}/#g
-    s#$start$year$separator$month/#\1$new_year\2$new_month/#g
-    s#$start$year/#\1$new_year/#g" <<<"${2//$day/$date}"
+    s#$start$year${separator}0?$month${separator}0?$month_day$end#\1$new_year\2$new_month\3$new_day\4#g
+    s#$start$year${separator}0?$month$end#\1$new_year\2$new_month\3#g
+    s#$start$year$end#\1$new_year\2#g" <<<"${2//$day/$date}"
 }
 
 # Messages about the files that an output lacks, which persist after a later output has sorted them.
@@ -189,6 +195,12 @@ report_problem() {
 declare -A first_urls
 for ((day_offset = -2 * window_days; day_offset <= 2 * window_days; ++day_offset)); do
   first_urls[$day_offset]=$(shift_date "$day_offset" "$output_url")
+  # A URL with 2027/10 does not show whether September is 09 or 9.
+  unpadded_url=$(shift_date "$day_offset" "$output_url" unpadded)
+  if [[ $unpadded_url != "${first_urls[$day_offset]}" ]] &&
+    { run_quietly ranges --json "$unpadded_url" || has_member code '"data_loss"'; }; then
+    first_urls[$day_offset]=$unpadded_url
+  fi
 done
 
 # Usage: get_output_url DAY_OFFSET LATE_INDEX. Index 0 is the night's first output.
@@ -501,18 +513,40 @@ verify_outputs() {
   done
 }
 
-# Usage: check_night DAY_OFFSET. A following night without an output is not due yet.
-check_night() {
-  local option path options=() new_index=${end_indexes[$1]}
+# Usage: has_files INPUT_OPTION
+has_files() {
+  run_dry_run "$1" "${late_options[@]}" || ! has_reason no_files
+}
+
+# Usage: select_inputs DAY_OFFSET. Sets `options` to the inputs of another night. One without the
+# date is tonight's. Of several, one may have been archived, or be newer than that night.
+select_inputs() {
+  local option unpadded_option path candidates=()
   for option in "${input_options[@]}"; do
-    # An input without the date is tonight's. A night without input has no list of it.
-    (($1 == 0)) || [[ $option == *"$day"* ]] || continue
+    [[ $option == *"$day"* ]] || continue
+    unpadded_option=$(shift_date "$1" "$option" unpadded)
     option=$(shift_date "$1" "$option")
     path=${option#--input-list=}
-    if (($1 == 0 || ${start_indexes[$1]} == 0)) || [[ $path == "$option" || -e ${path/#\~/$HOME} ]]; then
-      options+=("$option")
+    if [[ $path != "$option" ]]; then
+      # A night without input has no list of it.
+      ((${start_indexes[$1]} == 0)) || [[ -e ${path/#\~/$HOME} ]] || continue
+    elif [[ $unpadded_option != "$option" ]] && has_files "$unpadded_option"; then
+      option=$unpadded_option
     fi
+    candidates+=("$option")
   done
+  options=()
+  for option in "${candidates[@]}"; do
+    if ((${#candidates[@]} == 1)) || has_files "$option"; then options+=("$option"); fi
+  done
+  ((${#options[@]} > 0)) || options=("${candidates[0]}")
+}
+
+# Usage: check_night DAY_OFFSET. A following night without an output is not due yet.
+check_night() {
+  local option options=("${input_options[@]}") new_index=${end_indexes[$1]}
+  (($1 <= 0 || ${start_indexes[$1]} < ${end_indexes[$1]})) || return 0
+  (($1 == 0)) || select_inputs "$1"
   for option in "${late_options[@]}"; do options+=("$(shift_date "$1" "$option")"); done
   if (($1 != 0 && ${start_indexes[$1]} == 0)); then
     # Tonight's options may be meant for tonight alone, and that night may have had its own.

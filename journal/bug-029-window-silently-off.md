@@ -16,10 +16,12 @@ The script validated the date in local time, and took a failure for a URL withou
 
 The date is validated in UTC. In a URL with the date, directories that start with its year follow it too: `2027`, `2027-04`, `202704`, `2027/04/01` and `year=2027/month=04`. A lone `04` or a month's name does not, since it cannot be told from a constant name; the manual says so.
 
+The model tester "proof" found that the first version missed `month=3` and a URL that ends with `2027/03/10`. Leading zeros now follow tonight's URL. Where that does not show them, as in `2027/10`, the script takes the form without them if it exists.
+
 ## Cost
 
 A constant directory that is named like the night's year or month is taken for a dated one, so the window ends at that year's or month's boundary.
 
 ## Tests
 
-In `tests/integration/test_nightly_window.py`: `test_window_reaches_the_previous_night`. Before the fix, five of its six layouts held a file twice. The sixth has constant names that resemble dates. Both original scripts pass.
+In `tests/integration/test_nightly_window.py`: `test_window_reaches_the_previous_night`. Before the fix, five of its six layouts held a file twice. The sixth has constant names that resemble dates. Both original scripts pass. Five more layouts cover those finds.

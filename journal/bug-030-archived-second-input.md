@@ -14,12 +14,14 @@ The reason `no_files` meant that exactly one URL matched nothing, and the script
 
 ## Fix
 
-`no_files` now means that no URL matches a file, and a list of refusals keeps a reason that all of them have. A partly archived night gives exit status 4, like a partly emptied directory. Dropping the absent URL in the script was rejected: it may be a missing mount, and URLs also come from `--input-list`.
+`no_files` now means that no URL matches a file, and a list of refusals keeps a reason that all of them have. For another night, the script leaves out each `--input` that matches no file, and checks the rest. An absent URL inside an `--input-list` gives exit status 4.
+
+The first version gave 4 for every absent input. The model tester "proof" found that adding a depot then marked the three preceding nights.
 
 ## Cost
 
-A night's inputs must be archived together.
+With several inputs, one dry run for each input of each other night. The URLs of an input list must be archived together.
 
 ## Tests
 
-In `tests/integration/test_nightly_window.py`: `test_night_with_two_inputs_must_be_archived_whole` got exit status 0 before the fix. It ends with the ordinary case. The original script passes.
+In `tests/integration/test_nightly_window.py`: `test_late_file_is_sorted_although_another_input_is_archived_or_newer` and `test_listed_input_that_is_archived_hides_no_late_file`. Before the fix, both had exit status 0 with the late file in no output. The original script passes.

@@ -1,6 +1,8 @@
 # Bug 87: no alert fires for an omitted file or a refused night
 
-State: fixed
+State: partly fixed
+
+Known issue: A nightly command that never reaches the coordinator, as with a misspelled option or a missed timer, raises no alert if another job succeeds that day. The next three commands exit with status 4, so also monitor the exit status of `rangesort-nightly.service` or of the cron entry.
 
 Found by the model testers "operator" (find 6), "leads" (find 8) and "status" (find 1), on 2b3457f.
 
@@ -20,10 +22,12 @@ The leader keeps the last refusal of up to 20 outputs for a day, or until that o
 
 The refusals are not in the state log: a rejected request should not need a write, and the following nights report a missed night themselves (bug 2).
 
+The model tester "proof" showed what remains: the coordinator cannot record a command that the client refuses or that never runs, and the page shows an omitted file only with its job. A request that reports the script's result would cover the first, but not a wrong address or secret, and was not built.
+
 ## Cost
 
-A coordinator restart forgets the refusals. A command that fails before it reaches the coordinator is not recorded.
+A coordinator restart forgets the refusals.
 
 ## Tests
 
-In `tests/integration/test_nightly_monitoring.py`, `test_omitted_file_is_reported_although_a_newer_job_exists` and `test_refused_night_is_shown_until_its_command_is_accepted` found no series before the fix. `test_refusal_that_is_corrected_at_once_raises_no_alert` in `tests/integration/test_alerts.py` checks the rule. The first original script passes. The second requires exit status 0 from the night after the refused one, which is now 4 (bug 2); with that one expectation changed, it passes.
+In `tests/integration/test_nightly_monitoring.py`, `test_omitted_file_is_reported_although_a_newer_job_exists` and `test_refused_night_is_shown_until_its_command_is_accepted` found no series before the fix. `test_refusal_that_is_corrected_at_once_raises_no_alert` in `tests/integration/test_alerts.py` checks the rule. The first original script passes. The second requires exit status 0 from the night after the refused one, which is now 4 (bug 2); with that one expectation changed, it passes. `tests/known_bugs/test_known_nightly.py` has the expected failure.

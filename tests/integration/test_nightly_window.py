@@ -305,6 +305,11 @@ def test_night_runs_without_a_writable_home_directory(nights):
     ("2026/12/31/2026-12-31", "2027/01/01/2027-01-01", "UTC0"),
     ("2026/202612/2026-12-31", "2027/202701/2027-01-01", "UTC0"),
     ("year=2026/month=12/day=2026-12-31", "year=2027/month=01/day=2027-01-01", "UTC0"),
+    ("year=2027/month=3/day=9/2027-03-09", "year=2027/month=3/day=10/2027-03-10", "UTC0"),
+    ("2027/9/2027-09-30", "2027/10/2027-10-01", "UTC0"),
+    ("2027/09/2027-09-30", "2027/10/2027-10-01", "UTC0"),
+    ("2027/10/9/2027-10-09", "2027/10/10/2027-10-10", "UTC0"),
+    ("2027-03-09/2027/03/09", "2027-03-10/2027/03/10", "UTC0"),
     ("v2027/2027-01-15/04/2026-12-31", "v2027/2027-01-15/04/2027-01-01", "UTC0")])
 def test_window_reaches_the_previous_night(nights, previous_day, day, time_zone):
     sort_new_file(nights, previous_day, TZ=time_zone)
@@ -314,20 +319,37 @@ def test_window_reaches_the_previous_night(nights, previous_day, day, time_zone)
     nights.check_outputs()
 
 
-def test_night_with_two_inputs_must_be_archived_whole(nights):
-    def sort_day(day, **arguments):
-        return nights.sort_day(day, "--input", nights.storage.get_url(f"scans/partner/{day}"),
-                               **arguments)
+def test_late_file_is_sorted_although_another_input_is_archived_or_newer(nights):
+    def sort_day(day):
+        nights.sort_day(day, "--input", nights.storage.get_url(f"scans/partner/{day}"))
 
-    for day in DAYS[:2]:
+    sort_new_file(nights, DAYS[0])
+    for day in DAYS[1:3]:
         nights.deliver_file(day, "a.dat")
         nights.deliver_file(f"partner/{day}", "a.dat")
         sort_day(day)
-    nights.storage.delete_directory(f"scans/partner/{DAYS[0]}")
-    nights.deliver_file(DAYS[0], "late.dat")
-    assert f"partner/{DAYS[0]}: matches no file" in sort_day(DAYS[1], expected_status=4).stderr
-    nights.storage.delete_directory(f"scans/{DAYS[0]}")
-    sort_day(DAYS[1])
+    nights.storage.delete_directory(f"scans/partner/{DAYS[1]}")
+    for day in DAYS[:2]:
+        nights.deliver_file(day, "late.dat")
+    sort_day(DAYS[2])
+    nights.check_outputs()
+    nights.storage.delete_directory(f"scans/{DAYS[1]}")
+    sort_day(DAYS[2])
+
+
+def test_listed_input_that_is_archived_hides_no_late_file(cluster, nights):
+    def sort_day(day, **arguments):
+        (cluster.directory / f"{day}.txt").write_text("".join(
+            nights.storage.get_url(f"scans/{depot}/{day}\n") for depot in "ab"))
+        return nights.sort_day(day, "--input-list", cluster.directory / f"{day}.txt", **arguments)
+
+    for day in DAYS[:2]:
+        for directory in (day, f"a/{day}", f"b/{day}"):
+            nights.deliver_file(directory, "a.dat")
+        sort_day(day)
+    nights.storage.delete_directory(f"scans/a/{DAYS[0]}")
+    nights.deliver_file(f"b/{DAYS[0]}", "late.dat")
+    assert f"a/{DAYS[0]}: matches no file" in sort_day(DAYS[1], expected_status=4).stderr
 
 
 @pytest.mark.parametrize("damage", ["missing", "corrupt"])

@@ -1,5 +1,6 @@
 """Open bugs of the nightly script."""
 
+from support.http_api import HttpApi
 from support.known_bug import expect_bug, mark_known_bug
 from support.nightly import Nights
 
@@ -16,3 +17,14 @@ def test_damaged_input_list_does_not_prevent_the_next_night(cluster, storage):
     assert path in nights.sort_day("2027-03-02", expected_status=None).stderr
     with expect_bug():
         assert "2027-03-02" in nights.list_outputs()
+
+
+@mark_known_bug(87)
+def test_command_that_the_client_refuses_raises_an_alert(cluster):
+    api = HttpApi(cluster)
+    cluster.start(1)
+    nights = Nights(cluster)
+    nights.deliver_file("2027-03-01", "a.dat")
+    assert "--stabel" in nights.sort_day("2027-03-01", "--stabel", expected_status=2).stderr
+    with expect_bug():
+        assert api.get_metrics()["rangesort_refused_outputs"] == 1
