@@ -102,7 +102,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [4](bug-004-shards-of-changing-outputs.md) | Shards of a night's glob lose or repeat records when a late output appears | fixed |
 | [5](bug-005-resumed-sort-ignores-changes.md) | A resumed `sort` publishes a file that was deleted or replaced | fixed |
 | [6](bug-006-stale-manifest-counts-as-success.md) | An old leader's manifest, of other input, counts as the job's success | fixed |
-| [7](bug-007-output-beneath-mount-point.md) | After an unmount, the output is published beneath the mount point | fixed |
+| [7](bug-007-output-beneath-mount-point.md) | After an unmount, the output is published beneath the mount point | partly fixed |
 | [8](bug-008-absent-input-mount.md) | An absent input mount is taken for deleted files | fixed |
 | [9](bug-009-absent-state-mount.md) | A short absence of the state's mount loses jobs and corrupts the log | fixed |
 | [10](bug-010-restored-state-deletes-published-files.md) | A restored state deletes the ranges of a moved manifest on S3 | fixed |
@@ -136,6 +136,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [46](bug-046-python-thread-after-main.md) | Python threads read no record of a zstd output once the main thread has returned | fixed |
 | [47](bug-047-read-drops-brackets.md) | `read '[12]'` loses its brackets, and reads another output | fixed |
 | [48](bug-048-merge-and-read-order-ties.md) | One glob orders equal keys differently in a merge and in a read | fixed |
+| [49](bug-049-caching-mount-hides-input.md) | A caching mount hides a new file | partly fixed |
 | [53](bug-053-grown-copies.md) | A grown copy with a short or constant head, and a copy of a range file, are sorted twice | partly fixed |
 | [54](bug-054-partial-outage-omits-files.md) | `--max-bad-files` omits intact files during a partial outage | fixed |
 | [57](bug-057-store-ignores-condition.md) | A store that ignores `If-None-Match` lets a delayed PUT replace a segment or a manifest | partly fixed |
@@ -149,10 +150,12 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [66](bug-066-abort-without-descriptors.md) | A process aborts without a free file descriptor | open |
 | [67](bug-067-foreign-scratch-directory.md) | A worker adopts another user's directory | open |
 | [68](bug-068-late-output-access.md) | The late output of a restricted night is readable by every user | fixed |
+| [69](bug-069-state-readable-by-others.md) | Every local user can read sort keys in the state log | fixed |
 | [70](bug-070-quadratic-input-list.md) | --input-list with --exclude-sorted takes quadratic time | open |
 | [71](bug-071-commit-without-large-worker.md) | A commit waits for a large worker to compare a file | open |
 | [72](bug-072-worker-exceeds-memory.md) | A worker exceeds its memory limit | open |
 | [73](bug-073-duplicate-check-blocks-coordinator.md) | The duplicate check blocks the coordinator | open |
+| [74](bug-074-forked-python-child-hangs.md) | A forked Python child never exits | fixed |
 | [75](bug-075-drained-with-runs.md) | A worker is listed as drained while its disk holds records | open |
 | [76](bug-076-log-injection.md) | File names reach the logs unescaped | open |
 | [77](bug-077-stale-pid-file.md) | After a reboot, start_host.sh can exit 0 without workers | fixed |
@@ -165,8 +168,9 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [84](bug-084-last-listing-timeout.md) | A slow or stalled last listing leaves a permanent `input_warning` | fixed |
 | [85](bug-085-damaged-s3-night-blocks-next.md) | On S3, a damaged preceding night prevents tonight's job | fixed |
 | [86](bug-086-nightly-exit-statuses.md) | Wrong exit statuses for late jobs, an empty night and a night of copies | fixed |
-| [87](bug-087-missing-alerts.md) | No alert fires for an omitted file or a refused night | fixed |
+| [87](bug-087-missing-alerts.md) | No alert fires for an omitted file or a refused night | partly fixed |
 | [88](bug-088-s3-glob-fails-during-job.md) | On S3, a glob cannot read finished nights while a matching job is unfinished | fixed |
+| [89](bug-089-short-outage-fails-job.md) | A short outage fails a job in a listing, or after an earlier outage | fixed |
 | [90](bug-090-one-failed-scratch-directory.md) | One failed scratch disk of several fails the job | open |
 | [91](bug-091-damaged-run-with-full-peers.md) | One damaged run fails the job if the other workers are full | open |
 | [92](bug-092-failed-disk-on-large-worker.md) | A failed disk on the large worker fails a job that a smaller one could run | open |
@@ -188,11 +192,14 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [108](bug-108-unchanged-input-reported-changed.md) | Unchanged input is reported as changed | open |
 | [109](bug-109-s3-glob-lists-every-range.md) | On S3, a glob of over 64 outputs lists every range, and is refused for a year | fixed |
 | [110](bug-110-completed-upload-warns.md) | A completed upload warns for ever | fixed |
+| [111](bug-111-read-exits-2-after-records.md) | `read` exits 2 after it has written records | fixed |
 | [112](bug-112-python-follows-moved-link.md) | Python reports damage when a link to the output moves | fixed |
 | [113](bug-113-gateway-replies-misclassified.md) | A truncated reply counts as damage, and a gateway's 404 as absence | open |
 | [114](bug-114-output-directory-with-mapped-owner.md) | An empty output directory fails the commit on a mount that maps owners | open |
+| [115](bug-115-state-with-lost-and-found.md) | `lost+found` in `--state` stops the coordinator | fixed |
 | [116](bug-116-events-show-undurable-cancellation.md) | Events shows a cancellation that a restart takes back | open |
 | [117](bug-117-status-inaccuracies.md) | The status drops advice and warnings, misestimates, and misses lost workers | open |
+| [118](bug-118-needless-slow-verdicts.md) | Wrong or forgotten slow verdicts redo surviving runs | open |
 | [119](bug-119-restarted-reruns-and-missing-backups.md) | A brief reconnection restarts running reruns, and a slow stream gets no backup | partly fixed |
 | [120](bug-120-host-loss-at-scale.md) | The fix for excess reruns after a host loss is not shown on real processes | open |
 | [121](bug-121-small-waits-and-refusals.md) | Small needless waits and refusals | open |
@@ -207,6 +214,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [130](bug-130-expected-count-in-config.md) | `expect_records` in the configuration file blocks late files | fixed |
 | [131](bug-131-corrected-options-refuse-repeat.md) | With a corrected header or compression option, a repeat sorts no omitted file | fixed |
 | [132](bug-132-empty-file-refuses-repeat.md) | An empty file makes a night's repeat exit 2 once the next night exists | fixed |
+| [133](bug-133-removed-file-warns-permanently.md) | Removing a duplicate or moving a misfiled file leaves a correct night at status 4 | open |
 | [134](bug-134-restored-state-revives-cancelled-job.md) | A restored state publishes a job that was cancelled after the backup | open |
 | [135](bug-135-alerts-for-jobs-without-work.md) | Alerts stay on for jobs that have no work left | open |
 | [136](bug-136-restart-abandons-scratch-subdirectory.md) | A restarted worker abandons its runs on a shared --scratch | open |
@@ -216,7 +224,13 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [140](bug-140-http-without-secret-file.md) | --http listens beyond loopback without an explicit secret file | open |
 | [141](bug-141-reused-url-hides-omitted-file.md) | A merged read hides an omitted file if a later night reuses its URL | fixed |
 | [142](bug-142-verify-ignores-late-bad-file.md) | `verify --input` passes although a late truncated or unfinished file is in no output | fixed |
+| [143](bug-143-shards-of-resorted-night.md) | Shards of one URL mix two outputs if the night is sorted again | partly fixed |
 | [145](bug-145-config-exclusions-overridden.md) | The nightly script drops a configuration's `exclude_sorted` | fixed |
+| [146](bug-146-shard-divides-padded-parcel.md) | A shard divides a parcel whose id is padded with spaces and with NUL bytes | fixed |
+| [149](bug-149-glob-skips-underscore-output.md) | `read 'dir/*'` skips an output named `_x` without a message | fixed |
+| [150](bug-150-python-empty-ca-bundle.md) | With an empty `AWS_CA_BUNDLE`, Python accepts any certificate | fixed |
+| [151](bug-151-python-uses-proxy.md) | The Python reader uses `http_proxy` | fixed |
+| [152](bug-152-python-prints-session-token.md) | Python prints a session token that ends in CR, and raises unlisted exceptions | fixed |
 | [153](bug-153-python-ignores-rotated-credentials.md) | The Python reader does not reread a rotated credentials file | open |
 | [154](bug-154-python-short-outage.md) | An S3 outage of 20 s fails a Python read | open |
 | [155](bug-155-duckdb-buffers-table.md) | A slow DuckDB query holds the whole table in memory | open |
@@ -233,3 +247,5 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [166](bug-166-replaced-scratch-disk.md) | A running worker never uses a replaced scratch disk | open |
 | [167](bug-167-rename-not-probed.md) | Output storage without rename is not refused before the work | open |
 | [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | open |
+| [169](bug-169-one-host-without-output-mount.md) | One host that cannot write the output fails the job | open |
+| [170](bug-170-restored-file-keeps-status-4.md) | A prepared file that is removed and restored leaves status 4 | open |
