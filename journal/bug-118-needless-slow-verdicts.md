@@ -22,4 +22,6 @@ Not attempted yet.
 
 ## Tests
 
-`tests/known_bugs/test_known_repeated_work.py` is an expected failure. Any change of the scheduler gives its seeds other runs: all nine seeds of the report passed after one more storage call was added for each submission. Its present seeds fail the same check, but were not traced to one of the three causes.
+`KnownBugTest.BriefStopOfTheJobDoesNotHastenASlowVerdict` is an expected failure for the second cause: the verdict comes after 3.1 s instead of 5 s. It passes with `max_tick_gap` as the limit of the gap. The other two causes have no test.
+
+A first form ran nine seeds of the report. All of them passed once each submission made one more storage call, since that gives a seed another run. They do not show that anything is fixed.

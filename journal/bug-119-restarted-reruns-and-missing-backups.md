@@ -29,4 +29,5 @@ A rerun that has started can run for 0.8 s longer before it is aborted. No furth
 ## Tests
 
 1. `RunLossTest.BriefReconnectionOfASuspectHolderRestartsNoRerun`: 16 reruns for 10 runs before the fix. In 60 seeds of `starved-worker`, 15 to 17 maps rerun. That scenario's limit is the constant 16, which 4 of those seeds exceed.
-2. `tests/known_bugs/test_known_repeated_work.py` is an expected failure. Any change of the scheduler gives its seeds other runs, so they must then be chosen again.
+   The model tester "mounts" ran five patterns of starved workers on real processes, and saw no regression. Its cases did not show the bug on 2b3457f either.
+2. `KnownBugTest.OneSmallBackupAndATakeoverLeaveBudgetForATrial` is an expected failure. The case of many slow workers has no test.

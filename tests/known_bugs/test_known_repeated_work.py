@@ -1,33 +1,21 @@
-"""Open bugs that the simulator shows: surviving work that is redone, and slow work that is not."""
+"""Open bugs of the scheduler: surviving work that is redone, and slow work that is not."""
 
 import subprocess
+
+import pytest
 
 from support.cluster import BINARY
 from support.known_bug import expect_bug, mark_known_bug
 
-SIMULATOR = BINARY.parent / "tests/simulation/simulator"
 
-
-def list_failures(*arguments):
-    result = subprocess.run([SIMULATOR, *map(str, arguments)], capture_output=True, text=True)
-    failures = [line for line in (result.stdout + result.stderr).splitlines()
-                if line.startswith("FAILED")]
-    assert result.returncode == (1 if failures else 0), result.stderr
-    return failures
-
-
-@mark_known_bug(118)
-def test_moves_from_slow_holders_stay_within_the_budget():
-    seeds = (4601, 12049960, 15010692, 15021310, 16025567, 18030220, 20005361, 21037817, 91005796)
-    failures = [failure for seed in seeds for failure in list_failures("--seed", seed)]
-    assert [failure for failure in failures if ": I6: " not in failure] == []
+@pytest.mark.parametrize("name", [
+    pytest.param("BriefStopOfTheJobDoesNotHastenASlowVerdict", marks=mark_known_bug(118)),
+    pytest.param("OneSmallBackupAndATakeoverLeaveBudgetForATrial", marks=mark_known_bug(119))])
+def test_disabled_unit_test_passes(name):
+    result = subprocess.run(
+        [BINARY.parent / "src/scheduler/scheduler_test", "--gtest_also_run_disabled_tests",
+         f"--gtest_filter=DISABLED_KnownBugTest.{name}"], capture_output=True, text=True)
+    assert "1 test from 1 test suite ran" in result.stdout
+    assert result.stdout.count(": Failure") == result.stdout.count("known bug"), result.stdout
     with expect_bug():
-        assert failures == []
-
-
-@mark_known_bug(119)
-def test_job_finishes_soon_although_a_stream_is_mapped_on_a_slow_worker():
-    failures = list_failures("--seed", 91020165)
-    assert [failure for failure in failures if ": I8: " not in failure] == []
-    with expect_bug():
-        assert failures == []
+        assert result.returncode == 0, result.stdout
