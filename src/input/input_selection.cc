@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "base/refusal_reason.h"
 #include "input/content_stream.h"
+#include "input/deleted_markers.h"
 #include "input/file_names.h"
 #include "input/input_errors.h"
 #include "input/named_ranges.h"
@@ -143,6 +144,7 @@ Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
     append_elements(std::move(expansion.outputs), selection.outputs);
     append_elements(std::move(expansion.directory_urls), selection.directory_urls);
     append_elements(std::move(expansion.possible_prefixes), selection.possible_prefixes);
+    append_elements(std::move(expansion.listed_prefixes), selection.listed_prefixes);
     append_elements(std::move(expansion.skipped_files), selection.skipped_files);
     append_elements(std::move(expansion.unfinished_output_urls), selection.unfinished_output_urls);
     selection.omissions.add_list(expansion.omissions);
@@ -212,11 +214,12 @@ void refuse_possible_prefixes(InputSelection& selection) {
       }
       continue;
     }
-    selection.omissions.add_refusal(object.url,
-                                    "this {}object may mark a prefix, whose objects MinIO then "
-                                    "does not list; delete it, or if nothing is below "
-                                    "it, skip it with --exclude or accept it with --include",
-                                    object.size_bytes == 0 ? "empty " : "");
+    selection.omissions.add_refusal(
+        object.url,
+        "this {}object may mark a prefix, whose objects MinIO then "
+        "does not list; delete it with all its versions, or if nothing is below it, skip it with "
+        "--exclude or accept it with --include",
+        object.size_bytes == 0 ? "empty " : "");
   }
 }
 
@@ -226,6 +229,7 @@ Result<InputSelection> select_files(const proto::JobRequest& request,
   RS_RETURN_IF_ERROR(expand_urls(request, selection, context));
   RS_RETURN_IF_ERROR(check_uncovered_directories(*context.job, selection.files));
   refuse_possible_prefixes(selection);
+  RS_RETURN_IF_ERROR(refuse_deleted_markers(request.input_options(), selection));
   RS_RETURN_IF_ERROR(identify_outputs(request.input_options(), selection));
   RS_RETURN_IF_ERROR(skip_headers(request.input_options(), selection, context));
   RS_RETURN_IF_ERROR(exclude_sorted_files(request, selection, context));

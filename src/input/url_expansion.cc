@@ -112,6 +112,7 @@ class UrlExpander {
     const bool selects_ranges =
         is_last ||
         (patterns.size() == 2 && matches_pattern(patterns[1], output::format_range_name(0, 1)));
+    record_prefix(directory_url, pattern);
     RS_ASSIGN_OR_RETURN(Entries entries, find_matches(directory_url, patterns));
     find_possible_prefixes(entries);
     for (Entry& entry : entries) {
@@ -207,6 +208,13 @@ class UrlExpander {
     return Selection::kOther;
   }
 
+  void record_prefix(const std::string& directory_url, const std::string& pattern) {
+    std::vector<ListedPrefix>& prefixes = expansion_.listed_prefixes;
+    const bool is_covered = !prefixes.empty() && prefixes.back().pattern.empty() &&
+                            storage::is_below_url(directory_url, prefixes.back().directory_url);
+    if (is_s3_url(directory_url) && !is_covered) prefixes.push_back({directory_url, pattern});
+  }
+
   // MinIO lists no key below the name of an object, so any object without such keys may hide some.
   void find_possible_prefixes(const Entries& entries) {
     if (entries.empty() || !is_s3_url(entries.front().file.url)) return;
@@ -297,6 +305,7 @@ class UrlExpander {
 
   Status add_directory(const std::string& url) {
     expansion_.directory_urls.push_back(url);
+    record_prefix(url, "");
     RS_ASSIGN_OR_RETURN(Entries entries, read_entries(url, {}));
     if (entries.empty()) RS_RETURN_IF_ERROR(check_link_target(url));
     if (const Entry* const entry = find_entry(entries, output::kManifestName);

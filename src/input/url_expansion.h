@@ -19,11 +19,18 @@ struct ListedOutput {
   bool is_whole = true;  // False if the input has only some of its range files.
 };
 
+// An S3 prefix that the walk has searched.
+struct ListedPrefix {
+  std::string directory_url;
+  std::string pattern;  // Selects among its names. If empty, all keys below it were listed.
+};
+
 struct UrlExpansion {
   std::vector<proto::InputFile> files;      // In input order.
   std::vector<ListedOutput> outputs;        // The directories read through their manifests.
   std::vector<std::string> directory_urls;  // Those whose entries are all input.
   std::vector<storage::FileInfo> possible_prefixes;  // Objects that are empty or have no extension.
+  std::vector<ListedPrefix> listed_prefixes;
   std::vector<proto::SkippedFile> skipped_files;
   // Names that may stand for records which `files` lacks, such as broken links.
   RefusalList omissions;

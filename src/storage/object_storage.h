@@ -22,6 +22,16 @@ class ObjectStorage : public OutputStorage {
   Status sync_output(const std::string& output_url) override;
   Status delete_staging(const std::string& staging_url, const UrlPredicate& is_retained) override;
 
+  // Returns whether the bucket of `url` is known to be a versioned one of MinIO, which lists no key
+  // below the name of a deleted object.
+  virtual Result<bool> has_hiding_versions(const std::string& /*url*/) { return false; }
+
+  // Returns the selected keys whose current version is a delete marker, or none if the credentials
+  // may not list versions.
+  virtual Result<std::vector<std::string>> list_deleted_keys(const KeyQuery& /*query*/) {
+    return std::vector<std::string>();
+  }
+
  protected:
   static bool is_staging_url(const std::string& url);
 

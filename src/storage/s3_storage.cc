@@ -60,11 +60,15 @@ Result<FileInfo> parse_file_info(const std::string& url, const std::string& size
   return file;
 }
 
+std::string decode_listed_key(const std::string& key, bool is_encoded) {
+  return is_encoded ? decode_form_value(key) : key;
+}
+
 Result<std::vector<FileInfo>> parse_listed_keys(const S3Response& page, const std::string& url) {
   const std::string bucket_url = fmt::format("{}{}/", kS3Scheme, get_s3_bucket(url));
   const bool is_encoded = page.get_field("EncodingType") == "url";
   const auto make_url = [&](const std::string& key) {
-    return bucket_url + (is_encoded ? decode_form_value(key) : key);
+    return bucket_url + decode_listed_key(key, is_encoded);
   };
   std::vector<FileInfo> keys;
   for (const pugi::xml_node entry : page.xml.document_element().children("Contents")) {
@@ -126,6 +130,50 @@ Status S3Storage::list_keys(const KeyQuery& query, const std::function<bool(File
     if (token.empty() || std::exchange(request.query["continuation-token"], token) == token) {
       return make_storage_error(StatusCode::kUnavailable, url,
                                 "the listing is truncated but has no new NextContinuationToken");
+    }
+  }
+}
+
+Result<bool> S3Storage::has_hiding_versions(const std::string& url) {
+  const Result<S3Response> response = client_->send_request({.http = {.method = "GET"},
+                                                             .url = url,
+                                                             .addresses_bucket = true,
+                                                             .query = {{"versioning", ""}}});
+  if (absl::IsUnavailable(response.status()) || absl::IsCancelled(response.status())) {
+    return response.status();
+  }
+  // The policy may deny the request, and other stores may lack it.
+  return response.ok() && response->http.get_header("server").starts_with("MinIO") &&
+         response->http.body.find("<Status>") != std::string::npos;
+}
+
+Result<std::vector<std::string>> S3Storage::list_deleted_keys(const KeyQuery& query) {
+  S3Request request{.http = {.method = "GET"},
+                    .url = query.url_prefix,
+                    .addresses_bucket = true,
+                    .query = {{"encoding-type", "url"},
+                              {"prefix", get_s3_key(query.url_prefix)},
+                              {"versions", ""}},
+                    .result_element = "ListVersionsResult"};
+  if (!query.is_recursive) request.query["delimiter"] = "/";
+  std::vector<std::string> urls;
+  while (true) {
+    const Result<S3Response> page = client_->send_request(request);
+    if (absl::IsPermissionDenied(page.status())) return urls;
+    RS_RETURN_IF_ERROR(page.status());
+    const bool is_encoded = page->get_field("EncodingType") == "url";
+    for (const pugi::xml_node marker : page->xml.document_element().children("DeleteMarker")) {
+      if (!marker.child("IsLatest").text().as_bool()) continue;
+      urls.push_back(fmt::format("{}{}/{}", kS3Scheme, get_s3_bucket(request.url),
+                                 decode_listed_key(marker.child_value("Key"), is_encoded)));
+    }
+    if (page->get_field("IsTruncated") == "false") return urls;
+    const QueryParameters previous_query = request.query;
+    request.query["key-marker"] = decode_listed_key(page->get_field("NextKeyMarker"), is_encoded);
+    request.query["version-id-marker"] = page->get_field("NextVersionIdMarker");
+    if (request.query == previous_query) {
+      return make_storage_error(StatusCode::kUnavailable, request.url,
+                                "the listing is truncated but has no new NextKeyMarker");
     }
   }
 }

@@ -16,6 +16,8 @@ class S3Storage final : public ObjectStorage {
 
   Result<std::vector<FileInfo>> list_files(const std::string& directory_url) override;
   Status list_keys(const KeyQuery& query, const std::function<bool(FileInfo)>& visit_key) override;
+  Result<bool> has_hiding_versions(const std::string& url) override;
+  Result<std::vector<std::string>> list_deleted_keys(const KeyQuery& query) override;
   Result<FileInfo> get_file_info(const std::string& url) override;
   Status read_range(const FileInfo& file, uint64_t offset, std::span<std::byte> buffer,
                     const FillCallback& on_filled) override;

@@ -1,0 +1,58 @@
+"""On a versioned MinIO bucket, a deleted object that hides a prefix is refused."""
+
+import concurrent.futures
+
+import pytest
+
+from support.inputs import InputTree
+
+pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+PAGE_KEY_COUNT = 1000
+
+
+@pytest.fixture
+def tree(cluster):
+    storage = cluster.storage
+    storage.client.put_bucket_versioning(Bucket=storage.bucket,
+                                         VersioningConfiguration={"Status": "Enabled"})
+    cluster.start(1)
+    return InputTree(cluster)
+
+
+def delete_versions(storage, path):
+    listing = storage.client.list_object_versions(Bucket=storage.bucket, Prefix=path)
+    for version in listing["Versions"] + listing["DeleteMarkers"]:
+        storage.client.delete_object(Bucket=storage.bucket, Key=version["Key"],
+                                     VersionId=version["VersionId"])
+
+
+@pytest.mark.parametrize("url", ["input", "input/*/*.dat"])
+def test_deleted_marker_is_refused_until_its_versions_are_deleted(tree, url):
+    paths = ["input/depot a/a.dat", "input/depot b/b.dat"]
+    tree.storage.write_file("input/depot b", b"")
+    tree.write_files(*paths)
+    tree.storage.delete_file("input/depot b")
+    tree.check_refusal([url], "input/depot b: this deleted object", "all its versions")
+    tree.sort([url], "excluded", paths[:1], ("--exclude", "depot b"))
+    delete_versions(tree.storage, "input/depot b")
+    tree.sort([url], "output", paths)
+
+
+def test_deleted_marker_is_found_on_a_later_page(tree):
+    tree.write_files("input/a.dat", "input/z/b.dat")
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        list(executor.map(lambda index: tree.storage.write_file(f"input/_log {index}", b""),
+                          range(PAGE_KEY_COUNT + 1)))
+    tree.storage.write_file("input/z", b"")
+    tree.storage.delete_file("input/z")
+    tree.check_refusal(["input"], "input/z: this deleted object")
+
+
+def test_other_deleted_objects_are_ignored(tree):
+    deleted_paths = ["input/b.dat", "input/b.dat.part", "input/upload.lock", "input/_tmp/x",
+                     "plain/scans-1"]
+    tree.write_files("input/a.dat", "plain/scans-0", *deleted_paths)
+    for path in deleted_paths:
+        tree.storage.delete_file(path)
+    tree.sort(["input"], "output", ["input/a.dat"])
+    tree.sort(["plain"], "plain-output", ["plain/scans-0"])
