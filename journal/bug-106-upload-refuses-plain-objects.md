@@ -1,8 +1,6 @@
 # Bug 106: on S3, an unfinished upload makes --prepare refuse objects without an extension
 
-State: open
-
-Known issue: On S3, one `*.part` upload makes `--prepare` refuse data objects that have no extension. Repeat it once the upload is complete, or pass `--exclude '*.part'`.
+State: fixed
 
 Found by the model tester "input" (find 15), on 2b3457f.
 
@@ -12,12 +10,16 @@ Each data object was refused because it "may mark a prefix".
 
 ## Cause
 
-`refuse_possible_prefixes` (`src/input/input_selection.cc`) counts the upload's suffix as the data's extension.
+`refuse_possible_prefixes` counted the upload's suffix as the data's extension.
 
 ## Fix
 
-Not attempted yet.
+Only files with the name of data count. An empty object with the name of an upload is left to the rule for uploads.
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_input.py`: `test_unfinished_upload_does_not_refuse_objects_without_an_extension`. It covers the whole find.
+In `tests/integration/test_input_patterns.py`: `test_unfinished_upload_does_not_refuse_objects_without_an_extension` got exit status 2 on 1.2. The original script passes.

@@ -1,0 +1,29 @@
+# Bug 51: on MinIO, an object hides a prefix
+
+State: partly fixed
+
+Known issue: MinIO does not list the objects below another object's name, so a job silently lacks `b.dat/a.dat` beside an object `b.dat`. Markers that are named unlike the data are refused, but not flags such as `*.done`, nor deleted objects with an extension or whose versions may not be listed. Never use an object's name as a prefix, or pass `--expect-records`.
+
+Known from the journal (K8). The model tester "input" found the versioned case (find 16), on 2b3457f.
+
+## Symptom
+
+With the objects `b.dat` and `b.dat/a.dat`, a job left out the second. On a versioned bucket, deleting the refused marker `depot-b`, as advised, gave exit status 0 without that depot.
+
+## Cause
+
+MinIO lists no key below the name of an object while any version or delete marker of it exists. The check saw only current objects that are named unlike the data.
+
+## Fix
+
+The advice now names all versions. On a versioned MinIO bucket, each searched prefix also gets a listing of versions, and a deleted object without an extension is refused if the data has one. Deleted names with an extension are not: uploads, lock files and withdrawn data would refuse ordinary input for good.
+
+No request reveals the keys directly below a current object. We tried both listings, of objects and of versions, with nine combinations of prefix and start key and three delimiters, on plain and versioned buckets, and a HEAD of `b/`. Only a prefix that already names a hidden subdirectory showed a key. So `b.dat` with and without hidden objects gives the same listings, and the only safe rule would refuse every object on MinIO.
+
+## Cost
+
+One GetBucketVersioning for each bucket in each listing of S3 directories or globs. On a versioned MinIO bucket, one more listing for each input directory, and for each directory that a glob passes. A large versioned input would show it.
+
+## Tests
+
+`tests/integration/test_input_deleted_markers.py`: the refusals got exit status 0 on 1.2. The script of the versioned case passes; that of current objects still fails, and is an expected failure in `tests/known_bugs/test_known_undetectable_input.py`.
