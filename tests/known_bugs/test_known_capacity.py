@@ -71,19 +71,6 @@ def damage_run(worker):
     path.write_bytes(content)
 
 
-@mark_known_bug(43)
-def test_resent_file_is_compared_on_a_worker_that_can_decode_it(cluster):
-    gated = GatedJob(cluster, "reduce.start", 1, create_large_window_job(cluster, 1, 300_000))
-    gated.add_workers(3, memory="32MiB")
-    gated.add_workers(1, memory="128MiB")
-    gated.submit()
-    gated.wait_for_status(lambda _: cluster.count_faults("reduce.start", "block"))
-    cluster.storage.write_file("input/0.dat.zst", cluster.storage.read_file("input/0.dat.zst"))
-    status = gated.run_to_success()
-    with expect_bug():
-        assert status["changed_files"] == []
-
-
 @mark_known_bug(61)
 def test_hung_scratch_disk_does_not_keep_a_map_from_the_healthy_worker(cluster):
     [faulty] = cluster.start(1, faults=cluster.create_gate().make_rule("scratch.write"))

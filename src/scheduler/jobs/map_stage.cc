@@ -130,11 +130,8 @@ uint64_t MapStage::get_run_bytes(uint32_t index) const {
 
 Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   const Task& task = task_states_[index];
-  const auto arena_failure = arena_failures_.find(index);
   const std::set<RunName>& held_names = runs_.get_runs_on(worker.index);
-  if (!has_memory_for_plan(worker, job_.job.plan()) ||
-      (arena_failure != arena_failures_.end() &&
-       worker.hello.arena_bytes() < arena_failure->second.required_arena_bytes()) ||
+  if (!has_memory_for_plan(worker, job_.job.plan()) || tasks_.lacks_arena(worker, index) ||
       (catalog_.get_entry(index).is_mapped &&
        std::ranges::all_of(task.missing_names,
                            [&](RunName name) { return held_names.contains(name); }))) {
@@ -182,7 +179,7 @@ void MapStage::handle_tick() {
 }
 
 void MapStage::check_arena_sizes() {
-  for (const auto& [index, failure] : arena_failures_) {
+  for (const auto& [index, failure] : tasks_.get_arena_failures()) {
     const auto is_large_enough = [&failure = failure](const Worker& worker) {
       return worker.is_connected() && worker.hello.arena_bytes() >= failure.required_arena_bytes();
     };
@@ -296,10 +293,7 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
   const uint32_t index = attempt.identity.index();
   const Worker& worker = job_.cluster.workers.get_worker(attempt.worker_index);
   const Failure::Cause cause = failure.cause();
-  if (cause == Failure::ARENA_TOO_SMALL) {
-    arena_failures_[index] = failure;
-    return false;
-  }
+  if (cause == Failure::ARENA_TOO_SMALL) return false;  // See check_arena_sizes.
   if (cause == Failure::INPUT_UNREADABLE) {
     // The first such attempt had no references, and one host's errors say nothing about the file.
     std::set<uint32_t>& host_indexes = task_states_[index].unreadable_host_indexes;

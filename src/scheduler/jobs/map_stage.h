@@ -97,7 +97,6 @@ class MapStage final : public Stage {
   std::shared_ptr<const proto::CoordinatorMessage> context_message_;
   std::map<uint64_t, uint32_t> indexes_by_task_hash_;
   InputFailures input_failures_;
-  InputFailures arena_failures_;  // The last ARENA_TOO_SMALL of each map.
   bool are_runs_required_ = true;
   std::set<uint32_t> delayed_indexes_;
   std::set<uint32_t> inherited_rerun_indexes_;

@@ -1,6 +1,7 @@
 #include "scheduler/jobs/version_comparison.h"
 
 #include "proto/input_file.h"
+#include "proto/job_error.h"
 #include "proto/persistent_state.h"
 #include "sort/extent_digester.h"
 
@@ -96,9 +97,15 @@ void VersionComparison::handle_success(const Attempt& attempt, const proto::Task
   tasks_.set_need(attempt.identity.index(), Need::kNone);
 }
 
-bool VersionComparison::handle_failure(const Attempt& attempt,
-                                       const proto::TaskFailure& /*failure*/, bool is_final) {
+bool VersionComparison::handle_failure(const Attempt& attempt, const proto::TaskFailure& failure,
+                                       bool is_final) {
   if (!is_final) return false;
+  // A lack of memory says nothing about the file, and the manifest would call it changed for ever.
+  if (failure.cause() == proto::TaskFailure::ARENA_TOO_SMALL) {
+    job_.error = proto::create_job_error(proto::ErrorCode::kPlanImpossible, failure.message(),
+                                         failure.path());
+    return false;
+  }
   const Comparison& comparison = comparisons_[attempt.identity.index()];
   changed_indexes_.insert(comparison.file_indexes.begin(), comparison.file_indexes.end());
   tasks_.set_need(attempt.identity.index(), Need::kNone);

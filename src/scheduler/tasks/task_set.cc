@@ -86,6 +86,19 @@ void TaskSet::update_queues(uint32_t task_index) {
   searched_capacity_version_.reset();
 }
 
+bool TaskSet::lacks_arena(const Worker& worker, uint32_t task_index) const {
+  const auto failure = arena_failures_.find(task_index);
+  return failure != arena_failures_.end() &&
+         worker.hello.arena_bytes() < failure->second.required_arena_bytes();
+}
+
+bool TaskSet::can_await_larger_worker(uint32_t task_index) const {
+  return cluster_.workers.has_recent_departure() ||
+         std::ranges::any_of(cluster_.workers.get_workers(), [&](const Worker& worker) {
+           return worker.is_connected() && !worker.draining && !lacks_arena(worker, task_index);
+         });
+}
+
 Rating TaskSet::rate_worker(const Worker& worker, uint32_t task_index) const {
   const Health& health = cluster_.health.get_health(worker.index);
   if (!health.is_responsive() || worker.draining || !slots_.fits_arena(worker) ||
@@ -103,6 +116,9 @@ Rating TaskSet::rate_worker(const Worker& worker, uint32_t task_index) const {
     const bool is_waiting =
         failures->second.awaits_departed_worker && cluster_.workers.has_recent_departure();
     rating = is_waiting ? Rating::kSuspended : Rating::kLastResort;
+  }
+  if (lacks_arena(worker, task_index)) {
+    rating = can_await_larger_worker(task_index) ? Rating::kSuspended : Rating::kLastResort;
   }
   return std::max(rating, policy_.rate_worker(worker, task_index));
 }
@@ -356,11 +372,15 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
   if (needs_[task_index] == Need::kRelocation) failed_relocations_.insert(task_index);
   update_queues(task_index);
   if (failure.cause() == Failure::ABORTED) return false;
+  if (failure.cause() == Failure::ARENA_TOO_SMALL) {
+    arena_failures_[task_index] = failure;
+    return !attempt.is_optional && needs_required_attempt(task_index) &&
+           !can_await_larger_worker(task_index);
+  }
   const bool has_succeeded =
       cluster_.health.get_history(attempt.worker_index, policy_.kind).has_succeeded;
-  const bool is_input_at_fault = failure.cause() == Failure::INPUT_CHANGED ||
-                                 failure.cause() == Failure::INPUT_MALFORMED ||
-                                 failure.cause() == Failure::ARENA_TOO_SMALL;
+  const bool is_input_at_fault =
+      failure.cause() == Failure::INPUT_CHANGED || failure.cause() == Failure::INPUT_MALFORMED;
   if (!is_input_at_fault) {
     cluster_.health.record_failure(attempt.worker_index, policy_.kind, failure);
   }
@@ -396,7 +416,7 @@ bool TaskSet::has_failed_on_all_workers(uint32_t task_index) const {
   return failures.count >= kPolicy.max_task_failures && !attempts_.contains(task_index) &&
          std::ranges::all_of(cluster_.workers.get_workers(), [&](const Worker& worker) {
            return !worker.is_connected() || worker.draining || !slots_.fits_arena(worker) ||
-                  failures.workers.contains(worker.index) ||
+                  lacks_arena(worker, task_index) || failures.workers.contains(worker.index) ||
                   cluster_.health.get_history(worker.index, policy_.kind)
                           .consecutive_failure_count >= kPolicy.max_consecutive_failures ||
                   policy_.rate_worker(worker, task_index) == Rating::kUnable;

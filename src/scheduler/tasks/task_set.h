@@ -107,6 +107,13 @@ class TaskSet {
   // Counts a failure found after an attempt succeeded.
   void record_failure(WorkerIndex worker_index, uint32_t task_index);
 
+  // The last ARENA_TOO_SMALL of each task. Such a task goes to a worker with the required arena. If
+  // there is none, and no worker has left recently, its next attempt is its final failure.
+  const std::map<uint32_t, proto::TaskFailure>& get_arena_failures() const {
+    return arena_failures_;
+  }
+  bool lacks_arena(const Worker& worker, uint32_t task_index) const;
+
   // Returns the message of the storage outage that tasks are failing on, if there is one.
   const std::string& get_outage_message() const { return outage_message_; }
 
@@ -133,6 +140,7 @@ class TaskSet {
   void assign_backups(const std::vector<const Worker*>& candidates);
   void abort_isolated_attempts();
   void abort_least_advanced_attempt(uint32_t task_index);
+  bool can_await_larger_worker(uint32_t task_index) const;
   bool has_failed_on_all_workers(uint32_t task_index) const;
 
   Context& context_;
@@ -156,6 +164,7 @@ class TaskSet {
   // Nothing can be assigned until a task is queued or Cluster::capacity_version changes.
   std::optional<uint64_t> searched_capacity_version_;
   std::map<uint32_t, TaskFailures> failures_;
+  std::map<uint32_t, proto::TaskFailure> arena_failures_;
   std::string outage_message_;
   Instant outage_start_time_;
   Instant outage_failure_time_;  // Of the last such failure.
