@@ -1,0 +1,65 @@
+"""The manual's downgrade procedure, against the cleanup rule of release 1.0."""
+
+import contextlib
+import json
+import re
+from pathlib import Path
+
+import boto3
+import botocore.exceptions
+import pytest
+
+from support.checker import check_output
+from support.credential_service import issue_credentials
+from support.gated_job import run_to_full_output
+from support.process import wait_until
+from support.records import create_job, make_records
+
+MANUAL_PATH = Path(__file__).parents[2] / "docs/installation.md"
+
+pytestmark = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+
+
+def create_client_with_manual_policy(minio_server, bucket):
+    section = MANUAL_PATH.read_text().partition("## Downgrading")[2]
+    statements = [json.loads(text.replace("BUCKET", bucket))
+                  for text in re.findall(r"```json(.*?)```", section, re.DOTALL)]
+    credentials = issue_credentials(minio_server, {"Version": "2012-10-17", "Statement": [
+        {"Effect": "Allow", "Action": ["s3:*"], "Resource": ["arn:aws:s3:::*"]}, *statements]})
+    return boto3.client(
+        "s3", endpoint_url=minio_server.environment["AWS_ENDPOINT_URL"], region_name="us-east-1",
+        aws_access_key_id=credentials["AccessKeyId"],
+        aws_secret_access_key=credentials["SecretAccessKey"],
+        aws_session_token=credentials["SessionToken"], config=boto3.session.Config(proxies={}))
+
+
+@pytest.mark.parametrize("faults", ["", "reduce.inline_checksums=eio"], ids=["logged", "staged"])
+def test_cleanup_of_release_1_0_deletes_no_published_file(cluster, storage, minio_server, faults):
+    job = create_job(storage, make_records(1000), "--ranges", 2)
+    cluster.start(1, faults=faults)
+    job_id = cluster.run_job(job)["job_id"]
+    for process in cluster.processes:
+        process.kill()
+    assert bool(cluster.count_faults("reduce.inline_checksums", "eio")) == bool(faults)
+    leftover_key = f"output/_data/{job_id}/part-00000-stale.dat"
+    storage.write_file(leftover_key, b"stale")
+
+    # Release 1.0 deletes each key below _data/JOB_ID except the ranges and the input list.
+    manifest = json.loads(storage.read_file("output/_manifest.json"))
+    retained_paths = [manifest["input_list"], *(entry["path"] for entry in manifest["ranges"])]
+    client = create_client_with_manual_policy(minio_server, storage.bucket)
+    for key in storage.list_files(f"output/_data/{job_id}"):
+        if key.removeprefix("output/") not in retained_paths:
+            with contextlib.suppress(botocore.exceptions.ClientError):
+                client.delete_object(Bucket=storage.bucket, Key=key)
+
+    assert leftover_key not in storage.list_files("output")
+    cluster.run_command("verify", storage.get_url("output"))
+    check_output(job)
+
+
+def test_cancellation_leaves_no_key_for_an_older_release(cluster, storage):
+    gated = run_to_full_output(cluster)
+    assert f"output/_data/{gated.job_id}/.unfinished" in storage.list_files("output")
+    cluster.run_client("cancel", gated.job_id)
+    wait_until(lambda: not storage.list_files("output"), "the unpublished files are deleted")
