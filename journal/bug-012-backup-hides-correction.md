@@ -20,7 +20,7 @@ The first fix compared names only with sources. But input order decides which of
 
 ## Cost
 
-A late check refuses a rotated log's reused name, and a depot's real file that replaces a copy sent by mistake. A new name or `--duplicate-files keep` sorts it. As before, `.gz` and `.zst` are no part of the name.
+A late check refuses a rotated log's reused name, and a depot's real file that replaces a copy sent by mistake. A new name or `--duplicate-files keep` sorts it. The model tester "proof" (find 5) reported the second as a regression. It stays, because such a file cannot be told from a correction that changed the head. As before, `.gz` and `.zst` are no part of the name.
 
 ## Tests
 

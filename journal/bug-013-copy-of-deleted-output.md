@@ -1,6 +1,8 @@
 # Bug 13: after month end, a copy that a night had skipped is sorted again
 
-State: fixed
+State: partly fixed
+
+Known issue: once a night is merged, deleted and archived, sorting a file for it under the URL of one of its earlier files passes for sorting it again, and the next nights then sort their skipped copies of its files. Give such a file a new name. Conversely, a copy stays refused after its holder's night was sorted again, if that night kept none of its file names, or if release 1.2 skipped the copy. Sort it with `--duplicate-files keep`.
 
 Found by the model tester "operator" (find 2), on 2b3457f.
 
@@ -18,8 +20,13 @@ An input list has `skipped_copies`: the digest and the holder of each file that 
 
 | The holder's night | The copy |
 |---|---|
-| Has an output, named or not | That output is excluded too. If it was sorted again without the file, the copy is sorted (bug 14). |
-| Has none | Refused under any name. No program can tell a merged output from a withdrawn one. |
+| Has an output that holds the file, named or not | That output is excluded too. |
+| Was sorted again without the file | Sorted (bug 14). |
+| Is in any other state | Refused under any name. No program can tell a merged output from a withdrawn one. |
+
+The first fix took any output of that night for a repeated sort. The model tester "proof" (find 3, on 7398888) showed that a late file of a merged night, or a first output that outlives its late one, then released the copy. A copy now records the job ID of the night's first output, and hashes of up to 8 source URLs of the night. Only another job's first output with one of those URLs counts as a repeated sort. Recording a checksum instead was tried: `test_nightly_weeks.py` refused it, for a night whose only file was corrected. A night that keeps no name looks exactly like a merged night with a late file, so that copy is refused, as is one of 1.2, which recorded no holder (find 5). Deciding these cases needs a record of the merge beside the deleted outputs, which was not attempted.
+
+The same tester (find 7) showed that each copy counted twice against the limit of the input list. It now counts once, plus its holder's URL and 64 bytes, which keeps the document within what readers accept. With short URLs, an input of nothing but such copies thus still reaches the limit at about three quarters of the files that 1.2 accepted.
 
 A late check that found only a copy published nothing, and so recorded nothing. It now publishes one empty output. Lists of 1.1 and 1.2 give only a URL, so a file there is refused unless an excluded output holds it.
 
@@ -38,3 +45,5 @@ An optional member of the input list, with one entry for each copy. A holder tha
 ## Tests
 
 Five tests of `test_skipped_copies.py` failed on 1.2, where the copy was sorted or left no record. Others cover the nearest ordinary cases. The tester's script passes.
+
+`test_late_file_of_a_merged_night_does_not_release_its_copies`, `test_copy_of_a_late_file_is_released_only_by_a_new_first_output` and `test_skipped_copy_counts_once_against_the_limit_of_the_input_list` failed after the first fix. The scripts of finds 3 and 7 pass. `tests/known_bugs/test_known_duplicates.py` has the reused name and the needless refusal.

@@ -20,8 +20,8 @@ The first version took any new file with a missing file's checksum for renamed. 
 
 ## Cost
 
-The commit's first check gets the digests, which takes one more pass over the maps' results in every job. The coordinator reads up to 4 GiB of files that were renamed on POSIX after the seal. Further ones are `late_files`, and a late job skips them.
+The commit's first check gets the digests, which takes one more pass over the maps' results in every job. The coordinator reads the files that were renamed on POSIX after the seal, which delays the commit. A limit of 4 GiB was removed: the model tester "proof" (find 6, on 7398888) showed that a larger file stayed in `late_files` for ever.
 
 ## Tests
 
-`test_file_with_the_inode_and_time_of_a_sealed_file_is_late_unless_it_is_equal` failed on 1.2 with empty `late_files`; its other case is a plain rename. The tester's script passes.
+`test_file_with_the_inode_and_time_of_a_sealed_file_is_late_unless_it_is_equal` failed on 1.2 with empty `late_files`; its other case is a plain rename. `RenamedFilesTest.RenamedFileOfOver4GiBIsNotLate` covers the limit. Both testers' scripts pass.

@@ -18,10 +18,12 @@ A source that still has its version can be read, so it is: first its head, and a
 
 If the original cannot be read, a file with its size and time is refused as before. If a night's source is neither found nor below the input URLs, that night's late job also refuses the files of its size, which covers `cp -r` and a deletion.
 
+The model tester "proof" found two faults of that fix on 7398888. A compressed copy was compared by its estimated size, and sorted again (find 10); it is now compared with sources of any size. A file was refused for its size although the source was readable and different (find 4); only an unreadable source counts now.
+
 ## Cost
 
-Only with sources of 1.0: each listing reads the heads of those that have a new file's size, and each copy and its original completely.
+Only with sources of 1.0: each listing reads the heads of those that have a new file's size, or of all if a new file is compressed, and each copy and its original completely.
 
 ## Tests
 
-`test_copied_input_of_release_1_0_is_compared_with_the_originals` failed on 1.2 with 150 records for 50, and `test_moved_input_of_release_1_0_with_other_times_is_refused` with exit status 0. Both also sort a distinct file of equal size. The tester's script passes.
+`test_copied_input_of_release_1_0_is_compared_with_the_originals` failed on 1.2 with 150 records for 50, and `test_moved_input_of_release_1_0_with_other_times_is_refused` with exit status 0. Both also sort a distinct file of equal size. `test_compressed_copy_of_a_source_of_release_1_0_is_skipped` and `test_new_file_with_the_size_of_a_readable_source_of_release_1_0_is_sorted` failed after the first fix. All three scripts pass.

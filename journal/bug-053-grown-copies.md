@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: a copy under another name is sorted beside its original if records were added at its start, if the original has one record, or if it is nearly all filler. Deliver only the new records, or keep the name so that a late check refuses the file.
+Known issue: a copy under another name is sorted beside its original if records were added at its start, if the original has one record, or if it is nearly all filler. So is a cut, grown or recompressed copy of a range of an output in `--exclude-sorted`. Deliver only the new records, or keep the name so that a late check refuses the file.
 
 Known from the journal, and found by the model tester "input" (find 21), on 2b3457f.
 
@@ -16,7 +16,7 @@ Range files were left out of the comparison. A head needs a majority of distinct
 
 ## Fix
 
-Range files are compared with the job's plain files.
+Range files are compared with the job's plain files. The model tester "proof" saw that `--exclude-sorted` still sorted such a copy. It now refuses a file that has the size of an excluded output's range and duplicates it.
 
 A digest also has the hashes of the records at indexes 16, 32 and so on up to 2,048. If a head is filler, two distinct ones of those identify the file. One would not do, since a header may end with a constant record. The input list has them only for such files, so sources of earlier releases lack them.
 
@@ -26,12 +26,13 @@ Reading the larger file's first bytes, to compare their checksum with the smalle
 
 - **One record.** No rule is right. `a.dat` with record `r` and `b.dat` with `r` and more are also an idle and a busy depot with one header record, which must be sorted.
 - **Growth at the start**, and other records that are shared only after the head. Not attempted. Hashes of the last records would cover growth at one end, but a late check would have to decompress every late file on the coordinator, and a digest would double. Any overlap needs a digest that grows with the file.
+- **A changed copy of an excluded output's range.** A manifest has no heads, so every late check would have to read the start of every range.
 - **Filler** of over 1,024 records, or a file that ends before the second of those indexes after its filler.
 
 ## Cost
 
-Up to eight more record hashes for each file, and 34 bytes in its map's result. A late check reads up to 2,049 records of a file that has a source's filler head. The optional `body_hashes` of the input list.
+Up to eight more record hashes for each file, and 34 bytes in its map's result. A late check reads up to 2,049 records of a file that has a source's filler head. It also reads the head of each excluded range that has a new file's size. The optional `body_hashes` of the input list.
 
 ## Tests
 
-`test_copy_of_a_range_file_is_a_duplicate` and `test_grown_copy_that_starts_with_filler_is_a_duplicate` failed on 1.2 with exit status 0. The second also sorts a distinct file with the same filler. `tests/known_bugs/test_known_duplicates.py` has the first two open cases. The script of the range copy passes. That of the grown copies passes for `constant_head`, and fails for its other two cases.
+`test_copy_of_a_range_file_is_a_duplicate` and `test_grown_copy_that_starts_with_filler_is_a_duplicate` failed on 1.2 with exit status 0. `test_copy_of_a_range_of_an_excluded_output_is_refused` failed after the first fix. The second test also sorts a distinct file with the same filler. `tests/known_bugs/test_known_duplicates.py` has the first two open cases. The script of the range copy passes. That of the grown copies passes for `constant_head`, and fails for its other two cases.

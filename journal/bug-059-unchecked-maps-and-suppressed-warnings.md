@@ -28,4 +28,4 @@ The origins' listing, for a merge with unknown sources too.
 
 ## Tests
 
-`InputSealTest.MapThatReadLessThanTheListedSizeFailsTheJob` and `OverlappingPartsWithTheListedTotalFailTheJob` failed without an error before the check in `visit_mapped_files`. `test_late_file_beside_unknown_sources_gives_a_warning` failed on 1.2 without a warning; it also covers a merge with no late file.
+`InputSealTest.MapThatReadLessThanTheListedSizeFailsTheJob` and `OverlappingPartsWithTheListedTotalFailTheJob` failed without an error before the check in `visit_mapped_files`. `test_late_file_beside_unknown_sources_gives_a_warning` failed on 1.2 without a warning; it also covers a merge with no late file. `tests/known_bugs/test_known_warnings.py` has the open case. Only the submit time orders two unrelated jobs, and an input list has no version of an omitted file to compare instead.

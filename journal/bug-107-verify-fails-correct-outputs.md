@@ -16,10 +16,12 @@ Skipped and omitted files were recognized by their old URLs. The verifier's list
 
 Duplicates are found by content (bug 19). An omitted file has no digest, so it is found by its path below the input URL at the same index. The listing has the output's URL.
 
+The model tester "proof" (find 8, on 7398888) showed two more refusals. That URL made the listing refuse an output that was archived below its input, so it is left out there. And every output of the job's `--exclude-sorted` had to exist. A missing one now gives a notice, and the input files that it held count as unsorted: nothing shows whether it was merged or withdrawn.
+
 ## Cost
 
 None beyond that of bug 19. An archive with another layout still needs its omitted files left out of `--input`.
 
 ## Tests
 
-Five cases of `test_verify_named_input.py` failed on 1.2 with exit status 1: archived input with a duplicate, with a duplicate of an inherited source, with an omitted file (directory and glob), and late outputs. The tester's script passes.
+Five cases of `test_verify_named_input.py` failed on 1.2 with exit status 1: archived input with a duplicate, with a duplicate of an inherited source, with an omitted file (directory and glob), and late outputs. `test_output_that_was_archived_below_its_input_is_verified` and `test_deleted_excluded_output_matters_only_for_the_files_that_it_held` failed after the first fix. Both testers' scripts pass.

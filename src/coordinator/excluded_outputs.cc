@@ -28,7 +28,7 @@ Status pin_excluded_outputs(proto::JobRequest& request) {
     if (absl::IsUnavailable(manifest.status())) return manifest.status();
     if (!manifest.ok()) continue;
     add_output(url, *manifest);
-    const auto outputs = input::find_late_outputs(url, request.input_options().duplicate_files());
+    const auto outputs = input::find_late_outputs(url, request);
     if (absl::IsUnavailable(outputs.status())) return outputs.status();
     if (!outputs.ok()) continue;
     for (const input::ListedOutput& output : *outputs) add_output(output.url, output.manifest);

@@ -2,15 +2,45 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+#include <filesystem>
+#include <map>
+
+#include "base/compressed_name.h"
 #include "base/late_output.h"
+#include "base/s3_url.h"
 #include "input/file_names.h"
 #include "input/input_selection.h"
+#include "sort/byte_hash.h"
 #include "storage/url.h"
 
 namespace rangesort::input {
+namespace {
+
+// A directory without a manifest is an unfinished output, unless a symbolic link has lost its
+// target.
+Status check_unfinished_output(const std::string& url, const proto::JobRequest& request) {
+  if (is_s3_url(url)) return {};
+  std::error_code error;
+  const std::string manifest_url = storage::join_url(url, output::kManifestName);
+  if (std::filesystem::is_symlink(manifest_url, error) &&
+      !std::filesystem::exists(manifest_url, error))
+    return make_error(StatusCode::kNotFound, "{} is a broken symbolic link", manifest_url);
+  if (std::filesystem::is_symlink(url, error) && std::filesystem::is_empty(url, error) &&
+      !std::filesystem::equivalent(url, request.output_url(), error))
+    return absl::NotFoundError("it is a symbolic link to an empty directory or mount point");
+  return {};
+}
+
+}  // namespace
+
+uint32_t hash_source_url(std::string_view url) {
+  return static_cast<uint32_t>(
+      sort::hash_bytes(std::as_bytes(std::span(remove_compression_extension(url)))));
+}
 
 Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
-                                                    proto::DuplicatePolicy policy) {
+                                                    const proto::JobRequest& request) {
   const std::string prefix = storage::get_base_name(output_url).append(kLateOutputInfix);
   const std::string parent_url = storage::get_parent_url(output_url);
   std::vector<ListedOutput> outputs;
@@ -21,25 +51,29 @@ Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_ur
       parent_url, {prefix, [&](const std::string& name) { return name.starts_with(prefix); },
                    /*is_shallow=*/true});
   if (absl::IsPermissionDenied(entries.status())) {
-    if (policy == proto::DUPLICATES_KEEP) return outputs;
+    if (request.input_options().duplicate_files() == proto::DUPLICATES_KEEP) return outputs;
     return make_error(StatusCode::kInvalidArgument,
                       "--exclude-sorted must list {}*, unless --duplicate-files is keep: {}",
                       storage::join_url(parent_url, prefix), get_message(entries.status()));
   }
   RS_RETURN_IF_ERROR(entries.status());
   for (const Entry& entry : *entries) {
-    if (entry.type == Entry::Type::kUnknown) {
-      if (absl::IsUnavailable(entry.error)) return entry.error;
-      return make_path_error(StatusCode::kInvalidArgument, entry.file.url,
-                             "--exclude-sorted {} covers output={}, which cannot be read; restore "
-                             "access to it, or remove it: {}",
-                             output_url, entry.file.url, get_message(entry.error));
+    Status error = entry.type == Entry::Type::kUnknown ? entry.error : Status();
+    if (entry.type == Entry::Type::kDirectory) {
+      Result<output::Manifest> manifest = output::read_manifest(entry.file.url);
+      if (absl::IsNotFound(manifest.status())) {
+        error = check_unfinished_output(entry.file.url, request);
+      } else {
+        RS_RETURN_IF_ERROR(manifest.status());
+        outputs.push_back({entry.file.url, *std::move(manifest)});
+      }
     }
-    if (entry.type != Entry::Type::kDirectory) continue;
-    Result<output::Manifest> manifest = output::read_manifest(entry.file.url);
-    if (absl::IsNotFound(manifest.status())) continue;
-    RS_RETURN_IF_ERROR(manifest.status());
-    outputs.push_back({entry.file.url, *std::move(manifest)});
+    if (absl::IsUnavailable(error)) return error;
+    if (error.ok()) continue;
+    return make_path_error(StatusCode::kInvalidArgument, entry.file.url,
+                           "--exclude-sorted {} covers output={}, which cannot be read; restore "
+                           "access to it, or remove it: {}",
+                           output_url, entry.file.url, get_message(error));
   }
   return outputs;
 }
@@ -81,6 +115,7 @@ class ExcludedOutputReader {
     RS_ASSIGN_OR_RETURN(std::vector<output::OutputSources> all_sources,
                         read_all_sources({&output, 1}, request_.record_size(), refusals_));
     const auto& sources = excluded_.outputs.emplace_back(std::move(all_sources.front()));
+    excluded_.listed_outputs.push_back(output);
     if (sources.unknown_urls.empty()) return {};
     refusals_.add_refusal(output.url,
                           "--exclude-sorted needs its source files, but some are unknown: it holds "
@@ -92,7 +127,7 @@ class ExcludedOutputReader {
   Status add_late_outputs(std::string_view url) {
     const std::string output_url(url);  // add_output invalidates `url`.
     RS_ASSIGN_OR_RETURN(const std::vector<ListedOutput> outputs,
-                        find_late_outputs(output_url, request_.input_options().duplicate_files()));
+                        find_late_outputs(output_url, request_));
     for (const ListedOutput& output : outputs) {
       if (urls_.contains(output.url)) continue;
       notices_.push_back(fmt::format("--exclude-sorted {} also covers its late files in output={}",
@@ -113,18 +148,36 @@ class ExcludedOutputReader {
       if (copy.output_url().empty() ||
           !(has_same_input || is_selected(request_, copy.file().url())) || is_held(copy))
         continue;
-      RS_ASSIGN_OR_RETURN(const bool has_holder, try_add_holder(copy.output_url()));
+      RS_RETURN_IF_ERROR(add_holder(copy.output_url()));
       // A night that was sorted again has only its first output.
-      RS_ASSIGN_OR_RETURN(const bool has_first_output,
-                          try_add_holder(std::string(get_first_output_url(copy.output_url()))));
-      if (!has_holder && !has_first_output) {
-        orphans.files.push_back(copy.file());
-      } else if (!is_held(copy)) {
+      RS_RETURN_IF_ERROR(add_holder(std::string(get_first_output_url(copy.output_url()))));
+      if (is_held(copy)) continue;
+      if (is_holder_sorted_again(copy)) {
         excluded_.released_copy_urls.insert(copy.file().url());
+      } else {
+        orphans.files.push_back(copy.file());
       }
     }
     if (!orphans.files.empty()) excluded_.orphaned_copies.push_back(std::move(orphans));
     return {};
+  }
+
+  // An output at the holder's URL proves nothing: after the night was merged and deleted, a late
+  // file gets that URL.
+  bool is_holder_sorted_again(const proto::SkippedCopy& copy) {
+    const std::string_view url = get_first_output_url(copy.output_url());
+    if (url == request_.output_url()) return true;
+    const auto output = std::ranges::find(excluded_.listed_outputs, url, &ListedOutput::url);
+    if (output == excluded_.listed_outputs.end() || output->manifest.job_id == copy.first_job_id())
+      return false;
+    const size_t index = output - excluded_.listed_outputs.begin();
+    absl::flat_hash_set<uint32_t>& hashes = source_url_hashes_[index];
+    if (hashes.empty()) {
+      for (const auto& source : excluded_.outputs[index].files)
+        hashes.insert(hash_source_url(source.url()));
+    }
+    return std::ranges::any_of(copy.source_url_hashes(),
+                               [&](uint32_t hash) { return hashes.contains(hash); });
   }
 
   bool is_held(const proto::SkippedCopy& copy) {
@@ -136,21 +189,19 @@ class ExcludedOutputReader {
     return copy.file().has_digest() && held_checksums_.contains(copy.file().digest().checksum());
   }
 
-  // Returns whether the output at `url` exists, or is the one that the request writes.
-  Result<bool> try_add_holder(const std::string& url) {
-    if (absent_urls_.contains(url)) return false;
-    if (urls_.contains(url)) return true;
+  // Ignores an absent output.
+  Status add_holder(const std::string& url) {
+    if (absent_urls_.contains(url) || urls_.contains(url)) return {};
     Result<output::Manifest> manifest = output::read_manifest(url);
     if (absl::IsNotFound(manifest.status())) {
       absent_urls_.insert(url);
-      return false;
+      return {};
     }
     RS_RETURN_IF_ERROR(manifest.status());
     notices_.push_back(fmt::format(
         "--exclude-sorted also covers output={}, for which a file of this input was skipped", url));
     RS_RETURN_IF_ERROR(add_output({url, *std::move(manifest)}));
-    RS_RETURN_IF_ERROR(add_late_outputs(url));
-    return true;
+    return add_late_outputs(url);
   }
 
   const proto::JobRequest& request_;
@@ -161,6 +212,7 @@ class ExcludedOutputReader {
   ExcludedOutputs excluded_;
   absl::flat_hash_set<uint64_t> held_checksums_;  // Of the first indexed_output_count_ outputs.
   size_t indexed_output_count_ = 0;
+  std::map<size_t, absl::flat_hash_set<uint32_t>> source_url_hashes_;  // By output index.
   RefusalList refusals_;
 };
 

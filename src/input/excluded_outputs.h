@@ -3,7 +3,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/status.h"
@@ -15,6 +17,7 @@ namespace rangesort::input {
 
 struct ExcludedOutputs {
   std::vector<output::OutputSources> outputs;
+  std::vector<ListedOutput> listed_outputs;  // One for each of `outputs`.
   // For each of `outputs`, with its URL: the files of the request's input that it skipped as copies
   // of a source of an output that no longer exists. They are in `files`.
   std::vector<output::OutputSources> orphaned_copies;
@@ -22,10 +25,13 @@ struct ExcludedOutputs {
   absl::flat_hash_set<std::string> released_copy_urls;
 };
 
+// Returns an element of SkippedCopy.source_url_hashes.
+uint32_t hash_source_url(std::string_view url);
+
 // Returns the finished outputs named OUTPUT-late-*. Without them, the advice to exclude OUTPUT
 // would put a late file into a second output.
 Result<std::vector<ListedOutput>> find_late_outputs(const std::string& output_url,
-                                                    proto::DuplicatePolicy policy);
+                                                    const proto::JobRequest& request);
 
 // Reads the outputs that `request` names, their late outputs, and those that hold a file which one
 // of them skipped in the same input. Adds a line to `notices` for each that was not named. Fails if

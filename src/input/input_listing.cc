@@ -191,11 +191,19 @@ Status check_list_size(const InputListing& listing) {
   for (const proto::SourceFile& file : listing.provenance.inherited_sources()) {
     RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
   }
+  absl::flat_hash_set<std::string_view> skipped_urls;
   for (const proto::SkippedFile& file : listing.provenance.skipped_files()) {
     RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
+    if (file.reason() == proto::SkippedFile::SORTED) skipped_urls.insert(file.url());
   }
+  // A document may have nearly twice the budget. An element of skipped_files uses under half of its
+  // share, which leaves room for a copy's URL and digest, but not for what describes its holder.
+  constexpr uint64_t kHolderBytes = 64;
   for (const proto::SkippedCopy& copy : listing.provenance.skipped_copies()) {
-    RS_RETURN_IF_ERROR(budget.add_entry(copy.file().url() + copy.output_url()));
+    const std::string& url = copy.file().url();
+    if (skipped_urls.erase(url) == 0) RS_RETURN_IF_ERROR(budget.add_entry(url));
+    if (copy.output_url().empty()) continue;
+    RS_RETURN_IF_ERROR(budget.add_bytes(url, copy.output_url().size() + kHolderBytes));
   }
   return absl::OkStatus();
 }

@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/file_version.h"
-#include "base/sizes.h"
 #include "input/file_digest.h"
 #include "proto/input_file.h"
 #include "proto/pinned_inputs.h"
@@ -12,9 +11,6 @@
 
 namespace rangesort::input {
 namespace {
-
-// Bounds the delay of a commit. Further renamed files count as late, and a late job skips them.
-constexpr uint64_t kMaxComparedBytes = 4 * kGiB;
 
 // A rename keeps these, but a new file may have them too.
 std::pair<uint64_t, std::string> get_identity(const proto::InputFile& file) {
@@ -37,9 +33,7 @@ Status remove_renamed_files(const proto::JobRecord& job,
   uint64_t compared_bytes = 0;
   const proto::PinnedInputs inputs(job);
   for (const proto::InputFile& file : inputs.get_files()) {
-    if (files_by_url.contains(file.url()) || !file.has_digest() ||
-        compared_bytes + file.size_bytes() > kMaxComparedBytes)
-      continue;
+    if (files_by_url.contains(file.url()) || !file.has_digest()) continue;
     const auto late = late_files.extract(get_identity(file));
     if (late.empty()) continue;
     proto::InputFile& candidate = candidates.emplace_back(file);

@@ -11,13 +11,18 @@
 #include "base/runtime.h"
 #include "input/excluded_outputs.h"
 #include "input/file_names.h"
+#include "input/range_copies.h"
 #include "input/source_matching.h"
 #include "proto/input_file.h"
+#include "storage/extents.h"
 
 namespace rangesort::input {
 namespace {
 
 using sort::Relation;
+
+// With the copy's own source, these take 64 bytes of an input list.
+constexpr size_t kMaxSiblingCount = 7;
 
 class SortedExclusion {
  public:
@@ -48,9 +53,14 @@ class SortedExclusion {
       selection_.sorted_urls.push_back(files.back().url());
       files.pop_back();
     }
-    check_missing_sources();
+    record_siblings(excluded.listed_outputs);
+    RS_RETURN_IF_ERROR(check_missing_sources());
     RS_RETURN_IF_ERROR(refuse_orphaned_copies(excluded.orphaned_copies, context));
     refuse_changed_copies(excluded.released_copy_urls);
+    if (!keeps_duplicates_) {
+      RS_RETURN_IF_ERROR(refuse_range_copies(excluded.listed_outputs, request_.record_size(),
+                                             selection_, context));
+    }
     selection_.provenance.set_has_new_copies(has_new_copies());
     std::erase_if(selection_.outputs, [&](const ListedOutput& output) {
       return held_output_urls_.contains(output.url);
@@ -168,9 +178,32 @@ class SortedExclusion {
     if (is_same_night(source.output_url)) return;
     proto::SkippedCopy& copy = *selection_.provenance.add_skipped_copies();
     copy.set_output_url(std::string(source.output_url));
+    copy.add_source_url_hashes(hash_source_url(source.file->url()));
     proto::SourceFile& content = *copy.mutable_file() = proto::make_source_file(file);
     content.set_size_bytes(source.file->size_bytes());
     if (source.file->has_digest()) *content.mutable_digest() = source.file->digest();
+  }
+
+  // A sibling is a source of the holder's night that this input lacks, so that it probably stays
+  // when misplaced files are removed from that night.
+  void record_siblings(std::span<const ListedOutput> outputs) {
+    absl::flat_hash_map<std::string_view, std::string_view> job_ids;  // By output URL.
+    // By the URL of the night's first output.
+    absl::flat_hash_map<std::string_view, std::vector<uint32_t>> url_hashes;
+    for (size_t index = 0; index < outputs.size(); ++index) {
+      job_ids[outputs[index].url] = outputs[index].manifest.job_id;
+      std::vector<uint32_t>& hashes = url_hashes[get_first_output_url(outputs[index].url)];
+      for (const proto::SourceFile& source : excluded_outputs_[index].files) {
+        if (hashes.size() == kMaxSiblingCount) break;
+        if (!found_contents_.contains(get_content_key(source)))
+          hashes.push_back(hash_source_url(source.url()));
+      }
+    }
+    for (proto::SkippedCopy& copy : *selection_.provenance.mutable_skipped_copies()) {
+      const std::string_view url = get_first_output_url(copy.output_url());
+      copy.set_first_job_id(std::string(job_ids[url]));
+      for (const uint32_t hash : url_hashes[url]) copy.add_source_url_hashes(hash);
+    }
   }
 
   // Returns whether this is a late job with a copy that no earlier output of its night records.
@@ -206,7 +239,8 @@ class SortedExclusion {
       selection_.refusals.add_refusal(
           file.url(),
           "may already be sorted: output={} skipped {} as a copy of a file in an output that is "
-          "now missing; if that output was merged, remove this file or add the merged output to "
+          "now missing or replaced; if that output was merged, remove this file or add the merged "
+          "output to "
           "--exclude-sorted; otherwise sort the whole input into a new output, or pass "
           "--duplicate-files keep",
           match.source.output_url,
@@ -244,7 +278,9 @@ class SortedExclusion {
 
   // Finds the sources that were rewritten under their names, or withdrawn. A copy of the earlier
   // content excuses no rewrite: a backup of a corrected file looks like a rotated log.
-  void check_missing_sources() {
+  Status check_missing_sources() {
+    absl::flat_hash_set<uint64_t> file_sizes;
+    for (const proto::InputFile& file : selection_.files) file_sizes.insert(file.size_bytes());
     // By size, the sources without a digest that a moved input may still have under other versions.
     absl::flat_hash_map<uint64_t, sort::Source> moved_sources;
     for (const output::OutputSources& output : excluded_outputs_) {
@@ -257,8 +293,14 @@ class SortedExclusion {
           continue;
         } else if (is_selected(request_, source.url())) {
           (*selection_.provenance.add_removed_sources() = source).clear_digest();
-        } else if (!source.has_digest() && is_same_night(output.output_url)) {
-          moved_sources[source.size_bytes()] = {&source, 0, output.output_url};
+        } else if (!source.has_digest() && is_same_night(output.output_url) &&
+                   file_sizes.contains(source.size_bytes()) &&
+                   !moved_sources.contains(source.size_bytes())) {
+          // match_files has compared the files with each source that is still readable.
+          const Status status = storage::check_readable(
+              storage::make_input_file({source.url(), source.size_bytes(), source.version()}));
+          RS_RETURN_IF_ERROR(keep_outage(status));
+          if (!status.ok()) moved_sources[source.size_bytes()] = {&source, 0, output.output_url};
         }
       }
     }
@@ -268,6 +310,7 @@ class SortedExclusion {
         continue;
       refuse_changed_file(file, entry->second, "may have");
     }
+    return {};
   }
 
   bool is_same_night(std::string_view output_url) const {

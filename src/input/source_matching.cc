@@ -198,17 +198,21 @@ class FileMatcher {
   // Compares the unmatched ones of these files with the sources without a digest that still have
   // their versions. Reads all of a source only if one of the files has its size and its head.
   Status match_reread_sources(std::span<const uint32_t> indexes) {
+    constexpr uint64_t kAnySize = 0;  // The size of a compressed file is an estimate.
     absl::flat_hash_map<uint64_t, absl::flat_hash_map<size_t, std::vector<uint32_t>>> by_size;
     for (const uint32_t index : indexes) {
       if (matches_[index].relation != Relation::kDifferent || file_heads_[index] == 0) continue;
-      const uint64_t size_bytes = files_.get_file(index).size_bytes();
-      if (sizes_without_digest_.contains(size_bytes))
+      const proto::InputFile& file = files_.get_file(index);
+      const uint64_t size_bytes = proto::is_compressed(file) ? kAnySize : file.size_bytes();
+      if (size_bytes == kAnySize || sizes_without_digest_.contains(size_bytes))
         by_size[size_bytes][file_heads_[index]].push_back(index);
     }
     std::vector<sort::Source> candidates;
     std::vector<proto::InputFile> files;
     for (const sort::Source& source : sources_) {
-      if (source.file->has_digest() || !by_size.contains(source.file->size_bytes())) continue;
+      if (source.file->has_digest() ||
+          !(by_size.contains(kAnySize) || by_size.contains(source.file->size_bytes())))
+        continue;
       candidates.push_back(source);
       files.push_back(make_input_file(*source.file));
     }
@@ -220,20 +224,30 @@ class FileMatcher {
     std::vector<uint32_t> copy_indexes;
     for (size_t index = 0; index < candidates.size(); ++index) {
       if (!heads[index].ok()) continue;
-      auto& by_head = by_size[candidates[index].file->size_bytes()];
-      const auto entry = by_head.find(hash_head(heads[index]->digest()));
-      if (entry == by_head.end()) continue;
+      bool has_copy = false;
+      for (const uint64_t size_bytes : {kAnySize, candidates[index].file->size_bytes()}) {
+        auto& by_head = by_size[size_bytes];
+        const auto entry = by_head.find(hash_head(heads[index]->digest()));
+        if (entry == by_head.end()) continue;
+        has_copy = true;
+        std::ranges::copy(std::exchange(entry->second, {}), std::back_inserter(copy_indexes));
+      }
+      if (!has_copy) continue;
       originals.push_back(candidates[index]);
       files.push_back(make_input_file(*candidates[index].file));
-      std::ranges::copy(std::exchange(entry->second, {}), std::back_inserter(copy_indexes));
     }
     for (const uint32_t index : copy_indexes) files.push_back(files_.get_file(index));
-    RS_ASSIGN_OR_RETURN(const auto contents,
+    RS_ASSIGN_OR_RETURN(auto contents,
                         digest_files(files, record_size_, get_max_copy_bytes(), stop_token_));
     std::vector<sort::Source> sources;
-    for (const Result<proto::SourceFile>& content : contents) {
-      RS_RETURN_IF_ERROR(content.status());
-      sources.push_back({&*content, sources.size() < originals.size() ? 0U : 1U});
+    for (Result<proto::SourceFile>& content : contents) {
+      const bool is_original = sources.size() < originals.size();
+      if (!content.ok()) {
+        if (is_original) return content.status();
+        matches_[copy_indexes[sources.size() - originals.size()]].error = content.status();
+        content = proto::SourceFile();
+      }
+      sources.push_back({&*content, is_original ? 0U : 1U});
     }
     const std::vector<sort::SourceMatch> matches = sort::match_sources(sources, record_size_);
     for (size_t index = 0; index < copy_indexes.size(); ++index) {

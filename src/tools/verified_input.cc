@@ -1,7 +1,9 @@
 #include "tools/verified_input.h"
 
 #include <algorithm>
+#include <iterator>
 #include <string>
+#include <utility>
 
 #include "input/file_names.h"
 #include "input/input_listing.h"
@@ -35,20 +37,42 @@ std::set<std::string> list_omitted_urls(const output::Manifest& manifest,
   return urls;
 }
 
+// Without an exclusion, more records are expected, so this cannot hide a missing one.
+void remove_deleted_outputs(proto::InputOptions& options, VerifyReport& report) {
+  for (const std::string& url : std::exchange(*options.mutable_excluded_output_urls(), {})) {
+    if (!absl::IsNotFound(output::read_manifest(url).status())) {
+      options.add_excluded_output_urls(url);
+      continue;
+    }
+    report.notices.push_back(fmt::format(
+        "output={} of the job's --exclude-sorted is missing; input files that it held count as "
+        "unsorted",
+        url));
+  }
+}
+
 }  // namespace
 
 Result<VerifiedInput> list_named_input(const VerifyOptions& options,
                                        const output::Manifest& manifest, VerifyReport& report) {
   proto::JobRequest request;
   request.mutable_input_urls()->Add(options.input_urls.begin(), options.input_urls.end());
-  request.set_output_url(options.output_url);  // A late output must not exclude its own files.
+  // A late output must not exclude its own files. One that was archived below its input is not
+  // where
+  // --exclude-sorted looks, and the listing would refuse it as a job's output.
+  const bool is_below_input = std::ranges::any_of(options.input_urls, [&](const std::string& url) {
+    return storage::is_below_url(options.output_url, url) ||
+           input::is_matched_by_glob(url, options.output_url);
+  });
+  if (!is_below_input) request.set_output_url(options.output_url);
   request.set_record_size(manifest.record_size);
   request.set_allow_empty(true);
   Result<output::InputList> list = output::read_input_list(options.output_url, manifest);
   RS_RETURN_IF_ERROR(keep_outage(list.status()));
   if (list.ok()) *request.mutable_input_options() = std::move(list->options);
+  remove_deleted_outputs(*request.mutable_input_options(), report);
   RS_ASSIGN_OR_RETURN(input::InputListing listing, input::list_inputs(request));
-  report.notices = std::move(listing.notices);
+  std::ranges::move(listing.notices, std::back_inserter(report.notices));
 
   const std::set<std::string> omitted_urls = list_omitted_urls(manifest, options.input_urls);
   for (const proto::BadFile& file : listing.provenance.bad_files()) {

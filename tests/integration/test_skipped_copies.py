@@ -128,3 +128,37 @@ def test_copy_that_release_1_2_skipped_is_refused_by_its_url(tree):
     merge_first_night(tree)
     check_late_refusal(tree, f"{tree.get_url(COPY_PATH)}: has changed since output=")
     sort_late_files(tree, [], tree.get_url("month"))
+
+
+def test_late_file_of_a_merged_night_does_not_release_its_copies(tree):
+    sort_second_night_with_copy(tree)
+    merge_first_night(tree)
+    tree.storage.delete_directory("in/1")
+    tree.write_files("in/1/late.dat")
+    tree.sort(["in/1"], "sorted/1", ["in/1/late.dat"], exclude_outputs(tree, "sorted/2"))
+    check_copy_refusal(tree)
+
+
+def test_copy_of_a_late_file_is_released_only_by_a_new_first_output(tree):
+    tree.write_files("in/1/late.dat")
+    tree.sort(["in/1"], "sorted/1-late-1", ["in/1/late.dat"], exclude_outputs(tree, "sorted/1"))
+    tree.move_file("in/1/late.dat", "in/2/copy.dat")
+    sort_second_night(tree)
+    tree.storage.delete_directory("sorted/1-late-1")
+    check_copy_refusal(tree, "in/2/copy.dat")
+
+    tree.storage.delete_directory("sorted/1")
+    tree.sort(["in/1"], "sorted/1", ["in/1/a.dat", "in/1/b.dat"], exclude_outputs(tree, "sorted/2"))
+    sort_late_files(tree, ["in/2/copy.dat"])
+
+
+def test_several_copies_are_sorted_once_their_holder_is_sorted_again_without_them(tree):
+    tree.write_files("in/1/c.dat")
+    tree.storage.delete_directory("sorted/1")
+    tree.sort(["in/1"], "sorted/1", ["in/1/a.dat", "in/1/b.dat", "in/1/c.dat"])
+    tree.move_file("in/1/a.dat", "in/2/moved-a.dat")
+    tree.move_file("in/1/b.dat", "in/2/moved-b.dat")
+    sort_second_night(tree)
+    tree.storage.delete_directory("sorted/1")
+    tree.sort(["in/1"], "sorted/1", ["in/1/c.dat"], exclude_outputs(tree, "sorted/2"))
+    sort_late_files(tree, ["in/2/moved-a.dat", "in/2/moved-b.dat"])

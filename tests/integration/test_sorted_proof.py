@@ -269,3 +269,76 @@ def test_grown_copy_that_starts_with_filler_is_a_duplicate(tree):
     with pytest.raises(ValueError, match="held twice"):
         rangesort.SortedOutput(*urls)
     rangesort.SortedOutput(tree.get_url("day"), tree.get_url("day-late-1"))
+
+
+@pytest.mark.parametrize("extension", ["gz", "zst"])
+def test_compressed_copy_of_a_source_of_release_1_0_is_skipped(tree, extension):
+    tree.write_files("in/a.dat", record_count=200)
+    convert_input_list_to_release_1_0(tree.sort(["in"], "day", ["in/a.dat"]))
+    tree.write_records(f"next/a.dat.{extension}", tree.records["in/a.dat"])
+    tree.write_files(f"next/b.dat.{extension}", record_count=200)
+    tree.sort(["next"], "next-day", [f"next/b.dat.{extension}"], exclude_output(tree, "day"))
+
+
+def test_new_file_with_the_size_of_a_readable_source_of_release_1_0_is_sorted(tree):
+    sort_with_release_1_0(tree)
+    tree.write_files("late/c.dat")
+    tree.sort(["late"], "day-late-1", ["late/c.dat"], exclude_output(tree, "day"))
+
+
+@pytest.mark.parametrize("link_path", ["day-late-1", "day-late-1/_manifest.json"])
+def test_late_output_whose_link_has_lost_its_target_is_refused(tree, link_path):
+    tree.write_files("in/a.dat")
+    tree.sort(["in"], "day", ["in/a.dat"])
+    tree.write_files("in/b.dat")
+    (tree.storage.root / "mount").mkdir()
+    tree.create_link(link_path, link_path.replace("day-late-1", "mount"))
+    options = exclude_output(tree, "day")
+    tree.check_refusal(["in"], f"output={tree.get_url('day-late-1')}, which cannot be read",
+                       options=options)
+
+    (tree.storage.root / link_path).unlink()
+    (tree.storage.root / "day-late-1").mkdir(exist_ok=True)
+    tree.sort(["in"], "day-late-2", ["in/b.dat"], options)
+
+
+def test_late_job_writes_through_a_link_to_an_empty_directory(tree):
+    tree.write_files("in/a.dat")
+    tree.sort(["in"], "day", ["in/a.dat"])
+    tree.write_files("in/b.dat")
+    (tree.storage.root / "target").mkdir()
+    tree.create_link("day-late-1", "target")
+    tree.submit(tree.create_job(["in"], "day-late-1", options=exclude_output(tree, "day")),
+                expected_status=0)
+    assert read_manifest(tree.create_job(["in"], "target"))["record_count"] == 50
+
+
+@pytest.mark.all_storages
+@pytest.mark.parametrize("compression", ["none", "zstd"])
+def test_copy_of_a_range_of_an_excluded_output_is_refused(tree, compression):
+    tree.write_files("in/a.dat", "in/b.dat", record_count=500)
+    day = tree.create_job(["in"], "day", options=["--ranges", 3, "--compression", compression])
+    tree.submit(day, expected_status=0)
+    entry = read_manifest(day)["ranges"][1]
+    copy_path = "in/copy.dat.zst" if compression == "zstd" else "in/copy.dat"
+    tree.storage.write_file(copy_path, tree.storage.read_file(f"day/{entry['path']}"))
+    tree.write_files("in/late.dat", record_count=entry["record_count"])
+    options = exclude_output(tree, "day")
+    tree.check_refusal(["in"], f"{tree.get_url(copy_path)}: has records of", entry["path"],
+                       options=options)
+
+    tree.storage.delete_file(copy_path)
+    tree.sort(["in"], "day-late-1", ["in/late.dat"], options)
+
+
+def test_skipped_copy_counts_once_against_the_limit_of_the_input_list(tree):
+    """The URLs of the copies take about 55% of the limit."""
+    tree.write_files("in/a.dat", record_count=1)
+    tree.sort(["in"], "day", ["in/a.dat"])
+    directory = tree.storage.root.joinpath("next", *["d" * 199] * 19)
+    directory.mkdir(parents=True)
+    for index in range(54_000):
+        os.link(tree.storage.root / "in/a.dat", directory / str(index))
+    tree.write_files("next/late.dat")
+    tree.submit(tree.create_job(["next"], options=[*exclude_output(tree, "day"), "--dry-run"]),
+                expected_status=0)

@@ -83,3 +83,19 @@ def test_late_output_is_verified_with_the_input_of_its_job(tree):
                   ["--exclude-sorted", tree.get_url("day")])
     for index in (1, 2):
         assert verify_output(tree, f"day-late-{index}", "in")["input_record_count"] == 50
+
+
+def test_output_that_was_archived_below_its_input_is_verified(tree):
+    tree.sort(["in"], "day", ["in/a.dat"])
+    (tree.storage.root / "day").rename(tree.storage.root / "in/_sorted")
+    assert verify_output(tree, "in/_sorted", "in")["input_record_count"] == 50
+
+
+def test_deleted_excluded_output_matters_only_for_the_files_that_it_held(tree):
+    tree.sort(["in"], "day", ["in/a.dat"])
+    tree.write_files("next/b.dat")
+    tree.sort(["next"], "next-day", ["next/b.dat"], ["--exclude-sorted", tree.get_url("day")])
+    tree.storage.delete_directory("day")
+    assert verify_output(tree, "next-day", "next")["input_record_count"] == 50
+    [problem] = verify_output(tree, "next-day", "next", "in", expected_status=1)["problems"]
+    assert "but the input has record_count=100" in problem
