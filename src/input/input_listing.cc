@@ -16,6 +16,7 @@
 #include "input/input_selection.h"
 #include "input/renamed_files.h"
 #include "input/source_matching.h"
+#include "output/input_list.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
 #include "proto/late_files.h"
@@ -185,15 +186,18 @@ void record_skipped_files(InputSelection& selection, InputListing& listing) {
 // The output's input list has to stay readable.
 Status check_list_size(const InputListing& listing) {
   ListingBudget budget;
+  const auto add_entry = [&](const std::string& url) {
+    return budget.add_bytes(url, output::compute_encoded_entry_bytes(url));
+  };
   for (const proto::InputFile& file : listing.files) {
-    RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
+    RS_RETURN_IF_ERROR(add_entry(file.url()));
   }
   for (const proto::SourceFile& file : listing.provenance.inherited_sources()) {
-    RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
+    RS_RETURN_IF_ERROR(add_entry(file.url()));
   }
   absl::flat_hash_set<std::string_view> skipped_urls;
   for (const proto::SkippedFile& file : listing.provenance.skipped_files()) {
-    RS_RETURN_IF_ERROR(budget.add_entry(file.url()));
+    RS_RETURN_IF_ERROR(add_entry(file.url()));
     if (file.reason() == proto::SkippedFile::SORTED) skipped_urls.insert(file.url());
   }
   // A document may have nearly twice the budget. An element of skipped_files uses under half of its
@@ -201,7 +205,7 @@ Status check_list_size(const InputListing& listing) {
   constexpr uint64_t kHolderBytes = 64;
   for (const proto::SkippedCopy& copy : listing.provenance.skipped_copies()) {
     const std::string& url = copy.file().url();
-    if (skipped_urls.erase(url) == 0) RS_RETURN_IF_ERROR(budget.add_entry(url));
+    if (skipped_urls.erase(url) == 0) RS_RETURN_IF_ERROR(add_entry(url));
     if (copy.output_url().empty()) continue;
     RS_RETURN_IF_ERROR(budget.add_bytes(url, copy.output_url().size() + kHolderBytes));
   }

@@ -193,6 +193,19 @@ Result<Enum> parse_enum_name(std::span<const std::string_view> names, std::strin
 
 }  // namespace
 
+uint64_t compute_encoded_entry_bytes(const std::string& url) {
+  const uint64_t quote_bytes = 2;
+  return get_list_entry_bytes(encode_bytes(url).dump()) - quote_bytes;
+}
+
+Status check_input_list_size(uint64_t size_bytes) {
+  if (size_bytes <= kMaxListDocumentBytes) return absl::OkStatus();
+  return make_error(StatusCode::kInvalidArgument,
+                    "the input list of size_bytes={} would exceed its readers' max_size_bytes={}: "
+                    "use shorter paths, or concatenate small files",
+                    size_bytes, kMaxListDocumentBytes);
+}
+
 std::string_view get_terminator_name(proto::RecordTerminator terminator) {
   return kTerminatorNames.at(terminator);
 }

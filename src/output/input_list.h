@@ -23,6 +23,12 @@ inline constexpr uint64_t kMaxInputListBytes = 384 * kMiB;
 // Estimates the size of a file's entry, in the document and in memory.
 constexpr uint64_t get_list_entry_bytes(std::string_view url) { return url.size() + 230; }
 
+// As get_list_entry_bytes, for `url` with its JSON escapes, or in hex if it is not UTF-8.
+uint64_t compute_encoded_entry_bytes(const std::string& url);
+
+// Returns kInvalidArgument if read_input_list would refuse a document of `size_bytes`.
+Status check_input_list_size(uint64_t size_bytes);
+
 struct InputList {
   std::vector<proto::InputFile> files;          // In input order.
   std::optional<proto::Provenance> provenance;  // Absent in a list of release 1.0.

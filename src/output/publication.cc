@@ -87,6 +87,7 @@ Result<storage::PublishRequest> make_publish_request(storage::OutputStorage& sto
   manifest.input_warning = lists.input_warning();
   // A store keeps the files of a rejected publication, whose input may have been another.
   std::string input_list = serialize_job_inputs(job);
+  RS_RETURN_IF_ERROR(check_input_list_size(input_list.size()));
   const std::string staged_name = fmt::format(
       "{}-{:016x}{}.json", kInputListStem, XXH3_64bits(input_list.data(), input_list.size()),
       job.publication_index() == 0 ? "" : fmt::format("-{}", job.publication_index()));
