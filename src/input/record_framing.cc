@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <string>
 
+#include "base/s3_url.h"
 #include "base/sizes.h"
 #include "input/content_stream.h"
 #include "input/text_lines.h"
 #include "output/input_list.h"
 #include "proto/input_file.h"
+#include "storage/extents.h"
+#include "storage/unwritten_extents.h"
 
 namespace rangesort::input {
 namespace {
@@ -20,6 +23,17 @@ Status make_framing_error(const proto::InputFile& file, uint64_t offset_bytes,
                           std::string_view message) {
   return make_malformed_error(
       file, fmt::format("offset_bytes={}: {}", file.header_bytes() + offset_bytes, message));
+}
+
+// Whether the part of some page that lies in `bytes`, from the page's start, holds only zeros.
+bool has_zero_page(uint64_t file_offset, std::string_view bytes) {
+  constexpr uint64_t kPageBytes = 4 * kKiB;
+  for (uint64_t index = -file_offset % kPageBytes; index < bytes.size(); index += kPageBytes) {
+    if (bytes.substr(index, kPageBytes).find_first_not_of('\0') == std::string_view::npos) {
+      return true;
+    }
+  }
+  return false;
 }
 
 Status check_first_block(const proto::InputFile& file, const RecordFormat& format) {
@@ -55,6 +69,7 @@ uint64_t FramingChecker::get_block_bytes(uint32_t record_size) {
 Status FramingChecker::check_records(std::string_view records) {
   if (std::exchange(is_first_block_, false)) RS_RETURN_IF_ERROR(inspect_first_block(records));
   const uint64_t block_offset_bytes = std::exchange(offset_bytes_, offset_bytes_ + records.size());
+  RS_RETURN_IF_ERROR(check_preallocation(block_offset_bytes, records));
   if (format_.terminator == proto::TERMINATOR_NONE) return absl::OkStatus();
   const std::optional<size_t> offset =
       find_misframed_record(records, format_.record_size, format_.terminator);
@@ -92,6 +107,25 @@ Status FramingChecker::inspect_first_block(std::string_view records) {
   if (!has_head || !is_text_with_lines(head, format_.record_size))
     format_.terminator = proto::TERMINATOR_NONE;
   return absl::OkStatus();
+}
+
+Status FramingChecker::check_preallocation(uint64_t offset_bytes, std::string_view records) {
+  if (has_checked_preallocation_ || file_.is_included() || !file_.sorted_output_url().empty() ||
+      proto::is_compressed(file_) || is_s3_url(file_.url()) ||
+      !has_zero_page(file_.header_bytes() + offset_bytes, records)) {
+    return absl::OkStatus();
+  }
+  has_checked_preallocation_ = true;
+  const auto unwritten_offset = storage::find_unwritten_offset(storage::make_file_info(file_));
+  // A read tells an outage or a changed file from an unreadable one.
+  if (!unwritten_offset.ok()) RS_RETURN_IF_ERROR(storage::check_readable(file_));
+  RS_RETURN_IF_ERROR(unwritten_offset.status());
+  if (!unwritten_offset->has_value()) return absl::OkStatus();
+  return make_malformed_error(
+      file_, fmt::format("offset_bytes={}: the file is preallocated, and this part was never "
+                         "written; finish its upload, skip it with --exclude, or accept its zeros "
+                         "with --include",
+                         **unwritten_offset));
 }
 
 // Later splits of the file may fail too. The job reports the failure of the first.

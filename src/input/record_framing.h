@@ -34,12 +34,15 @@ class FramingChecker {
  private:
   // Checks the signature, and decides whether TERMINATOR_AUTO applies.
   Status inspect_first_block(std::string_view records);
+  // Refuses a preallocated file with unwritten extents, once `records` could be part of one.
+  Status check_preallocation(uint64_t offset_bytes, std::string_view records);
   Status report_misframed_record(uint64_t offset_bytes, std::string_view following_bytes);
 
   const proto::InputFile& file_;
   uint64_t offset_bytes_;
   RecordFormat format_;
   bool is_first_block_ = true;
+  bool has_checked_preallocation_ = false;
 };
 
 // Refuses a file whose content, header included, starts with a `head` that identify_format knows.

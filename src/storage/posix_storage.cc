@@ -47,6 +47,14 @@ void wait_for_running_write(const FileDescriptor& descriptor) {
   ::lseek(descriptor.get(), std::numeric_limits<off_t>::max(), SEEK_DATA);
 }
 
+// A store through a shared mapping sets the file's times only if its page is clean. After the
+// writeback, any change of these bytes therefore changes the version. Errors are the writer's.
+void write_back_dirty_pages(const FileDescriptor& descriptor, uint64_t offset, size_t size_bytes) {
+  ::sync_file_range(
+      descriptor.get(), offset, size_bytes,
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+}
+
 class PosixPendingFile final : public BufferedPendingFile {
  public:
   PosixPendingFile(std::string path, std::string temporary_path, std::optional<uint64_t> size_bytes,
@@ -132,6 +140,7 @@ Status PosixStorage::read_range(const FileInfo& file, uint64_t offset, std::span
   return retry_stale_handle([&]() -> Status {
     RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_for_reading(file.url));
     wait_for_running_write(descriptor);
+    write_back_dirty_pages(descriptor, offset, buffer.size());
     Status read_status =
         read_without_caching(descriptor.get(), buffer, offset, file.url, on_filled);
     // A write updates the modification time before the data, so this one check covers changes

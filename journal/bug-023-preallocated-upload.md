@@ -1,0 +1,32 @@
+# Bug 23: a stalled, preallocated upload is published with its zeros
+
+State: partly fixed
+
+Known issue: An unfinished upload that already has its final size is sorted with its zeros if it was sized with `ftruncate`, lacks only the rest of one 4 KiB block, or is on a file system that reports no extents, such as tmpfs, ZFS, NFS or FUSE. Upload as `NAME.part` and rename it, or pass `--record-terminator` for lines.
+
+Known from the journal (K4), and reproduced by a model on 2b3457f.
+
+## Symptom
+
+A writer called `posix_fallocate`, wrote half of its records and stalled. The nightly command exited with status 0, and its output had 10,000 records of zeros.
+
+## Cause
+
+A file of whole records whose version does not change counted as complete.
+
+## Fix
+
+When the records of a raw POSIX file contain a page of zeros, the framing check asks for the file's extents (`FS_IOC_FIEMAP`). An unwritten extent before the end of the file makes it a bad file. `--include` accepts it. The call needs only read access, does not disturb the writer, and also finds the file of a writer that has died.
+
+Rejected:
+
+- `SEEK_HOLE`. Sparse copies and compressing file systems store written zero records as holes, and an unwritten extent counts as data once it is cached. A file that was sized with `ftruncate` has the bytes and extents of a complete sparse copy, so that case stays open.
+- A read lease. It needs the file's owner or `CAP_LEASE`, which the packaged services lack for uploads, and misses remote and dead writers. It would refuse a complete file that is merely open, and block an uploader while a worker is paused.
+
+## Cost
+
+One byte is compared for each 4 KiB of input, and more while they are zeros. A split's part of a file that has a page of zeros costs one `open`, the writeback of that file, and one `ioctl` for each 128 extents. A complete file whose writer preallocated it and skipped its zero blocks now needs `--include`.
+
+## Tests
+
+In `tests/integration/test_unfinished_writes.py`, `test_preallocated_upload_is_refused_until_it_is_complete` and `test_upload_of_another_owner_is_refused_without_capabilities` got exit status 0 on 1.2, and `test_preallocated_upload_can_be_omitted_or_accepted` omitted nothing. `test_zero_records_of_an_open_complete_file_are_sorted` has the ordinary cases: holes, written zeros that are not yet on disk, space reserved beyond the end, FUSE and a read-only mount. Only ext4 was tested. The original script passes. `test_upload_without_unwritten_extents_is_refused` is the expected failure.

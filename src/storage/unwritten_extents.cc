@@ -1,0 +1,41 @@
+#include "storage/unwritten_extents.h"
+
+#include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
+
+#include <array>
+#include <cerrno>
+#include <span>
+
+#include "base/file_io.h"
+
+namespace rangesort::storage {
+
+Result<std::optional<uint64_t>> find_unwritten_offset(const FileInfo& file) {
+  constexpr uint32_t kExtentCount = 128;
+  RS_ASSIGN_OR_RETURN(const FileDescriptor descriptor, open_file(file.url, O_RDONLY | O_NONBLOCK));
+  for (uint64_t offset = 0; offset < file.size_bytes;) {
+    alignas(fiemap) std::array<char, sizeof(fiemap) + kExtentCount * sizeof(fiemap_extent)> bytes{};
+    auto* const request = reinterpret_cast<fiemap*>(bytes.data());
+    request->fm_start = offset;
+    request->fm_length = file.size_bytes - offset;
+    request->fm_flags = FIEMAP_FLAG_SYNC;  // An extent stays unwritten until its writeback.
+    request->fm_extent_count = kExtentCount;
+    if (::ioctl(descriptor.get(), FS_IOC_FIEMAP, request) != 0) {
+      if (errno == EIO || errno == ENOMEM) return make_errno_error(errno, "fiemap", file.url);
+      break;  // File systems and sandboxes without FIEMAP use many error numbers.
+    }
+    for (const fiemap_extent& extent : std::span(request->fm_extents, request->fm_mapped_extents)) {
+      if ((extent.fe_flags & FIEMAP_EXTENT_UNWRITTEN) != 0 && extent.fe_logical < file.size_bytes) {
+        return extent.fe_logical;
+      }
+      offset = extent.fe_logical + extent.fe_length;
+    }
+    if (request->fm_mapped_extents < kExtentCount) break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace rangesort::storage

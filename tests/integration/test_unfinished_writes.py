@@ -1,0 +1,117 @@
+"""Input that is preallocated or mapped by its writer, and the complete files that resemble it."""
+
+import json
+import os
+import subprocess
+
+import pytest
+
+from support.checker import check_no_output, check_output
+from support.fuse_mounts import mount_storage
+from support.inputs import InputTree
+from support.namespace import Namespace
+from support.open_writers import rewrite_between_maps, store_through_mapping
+from support.records import make_records
+
+RECORD_COUNT = 20_480  # A quarter of the file is whole pages.
+QUARTER_BYTES = RECORD_COUNT * 25
+
+
+@pytest.fixture
+def path(cluster):
+    """The file input/a.dat, which does not exist yet."""
+    (cluster.storage.root / "input").mkdir(parents=True)
+    file_system = subprocess.check_output(["stat", "-fc%T", cluster.storage.root], text=True)
+    if file_system.strip() not in ("ext2/ext3", "xfs", "btrfs"):
+        pytest.skip("needs a file system with writeback and unwritten extents")
+    return cluster.storage.root / "input/a.dat"
+
+
+def write_quarters(tree, path, indexes, reserved_bytes=4 * QUARTER_BYTES):
+    """Writes only these quarters of the file. Returns the content of the complete file."""
+    records = make_records(RECORD_COUNT).copy()
+    content = records.tobytes()
+    with open(path, "wb") as file:
+        if reserved_bytes > 0:
+            subprocess.run(["fallocate", "--keep-size", "-l", str(reserved_bytes), path],
+                           check=True)
+        file.truncate(len(content))
+        for index in range(4):
+            offset = index * QUARTER_BYTES
+            if index in indexes:
+                os.pwrite(file.fileno(), content[offset:offset + QUARTER_BYTES], offset)
+            else:
+                records[offset // 100:(offset + QUARTER_BYTES) // 100] = 0
+    tree.records["input/a.dat"] = records
+    return content
+
+
+@pytest.mark.parametrize("indexes, missing_index", [((0, 1), 2), ((0, 2, 3), 1), ((), 0)])
+def test_preallocated_upload_is_refused_until_it_is_complete(cluster, path, indexes, missing_index):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    content = write_quarters(tree, path, indexes)
+    job = tree.create_job(["input"])
+    result = tree.submit(job, expected_status=2 if missing_index == 0 else 1)
+    assert (f"{path}: offset_bytes={missing_index * QUARTER_BYTES}: the file is preallocated"
+            in json.loads(result.stdout)["error"]["message"])
+    check_no_output(job)
+    with open(path, "r+b") as file:
+        file.write(content)
+    tree.records["input/a.dat"] = make_records(RECORD_COUNT)
+    tree.sort(["input"], "output", ["input/a.dat"])
+
+
+def test_preallocated_upload_can_be_omitted_or_accepted(cluster, path):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    write_quarters(tree, path, (0, 1))
+    tree.write_files("input/b.dat")
+    tree.sort(["input"], "accepted", ["input/a.dat", "input/b.dat"], ["--include", "a.dat"])
+    job = tree.create_job(["input"], "omitted", ["input/b.dat"], ["--max-bad-files", 1])
+    assert str(path) in json.dumps(json.loads(tree.submit(job, None).stdout)["omitted_files"])
+    check_output(job, is_cleaned_up=False)
+
+
+def test_upload_of_another_owner_is_refused_without_capabilities(cluster, path):
+    if os.geteuid() != 0:
+        pytest.skip("only root can give a file to another owner")
+    cluster.start(1, prefix=("setpriv", "--bounding-set=-all", "--inh-caps=-all"))
+    tree = InputTree(cluster)
+    write_quarters(tree, path, (0, 1))
+    os.chown(path, 12345, 12345)
+    path.chmod(0o444)
+    assert b"is preallocated" in tree.submit(tree.create_job(["input"]), expected_status=1).stdout
+
+
+def test_unwritten_extent_after_many_holes_is_found(cluster, path):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    with open(path, "wb") as file:
+        for index in range(300):
+            os.pwrite(file.fileno(), bytes([1]) * 4096, index * 8192)
+        os.posix_fallocate(file.fileno(), 300 * 8192, 25 * 4096)
+    tree.check_refusal(["input"], f"offset_bytes={300 * 8192}: the file is preallocated")
+
+
+@pytest.mark.parametrize("layout", ["sparse", "preallocated", "reserved_beyond_end", "fuse",
+                                    "read_only"])
+def test_zero_records_of_an_open_complete_file_are_sorted(cluster, path, layout):
+    prefix = mount_storage(cluster) if layout == "fuse" else ()
+    if layout == "read_only":
+        namespace = cluster.enter_context(Namespace("mount"))
+        namespace.run_command("mount", "--bind", "-o", "ro", path.parent, path.parent)
+        prefix = namespace.prefix
+    cluster.start_coordinator(prefix=prefix)
+    cluster.start_worker(prefix=prefix)
+    tree = InputTree(cluster)
+    quarter_count = {"sparse": 0, "reserved_beyond_end": 8}.get(layout, 4)
+    write_quarters(tree, path, (0, 2), quarter_count * QUARTER_BYTES)
+    with open(path, "r+b", buffering=0) as file:
+        if layout != "sparse":
+            file.write(tree.records["input/a.dat"].tobytes())
+        tree.sort(["input"], "output", ["input/a.dat"])
+
+
+def test_rewrite_through_dirty_mapped_pages_gives_the_new_version(cluster, path):
+    check_output(rewrite_between_maps(cluster, path, store_through_mapping), is_cleaned_up=False)

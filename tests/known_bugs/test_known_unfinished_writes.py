@@ -1,0 +1,125 @@
+"""Open bugs: unfinished or repeated writes that leave no trace in a file's attributes."""
+
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.checker import check_output
+from support.fuse_mounts import mount_storage
+from support.inputs import InputTree
+from support.known_bug import expect_bug, mark_known_bug
+from support.namespace import Namespace
+from support.open_writers import rewrite_between_maps, store_through_mapping
+from support.process import wait_until
+from support.records import Job, make_records
+
+# One O_DIRECT write of two buffers. The second is mapped from a FUSE mount whose daemon is stopped.
+DIRECT_WRITER = """
+import mmap, os, pathlib, signal, sys
+path, head_path, tail_path, daemon_pid = sys.argv[1:]
+head, tail = (mmap.mmap(os.open(name, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+              for name in (head_path, tail_path))
+os.kill(int(daemon_pid), signal.SIGSTOP)
+while any(") T " not in stat.read_text()
+          for stat in pathlib.Path("/proc", daemon_pid).glob("task/*/stat")):
+    os.sched_yield()
+os.pwritev(os.open(path, os.O_WRONLY | os.O_DIRECT), [head, tail], 0)
+"""
+
+
+@pytest.fixture
+def path(cluster):
+    (cluster.storage.root / "input").mkdir(parents=True)
+    return cluster.storage.root / "input/a.dat"
+
+
+def move_to_tmpfs(cluster, path):
+    directory = cluster.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+    path.symlink_to(Path(directory, path.name))
+
+
+@mark_known_bug(23)
+@pytest.mark.parametrize("method", ["ftruncate", "fallocate_on_tmpfs"])
+def test_upload_without_unwritten_extents_is_refused(cluster, path, method):
+    cluster.start(1)
+    tree = InputTree(cluster)
+    content = make_records(1000).tobytes()
+    if method != "ftruncate":
+        move_to_tmpfs(cluster, path)
+    with open(path, "wb", buffering=0) as file:
+        if method == "ftruncate":
+            file.truncate(2 * len(content))
+        else:
+            os.posix_fallocate(file.fileno(), 0, 2 * len(content))
+        file.write(content)
+        assert path.read_bytes() == content + bytes(len(content))
+        result = tree.submit(tree.create_job(["input"]), expected_status=None)
+    with expect_bug():
+        assert result.returncode != 0
+
+
+@mark_known_bug(50)
+def test_rewrite_through_a_mapping_on_tmpfs_gives_the_new_version(cluster, path):
+    move_to_tmpfs(cluster, path)
+    job = rewrite_between_maps(cluster, path, store_through_mapping)
+    assert path.read_bytes() == job.records.tobytes()
+    with expect_bug():
+        check_output(job, is_cleaned_up=False)
+
+
+@mark_known_bug(50)
+def test_rewrite_on_an_sshfs_server_gives_the_new_version(cluster, path):
+    def rewrite_with_old_times(mapping, content):
+        attributes = path.stat()
+        # The client's version must not show the intermediate time.
+        temporary_path = path.with_name(".a.dat")
+        temporary_path.write_bytes(content)
+        os.utime(temporary_path, ns=(attributes.st_atime_ns, attributes.st_mtime_ns))
+        temporary_path.rename(path)
+
+    prefix = mount_storage(cluster, options=["dir_cache=no"], file_system="sshfs")
+    job = rewrite_between_maps(cluster, path, rewrite_with_old_times, prefix)
+    assert path.read_bytes() == job.records.tobytes()
+    with expect_bug():
+        check_output(job, is_cleaned_up=False)
+
+
+@mark_known_bug(50)
+def test_job_waits_for_a_running_direct_write(cluster, path):
+    if subprocess.check_output(["stat", "-fc%T", path.parent], text=True).strip() != "ext2/ext3":
+        pytest.skip("needs the inode locks of ext4")
+    if not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        pytest.skip("this user cannot open /dev/fuse")
+    old_content, new_records = make_records(204_800).tobytes(), make_records(204_800, seed=3)
+    with open(path, "wb", buffering=0) as file:
+        file.write(old_content)
+        os.fsync(file.fileno())
+    source, mount_point = cluster.directory / "source", cluster.directory / "mount"
+    source.mkdir()
+    mount_point.mkdir()
+    (source / "head").write_bytes(new_records[:102_400].tobytes())
+    (source / "tail").write_bytes(new_records[102_400:].tobytes())
+    namespace = cluster.enter_context(Namespace("mount"))
+    daemon = cluster.enter_context(
+        subprocess.Popen([*namespace.prefix, "unionfs", "-f", source, mount_point]))
+    cluster.callback(daemon.kill)
+    wait_until(namespace.resolve_path(mount_point / "tail").exists, "unionfs is mounted")
+    cluster.start(1)
+    old_time_ns = path.stat().st_mtime_ns
+    job = Job(cluster.storage, new_records, ("input",))
+    with subprocess.Popen([*namespace.prefix, sys.executable, "-c", DIRECT_WRITER, path,
+                           source / "head", mount_point / "tail", str(daemon.pid)]) as writer:
+        try:
+            wait_until(lambda: path.stat().st_mtime_ns != old_time_ns, "the write starts")
+            cluster.run_job(job)
+            assert writer.poll() is None
+        finally:
+            daemon.send_signal(signal.SIGCONT)
+    assert writer.returncode == 0
+    with expect_bug():
+        check_output(job, is_cleaned_up=False)
