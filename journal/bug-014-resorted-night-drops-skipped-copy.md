@@ -14,7 +14,7 @@ Exclusions reach three nights in both directions, but the check for late files c
 
 ## Fix
 
-The check also covers the following nights that have an output, so the command that sorts a night again sorts the file into the later night's late output. A night of only copies now has an empty output (bug 86), so that it is checked too. Bug 13 decides the case in which the holder's night has no output at all.
+The check also covers the following nights that have an output, so the command that sorts a night again sorts the file into the later night's late output. A night of only copies now has an empty output (bug 86), so that it is checked too. [Bug 13](bug-013-copy-of-deleted-output.md) decides whether the holder's night was sorted again, and has the cases that stay refused.
 
 ## Cost
 
