@@ -150,12 +150,19 @@ exit_with_reply() {
 
 # Runs `rangesort` until its outcome is known, and sets `reply` to its standard output. Ends the
 # command if it stays unknown, because a further job could not exclude an unfinished job's output.
+# A submission for another night returns instead if a mount stays absent, which is awaited once.
+is_other_night=false has_awaited_mount=false
 run_with_retries() {
   local attempt exit_status
   for ((attempt = 1; ; ++attempt)); do
     exit_status=0
     reply=$(run_rangesort "$@") || exit_status=$?
     ((exit_status == EXIT_UNKNOWN)) || return "$exit_status"
+    if $is_other_night && [[ $1 == submit && $reply == *"is no longer mounted"* ]] &&
+      { $has_awaited_mount || ((attempt >= max_attempt_count)); }; then
+      has_awaited_mount=true
+      return "$exit_status"
+    fi
     ((attempt < max_attempt_count)) ||
       exit_with_reply "$EXIT_UNKNOWN" "$1: outcome unknown, so repeat this command"
     echo "$1: outcome unknown after attempt $attempt of $max_attempt_count; retrying" >&2
@@ -456,6 +463,9 @@ sort_late_files() {
       ! has_elements late_files || continue
       ! has_elements omitted_files ||
         report_problem "$EXIT_INCOMPLETE" "output=$url lacks its omitted_files"
+    elif ((exit_status == EXIT_UNKNOWN)); then
+      report_problem "$EXIT_UNKNOWN" "$input is not checked for late files: $reply"
+      wait_for_outputs # An earlier attempt may have created the job.
     elif has_no_records; then
       echo "$input is empty or no longer exists" >&2
     elif has_reason all_sorted; then
@@ -641,6 +651,7 @@ fi
 wait_for_outputs
 check_outputs_are_visible
 check_night 0
+is_other_night=true
 # A following night may have skipped a file that tonight's output held before it was sorted again.
 for ((day_offset = -window_days; day_offset <= window_days; ++day_offset)); do
   ((day_offset == 0)) || check_night "$day_offset"

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: a coordinator that starts while a mount is absent, and without its file of known mounts (a new host name or home directory, as in a new container), uses the directory beneath the mount point for input, output and state, as does one whose mount was moved by renaming a directory above it; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, and start services with `RequiresMountsFor`.
+Known issue: the directory beneath an absent mount is used for input, output and state if a coordinator starts without its file of known mounts (a new home directory, as in a new container), if it starts with a new host name or `--listen` and that directory is not empty, or if the mount covered another whole file system at the same path; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, start services with `RequiresMountsFor`, and do not stack mounts.
 
 Found by the model tester "storage" (find 1), on 2b3457f.
 
@@ -22,18 +22,30 @@ A coordinator keeps the mount points that it has used in a local file, so that a
 
 The model tester "mounts" broke the first version in five ways, now fixed: a file of mount points that vanished with its own mount made the process forget them; a container's volume stayed a mount point while it showed the host's bare directory, so the mounted directory is now compared too; the removal of a mount point's parent hid it; the file was read after every change of the mount table, which a hung home directory blocked; and a resumed `sort` waited without a message.
 
+Four more of its finds are fixed:
+
+- The file's name held the host name, so a new container with a lasting home knew no mount, and two coordinators with one host name waited for each other's mounts. There is now one file for each `--state`, and each line names its owner by host name and `--listen`. Another owner's line applies only while its mount point is an empty directory or does not exist. Nothing else tells a former host name from another host that has the same files without a mount.
+- The kernel reports no change when a directory above a mount is renamed. The table is now read again for each submission and input listing. The old path then counts as an absent mount.
+- One night's absent input mount ended the nightly command before it checked the other nights. It now reports that night, checks the others, and exits with 3.
+- From reading only: `stat` does not trigger an automount at the last component, so an expired one could stay absent. A listing or a write now looks up `PATH/.` before it reports an absence. The kernel of the tests has no autofs, so this was not run against an automounter.
+
 Rejected:
 
 - Creating ancestors only before a job's first range. It misses a queued job, a new job, and an output directly below the mount point, and refuses a parent that was deleted on purpose.
 - A mount point or device number in the job's record. Hosts mount one tree in different ways, and the state cannot record the absence of its own mount.
+- Comparing a mount's source or device, which would tell two stacked file systems apart. Both change at a reboot or a file server's failover.
 - `/etc/fstab`. Cloud images list disks with `nofail` that never exist.
 
 A host on which no coordinator has ever seen the mount cannot tell its mount point from a directory. `RequiresMountsFor` covers that first start.
 
 ## Cost
 
-One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again only after a mount changes. One synced line for each new mount point. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.
+One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again after a mount changes, and for each submission and input listing. One synced line for each new mount point. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.
 
 ## Tests
 
-In `tests/faults/test_absent_mounts.py`, `test_output_is_not_published_beneath_its_mount_point`, `test_queued_job_waits_for_the_mount_of_its_output` and `test_standby_of_another_host_waits_for_a_mount_that_it_has_not_used` fail on 2b3457f. The ordinary cases are `test_deleted_parent_of_an_output_on_a_mount_is_created_again` and `test_mount_that_was_removed_permanently_can_be_left_out`. `storage/unmounted_output.py` passes. `test_coordinator_with_a_new_host_name_knows_its_mounts` is the expected failure.
+In `tests/faults/test_absent_mounts.py`, `test_output_is_not_published_beneath_its_mount_point`, `test_queued_job_waits_for_the_mount_of_its_output` and `test_standby_of_another_host_waits_for_a_mount_that_it_has_not_used` fail on 2b3457f. The ordinary cases are `test_deleted_parent_of_an_output_on_a_mount_is_created_again` and `test_mount_that_was_removed_permanently_can_be_left_out`. `storage/unmounted_output.py` passes.
+
+These fail on 7a18c38: `test_coordinator_with_a_new_host_name_knows_its_mounts`, `test_successor_does_not_wait_for_a_mount_that_only_its_predecessor_needs`, `test_absent_mount_is_noticed_after_a_directory_above_it_was_renamed` and `test_absent_input_mount_of_one_night_does_not_end_the_checks_of_the_others`.
+
+The expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts` and `test_output_is_not_published_on_a_file_system_that_its_mount_has_covered`.

@@ -18,14 +18,16 @@ Before the leader confirms a submission or a cancellation, it lists the log. If 
 
 On POSIX, a directory without any log file may be another directory, as on a file server whose own disk is unmounted. The leader does not write there: it accepts nothing, and reports that the log is absent until the files return or the coordinators are restarted. See [bug 9](bug-009-absent-state-mount.md).
 
-A listing after every eighth lease was tried and removed. An S3 listing is not hedged, so a stalled one could cost the lease, and the next regular snapshot closes a gap anyway.
+A listing after every eighth lease was tried and removed. The next regular snapshot closes a gap anyway.
+
+The model tester "mounts" (find 7) showed that the remaining listing could cost the lease. A stalled S3 listing caused a takeover, so `list_files` is now hedged like the leader's other requests. A broken link in `--state` blocked the log, so a listing that is refused now leads to a snapshot. Such a link still stops the next start, with its path, as in 1.2.
 
 ## Cost
 
-One listing of the state directory, normally under 130 names, for each submission and cancellation.
+One listing of the state directory, normally under 130 names, for each submission and cancellation. A page of an S3 listing of the state, or of an output, is requested twice if it takes over 500 ms. Listings of input are unchanged.
 
 ## Tests
 
-`StateLogTest.SubmissionIsReplayableAfterTheDeletionOfAnyFile`, and `test_job_that_is_accepted_after_a_deletion_of_log_files_survives_a_restart` on POSIX and S3, whose restart ends with `corrupt state log` on 2b3457f. `test_leader_accepts_no_job_while_all_log_files_are_absent` covers the empty directory.
+`StateLogTest.SubmissionIsReplayableAfterTheDeletionOfAnyFile`, and `test_job_that_is_accepted_after_a_deletion_of_log_files_survives_a_restart` on POSIX and S3, whose restart ends with `corrupt state log` on 2b3457f. `test_leader_accepts_no_job_while_all_log_files_are_absent` covers the empty directory. The two tests of `tests/faults/test_state_listing.py` fail on 7a18c38.
 
 `known/deleted_log_files_stop_restart.py --standby` passes. Without `--standby` it gives no verdict: it expects a refusal or a surviving job, but `submit` waits for the log and prints the cause, as for every other outage of the state.

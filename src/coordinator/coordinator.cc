@@ -38,16 +38,21 @@ Status write_address_file(const std::string& path, const std::string& content) {
   return {};
 }
 
-// The state cannot hold this file, since the state's own mount may be absent. Hosts that share a
-// home directory have different mounts.
-std::string get_known_mounts_path(const std::string& state_url) {
-  if (const char* path = std::getenv(storage::kKnownMountsVariable)) return path;
-  if (std::getenv("HOME") == nullptr) return {};
-  utsname host{};
-  ::uname(&host);
-  return expand_home_directory(fmt::format("~/.local/state/rangesort/mounts-{}-{:016x}",
-                                           host.nodename,
-                                           XXH3_64bits(state_url.data(), state_url.size())));
+// The state cannot hold this file, since the state's own mount may be absent. Coordinators that
+// share a home directory may have different mounts.
+void select_known_mounts_file(const CoordinatorOptions& options) {
+  if (const char* path = std::getenv(storage::kKnownMountsVariable)) {
+    storage::persist_known_mounts(path, /*owner=*/"");
+  } else if (std::getenv("HOME") != nullptr) {
+    utsname host{};
+    ::uname(&host);
+    const uint64_t state_hash = XXH3_64bits(options.state_url.data(), options.state_url.size());
+    storage::persist_known_mounts(
+        expand_home_directory(fmt::format("~/.local/state/rangesort/mounts-{:016x}", state_hash)),
+        fmt::format("{} {}", host.nodename, options.listen_address));
+  } else {
+    storage::persist_known_mounts(/*file_path=*/"", /*owner=*/"");
+  }
 }
 
 // Connects a CoordinatorLoop to its ports.
@@ -130,7 +135,7 @@ Status run_coordinator(const CoordinatorOptions& options) {
   // heap. It is above the buffers of a connection, and below a vector of 10,000 files.
   constexpr int kMinMappedAllocationBytes = 256 * 1024;
   ::mallopt(M_MMAP_THRESHOLD, kMinMappedAllocationBytes);
-  storage::persist_known_mounts(get_known_mounts_path(options.state_url));
+  select_known_mounts_file(options);
   RS_ASSIGN_OR_RETURN(storage::Storage * state_storage, storage::get_storage(options.state_url));
   Server server(options, state_storage);
   const StopSignalHandler signal_handler([&](int /*signal_number*/) { server.request_stop(); });

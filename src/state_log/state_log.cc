@@ -82,14 +82,14 @@ struct StateLog::Listing {
 StateLog::PendingSegment::PendingSegment(proto::LogSegment next_segment)
     : segment(std::move(next_segment)), content(encode_log_segment(segment)) {}
 
-Status LogCompaction::compact_log() {
+Result<bool> LogCompaction::write_snapshot() {
   const auto check_checksum = [&](const std::string& url, uint64_t checksum) {
     if (checksum == segment_checksum) return Status();
     return storage::make_storage_error(StatusCode::kAborted, url, "belongs to another state log");
   };
   const std::string segment_url = get_file_url(directory_url, segment_number, kSegmentSuffix);
   const Result<std::string> segment = storage->read_file(segment_url, kMaxFileBytes);
-  if (absl::IsNotFound(segment.status())) return {};  // A later compaction has deleted it.
+  if (absl::IsNotFound(segment.status())) return false;  // A later compaction has deleted it.
   RS_RETURN_IF_ERROR(segment.status());
   RS_RETURN_IF_ERROR(decode_log_segment(*segment, segment_url).status());
   RS_RETURN_IF_ERROR(check_checksum(segment_url, get_segment_checksum(*segment)));
@@ -104,7 +104,12 @@ Status LogCompaction::compact_log() {
     RS_ASSIGN_OR_RETURN(const proto::LogSegment stored, decode_log_segment(content, snapshot_url));
     RS_RETURN_IF_ERROR(check_checksum(snapshot_url, stored.previous_checksum()));
   }
+  return true;
+}
 
+Status LogCompaction::compact_log() {
+  RS_ASSIGN_OR_RETURN(const bool is_written, write_snapshot());
+  if (!is_written) return {};
   RS_ASSIGN_OR_RETURN(const std::vector<storage::FileInfo> files,
                       storage->list_files(directory_url));
   const auto delete_below = [&](uint64_t limit, std::string_view suffix) -> Status {
@@ -396,12 +401,15 @@ Status StateLog::check_log_identity() {
                                      "fenced by another state log");
 }
 
-// Writes a snapshot if a successor could not replay the log, because some files were deleted.
+// Writes a snapshot if a successor could not replay the log, because some files were deleted, or if
+// that is unknown because an unrelated entry, such as a broken link, fails the listing.
 Status StateLog::repair_log() {
-  RS_ASSIGN_OR_RETURN(const Listing listing, list_log());
-  if (listing.find_missing_segment(listing.snapshot_number, head_.number()) != 0) {
+  const Result<Listing> listing = list_log();
+  if (absl::IsUnavailable(listing.status())) return listing.status();
+  if (!listing.ok() ||
+      listing->find_missing_segment(listing->snapshot_number, head_.number()) != 0) {
     RS_RETURN_IF_ERROR(check_log_identity());
-    RS_RETURN_IF_ERROR(make_compaction().compact_log());
+    RS_RETURN_IF_ERROR(make_compaction().write_snapshot().status());
   }
   is_repair_due_ = false;
   return {};

@@ -33,6 +33,8 @@ inline bool is_fenced(const Status& status) { return status.code() == StatusCode
 // nothing unless the directory still holds its log, and the stored snapshot is intact.
 struct LogCompaction {
   Status compact_log();  // Frees `snapshot`.
+  // The first step of compact_log. Returns false if a later compaction has made it needless.
+  Result<bool> write_snapshot();
 
   storage::Storage* storage;
   std::string directory_url;

@@ -22,9 +22,15 @@ Names get_names(const StateLog& log) {
   return {names.begin(), names.end()};
 }
 
+// The parameter is checks_log_identity, which is true on POSIX and false on S3.
+using StateLogTest = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(ChecksLogIdentity, StateLogTest, testing::Bool(),
+                         testing::PrintToStringParamName());
+
 struct LogDirectory {
   StateLog open_log() {
-    return {&storage, "/state", {.snapshot_interval = 4, .checks_log_identity = true}};
+    return {
+        &storage, "/state", {.snapshot_interval = 4, .checks_log_identity = checks_log_identity}};
   }
 
   StateLog start_leader(const std::string& epoch_id) {
@@ -57,6 +63,7 @@ struct LogDirectory {
     return remaining_step_count < 0;
   }
 
+  bool checks_log_identity = StateLogTest::GetParam();
   storage::MemoryStorage storage;
   Names confirmed_names;
   int remaining_step_count = 0;
@@ -81,7 +88,7 @@ void run_at_every_step(
 
 Status make_outage_error() { return make_error(StatusCode::kUnavailable, "injected outage"); }
 
-TEST(StateLogTest, AppendWithUnknownOutcomeIsAppliedOnce) {
+TEST_P(StateLogTest, AppendWithUnknownOutcomeIsAppliedOnce) {
   run_at_every_step([](LogDirectory& directory, StateLog& leader, int step) {
     directory.interrupt_at(step, make_outage_error);
     const Status status = append_name(leader, "unknown");
@@ -92,7 +99,7 @@ TEST(StateLogTest, AppendWithUnknownOutcomeIsAppliedOnce) {
   });
 }
 
-TEST(StateLogTest, TakeoverWithUnknownOutcomeCanBeRepeated) {
+TEST_P(StateLogTest, TakeoverWithUnknownOutcomeCanBeRepeated) {
   run_at_every_step([](LogDirectory& directory, StateLog& leader, int step) {
     StateLog standby = directory.open_log();
     directory.interrupt_at(step, make_outage_error);
@@ -105,7 +112,7 @@ TEST(StateLogTest, TakeoverWithUnknownOutcomeCanBeRepeated) {
   });
 }
 
-TEST(StateLogTest, LeaderPausedDuringAppendIsFencedDespiteTruncation) {
+TEST_P(StateLogTest, LeaderPausedDuringAppendIsFencedDespiteTruncation) {
   run_at_every_step([](LogDirectory& directory, StateLog& leader, int step) {
     const size_t index = directory.confirmed_names.size();
     directory.interrupt_at(step, [&] {
@@ -121,7 +128,7 @@ TEST(StateLogTest, LeaderPausedDuringAppendIsFencedDespiteTruncation) {
   });
 }
 
-TEST(StateLogTest, StandbyPausedDuringTakeoverLosesNoRecord) {
+TEST_P(StateLogTest, StandbyPausedDuringTakeoverLosesNoRecord) {
   run_at_every_step([](LogDirectory& directory, StateLog& leader, int step) {
     directory.interrupt_at(step, [&] {
       if (is_fenced(leader.append_records({}))) RS_RETURN_IF_ERROR(leader.take_over("third"));
@@ -136,7 +143,7 @@ TEST(StateLogTest, StandbyPausedDuringTakeoverLosesNoRecord) {
   });
 }
 
-TEST(StateLogTest, FailedOrLateCompactionLosesNoRecord) {
+TEST_P(StateLogTest, FailedOrLateCompactionLosesNoRecord) {
   for (const Status& result : {Status(), make_outage_error()}) {
     run_at_every_step([&](LogDirectory& directory, StateLog& leader, int step) {
       for (int index = 0; index < 4; ++index) EXPECT_EQ(leader.append_records({}), Status());
@@ -151,7 +158,7 @@ TEST(StateLogTest, FailedOrLateCompactionLosesNoRecord) {
   }
 }
 
-TEST(StateLogTest, SnapshotsOfALargeStateAreRarer) {
+TEST_P(StateLogTest, SnapshotsOfALargeStateAreRarer) {
   LogDirectory directory;
   StateLog leader = directory.start_leader("leader");
   ASSERT_EQ(append_name(leader, std::string(1'000'000, 'x')), Status());
@@ -169,7 +176,7 @@ LogCompaction prepare_compaction(StateLog& leader) {
   return leader.take_compaction().value();
 }
 
-TEST(StateLogTest, LateCompactionLeavesAnotherLogInItsDirectoryAlone) {
+TEST_P(StateLogTest, LateCompactionLeavesAnotherLogInItsDirectoryAlone) {
   for (const size_t record_count : {1, 5}) {
     LogDirectory directory;
     StateLog old_leader = directory.start_leader("old");
@@ -184,7 +191,7 @@ TEST(StateLogTest, LateCompactionLeavesAnotherLogInItsDirectoryAlone) {
   }
 }
 
-TEST(StateLogTest, CompactionKeepsSegmentsIfTheStoredSnapshotIsDamaged) {
+TEST_P(StateLogTest, CompactionKeepsSegmentsIfTheStoredSnapshotIsDamaged) {
   LogDirectory directory;
   StateLog leader = directory.start_leader("first");
   LogCompaction compaction = prepare_compaction(leader);
@@ -195,7 +202,7 @@ TEST(StateLogTest, CompactionKeepsSegmentsIfTheStoredSnapshotIsDamaged) {
   EXPECT_EQ(get_names(directory.start_leader("last")), Names(3, "old"));
 }
 
-TEST(StateLogTest, TakeoverFencesLeaderThatWinsEveryRace) {
+TEST_P(StateLogTest, TakeoverFencesLeaderThatWinsEveryRace) {
   LogDirectory directory;
   StateLog leader = directory.start_leader("first");
   bool is_appending = false;
@@ -210,7 +217,7 @@ TEST(StateLogTest, TakeoverFencesLeaderThatWinsEveryRace) {
   EXPECT_EQ(get_names(successor), directory.confirmed_names);
 }
 
-TEST(StateLogTest, StandbyFollowsBoundedLog) {
+TEST_P(StateLogTest, StandbyFollowsBoundedLog) {
   LogDirectory directory;
   StateLog leader = directory.start_leader("first");
   StateLog standby = directory.open_log();
@@ -226,8 +233,8 @@ TEST(StateLogTest, StandbyFollowsBoundedLog) {
   EXPECT_EQ(directory.start_leader("second").get_epoch(), 8);
 }
 
-TEST(StateLogTest, LeaderAndStandbyWaitForAnAbsentLog) {
-  LogDirectory directory;
+TEST(StateLogIdentityTest, LeaderAndStandbyWaitForAnAbsentLog) {
+  LogDirectory directory{.checks_log_identity = true};
   StateLog leader = directory.start_leader("first");
   directory.append_and_compact(leader, 2);
   StateLog standby = directory.open_log();
@@ -243,9 +250,9 @@ TEST(StateLogTest, LeaderAndStandbyWaitForAnAbsentLog) {
   EXPECT_EQ(get_names(directory.start_leader("last")), (Names{"0", "1", "delayed"}));
 }
 
-TEST(StateLogTest, LeaderDoesNotAppendToAnotherLogOfAnyLength) {
+TEST(StateLogIdentityTest, LeaderDoesNotAppendToAnotherLogOfAnyLength) {
   for (int record_count = 0; record_count < 10; ++record_count) {
-    LogDirectory directory;
+    LogDirectory directory{.checks_log_identity = true};
     StateLog old_leader = directory.start_leader("old");
     for (int index = 0; index < 4; ++index) ASSERT_EQ(append_name(old_leader, "old"), Status());
     directory.storage.set_files({});
@@ -256,7 +263,7 @@ TEST(StateLogTest, LeaderDoesNotAppendToAnotherLogOfAnyLength) {
   }
 }
 
-TEST(StateLogTest, SubmissionIsReplayableAfterTheDeletionOfAnyFile) {
+TEST_P(StateLogTest, SubmissionIsReplayableAfterTheDeletionOfAnyFile) {
   for (const std::string_view name : {"1.segment", "4.snapshot", "5.segment", "6.segment"}) {
     LogDirectory directory;
     StateLog leader = directory.start_leader("first");
@@ -272,7 +279,27 @@ TEST(StateLogTest, SubmissionIsReplayableAfterTheDeletionOfAnyFile) {
   }
 }
 
-TEST(StateLogTest, EpochSegmentThatADelayedWriteReplacedIsRestored) {
+TEST_P(StateLogTest, SubmissionIsReplayableIfTheListingIsRefused) {
+  LogDirectory directory;
+  StateLog leader = directory.start_leader("first");
+  directory.append_and_compact(leader, 5);
+  ASSERT_EQ(directory.storage.delete_file(fmt::format("/state/{:020}.segment", 5)), Status());
+  int refusal_count = 0;
+  directory.storage.before_operation = [&](auto, const auto& url) {
+    if (url != "/state") return Status();
+    ++refusal_count;
+    return absl::InvalidArgumentError("broken symbolic link");
+  };
+  proto::LogRecord submission;
+  submission.set_job_id("submitted");
+  submission.mutable_creation()->set_job_id("submitted");
+  ASSERT_EQ(leader.append_records({submission}), Status());
+  EXPECT_EQ(refusal_count, 1);
+  directory.remove_interruption();
+  EXPECT_EQ(directory.start_leader("second").get_state().jobs_size(), 2);
+}
+
+TEST_P(StateLogTest, EpochSegmentThatADelayedWriteReplacedIsRestored) {
   LogDirectory directory;
   StateLog old_leader = directory.start_leader("first");
   const storage::MemoryStorage::Files files = directory.storage.get_files();
@@ -288,7 +315,7 @@ TEST(StateLogTest, EpochSegmentThatADelayedWriteReplacedIsRestored) {
   EXPECT_EQ(last.get_epoch(), 3);
 }
 
-TEST(StateLogTest, DetectsEveryCorruptByteTruncationAndGap) {
+TEST_P(StateLogTest, DetectsEveryCorruptByteTruncationAndGap) {
   LogDirectory directory;
   StateLog leader = directory.start_leader("first");
   directory.append_and_compact(leader, 5);

@@ -3,12 +3,14 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <filesystem>
 #include <map>
 #include <memory>
 #include <optional>
+#include <tuple>
 
 #include "base/file_io.h"
 #include "base/logging.h"
@@ -31,20 +33,29 @@ Status append_line(const std::string& file_path, const std::string& line) {
   return sync_directory(get_parent_url(file_path));
 }
 
+bool is_empty_or_absent(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::is_empty(path, error) || error == std::errc::no_such_file_or_directory;
+}
+
 // How a mount point became known, which decides how an operator can make it unknown.
-enum class Origin : uint8_t { kProcessStart, kUnsavedUse, kFile };
+enum class Origin : uint8_t { kProcessStart, kUnsavedUse, kFile, kOtherOwner };
 
 struct KnownMount {
+  bool is_in_file() const { return origin == Origin::kFile || origin == Origin::kOtherOwner; }
+
   Origin origin;
   // A container's volume is a mount point even while it shows the bare mount point of its host.
+  // Empty, as in a line without this field, matches any root.
   std::string root;
 };
 
 class KnownMounts {
  public:
-  void set_file_path(std::string file_path) {
+  void set_file_path(std::string file_path, std::string owner) {
     const MutexLock lock(&mutex_);
     file_path_ = std::move(file_path);
+    owner_ = std::move(owner);
     update_table().IgnoreError();  // check_mount reports the error.
     load_file();
   }
@@ -60,7 +71,8 @@ class KnownMounts {
     }
     const auto known = mounts_.find(mount_point);
     if (mount_point != "/" &&
-        (known == mounts_.end() || known->second.origin == Origin::kProcessStart)) {
+        (known == mounts_.end() || known->second.origin == Origin::kProcessStart ||
+         known->second.origin == Origin::kOtherOwner)) {
       const std::string& root = table_->mounts.at(mount_point).root;
       mounts_[mount_point] = {try_save(mount_point, root) ? Origin::kFile : Origin::kUnsavedUse,
                               root};
@@ -94,8 +106,8 @@ class KnownMounts {
         "path={}: mount_point={} is no longer mounted; mount it again, or if it was removed "
         "permanently, {}",
         path, mount_point,
-        mounts_.at(mount_point).origin == Origin::kFile ? "delete its line from " + file_path_
-                                                        : "restart this process");
+        mounts_.at(mount_point).is_in_file() ? "delete its line from " + file_path_
+                                             : "restart this process");
   }
 
   std::vector<std::string> list_absent_below(const std::string& directory_path) const
@@ -131,7 +143,7 @@ class KnownMounts {
     }
     const auto known = mounts_.find(mount_point);
     if (mount_point != "/" && known != mounts_.end() &&
-        known->second.origin != Origin::kProcessStart &&
+        known->second.origin != Origin::kProcessStart && !known->second.root.empty() &&
         known->second.root != table_->mounts.at(mount_point).root) {
       return mount_point;
     }
@@ -144,17 +156,36 @@ class KnownMounts {
     // The file's own mount may be absent, so only a readable file makes a mount unknown.
     if (!text.ok()) {
       for (auto& [path, mount] : mounts_) {
-        if (mount.origin == Origin::kFile) mount.origin = Origin::kUnsavedUse;
+        if (mount.is_in_file()) mount.origin = Origin::kUnsavedUse;
       }
       return;
     }
-    std::erase_if(mounts_, [](const auto& entry) { return entry.second.origin == Origin::kFile; });
+    std::erase_if(mounts_, [](const auto& entry) { return entry.second.is_in_file(); });
     for (const std::string& line : split_nonblank_lines(*text)) {
-      const std::pair<std::string, std::string> fields = absl::StrSplit(line, '\t');
+      std::vector<std::string> fields = absl::StrSplit(line, '\t');
+      fields.resize(3);
       std::string path;
-      if (absl::CUnescape(fields.first, &path) && path.starts_with('/')) {
-        mounts_[path] = {Origin::kFile, fields.second};
+      if (absl::CUnescape(fields[0], &path) && path.starts_with('/')) {
+        add_saved_mount(path, /*root=*/fields[1], /*owner=*/fields[2]);
       }
+    }
+  }
+
+  void add_saved_mount(const std::string& path, const std::string& root, const std::string& owner)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (owner.empty() || owner_.empty() || owner == owner_) {
+      mounts_[path] = {Origin::kFile, root};
+      return;
+    }
+    const auto known = mounts_.find(path);
+    if (table_ == nullptr ||
+        (known != mounts_.end() &&
+         (known->second.origin == Origin::kFile || known->second.origin == Origin::kUnsavedUse)))
+      return;
+    // A present mount is not read, since its server may hang.
+    const auto mount = table_->mounts.find(path);
+    if ((mount != table_->mounts.end() && mount->second.root == root) || is_empty_or_absent(path)) {
+      mounts_[path] = {Origin::kOtherOwner, root};
     }
   }
 
@@ -163,7 +194,8 @@ class KnownMounts {
     if (file_path_.empty()) return false;
     // An editor may have left the last line without its end.
     const Status status = append_line(
-        file_path_, fmt::format("\n{}\t{}\n", absl::Utf8SafeCEscape(mount_point), root));
+        file_path_,
+        fmt::format("\n{}\t{}\t{}\n", absl::Utf8SafeCEscape(mount_point), root, owner_));
     if (!status.ok()) {
       log_warning("a restart will forget mount_point={}; set {} to a writable path: {}",
                   mount_point, kKnownMountsVariable, get_message(status));
@@ -173,6 +205,7 @@ class KnownMounts {
 
   Mutex mutex_;
   std::string file_path_ ABSL_GUARDED_BY(mutex_);
+  std::string owner_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const MountTable> table_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, KnownMount, std::less<>> mounts_
       ABSL_GUARDED_BY(mutex_);  // By mount point.
@@ -185,11 +218,18 @@ KnownMounts& get_known_mounts() {
 
 }  // namespace
 
-void persist_known_mounts(std::string file_path) {
-  get_known_mounts().set_file_path(std::move(file_path));
+void persist_known_mounts(std::string file_path, std::string owner) {
+  get_known_mounts().set_file_path(std::move(file_path), std::move(owner));
 }
 
 Status check_mount(const std::string& path) { return get_known_mounts().check_mount(path); }
+
+Status trigger_and_check_mount(const std::string& path) {
+  if (check_mount(path).ok()) return {};
+  // A lookup triggers an automount only in the components before the last.
+  std::ignore = ::access(join_url(path, ".").c_str(), F_OK);
+  return check_mount(path);
+}
 
 Status explain_by_absent_mount(const std::string& path, Status error) {
   const std::string real_path = normalize_url(path).value_or(path);

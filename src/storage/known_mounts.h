@@ -14,11 +14,16 @@ namespace rangesort::storage {
 inline constexpr char kKnownMountsVariable[] = "RANGESORT_KNOWN_MOUNTS_FILE";
 
 // From now on keeps the used mount points in the local file `file_path` too, one on each line, so
-// that they outlive this process. Deleting a line forgets its mount.
-void persist_known_mounts(std::string file_path);
+// that they outlive this process. Deleting its lines forgets a mount. A line of another `owner` is
+// from a process with other mounts, or from this one under a former host name, so it applies only
+// while its mount point is an empty directory or does not exist. An empty owner is every process.
+void persist_known_mounts(std::string file_path, std::string owner);
 
 // Returns kUnavailable if `path` is on a known mount that is absent. Otherwise remembers its mount.
 Status check_mount(const std::string& path);
+
+// As check_mount, before an access: first lets an automounter restore a mount that has expired.
+Status trigger_and_check_mount(const std::string& path);
 
 // As check_mount, for a path that has just failed with `error`, and that may have symbolic links.
 // Returns `error` unless an absent mount explains it.

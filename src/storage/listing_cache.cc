@@ -95,6 +95,7 @@ Status make_cache_error(const std::string& mount_point, std::string_view cause,
 }  // namespace
 
 Status ListingCacheGuard::wait_for_urls(const proto::JobRequest& request) const {
+  expire_mount_table();
   RS_ASSIGN_OR_RETURN(const std::shared_ptr<const MountTable> table, read_mount_table());
   for (const auto& [mount_point, mount] : table->mounts) {
     const auto is_on_mount = [&path = mount_point](std::string_view url) {

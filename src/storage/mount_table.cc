@@ -8,6 +8,7 @@
 #include <array>
 #include <cerrno>
 #include <cstdio>
+#include <utility>
 #include <vector>
 
 #include "base/mutex.h"
@@ -56,16 +57,31 @@ class MountTableCache {
       if (file_ == nullptr) return make_errno_error(errno, "open", kTablePath);
       table_ = std::make_shared<const MountTable>(parse_table(file_));
     }
+    if (std::exchange(is_expired_, false)) {
+      MountTable table = parse_table(file_);
+      if (table.mounts != table_->mounts) table_ = std::make_shared<MountTable>(std::move(table));
+    }
     while (has_changed(file_)) table_ = std::make_shared<const MountTable>(parse_table(file_));
     return table_;
   }
 
+  void expire_table() {
+    const MutexLock lock(&mutex_);
+    is_expired_ = true;
+  }
+
  private:
   Mutex mutex_;
+  bool is_expired_ ABSL_GUARDED_BY(mutex_) = false;
   FILE* file_ ABSL_GUARDED_BY(mutex_) = nullptr;
   std::shared_ptr<const MountTable> table_ ABSL_GUARDED_BY(mutex_) =
       std::make_shared<const MountTable>();
 };
+
+MountTableCache& get_cache() {
+  static auto* const cache = new MountTableCache();
+  return *cache;
+}
 
 }  // namespace
 
@@ -76,9 +92,8 @@ std::string MountTable::find_mount_point(std::string_view path) const {
   return "/";
 }
 
-Result<std::shared_ptr<const MountTable>> read_mount_table() {
-  static auto* const cache = new MountTableCache();
-  return cache->read_table();
-}
+Result<std::shared_ptr<const MountTable>> read_mount_table() { return get_cache().read_table(); }
+
+void expire_mount_table() { get_cache().expire_table(); }
 
 }  // namespace rangesort::storage

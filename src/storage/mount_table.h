@@ -12,6 +12,8 @@
 namespace rangesort::storage {
 
 struct Mount {
+  bool operator==(const Mount&) const = default;
+
   std::string type;
   std::string root;  // The directory of the file system that is mounted: "/" unless it is bound.
 };
@@ -27,5 +29,9 @@ struct MountTable {
 // Returns the current table, which is the same object until a mount changes, and then costs one
 // system call. It is empty without /proc. Thread-safe.
 Result<std::shared_ptr<const MountTable>> read_mount_table();
+
+// Makes the next read_mount_table notice a renamed directory above a mount, which the kernel does
+// not report. Thread-safe.
+void expire_mount_table();
 
 }  // namespace rangesort::storage

@@ -2,6 +2,7 @@
 
 #include "storage/io_error_classifier.h"
 #include "storage/known_mounts.h"
+#include "storage/mount_table.h"
 #include "storage/posix_storage.h"
 #include "storage/url.h"
 
@@ -94,6 +95,7 @@ class MountedStorage final : public OutputStorage {
     return posix_.get_published_path(output_url, staged_url, preferred_name);
   }
   Status check_output_unused(const std::string& output_url) override {
+    expire_mount_table();
     return run_on_mount("check", output_url,
                         [&] { return posix_.check_output_unused(output_url); });
   }
@@ -112,9 +114,7 @@ class MountedStorage final : public OutputStorage {
   // The second check finds an unmount during `operation`, whose outcome is then unknown.
   Status run_on_mount(std::string_view name, const std::string& url,
                       const std::function<Status()>& operation) {
-    // The lookup lets an automounter restore a mount that has expired.
-    if (!check_mount(url).ok()) posix_.get_file_info(url).IgnoreError();
-    RS_RETURN_IF_ERROR(check_mount(url));
+    RS_RETURN_IF_ERROR(trigger_and_check_mount(url));
     Status status = operation();
     RS_RETURN_IF_ERROR(check_mount(url));
     return classify_outcome({name, url}, std::move(status));

@@ -91,7 +91,7 @@ DirectoryEntry make_entry(std::string path, const Result<struct stat>& result) {
   }
   if (S_ISDIR(attributes.st_mode)) {
     const Result<std::string> real_path = normalize_url(path);
-    Status error = real_path.ok() ? check_mount(*real_path) : real_path.status();
+    Status error = real_path.ok() ? trigger_and_check_mount(*real_path) : real_path.status();
     if (!error.ok()) return {.file = {.url = std::move(path)}, .error = std::move(error)};
     return {Type::kDirectory,
             {.url = std::move(path)},

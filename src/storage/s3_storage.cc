@@ -93,7 +93,9 @@ S3Storage::S3Storage(std::unique_ptr<S3Client> client)
 
 Result<std::vector<FileInfo>> S3Storage::list_files(const std::string& directory_url) {
   std::vector<FileInfo> files;
-  RS_RETURN_IF_ERROR(list_keys({.url_prefix = join_url(directory_url, "")}, [&](FileInfo file) {
+  // A leader lists its log between two leases.
+  const KeyQuery query{.url_prefix = join_url(directory_url, "")};
+  RS_RETURN_IF_ERROR(visit_keys(query, /*is_hedged=*/true, [&](FileInfo file) {
     files.push_back(std::move(file));
     return true;
   }));
@@ -102,6 +104,11 @@ Result<std::vector<FileInfo>> S3Storage::list_files(const std::string& directory
 }
 
 Status S3Storage::list_keys(const KeyQuery& query, const std::function<bool(FileInfo)>& visit_key) {
+  return visit_keys(query, /*is_hedged=*/false, visit_key);
+}
+
+Status S3Storage::visit_keys(const KeyQuery& query, bool is_hedged,
+                             const std::function<bool(FileInfo)>& visit_key) {
   std::string url = query.url_prefix;
   if (url.ends_with('/')) url.pop_back();
   S3Request request{.http = {.method = "GET"},
@@ -114,7 +121,8 @@ Status S3Storage::list_keys(const KeyQuery& query, const std::function<bool(File
   if (!query.is_recursive) request.query["delimiter"] = "/";
   if (query.page_size > 0) request.query["max-keys"] = std::to_string(query.page_size);
   while (true) {
-    RS_ASSIGN_OR_RETURN(const S3Response page, client_->send_request(request));
+    RS_ASSIGN_OR_RETURN(const S3Response page, is_hedged ? send_hedged_read(*client_, request)
+                                                         : client_->send_request(request));
     RS_ASSIGN_OR_RETURN(std::vector<FileInfo> keys, parse_listed_keys(page, url));
     for (FileInfo& key : keys) {
       // Callers sort or delete what is listed.

@@ -32,6 +32,8 @@ class S3Storage final : public ObjectStorage {
   Status delete_file(const std::string& url) override;
 
  private:
+  Status visit_keys(const KeyQuery& query, bool is_hedged,
+                    const std::function<bool(FileInfo)>& visit_key);
   Status create_dependent_file(const std::string& url, std::string_view content,
                                const std::string& required_url) override;
   Status delete_staged_files(const std::vector<std::string>& urls) override;

@@ -8,7 +8,9 @@ import pytest
 
 from support.checker import check_output
 from support.gated_job import GatedJob
+from support.hosts import make_host_name_prefix
 from support.namespace import Namespace
+from support.nightly import Nights
 from support.process import wait_until
 from support.records import Job, create_job, make_records, write_records
 from support.storage import PosixStorage
@@ -21,18 +23,18 @@ class Mount:
     the directory beneath it."""
 
     def __init__(self, cluster, relative_path):
-        self._namespace = cluster.enter_context(Namespace("mount"))
-        cluster.prefix = self._namespace.prefix
+        self.namespace = cluster.enter_context(Namespace("mount"))
+        cluster.prefix = self.namespace.prefix
         self.volume = PosixStorage(cluster.directory / "volume")
         self.path = cluster.storage.root / relative_path
         self.attach()
 
     def attach(self):
         self.path.mkdir(parents=True, exist_ok=True)
-        self._namespace.run_command("mount", "--bind", self.volume.root, self.path)
+        self.namespace.run_command("mount", "--bind", self.volume.root, self.path)
 
     def detach(self):
-        self._namespace.run_command("umount", "--lazy", self.path)
+        self.namespace.run_command("umount", "--lazy", self.path)
 
     def list_hidden_paths(self):
         return list(self.path.rglob("*"))
@@ -295,6 +297,92 @@ def test_absent_mount_is_noticed_after_the_removal_of_its_parent(cluster):
     client = start_submit(cluster, job.replace(output="second"))
     wait_for_outage_or_exit(client)
     assert ABSENT_MOUNT_MESSAGE in client.read_log()
+
+
+def test_absent_mount_is_noticed_after_a_directory_above_it_was_renamed(cluster):
+    mount = Mount(cluster, "incoming/a")
+    cluster.start(1)
+    (cluster.storage.root / "incoming").rename(cluster.storage.root / "depots")
+    mount.path = cluster.storage.root / "depots/a"
+    job = create_depot_job(cluster, mount)
+    cluster.run_job(job)
+    mount.detach()
+    client = start_submit(cluster, job.replace(output="second"))
+    wait_for_outage_or_exit(client)
+    assert ABSENT_MOUNT_MESSAGE in client.read_log()
+
+
+def test_coordinator_with_a_new_host_name_knows_its_mounts(cluster):
+    mount = Mount(cluster, "mount")
+    cluster.state_url = mount.path / "state"
+    cluster.reserve_standby_address()
+    coordinator = cluster.start_coordinator(prefix=make_host_name_prefix(mount.namespace, "first"))
+    job = create_job(cluster.storage, make_records(1000))
+    job_id = cluster.submit_job(job)
+    coordinator.kill()
+    mount.detach()
+    successor = cluster.start_coordinator(prefix=make_host_name_prefix(mount.namespace, "second"))
+    successor.wait_for_log(f"became leader|{ABSENT_MOUNT_MESSAGE}")
+    assert mount.list_hidden_paths() == []
+    mount.attach()
+    cluster.start(1)
+    cluster.wait_for_job(job_id)
+    check_output(job)
+
+
+@pytest.mark.parametrize("has_own_host_name", [False, True])
+def test_successor_does_not_wait_for_a_mount_that_only_its_predecessor_needs(
+        cluster, has_own_host_name):
+    container = cluster.enter_context(Namespace("mount"))
+    job = create_job(cluster.storage, make_records(1000), output="sorted/first")
+    path = cluster.storage.root / "sorted"
+    path.mkdir()
+    container.run_command("mount", "--bind", path, path)
+    cluster.reserve_standby_address()
+    leader = cluster.start_coordinator(prefix=make_host_name_prefix(container, "container")
+                                       if has_own_host_name else container.prefix)
+    cluster.start(1)
+    cluster.run_job(job)
+    leader.kill()
+    cluster.start_coordinator()
+    job = job.replace(output="sorted/second")
+    client = start_submit(cluster, job)
+    wait_for_outage_or_exit(client)
+    assert ABSENT_MOUNT_MESSAGE not in client.read_log()
+    check_output(job)
+
+
+@pytest.mark.parametrize("setting", ["HOME=/dev/null", "--unset=HOME"])
+def test_coordinator_without_a_writable_home_directory_uses_mounts(cluster, setting):
+    mount = Mount(cluster, "depots/a")
+    job = create_depot_job(cluster, mount)
+    cluster.start_coordinator(prefix=(*cluster.prefix, "env", setting))
+    cluster.start(1)
+    cluster.run_job(job)
+    check_output(job)
+    mount.detach()
+    client = start_submit(cluster, job.replace(output="second"))
+    wait_for_outage_or_exit(client)
+    assert ABSENT_MOUNT_MESSAGE in client.read_log()
+
+
+def test_absent_input_mount_of_one_night_does_not_end_the_checks_of_the_others(cluster):
+    mount = Mount(cluster, "scans/2027-03-01")
+    nights = Nights(cluster)
+    cluster.start(1)
+    nights.deliver_file("2027-03-01", "a.dat")
+    (mount.path / "a.dat").rename(mount.volume.root / "a.dat")
+    nights.sort_day("2027-03-01")
+    nights.deliver_file("2027-03-02", "a.dat")
+    nights.sort_day("2027-03-02")
+    nights.deliver_file("2027-03-02", "late.dat")
+    nights.deliver_file("2027-03-03", "a.dat")
+    mount.detach()
+    result = nights.sort_day("2027-03-03", "--connect-timeout", "3s", expected_status=3,
+                             RANGESORT_NIGHTLY_ATTEMPTS="2", RANGESORT_NIGHTLY_RETRY_SECONDS="0")
+    assert ABSENT_MOUNT_MESSAGE in result.stderr
+    assert "2027-03-02-late-1" in nights.list_outputs()
+    nights.check_outputs()
 
 
 def test_resumed_sort_names_the_mount_that_it_waits_for(cluster):

@@ -96,17 +96,35 @@ def test_night_is_complete_once_its_restored_file_is_sorted(cluster, storage):
 
 
 @mark_known_bug(7)
-def test_coordinator_with_a_new_host_name_knows_its_mounts(cluster, storage):
+def test_coordinator_with_a_new_home_directory_knows_its_mounts(cluster, storage):
     host = cluster.enter_context(Namespace("mount"))
     mount_point = storage.root / "mount"
     host.mount_tmpfs(mount_point, 10_000_000)
     cluster.state_url = mount_point / "state"
     cluster.reserve_standby_address()
-    coordinator = cluster.start_coordinator(prefix=make_host_name_prefix(host, "first"))
+    coordinator = cluster.start_coordinator(prefix=host.prefix)
     coordinator.wait_for_log("became leader")
     coordinator.kill()
     host.run_command("umount", mount_point)
-    successor = cluster.start_coordinator(prefix=make_host_name_prefix(host, "second"))
+    successor = cluster.start_coordinator(
+        prefix=(*host.prefix, "env", f"HOME={cluster.directory}/new"))
     successor.wait_for_log("became leader|no longer mounted")
     with expect_bug():
         assert list(mount_point.iterdir()) == []
+
+
+@mark_known_bug(7)
+def test_output_is_not_published_on_a_file_system_that_its_mount_has_covered(cluster, storage):
+    host = cluster.enter_context(Namespace("mount"))
+    mount_point = storage.root / "mount"
+    host.mount_tmpfs(mount_point, 10_000_000)
+    host.run_command("mount", "-t", "tmpfs", "upper", mount_point)
+    cluster.prefix = host.prefix
+    cluster.start_coordinator()
+    job_id = cluster.submit_job(create_job(storage, make_records(1000), output="mount/night"))
+    host.run_command("umount", "--lazy", mount_point)
+    cluster.start(1)
+    status = cluster.wait_for_status(job_id, lambda status: status["state"] == "succeeded"
+                                     or "no longer mounted" in (status["blocked_reason"] or ""))
+    with expect_bug():
+        assert status["state"] != "succeeded"
