@@ -108,7 +108,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [10](bug-010-restored-state-deletes-published-files.md) | A restored state deletes the ranges of a moved manifest on S3 | fixed |
 | [11](bug-011-stale-digest.md) | `--exclude-sorted` skips a file by the digest of its previous version | fixed |
 | [12](bug-012-backup-hides-correction.md) | A corrected file passes as late if its old content still exists | fixed |
-| [13](bug-013-copy-of-deleted-output.md) | After month end, a copy that a night had skipped is sorted again | fixed |
+| [13](bug-013-copy-of-deleted-output.md) | After month end, a copy that a night had skipped is sorted again | partly fixed |
 | [14](bug-014-resorted-night-drops-skipped-copy.md) | Sorting a night again drops a file that the next night had skipped | fixed |
 | [15](bug-015-superseded-late-job-publishes.md) | A late job publishes after its night was sorted again | fixed |
 | [16](bug-016-concurrent-nights.md) | Two nights that run at once both sort one file | fixed |
@@ -118,6 +118,12 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [20](bug-020-restored-state-misreports-output.md) | After a state restore, a repeat answers from the backup | fixed |
 | [21](bug-021-sort-attaches-across-stores.md) | `sort` attaches to a `sort` on another S3 store | fixed |
 | [22](bug-022-submit-succeeds-for-other-input.md) | A waiting `submit` exits 0 for another command's input | fixed |
+| [23](bug-023-preallocated-upload.md) | A stalled, preallocated upload is published with its zeros | partly fixed |
+| [24](bug-024-glob-matches-bytes.md) | `?` and `[...]` match bytes | fixed |
+| [25](bug-025-exclude-is-ignored.md) | `--exclude` is ignored through a link, and for named files in an excluded directory | fixed |
+| [26](bug-026-final-slash-of-glob.md) | A glob's final slash is ignored | fixed |
+| [27](bug-027-json-exclusion-accepts-incomplete-output.md) | `--exclude '*.json'` turns off the refusal of an incomplete output | fixed |
+| [28](bug-028-removed-source-is-not-listed.md) | A pattern that matches above the input hides `removed_sources` | fixed |
 | [29](bug-029-window-silently-off.md) | The window is off on a date without midnight, and with month directories | fixed |
 | [30](bug-030-archived-second-input.md) | With two inputs, archiving one hides the late files of the other | fixed |
 | [31](bug-031-late-output-not-verified.md) | A night is called complete although its late output is damaged | fixed |
@@ -129,17 +135,25 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [37](bug-037-command-attaches-to-weaker-job.md) | A command without `--max-bad-files` attaches to a job that has it | fixed |
 | [38](bug-038-repeat-erases-late-bad-file.md) | A repeat erases a late bad file from the status | fixed |
 | [39](bug-039-stale-manifest-revives-deleted-output.md) | On S3, an old leader writes its manifest into a deleted output | partly fixed |
+| [40](bug-040-downgrade-deletes-checksums.md) | The documented downgrade to 1.0 deletes a file of a published S3 output | partly fixed |
 | [41](bug-041-moved-output-reports-old-url.md) | The command for a moved output reports the old URL | fixed |
 | [42](bug-042-deleted-log-files.md) | Log files that are deleted under a leader lose the jobs that it accepts afterwards | fixed |
+| [43](bug-043-small-worker-cannot-decode.md) | A small worker makes a re-sent file "changed", and fails `verify` | fixed |
 | [44](bug-044-merged-read-hides-late-file.md) | A merged read hides the warning about a late file that no other output holds | fixed |
 | [45](bug-045-first-output-hides-late-outputs.md) | Reading a night's first output alone does not warn that late outputs exist | fixed |
 | [46](bug-046-python-thread-after-main.md) | Python threads read no record of a zstd output once the main thread has returned | fixed |
 | [47](bug-047-read-drops-brackets.md) | `read '[12]'` loses its brackets, and reads another output | fixed |
 | [48](bug-048-merge-and-read-order-ties.md) | One glob orders equal keys differently in a merge and in a read | fixed |
 | [49](bug-049-caching-mount-hides-input.md) | A caching mount hides a new file | partly fixed |
+| [50](bug-050-mixed-versions.md) | A writer that uses `mmap`, `O_DIRECT` or the mount's server gives an output of two mixed versions | partly fixed |
+| [51](bug-051-object-hides-prefix.md) | On MinIO, an object hides a prefix | partly fixed |
+| [52](bug-052-misaligned-lines-with-nul.md) | Misaligned lines with a NUL byte are sorted | partly fixed |
 | [53](bug-053-grown-copies.md) | A grown copy with a short or constant head, and a copy of a range file, are sorted twice | partly fixed |
 | [54](bug-054-partial-outage-omits-files.md) | `--max-bad-files` omits intact files during a partial outage | fixed |
+| [55](bug-055-damaged-staged-range.md) | A range that is damaged in storage before the commit is published | open |
+| [56](bug-056-unreadable-input-list.md) | A job succeeds with an input list that its readers refuse | fixed |
 | [57](bug-057-store-ignores-condition.md) | A store that ignores `If-None-Match` lets a delayed PUT replace a segment or a manifest | partly fixed |
+| [58](bug-058-missing-trailing-frames.md) | A compressed file that lacks whole trailing members or frames is accepted | partly fixed |
 | [59](bug-059-unchecked-maps-and-suppressed-warnings.md) | The commit's count comes from the maps alone, and late-file warnings can be suppressed | partly fixed |
 | [60](bug-060-state-keeps-input-lists.md) | Finished jobs grow the state until the coordinator aborts | open |
 | [61](bug-061-hung-scratch-disk.md) | One hung scratch disk stops the job | open |
@@ -187,7 +201,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [103](bug-103-named-link-loses-extension.md) | A named link to a compressed file is refused | open |
 | [104](bug-104-foreign-manifest.md) | Another program's _manifest.json refuses the input | open |
 | [105](bug-105-remaining-ranges-refused.md) | The remaining ranges of a damaged output are refused as duplicates | open |
-| [106](bug-106-upload-refuses-plain-objects.md) | On S3, an unfinished upload makes --prepare refuse objects without an extension | open |
+| [106](bug-106-upload-refuses-plain-objects.md) | On S3, an unfinished upload makes --prepare refuse objects without an extension | fixed |
 | [107](bug-107-verify-fails-correct-outputs.md) | `verify --input` fails correct outputs | fixed |
 | [108](bug-108-unchanged-input-reported-changed.md) | Unchanged input is reported as changed | open |
 | [109](bug-109-s3-glob-lists-every-range.md) | On S3, a glob of over 64 outputs lists every range, and is refused for a year | fixed |
@@ -225,8 +239,11 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [141](bug-141-reused-url-hides-omitted-file.md) | A merged read hides an omitted file if a later night reuses its URL | fixed |
 | [142](bug-142-verify-ignores-late-bad-file.md) | `verify --input` passes although a late truncated or unfinished file is in no output | fixed |
 | [143](bug-143-shards-of-resorted-night.md) | Shards of one URL mix two outputs if the night is sorted again | partly fixed |
+| [144](bug-144-exclude-path-is-not-normalized.md) | `--exclude` with `..`, `//` or a scheme matches nothing | fixed |
 | [145](bug-145-config-exclusions-overridden.md) | The nightly script drops a configuration's `exclude_sorted` | fixed |
 | [146](bug-146-shard-divides-padded-parcel.md) | A shard divides a parcel whose id is padded with spaces and with NUL bytes | fixed |
+| [147](bug-147-empty-value-takes-next-argument.md) | `--option=` takes the next argument | fixed |
+| [148](bug-148-header-prefix-is-expanded.md) | The header prefix `~` becomes the home directory | fixed |
 | [149](bug-149-glob-skips-underscore-output.md) | `read 'dir/*'` skips an output named `_x` without a message | fixed |
 | [150](bug-150-python-empty-ca-bundle.md) | With an empty `AWS_CA_BUNDLE`, Python accepts any certificate | fixed |
 | [151](bug-151-python-uses-proxy.md) | The Python reader uses `http_proxy` | fixed |
@@ -249,3 +266,5 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | open |
 | [169](bug-169-one-host-without-output-mount.md) | One host that cannot write the output fails the job | open |
 | [170](bug-170-restored-file-keeps-status-4.md) | A prepared file that is removed and restored leaves status 4 | open |
+| [171](bug-171-merge-misses-late-files-of-nights.md) | A month's merge lists late files only for nights without exclusions | fixed |
+| [172](bug-172-incomplete-put-delays-takeover.md) | On MinIO, a leader that pauses inside a log PUT delays the takeover | open |

@@ -20,10 +20,15 @@ Resolving whole patterns was rejected: `--exclude scans/latest`, the remedy for 
 
 `is_input_url_excluded` decides about the directories above an input. For a named file they all count, as after a shell has expanded `scans/*/*.dat`. They cannot all count for a directory, because `--exclude tmp` must not empty `/tmp/scans` (bug 28). There an absolute pattern counts, and a relative one that is above only some of the URLs is refused, since either meaning may be the right one. If a shell expands `scans/*/day` to one directory, a relative pattern above it is ignored, with the notice.
 
+The model tester "patterns" broke the first version twice:
+
+- It skipped `extra.dat` in `--input scans extra.dat --exclude staging` if the working directory lay below one named `staging`, with exit status 0. That was a regression. Above a named file, a relative pattern is now refused if another URL is searched. With named files alone it has no other meaning, and still skips.
+- A pattern that matched a link above an input directory was ignored, since the coordinator sees only the target. The client now gives the same refusal as for a directory.
+
 ## Cost
 
 No further storage request. The client resolves two more paths at most for each input without `..`, and compares each pattern with each linked input. A long `--input-list` would show it.
 
 ## Tests
 
-In `tests/integration/test_input_patterns.py`: `test_exclude_is_spelled_like_the_input` and `test_input_in_an_excluded_directory_is_skipped` got the excluded records on 1.2, and `test_excluded_link_does_not_exclude_its_target` was refused. The original script passes.
+In `tests/integration/test_input_patterns.py`: `test_exclude_is_spelled_like_the_input` and `test_input_in_an_excluded_directory_is_skipped` got the excluded records on 1.2, and `test_excluded_link_does_not_exclude_its_target` was refused. `test_pattern_that_may_be_meant_for_a_directory_does_not_skip_a_named_file` and `test_excluded_link_above_an_input_directory_is_not_ignored` failed on the first version. The original script and both of the tester's pass.

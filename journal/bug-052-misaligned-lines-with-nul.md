@@ -1,6 +1,8 @@
 # Bug 52: misaligned lines with a NUL byte are sorted
 
-State: fixed
+State: partly fixed
+
+Known issue: Lines with NUL-padded or binary fields are sorted as misaligned records if their sizes are irregular, or if they shift after a line that is aligned and ends with a NUL byte. Pass `--record-terminator lf`.
 
 Known from the journal (K12), and reproduced by a model on 2b3457f.
 
@@ -20,10 +22,12 @@ Taking NUL for text was rejected: an integer field with the value 10 would refus
 
 Records that have other control characters and start aligned remain binary: their last byte may be a field. `--record-terminator` checks those. NUL-padded lines of irregular sizes remain binary too.
 
+The model tester "patterns" found that the second version refused valid records: consecutive integers, and padded text with an integer field of 10. A line feed beside a NUL byte is therefore no line end, and lines with other control characters must be mostly printable. The same tester showed the lines of irregular sizes that remain unchecked.
+
 ## Cost
 
 A search for 32 line feeds in each binary head. Files of NUL-padded lines get the check of text, and each later split of a file that resembles them reads its head of 64 KiB. Sorting such files would show it.
 
 ## Tests
 
-`tests/integration/test_input_padded_lines.py`: the five cases with misaligned lines got exit status 0 on 1.2; four aligned layouts with line feeds are still sorted. The original script passes.
+`tests/integration/test_input_padded_lines.py`: the five cases with misaligned lines got exit status 0 on 1.2; four aligned layouts with line feeds are still sorted. Four cases of valid records failed on the second version. The original script passes. `test_known_padded_lines.py` is an expected failure for lines of irregular sizes.

@@ -140,6 +140,7 @@ Result<std::vector<std::string>> InputPaths::resolve_patterns(
   const auto add_pattern = [&](const std::string& pattern) {
     if (known_patterns.insert(pattern).second) patterns.push_back(pattern);
   };
+  RS_RETURN_IF_ERROR(check_patterns_above_links());
   for (const std::string& text : texts) {
     RS_ASSIGN_OR_RETURN(const std::string pattern, make_typed_pattern(option_name, text));
     add_pattern(resolve_pattern_links(pattern));
@@ -149,6 +150,23 @@ Result<std::vector<std::string>> InputPaths::resolve_patterns(
     }
   }
   return patterns;
+}
+
+// The coordinator refuses a relative pattern above only some input URLs, but it gets no links.
+Status InputPaths::check_patterns_above_links() const {
+  for (const std::string& pattern : exclude_patterns_) {
+    const auto is_below_match = [&](const Input& input) {
+      return input::matches_ancestor(pattern, input::get_root_url(input.typed_url));
+    };
+    if (std::ranges::all_of(inputs_, is_below_match)) continue;
+    for (const Input& input : inputs_) {
+      if (is_below_match(input) && !input::matches_ancestor(pattern, input.url)) {
+        return make_error(StatusCode::kInvalidArgument, "input={}: {}", input.typed_url,
+                          input::describe_ambiguous_pattern(pattern));
+      }
+    }
+  }
+  return {};
 }
 
 // Resolves as few links as lead `pattern` to an input URL, since a listing keeps the links below

@@ -34,6 +34,7 @@ class InputPaths {
     std::string url;
   };
 
+  Status check_patterns_above_links() const;
   std::string resolve_pattern_links(const std::string& pattern) const;
 
   std::vector<std::string> exclude_patterns_;

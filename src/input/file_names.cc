@@ -151,6 +151,13 @@ bool matches_ancestor(std::string_view pattern, std::string_view url) {
   return false;
 }
 
+std::string describe_ambiguous_pattern(std::string_view pattern) {
+  return fmt::format(
+      "--exclude {} matches a directory above this URL; to skip it, pass that directory's absolute "
+      "path, and to sort it, pass a pattern that matches only below it",
+      pattern);
+}
+
 std::string_view get_root_url(std::string_view input_url) {
   if (!is_glob(input_url)) return input_url;
   const size_t slash = input_url.rfind('/', input_url.find_first_of(kGlobCharacters));

@@ -48,6 +48,9 @@ bool is_included(const proto::InputOptions& options, std::string_view url);
 // Returns whether `pattern` matches a directory above `url`.
 bool matches_ancestor(std::string_view pattern, std::string_view url);
 
+// Returns why an input URL below a match of the relative `pattern` is refused.
+std::string describe_ambiguous_pattern(std::string_view pattern);
+
 // Returns the directory in which the walk for a glob starts, or `input_url` if it is no glob.
 std::string_view get_root_url(std::string_view input_url);
 

@@ -82,23 +82,32 @@ void check_not_empty(const proto::JobRequest& request, const std::string& url,
 
 // Above a directory or glob, a relative pattern may be meant for its subdirectories, or for the URL
 // itself, as after a shell has expanded scans/*/2027-03-01. One that is above every URL leaves no
-// input in the second meaning.
+// input in the second meaning. Above a named file, it has both meanings only if another URL is
+// searched.
 void check_patterns_above(const proto::InputOptions& options,
                           std::span<const std::string* const> urls,
                           std::span<const UrlExpansion> expansions, RefusalList& refusals) {
+  bool has_searched_url = false;
+  for (size_t index = 0; index < urls.size(); ++index) {
+    const auto is_other_file = [&](const auto& file) { return file.url() != *urls[index]; };
+    has_searched_url |= std::ranges::any_of(expansions[index].files, is_other_file) ||
+                        std::ranges::any_of(expansions[index].skipped_files, is_other_file);
+  }
   for (const std::string& pattern : options.exclude_patterns()) {
     const auto is_below_match = [&](const std::string* url) {
       return matches_ancestor(pattern, get_root_url(*url));
     };
-    if (std::ranges::all_of(urls, is_below_match)) continue;
+    const bool is_above_all = std::ranges::all_of(urls, is_below_match);
     for (size_t index = 0; index < urls.size(); ++index) {
+      const std::string& url = *urls[index];
+      if (!is_below_match(&url)) continue;
       const UrlExpansion& expansion = expansions[index];
-      if (expansion.files.empty() || !is_below_match(urls[index])) continue;
-      refusals.add_refusal(*urls[index],
-                           "--exclude {} matches a directory above this URL, but not above all "
-                           "input URLs; to skip it, pass that directory's absolute path, and to "
-                           "sort it, pass a pattern that matches only below it",
-                           pattern);
+      const bool is_skipped_file = !expansion.skipped_files.empty() &&
+                                   expansion.skipped_files[0].url() == url &&
+                                   !is_input_url_excluded(options, url, /*is_file=*/false);
+      if (is_skipped_file ? has_searched_url : !is_above_all && !expansion.files.empty()) {
+        refusals.add_refusal(url, "{}", describe_ambiguous_pattern(pattern));
+      }
     }
   }
 }

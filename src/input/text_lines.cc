@@ -1,10 +1,10 @@
 #include "input/text_lines.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <numeric>
 #include <vector>
 
@@ -26,6 +26,8 @@ constexpr size_t kMinRegularLineCount = 8;
 // Shorter lines of NUL bytes and text may be an array of integers.
 constexpr size_t kMinPaddedLineBytes = 16;
 constexpr double kMinRegularByteShare = 0.9;
+// Of the bytes other than NUL. Consecutive integers have regular line feeds too, and up to half.
+constexpr double kMinPrintableShare = 0.75;
 // Line feeds from which, and up to which, has_other_line_period tries a period.
 constexpr size_t kPeriodStartCount = 4;
 constexpr size_t kPeriodEndCount = 32;
@@ -82,8 +84,26 @@ bool is_commensurate(size_t line_bytes, uint32_t record_size) {
   return record_size % line_bytes == 0 || line_bytes % record_size == 0;
 }
 
-// Returns whether `head` has a line feed at a constant distance that no field of a record gives.
+// A line feed beside a NUL byte may be an integer field with the value 10.
+bool is_beside_nul(std::string_view data, size_t offset) {
+  return (offset > 0 && data[offset - 1] == 0) ||
+         (offset + 1 < data.size() && data[offset + 1] == 0);
+}
+
+bool is_single_line(std::string_view record) {
+  size_t offset = record.find('\n');
+  while (offset < record.size() - 1 && is_beside_nul(record, offset)) {
+    offset = record.find('\n', offset + 1);
+  }
+  return offset == record.size() - 1;
+}
+
+// Returns whether `head` is mostly printable, and has a line feed at a constant distance that no
+// field of a record gives.
 bool has_other_line_period(std::string_view head, uint32_t record_size) {
+  const auto printable_count = std::ranges::count_if(head, absl::ascii_isprint);
+  const auto nonzero_count = std::ssize(head) - std::ranges::count(head, '\0');
+  if (static_cast<double>(printable_count) < kMinPrintableShare * nonzero_count) return false;
   const std::vector<std::string_view> lines = split_first_lines(head, kPeriodEndCount);
   for (size_t first = 0; first < std::min(lines.size(), kPeriodStartCount); ++first) {
     size_t period = 0;
@@ -109,7 +129,8 @@ bool has_padded_lines(std::string_view head, uint32_t record_size) {
   const size_t regular_bytes =
       line_bytes * std::ranges::count(lines, line_bytes, &std::string_view::size);
   const auto ends_record = [&](std::string_view line) {
-    return (line.data() + line.size() - head.data()) % record_size == 0;
+    const size_t end = line.data() + line.size() - head.data();
+    return end % record_size == 0 && !is_beside_nul(head, end - 1);
   };
   // An integer field with the value 10 gives line feeds at constant offsets inside records.
   return line_bytes >= kMinPaddedLineBytes &&
@@ -174,9 +195,8 @@ std::optional<size_t> find_misframed_record(std::string_view records, uint32_t r
   const std::string_view expected = get_terminator_bytes(terminator);
   for (size_t offset = 0; offset + record_size <= records.size(); offset += record_size) {
     const std::string_view record(&records[offset], record_size);
-    const bool is_framed = terminator == proto::TERMINATOR_AUTO
-                               ? std::memchr(record.data(), '\n', record_size) == &record.back()
-                               : record.ends_with(expected);
+    const bool is_framed =
+        terminator == proto::TERMINATOR_AUTO ? is_single_line(record) : record.ends_with(expected);
     if (!is_framed) return offset;
   }
   return std::nullopt;

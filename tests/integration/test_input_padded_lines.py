@@ -44,3 +44,25 @@ def test_short_line_among_padded_lines_fails_the_job(tree, line_index):
 def test_aligned_records_with_line_feeds_are_sorted(tree, terminator, field):
     write_lines(tree, make_lines(1000, terminator, field))
     tree.sort(["input"], "output", ["input/a.dat"])
+
+
+@pytest.mark.parametrize("field", [b"\0\0\0\n", b"\n\0\0\0"])
+def test_padded_lines_whose_integer_field_is_10_only_after_the_head_are_sorted(tree, field):
+    write_lines(tree, make_lines(1000, field=bytes(4)) + make_lines(1000, field=field))
+    tree.sort(["input"], "output", ["input/a.dat"])
+
+
+def test_records_whose_last_integer_is_mostly_10_are_sorted(tree):
+    write_lines(tree, [line[:96] + (10 if index % 50 else 40).to_bytes(4, "big")
+                       for index, line in enumerate(make_lines(1000))])
+    tree.sort(["input"], "output", ["input/a.dat"])
+
+
+def test_consecutive_integers_are_sorted(tree):
+    write_lines(tree, [np.arange(75_000, dtype="<u4").tobytes()])
+    tree.sort(["input"], "output", ["input/a.dat"])
+
+
+def test_padded_lines_of_half_the_record_size_are_refused(tree):
+    write_lines(tree, [line[:49] + b"\n" for line in make_lines(2000)])
+    tree.check_refusal(["input"], "a.dat", "pass --record-size 50")

@@ -92,6 +92,25 @@ def test_input_in_an_excluded_directory_is_skipped(tree):
 
 
 @on_both_storages
+def test_pattern_that_may_be_meant_for_a_directory_does_not_skip_a_named_file(tree):
+    paths = ["staging/scans/a.dat", "staging/extra.dat"]
+    tree.write_files(*paths, "staging/scans/staging/unfinished.dat")
+    inputs = ["staging/scans", "staging/extra.dat"]
+    tree.check_refusal(inputs, tree.get_url(paths[1]), "--exclude staging matches a directory",
+                       options=("--exclude", "staging"))
+    tree.sort(inputs, "output", paths, ("--exclude", "scans/staging"))
+
+
+def test_excluded_link_above_an_input_directory_is_not_ignored(tree):
+    tree.write_files("volume/night/a.dat", "depots/b/night/b.dat")
+    tree.create_link("depots/a", "volume")
+    inputs = ["depots/a/night", "depots/b/night"]
+    tree.check_refusal(inputs, "--exclude depots/a matches a directory",
+                       options=("--exclude", "depots/a"))
+    tree.sort(inputs, "output", ["depots/b/night/b.dat"], ("--exclude", tree.get_url("depots/a")))
+
+
+@on_both_storages
 def test_glob_with_a_final_slash_matches_only_directories(tree):
     tree.write_files("input/depot/a.dat", "input/depot.dat")
     glob = tree.get_url("input/*") + "/"
