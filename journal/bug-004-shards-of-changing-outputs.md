@@ -24,6 +24,8 @@ Rejected:
 - Boundaries that ignore the data, such as equal parts of the key space. Parcel ids share long prefixes, so one shard would get everything.
 - Refusing only a recently committed match. A shard can be retried at any later time.
 
+The model tester "readers" (find 8) showed that a late output that is a symbolic link counted under its target's name. Either name now makes it late.
+
 ## Cost
 
 A script that shards a glob of several outputs must expand it first. Shards are uneven if a late output is large and has other keys than its night. With a late output, each boundary costs one more search in each output. No format changes.
@@ -31,3 +33,5 @@ A script that shards a glob of several outputs must expand it first. Shards are 
 ## Tests
 
 In `tests/integration/test_read_globs.py`, for both readers: `test_late_output_moves_no_record_to_another_shard` (on 1.2, records changed their shard) and `test_shard_of_glob_fails_once_another_output_matches` (on 1.2, exit 0). The original script passes.
+
+`test_late_output_that_is_a_symbolic_link_moves_no_record` in `test_read_shards.py` failed before that change. Its script passes.

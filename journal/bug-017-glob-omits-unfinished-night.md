@@ -26,6 +26,11 @@ The model tester "identity" tried the first version of this fix:
 - Find 5, a regression: a job that was queued behind a running merge made the merge's last listing fail, so its manifest got a permanent `input_warning`. That listing now puts the unfinished output in `late_files`, and still finds the other late files. A read with that output does not warn of it.
 - Find 12: a job stages beside the target of a symbolic link, so a merge saw only an empty directory. It now looks there.
 
+The model tester "readers" found two more regressions:
+
+- Find 2: a glob in `--exclude-sorted` refused the repeat of an accepted job once a later night was queued. A command whose own output has an accepted job is now exempt, as one with a published output was. A new job is still refused while another match is prepared, because both could sort one file.
+- Find 4: `cancel` cannot remove the marker of a job that the coordinator no longer knows. The marker stays, because the night is still missing, also if another cluster's output was deleted again. The refusal and the manual now say to delete it. The script expects the merge to succeed without that step, and still fails.
+
 ## Cost
 
 One PUT and one DELETE for each job on S3. A glob costs one HEAD or `stat` for each match, and on S3 one listing for each match without a manifest. A merge on S3 is now refused while a matching job is unfinished, as on POSIX. Release 1.2 reads published outputs as before.
@@ -35,3 +40,5 @@ One PUT and one DELETE for each job on S3. A glob costs one HEAD or `stat` for e
 In `tests/integration/test_read_globs.py`, on POSIX and S3: `test_glob_reports_failed_night`, `test_glob_reports_failed_night_after_its_work_has_expired` and `test_glob_reports_running_and_queued_nights_until_they_are_cancelled`. On 1.2 the read printed nothing. The original script passed in all three forms. Since the nightly command reports a night without output, its set-up must accept exit status 4 for the third night; it then passes. The tester's finds have `test_night_that_is_queued_behind_a_merge_is_late_for_it` and `test_night_that_is_a_symbolic_link_hides_no_output`, and its scripts pass.
 
 The fault test `test_job_whose_publication_was_rejected_can_be_discarded` now expects exactly the marker after an expiry on S3, in place of no key.
+
+`test_exclusion_glob_does_not_refuse_the_repeat_of_an_accepted_job` and `test_merge_says_how_to_remove_the_marker_of_an_unknown_job` failed before those changes.

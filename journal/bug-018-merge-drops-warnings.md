@@ -22,6 +22,8 @@ An output with exclusions records its origin if it is a night's first: both URLs
 
 Rejected: an origin for every output with exclusions, which calls the earlier days of a cumulative input late. Also rejected: dropping an entry if the file now at its URL equals a source, which hides the file when a depot reuses one name.
 
+The model tester "readers" (find 1) showed a regression: a merge listed a file that it held, if the late output was older than the month, was inside another merge, or was a queued night inside the month's late output. The rule of bug 44 now covers these.
+
 ## Cost
 
 The commit of a month's merge lists every night's input directory that still exists, not only the first night's, and reads only files that match no source by version. The manifest and the job's record have optional new fields; no format version changes. A merge that 1.2 published keeps its empty lists.
@@ -29,3 +31,5 @@ The commit of a month's merge lists every night's input directory that still exi
 ## Tests
 
 In `tests/integration/test_merge_warnings.py`: `test_merge_inherits_the_lists_of_its_outputs_after_their_input_is_gone`, `test_repeated_merge_is_accepted_after_its_state_is_lost`, `test_repaired_file_is_not_reported_where_it_is_held` and `test_merge_finds_late_files_of_a_night_that_excluded_other_nights`. On 1.2 the lists were empty. Both original scripts pass.
+
+`test_merge_does_not_report_a_repaired_file_that_it_holds`, `test_unfinished_night_is_not_reported_where_a_merge_holds_it` and `test_repaired_file_in_a_dated_directory_may_be_sorted_by_any_job` failed before that change. Its script passes in all three forms.

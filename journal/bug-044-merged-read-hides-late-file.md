@@ -14,18 +14,19 @@ Both readers dropped a late or omitted file if any output that was submitted no 
 
 ## Fix
 
-An equal URL counts only in another output whose job was meant to sort what this one lacks:
+An equal URL counts only if the other job was meant to sort what the file's *owner* lacks. The owner is the output that omitted the file; for a late file of a merge, it is any output in its input. One of these must hold:
 
-- it is named as this output's late output, or had it in `--exclude-sorted`; for a merge, the same holds for the outputs in its input;
-- or it named that very file in `--input`.
+- the other output is the owner's late output or a merge of only those, or had the owner in `--exclude-sorted`;
+- the file's URL has the owner's date, below their common directory;
+- the job named that file in `--input`, and no file that is not missing.
 
-Outputs are compared by name, so they may be moved. The submit time is still required, but no longer suffices. A clock step can thus keep a warning. To hide one, the earlier job must also have named the same URL as a file, or excluded an output of the later one's name.
+Outputs are compared by URL, or by name if they are in one directory, so they may be moved together. The other job must also be the later one, unless a merge lists the file and has no source with its URL. A clock step can thus keep a warning.
 
 Rejected: comparing versions, because a repaired file always has another one.
 
 ## Cost
 
-A late file that an unrelated job sorted, by naming its directory without `--exclude-sorted`, is still reported. No further reads.
+A file without a date in its URL is still reported if an unrelated job sorted it through its directory, or if its late output is merged with other nights. No further reads.
 
 ## Tests
 

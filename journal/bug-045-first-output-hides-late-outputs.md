@@ -1,6 +1,8 @@
 # Bug 45: reading a night's first output alone does not warn that late outputs exist
 
-State: fixed
+State: partly fixed
+
+Known issue: behind a gateway that answers an S3 listing with status 200 and an HTML page, `read` fails after 30 s, although 1.2 read the output. Let the gateway pass listings on, or refuse them with a 4xx status.
 
 Known from the journal (K13), and reproduced on 2b3457f.
 
@@ -14,11 +16,13 @@ Readers took their warnings only from the manifest, which cannot name a later fi
 
 ## Fix
 
-`read`, `ranges` and `SortedOutput` list the parent of their outputs, and warn of each finished `OUTPUT-late-N` that they were not given. A reader that may not list the parent, or whose gateway answers a listing with 404, looks for the manifest of `-late-1`. `verify` judges one output against its own input, so it does not look.
+`read`, `ranges` and `SortedOutput` list the parent of their outputs, and warn of each finished `OUTPUT-late-N` that they were not given. A reader that cannot list the parent looks for the manifest of `-late-1`. `verify` judges one output against its own input, so it does not look.
 
 The model tester "identity" (find 12) showed that a night that is a symbolic link hid its late outputs. Readers now look beside both the link and its target.
 
 Rejected: probing `-late-1`, `-late-2` and so on without a listing, which stops at a gap; and a warning whenever the listing is denied, which readers with the documented minimal S3 policy would get on every read.
+
+The model tester "readers" (find 3) showed a regression behind gateways that refuse a listing with 400, 401, 405, 501 or `NoSuchBucket`. Every permanent error of an S3 listing now leads to the probe. An HTML page with status 200 cannot be told from a truncated reply, and a fallback after transient errors would hide `-late-2` during an outage.
 
 ## Cost
 
@@ -27,3 +31,5 @@ One listing for each parent directory of a read, limited on S3 to the names' com
 ## Tests
 
 In `tests/integration/test_read_globs.py`, for both readers: `test_readers_name_the_late_outputs_that_they_were_not_given` and `test_reader_that_may_not_list_still_names_first_late_output`. On 1.2 neither got a warning. The bug had no script.
+
+`test_reader_behind_a_gateway_without_listings_names_first_late_output` failed before that change, and its script passes. The HTML page has an expected failure in `tests/known_bugs/test_known_missing_files.py`.

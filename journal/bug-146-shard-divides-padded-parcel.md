@@ -20,6 +20,8 @@ It stays if another value lies between the two, which takes a control byte in an
 
 The sort order is unchanged: the parcel's scans are in time order within each padding.
 
+The model tester "readers" (find 7) showed that a blank id was exempt. It is now a text like any other. `examples/total_scans.py` compares raw ids, and still writes a row for each padding.
+
 ## Cost
 
 For a `bytes` field, one key read for each boundary, and two or three more searches in each output, mostly in cached blocks.
@@ -27,3 +29,5 @@ For a `bytes` field, one key read for each boundary, and two or three more searc
 ## Tests
 
 In `tests/integration/test_read_shards.py`: `test_shard_does_not_divide_a_parcel_with_two_paddings`, in which 1.2 divided parcels, and `test_value_between_two_paddings_is_in_one_shard`. The original script passes.
+
+`test_shard_does_not_divide_a_blank_id_with_two_paddings` failed before that change. Its script passes.

@@ -16,6 +16,10 @@ botocore reads the proxy variables unless its configuration has `proxies`.
 
 The session's default configuration has no proxies, for the store and the token service.
 
+The model tester "readers" (find 9) showed that botocore's fetcher of an instance role reads the proxy variables itself. It has no setting for that, so the reader replaces its HTTP session, a private attribute.
+
+Its find 10 was a regression: the reader gave botocore a copy of the environment, and missed renewed credentials. It now gives a view.
+
 ## Cost
 
 A Python reader that reached its store only through a proxy now needs a direct route, as the program does.
@@ -23,3 +27,5 @@ A Python reader that reached its store only through a proxy now needs a direct r
 ## Tests
 
 `test_proxy_variable_is_ignored` in `tests/integration/test_read_s3_settings.py`; on 1.2 the requests went to the proxy. The original script passes.
+
+`test_instance_role_is_not_fetched_through_a_proxy` and `test_renewed_variables_are_used` failed before those changes. Their scripts pass.

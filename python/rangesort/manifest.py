@@ -64,6 +64,8 @@ class Manifest:
     checksum_files: tuple[ChecksumFile, ...] = ()
     compression: str = "none"
     input_urls: tuple[str, ...] = ()
+    # For each of omitted_files, the earlier output that omitted it; empty if this one did.
+    omitting_outputs: tuple[str, ...] = ()
 
     @property
     def is_compressed(self) -> bool:
@@ -95,7 +97,9 @@ def read_manifest(directory: Directory) -> Manifest:
                 ChecksumFile(_parse_path(entry["path"]), entry["size_bytes"], entry["range_count"])
                 for entry in document.get("checksum_files", ())),
             compression=document.get("compression", "none"),
-            input_urls=tuple(map(decode_url, document["input_urls"])))
+            input_urls=tuple(map(decode_url, document["input_urls"])),
+            omitting_outputs=tuple(decode_url(entry.get("output", ""))
+                                   for entry in document.get("omitted_files", ())))
         if manifest.compression != COMPRESSIONS.get(document["format_version"]):
             raise ValueError(f"compression={manifest.compression} contradicts format_version")
         _check_ranges(manifest)

@@ -14,6 +14,7 @@ UPLOAD_URL = re.compile(
     r"(.*)\.(?:tmp(?:[^a-z./][^./]*)?|temp|part|partial|filepart|crdownload|download|downloading"
     r"|upload|uploading|pending|incomplete|inprogress|in-progress|_copying_|gstmp|minio|swp)"
     r"(?:\.[^./]*)?", re.ASCII | re.DOTALL | re.IGNORECASE)
+DATE = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}")
 
 
 def remove_files_of_other_outputs(sources: Sequence[OutputSources],
@@ -22,37 +23,85 @@ def remove_files_of_other_outputs(sources: Sequence[OutputSources],
 
     An equal URL alone proves nothing: a depot may use one name every day.
     """
-    results = []
-    for output, manifest in zip(sources, manifests):
-        for other, other_manifest in zip(sources, manifests):
-            if not manifest.late_files and not manifest.omitted_files:
-                break
-            if (other_manifest.job_id == manifest.job_id
-                    or other_manifest.submit_time < manifest.submit_time):
-                continue
-            held_urls = {file.url for file in other.files}
-            if not _is_sorted_after(other, output):
-                held_urls &= set(other_manifest.input_urls)
-            held_urls.add(other.output_url)  # A merge lists an unfinished output as late.
-            manifest = dataclasses.replace(
-                manifest, late_files=_remove_held_urls(manifest.late_files, held_urls),
-                omitted_files=_remove_held_urls(manifest.omitted_files, held_urls))
-        results.append(manifest)
+    missing_urls = {name for manifest in manifests
+                    for url in (*manifest.late_files, *manifest.omitted_files)
+                    for name in _list_file_urls(url)}
+    results = list(manifests)
+    if not missing_urls:
+        return results
+    for other, other_manifest in zip(sources, manifests):
+        holder = _Holder(other, other_manifest, missing_urls)
+        results = [holder.remove_files(output, manifest)
+                   for output, manifest in zip(sources, results)]
     return results
 
 
-def _is_sorted_after(other: OutputSources, output: OutputSources) -> bool:
-    """Whether the job of `other` had the task of sorting what `output` lacks. Compares names,
-    because outputs may be moved."""
-    names = {posixpath.basename(url) for url in (output.output_url, *output.earlier_urls)}
-    # --exclude-sorted OUTPUT also covers OUTPUT-late-N.
-    names |= set(map(get_first_output_url, names))
-    other_urls = list(other.excluded_urls)
+class _Holder:
+    """An output that may hold files that other outputs lack."""
+
+    def __init__(self, sources: OutputSources, manifest: Manifest, missing_urls: set[str]) -> None:
+        self._manifest = manifest
+        self._output_urls = {sources.output_url, *sources.earlier_urls}
+        self._predecessor_urls = _list_predecessors(sources)
+        self._held_urls = {file.url for file in sources.files}
+        named_urls = self._held_urls.intersection(manifest.input_urls)
+        # A job that sorts other files too may be the next night's, with a reused name.
+        self._repaired_urls = named_urls if named_urls <= missing_urls else set()
+
+    def remove_files(self, output: OutputSources, manifest: Manifest) -> Manifest:
+        if manifest.job_id == self._manifest.job_id:
+            return manifest
+        is_later = self._manifest.submit_time >= manifest.submit_time
+        # A late file may belong to any earlier output.
+        late_files = tuple(url for url in manifest.late_files if not self._holds_file(
+            url, output, [output.output_url, *output.earlier_urls], is_later))
+        omissions = [(url, owner_url) for url, owner_url
+                     in zip(manifest.omitted_files, manifest.omitting_outputs)
+                     if not self._holds_file(url, output, [output.output_url, owner_url], is_later)]
+        return dataclasses.replace(
+            manifest, late_files=late_files, omitted_files=tuple(url for url, _ in omissions),
+            omitting_outputs=tuple(owner_url for _, owner_url in omissions))
+
+    def _holds_file(self, url: str, output: OutputSources, owner_urls: Sequence[str],
+                    is_later: bool) -> bool:
+        """`owner_urls` are the outputs that may have been meant to hold `url`."""
+        if is_later and url in self._output_urls:  # A merge lists an unfinished output as late.
+            return True
+        if self._held_urls.isdisjoint(_list_file_urls(url)):
+            return False
+        if is_later and not self._repaired_urls.isdisjoint(_list_file_urls(url)):
+            return True
+        # A merge may be newer than the late output of one of its nights. An older output has
+        # earlier content of a file that has grown.
+        if not is_later and (not output.earlier_urls
+                             or any(file.url == url for file in output.files)):
+            return False
+        # --exclude-sorted OUTPUT also covers OUTPUT-late-N.
+        return any(not self._predecessor_urls.isdisjoint([owner, get_first_output_url(owner)])
+                   or _has_owner_date(url, owner) for owner in owner_urls)
+
+
+def _has_owner_date(url: str, owner_url: str) -> bool:
+    """Whether `url` has the last date in `owner_url`, so that no other night reuses it. A directory
+    above both may hold several nights, whatever its name."""
+    offset = posixpath.commonprefix([url, owner_url]).rfind("/") + 1
+    return any(date in url[offset:] for date in DATE.findall(owner_url, offset)[-1:])
+
+
+def _list_predecessors(other: OutputSources) -> set[str]:
+    """Returns the outputs whose missing files the job of `other` had the task of sorting."""
+    # Both outputs may have moved together.
+    urls = {posixpath.join(posixpath.dirname(other.output_url), posixpath.basename(url))
+            for url in other.excluded_urls}.union(other.excluded_urls)
     if is_late_output_url(other.output_url):
-        other_urls.append(get_first_output_url(other.output_url))
-    return not names.isdisjoint(map(posixpath.basename, other_urls))
+        urls.add(get_first_output_url(other.output_url))
+    # A merge does not record from which output a source is, so all must be late for one night.
+    first_urls = set(map(get_first_output_url, other.earlier_urls))
+    if len(first_urls) == 1 and first_urls.isdisjoint(other.earlier_urls):
+        urls |= first_urls
+    return urls
 
 
-def _remove_held_urls(urls: Sequence[str], held_urls: set[str]) -> tuple[str, ...]:
-    return tuple(url for url in urls if url not in held_urls
-                 and not ((match := UPLOAD_URL.fullmatch(url)) and match[1] in held_urls))
+def _list_file_urls(url: str) -> list[str]:
+    """Returns `url` and, for an upload, its final URL."""
+    return [url, match[1]] if (match := UPLOAD_URL.fullmatch(url)) else [url]

@@ -8,7 +8,7 @@ import warnings
 from collections.abc import Sequence
 
 from rangesort.manifest import MANIFEST_NAME, OutputWarning
-from rangesort.storage import Directory, S3Directory, open_directory
+from rangesort.storage import Directory, S3Directory, UnsupportedRequestError, open_directory
 
 LATE_OUTPUT_NAME = re.compile(r"(.*)-late-[0-9]*", re.DOTALL)
 POSIX_STAGING_NAME = re.compile(r"\.(.+)\.rangesort-[0-9A-Fa-f]{8,}", re.DOTALL)
@@ -69,7 +69,7 @@ def get_first_output_url(url: str) -> str:
 
 def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
     """Returns a warning for each finished OUTPUT-late-N that is not in `output_urls`, although
-    OUTPUT is. Without permission to list the parent of OUTPUT, finds only OUTPUT-late-1."""
+    OUTPUT is. If the parent of OUTPUT cannot be listed, finds only OUTPUT-late-1."""
     first_names_by_parent = collections.defaultdict(list)
     for url in output_urls:
         head, slash, name = url.rpartition("/")
@@ -80,7 +80,8 @@ def check_late_outputs(output_urls: Sequence[str]) -> list[str]:
         parent = open_directory(parent_url)
         try:
             names, is_listed = parent.list_directories(os.path.commonprefix(first_names)), True
-        except (FileNotFoundError, PermissionError):  # A gateway may serve only objects.
+        except (FileNotFoundError, PermissionError, UnsupportedRequestError):
+            # A gateway may serve only objects.
             names, is_listed = [f"{name}-late-1" for name in first_names], False
         for name in names:
             match, url = LATE_OUTPUT_NAME.fullmatch(name), _join_url(parent, name)

@@ -2,8 +2,25 @@
 
 import ipaddress
 import os
+from collections.abc import Iterator, Mapping
 from typing import Any
 from urllib.parse import urlsplit
+
+
+class _Variables(Mapping[str, str]):
+    """A view of os.environ. As in the program, surrounding whitespace is ignored, and an empty
+    variable is unset."""
+
+    def __getitem__(self, name: str) -> str:
+        if value := os.environ[name].strip():
+            return value
+        raise KeyError(name)
+
+    def __iter__(self) -> Iterator[str]:
+        return (name for name in os.environ if name in self)
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
 
 
 def _is_loopback_host(host: str) -> bool:
@@ -56,10 +73,10 @@ def create_s3_client() -> Any:
     import botocore.config
     import botocore.configprovider
     import botocore.credentials
+    import botocore.httpsession
     import botocore.session
 
-    # As in the program, surrounding whitespace is ignored, and an empty variable is unset.
-    variables = {name: value.strip() for name, value in os.environ.items() if value.strip()}
+    variables = _Variables()
     session = botocore.session.Session()
 
     def set_setting(name: str, value: str | bool | None) -> None:
@@ -80,6 +97,9 @@ def create_s3_client() -> Any:
     sources.providers = [
         botocore.credentials.EnvProvider(variables) if source.METHOD == "env" else source
         for source in sources.providers]
+    # botocore has no setting for the proxies of the instance metadata service.
+    sources.get_provider("iam-role")._role_fetcher._session = botocore.httpsession.URLLib3Session(
+        timeout=session.get_config_variable("metadata_service_timeout"))
     # The program does not read these files of boto 2, so it would have another identity.
     sources.remove("ec2-credentials-file")
     sources.remove("boto-config")

@@ -53,7 +53,8 @@ def locate_selection(selection: Selection, outputs: Sequence[OutputFiles]) -> li
         return intervals
     shard_index, shard_count = selection.shard
     deciding_outputs = [output for output in outputs
-                        if not is_late_output_url(output.directory.url)] or outputs
+                        if not is_late_output_url(output.directory.url)
+                        and not is_late_output_url(output.directory.link_url)] or outputs
     begins, ends = (_locate_shard_start(intervals, deciding_outputs, index, shard_count)
                     for index in (int(shard_index), int(shard_index) + 1))
     return [Interval(interval.output, range(begin, end))
@@ -162,7 +163,7 @@ def _get_first_padding(field: KeyField, value: bytes) -> bytes:
     mask, first_padding, last_padding = ((0xff, b" ", b"\0") if field.is_descending
                                          else (0, b"\0", b" "))
     text = bytes(byte ^ mask for byte in value).rstrip(last_padding)
-    if field.is_integer or not text or min(text) < ord(" "):
+    if field.is_integer or any(byte < ord(" ") for byte in text):
         return value
     return bytes(byte ^ mask for byte in text.ljust(len(value), first_padding))
 

@@ -12,6 +12,12 @@ from rangesort.s3_client import create_s3_client
 
 # botocore repeats a failed request, but not the transfer of its body. These wait 6 s in all.
 BODY_RETRY_DELAYS_SECONDS = (0, 0.1, 0.4, 1.5, 4)
+# The permanent errors other than 403 and 404.
+UNSUPPORTED_HTTP_STATUSES = {*range(400, 500), 501} - {403, 404, 408, 429}
+
+
+class UnsupportedRequestError(OSError):
+    """The store refuses a request, and would refuse it again."""
 
 
 class Directory(Protocol):
@@ -132,6 +138,8 @@ class S3Directory:
             if http_status == 403:
                 message += " (an absent key gets this answer too, unless s3:ListBucket covers it)"
             error_type = {403: PermissionError, 404: FileNotFoundError}.get(http_status, OSError)
+            if http_status in UNSUPPORTED_HTTP_STATUSES and "RequestTimeout" not in message:
+                error_type = UnsupportedRequestError
             raise error_type(message) from error
 
 

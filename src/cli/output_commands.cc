@@ -29,8 +29,9 @@ constexpr int kPipeBytes = kMiB;
 Result<output::OutputReader> open_outputs(
     const client::OutputUrls& outputs,
     proto::DuplicatePolicy duplicate_files = proto::DUPLICATES_REFUSE) {
-  RS_ASSIGN_OR_RETURN(output::OutputReader reader,
-                      output::OutputReader::open(outputs.urls, duplicate_files));
+  RS_ASSIGN_OR_RETURN(
+      output::OutputReader reader,
+      output::OutputReader::open(outputs.urls, duplicate_files, outputs.linked_late_urls));
   for (size_t index = 0; index < outputs.job_ids.size(); ++index) {
     const auto& [url, manifest] = reader.get_outputs()[index];
     if (outputs.job_ids[index].empty() || outputs.job_ids[index] == manifest.job_id) continue;

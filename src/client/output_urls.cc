@@ -1,6 +1,7 @@
 #include "client/output_urls.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <set>
 
@@ -55,6 +56,21 @@ Result<std::string> find_s3_staging_url(const std::string& output_url) {
   return marked_url.empty() && !has_other_key ? staging_url : marked_url;
 }
 
+// Whether a job has published `output_url`, or was accepted for it.
+bool has_accepted_job(const std::string& output_url) {
+  if (check_manifest_exists(output_url).ok()) return true;
+  if (is_s3_url(output_url)) {
+    return find_s3_staging_url(output_url).value_or("").starts_with(output_url + "/_data/");
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(storage::get_parent_url(output_url), error), end;
+       entry != end; entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (input::parse_staging_name(name) == storage::get_base_name(output_url)) return true;
+  }
+  return false;
+}
+
 Result<std::vector<GlobMatch>> find_matches(const std::string& glob);
 
 // Adds the outputs that `glob` would match if it did not skip `hidden_url`, whose name starts
@@ -81,7 +97,8 @@ Status add_hidden_matches(const std::string& glob, const std::string& hidden_url
 // Returns the matches in bytewise order. Any other fault of an output is left to its reader.
 Result<std::vector<GlobMatch>> find_matches(const std::string& glob) {
   proto::JobRequest request;
-  request.mutable_input_options()->add_include_patterns("*");  // An output may be named `day.old`.
+  // An output may be named `day.old`.
+  request.mutable_input_options()->add_include_patterns()->push_back('*');
   input::ListingBudget budget;
   RS_ASSIGN_OR_RETURN(input::UrlExpansion expansion,
                       input::expand_url(glob + "/.", request, budget));
@@ -133,8 +150,10 @@ Result<std::vector<std::string>> find_late_outputs(const std::string& parent_url
     for (const input::Entry& entry : *entries) {
       if (entry.type == input::Entry::Type::kDirectory) candidates.push_back(entry.file.url);
     }
-  } else if (absl::IsPermissionDenied(entries.status()) || absl::IsNotFound(entries.status())) {
-    // A gateway may serve only objects.
+  } else if (is_s3_url(parent_url) ? !absl::IsUnavailable(entries.status())
+                                   : absl::IsPermissionDenied(entries.status()) ||
+                                         absl::IsNotFound(entries.status())) {
+    // A gateway that serves only objects may refuse a listing with any permanent error.
     for (const std::string& url : first_urls) {
       candidates.push_back(fmt::format("{}{}1", url, kLateOutputInfix));
     }
@@ -170,7 +189,9 @@ void add_link_url(std::string_view argument, const std::string& url, OutputUrls&
       storage::normalize_url(name_offset == 0 ? "." : argument.substr(0, name_offset));
   if (!parent_url.ok() || name.empty() || name == "." || name == "..") return;
   std::string link_url = storage::join_url(*parent_url, name);
-  if (link_url != url) outputs.link_urls.push_back(std::move(link_url));
+  if (link_url == url) return;
+  if (is_late_output_url(link_url)) outputs.linked_late_urls.insert(url);
+  outputs.link_urls.push_back(std::move(link_url));
 }
 
 }  // namespace
@@ -193,6 +214,7 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
                                        const std::vector<std::string>& arguments,
                                        const std::string& own_output_url) {
   OutputUrls outputs;
+  std::vector<std::pair<std::string, std::string>> omissions;  // The URL and its warning.
   for (const std::string& argument : arguments) {
     // The working directory is no pattern, and a URL without one needs no access to the storage.
     if (!split_pinned_url(argument).second.empty() ||
@@ -212,18 +234,25 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
         ++match_count;
         continue;
       }
-      outputs.warnings.push_back(fmt::format(
-          "output={} is left out: {}", match.url,
-          match.is_hidden ? "a glob skips names that start with '_', so name it"
+      omissions.emplace_back(
+          match.url,
+          fmt::format("output={} is left out: {}", match.url,
+                      match.is_hidden
+                          ? "a glob skips names that start with '_', so name it"
                           : fmt::format("its job is unfinished or has failed (staging={})",
                                         match.staging_url)));
-      unfinished_text = "; " + outputs.warnings.back();
+      unfinished_text = "; " + omissions.back().second;
     }
     if (match_count == 0) {
       return make_error(StatusCode::kInvalidArgument, "{}: glob={} matches no output{}",
                         option_name, url, unfinished_text);
     }
     if (match_count > 1) outputs.multiple_match_glob = url;
+  }
+  for (auto& [url, warning] : omissions) {
+    if (std::ranges::count(outputs.urls, url) + std::ranges::count(outputs.link_urls, url) == 0) {
+      outputs.warnings.push_back(std::move(warning));
+    }
   }
   return outputs;
 }
@@ -236,7 +265,7 @@ Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::st
     return make_error(StatusCode::kInvalidArgument, "--exclude-sorted takes no URL with {}",
                       kPinInfix);
   }
-  if (outputs.warnings.empty() || check_manifest_exists(own_output_url).ok()) {
+  if (outputs.warnings.empty() || has_accepted_job(own_output_url)) {
     return std::move(outputs.urls);
   }
   return make_error(StatusCode::kInvalidArgument,

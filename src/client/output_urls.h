@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,8 +14,9 @@ struct OutputUrls {
   std::vector<std::string> job_ids;  // For each of `urls`; empty unless its argument is pinned.
   // The arguments that are symbolic links, unresolved. Late outputs are named after either path.
   std::vector<std::string> link_urls;
-  std::vector<std::string> warnings;  // One for each output that a glob leaves out.
-  std::string multiple_match_glob;    // A glob that stands for several of `urls`, or empty.
+  std::set<std::string> linked_late_urls;  // The targets of those that are named OUTPUT-late-N.
+  std::vector<std::string> warnings;       // One for each output that a glob leaves out.
+  std::string multiple_match_glob;         // A glob that stands for several of `urls`, or empty.
 };
 
 // Returns URL#job_id=JOB_ID, which names the output at `url` only while it is that job's.
@@ -33,12 +35,12 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
                                        const std::string& own_output_url = "");
 
 // As resolve_output_urls, for the outputs whose files a job must not sort again. Refuses a glob
-// that leaves out another output, unless `own_output_url` is already published.
+// that leaves out another output, unless `own_output_url` is published or has an accepted job.
 Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::string>& arguments,
                                                        const std::string& own_output_url);
 
 // Returns a warning for each finished OUTPUT-late-N that is not in `outputs`, although OUTPUT
-// is. Without permission to list the parent of OUTPUT, finds only OUTPUT-late-1.
+// is. If the parent of OUTPUT cannot be listed, finds only OUTPUT-late-1.
 Result<std::vector<std::string>> check_late_outputs(const OutputUrls& outputs);
 
 }  // namespace rangesort::client

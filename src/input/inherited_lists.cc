@@ -43,7 +43,6 @@ proto::FileLists inherit_file_lists(const InputSelection& selection,
     manifest.ranges = std::vector<output::ManifestRange>();  // Needs no warning about checksums.
     return manifest;
   });
-  output::remove_files_of_other_outputs(sources, manifests);
   absl::flat_hash_set<std::string_view> read_urls;
   for (const proto::InputFile& file : selection.files) {
     if (file.sorted_output_url().empty() && !proto::is_empty_file(file) &&
@@ -51,11 +50,11 @@ proto::FileLists inherit_file_lists(const InputSelection& selection,
       read_urls.insert(file.url());
     }
   }
+  output::remove_held_files(sources, read_urls, manifests);
   proto::FileLists lists;
   size_t warning_count = 0;
   for (size_t index = 0; index < manifests.size(); ++index) {
     const std::string& url = selection.outputs[index].url;
-    output::remove_held_files(read_urls, manifests[index]);
     proto::add_file_lists(convert_to_lists(url, manifests[index]), lists);
     for (std::string& warning : output::get_manifest_warnings(url, manifests[index])) {
       if (++warning_count <= RefusalList::kMaxShownCount) notices.push_back(std::move(warning));

@@ -270,7 +270,8 @@ class UrlExpander {
         output_url,
         "its records are in {}, and are read only through its manifest: the job is unfinished, "
         "the manifest is missing, or a pattern selects the files within the output; finish that "
-        "job, name the output itself, or skip it with --exclude",
+        "job, name the output itself, or skip it with --exclude; if its coordinator does not know "
+        "that job, and no range file is in that directory, delete it",
         staging_url);
   }
 

@@ -13,12 +13,11 @@
 
 namespace rangesort::output {
 
-// Removes the late and omitted files that have one of `held_urls`, or are uploads of one.
-void remove_held_files(const absl::flat_hash_set<std::string_view>& held_urls, Manifest& manifest);
-
-// Removes from each of `manifests` the late and omitted files that another of the outputs holds.
-// `sources` has one element for each manifest.
-void remove_files_of_other_outputs(std::span<const OutputSources> sources,
-                                   std::span<Manifest> manifests);
+// Removes from each of `manifests` the late and omitted files that another of the outputs holds, or
+// that a job which merges them reads from `read_urls`. An equal URL alone proves nothing: a depot
+// may use one name every day. `sources` has one element for each manifest.
+void remove_held_files(std::span<const OutputSources> sources,
+                       const absl::flat_hash_set<std::string_view>& read_urls,
+                       std::span<Manifest> manifests);
 
 }  // namespace rangesort::output

@@ -47,7 +47,7 @@ Result<std::vector<std::string>> check_merged_outputs(
   }
   std::vector<Manifest> manifests(outputs.size());
   std::ranges::transform(outputs, manifests.begin(), &OutputReader::Output::manifest);
-  remove_files_of_other_outputs(sources, manifests);
+  remove_held_files(sources, /*read_urls=*/{}, manifests);
   for (size_t index = 0; index < outputs.size(); ++index) {
     std::ranges::move(get_manifest_warnings(outputs[index].url, manifests[index]),
                       std::back_inserter(warnings));
@@ -58,7 +58,8 @@ Result<std::vector<std::string>> check_merged_outputs(
 }  // namespace
 
 Result<OutputReader> OutputReader::open(const std::vector<std::string>& output_urls,
-                                        proto::DuplicatePolicy duplicate_files) {
+                                        proto::DuplicatePolicy duplicate_files,
+                                        const std::set<std::string>& linked_late_urls) {
   std::vector<Output> outputs(output_urls.size());
   RS_RETURN_IF_ERROR(
       run_in_parallel(outputs.size(), kOutputConcurrency, [&](size_t index, size_t) -> Status {
@@ -85,7 +86,11 @@ Result<OutputReader> OutputReader::open(const std::vector<std::string>& output_u
   } else {
     warnings = get_manifest_warnings(outputs.at(0).url, outputs.at(0).manifest);
   }
-  return OutputReader(std::move(outputs), std::move(layouts.at(0)), std::move(warnings));
+  OutputReader reader(std::move(outputs), std::move(layouts.at(0)), std::move(warnings));
+  for (const std::string& url : output_urls) {
+    reader.is_late_.push_back(is_late_output_url(url) || linked_late_urls.contains(url));
+  }
+  return reader;
 }
 
 Result<std::string> OutputReader::get_columns() const {
@@ -115,13 +120,11 @@ Status OutputReader::read_records(const RecordSelection& selection,
   std::deque<OutputFiles> files;
   std::vector<RecordLocator> locators;
   locators.reserve(outputs_.size());
-  std::vector<bool> is_late;
   for (const auto& [url, manifest] : outputs_) {
     locators.emplace_back(files.emplace_back(url, manifest), layout_, outputs_.size());
-    is_late.push_back(is_late_output_url(url));
   }
   RS_ASSIGN_OR_RETURN(const std::vector<SelectedInterval> intervals,
-                      locate_selection(selection, layout_, locators, is_late));
+                      locate_selection(selection, layout_, locators, is_late_));
   locators.clear();
   RS_RETURN_IF_ERROR(visit_intervals(intervals, [&](size_t index) {
     return files[intervals[index].output_index].open_ranges(intervals[index].positions);
@@ -137,7 +140,7 @@ Status OutputReader::read_records(const RecordSelection& selection,
                          /*checks_last_file=*/!selection.has_key());
     RS_RETURN_IF_ERROR(streams.back().start_reads());
   }
-  const Status status = merge_streams(layout_, streams, consume);
+  Status status = merge_streams(layout_, streams, consume);
   if (!absl::IsNotFound(status)) return status;
   return change_error_code(status, StatusCode::kDataLoss);  // Deleted since open_ranges.
 }

@@ -1,6 +1,7 @@
 // Reads one sorted output, or the merge of several, by key interval, key prefix or shard.
 #pragma once
 
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -23,9 +24,11 @@ class OutputReader {
 
   // Returns kInvalidArgument if a URL holds no manifest, or if the outputs differ in key or record
   // size or hold a source file twice against `duplicate_files`. Requires: at least one URL.
+  // `linked_late_urls` are late outputs whatever their names.
   static Result<OutputReader> open(
       const std::vector<std::string>& output_urls,
-      proto::DuplicatePolicy duplicate_files = proto::DUPLICATES_REFUSE);
+      proto::DuplicatePolicy duplicate_files = proto::DUPLICATES_REFUSE,
+      const std::set<std::string>& linked_late_urls = {});
 
   const std::vector<Output>& get_outputs() const { return outputs_; }
   const sort::RecordLayout& get_layout() const { return layout_; }
@@ -52,6 +55,7 @@ class OutputReader {
   std::vector<Output> outputs_;
   sort::RecordLayout layout_;
   std::vector<std::string> warnings_;
+  std::vector<bool> is_late_;  // For each of outputs_.
 };
 
 }  // namespace rangesort::output

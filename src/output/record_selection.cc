@@ -173,7 +173,7 @@ std::string get_first_padding(const sort::KeyField& field, const std::string& va
   const char last_padding = apply_mask(field.descending ? '\0' : ' ');
   std::string text = value.substr(0, value.find_last_not_of(last_padding) + 1);
   const auto is_control = [&](char byte) { return static_cast<uint8_t>(apply_mask(byte)) < ' '; };
-  if (text.empty() || std::ranges::any_of(text, is_control)) return value;
+  if (std::ranges::any_of(text, is_control)) return value;
   text.resize(value.size(), apply_mask(field.descending ? ' ' : '\0'));
   return text;
 }

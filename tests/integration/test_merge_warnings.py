@@ -157,3 +157,76 @@ def test_another_file_of_the_same_name_does_not_hide_a_warning(tree, cluster, ha
     [warning] = list_warnings(cluster, *map(tree.get_url, ["sorted/complete", "sorted/incomplete"]))
     assert "inbox/b.dat" in warning
     assert merge_outputs(tree, ["sorted/*"], "month")[1]["omitted_files"] == ["b.dat"]
+
+
+@pytest.mark.parametrize("holder", ["older late output", "merged late output", "dated merge"])
+def test_merge_does_not_report_a_repaired_file_that_it_holds(tree, cluster, holder):
+    night = "2027-03-01" if holder == "dated merge" else "01"
+    tree.write_files(f"scans/{night}/a.dat", "scans/02/a.dat")
+    tree.storage.write_file(f"scans/{night}/b.dat", b"bad")
+    sort_night(tree, night, ["a.dat"])
+    if holder != "older late output":
+        merge_outputs(tree, [f"sorted/{night}"], "month")
+    tree.write_files(f"scans/{night}/b.dat")
+    sort_night(tree, f"{night}-late-1", ["b.dat"], night)
+    paths = [f"sorted/{night}-late-1"]
+    if holder == "older late output":
+        assert merge_outputs(tree, [f"sorted/{night}"], "month")[1]["omitted_files"] == ["b.dat"]
+    else:
+        if holder == "dated merge":
+            sort_night(tree, "02", ["a.dat"])
+            paths.append("sorted/02")
+        merge_outputs(tree, paths, "next-month")
+        paths = ["next-month"]
+    assert list_warnings(cluster, *map(tree.get_url, ["month", *paths])) == []
+    assert merge_outputs(tree, ["month", *paths], "year")[1] == {}
+
+
+def test_unfinished_night_is_not_reported_where_a_merge_holds_it(tree, cluster):
+    tree.write_files("scans/01/a.dat", "scans/02/a.dat")
+    sort_night(tree, "01", ["a.dat"])
+    edit_manifest(merge_outputs(tree, ["sorted/01"], "month")[0],
+                  late_files=[tree.get_url("sorted/02")])
+    sort_night(tree, "02", ["a.dat"])
+    merge_outputs(tree, ["sorted/02"], "month-late-1")
+    assert list_warnings(cluster, *map(tree.get_url, ["month", "month-late-1"])) == []
+    assert merge_outputs(tree, ["month", "month-late-1"], "year")[1] == {}
+
+
+def test_repaired_file_in_a_dated_directory_may_be_sorted_by_any_job(tree, cluster):
+    tree.write_files("scans/2027-03-01/a.dat", "scans/2027-03-01/b.dat.part")
+    night = sort_night(tree, "2027-03-01", ["a.dat"])
+    tree.move_file("scans/2027-03-01/b.dat.part", "scans/2027-03-01/b.dat")
+    tree.write_files("scans/2027-03-01/b2.dat")
+    merge_outputs(tree, ["scans/2027-03-01/b*"], "repaired")
+    assert list_warnings(cluster, get_output_url(night), tree.get_url("repaired")) == []
+    assert merge_outputs(tree, ["sorted/2027-03-01", "scans/2027-03-01/b*"], "month")[1] == {}
+
+
+@pytest.mark.parametrize("variant", ["equal base names", "named", "merged", "cumulative"])
+def test_reused_url_of_the_next_night_does_not_hide_an_omitted_file(tree, cluster, variant):
+    inbox = "2027-01-01/inbox"  # This date is above all nights.
+    suffix = "/scans" if variant == "equal base names" else ""
+    paths = first, second = [f"2027-01-01/sorted/{night}{suffix}" for night in ("01", "02")]
+    tree.write_files(f"{inbox}/a1.dat")
+    tree.storage.write_file(f"{inbox}/b.dat", b"bad")
+    tree.sort([inbox], first, [f"{inbox}/a1.dat"], ("--max-bad-files", 1))
+    tree.storage.delete_directory(inbox)
+    files = [f"{inbox}/a2.dat", f"{inbox}/b.dat"]
+    if variant in ("named", "cumulative"):
+        tree.write_files(*files)
+        merge_outputs(tree, files if variant == "named" else [first, inbox], second)
+        paths = paths if variant == "named" else [second]
+    else:
+        tree.write_files(files[0])
+        tree.sort([inbox], second, files[:1])
+        if variant == "merged":
+            merge_outputs(tree, paths, "month")
+            paths = ["month"]
+        tree.write_files(files[1])
+        tree.sort([inbox], f"{second}-late-1", files[1:],
+                  ("--exclude-sorted", tree.get_url(second)))
+        paths = [*paths, f"{second}-late-1"]
+    [warning] = list_warnings(cluster, *map(tree.get_url, paths))
+    assert "omitted_files" in warning and "inbox/b.dat" in warning
+    assert merge_outputs(tree, paths, "year")[1]["omitted_files"] == ["b.dat"]

@@ -367,3 +367,54 @@ def test_glob_of_many_outputs_lists_no_range_file(cluster, minio_server):
                                  "--duplicate-files", "keep")
     assert len(result.stdout) == 65 * 100 * 100 and listed_range_counts
     assert max(listed_range_counts) <= 1
+
+
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_reader_behind_a_gateway_without_listings_names_first_late_output(cluster, minio_server,
+                                                                          monkeypatch):
+    cluster.start(1)
+    urls = [publish_night(cluster, name, make_records(50, seed=2 * index))
+            for index, name in enumerate(["03-01", "03-01-late-1"])]
+    proxy = insert_s3_proxy(cluster, minio_server)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", cluster.environment["AWS_ENDPOINT_URL"])
+    for error in [(400, "InvalidRequest"), (401, "Unauthorized"), (404, "NoSuchBucket"),
+                  (405, "MethodNotAllowed"), (501, "NotImplemented")]:
+        proxy.rules.clear()
+        rule = proxy.add_rule("list-type=2", [make_error_action(*error)] * 100)
+        [warning] = list_warnings(cluster, urls[0])
+        assert urls[1] in warning and rule.match_count >= 2
+
+
+@pytest.mark.all_storages
+def test_exclusion_glob_does_not_refuse_the_repeat_of_an_accepted_job(cluster, storage):
+    cluster.start_coordinator()
+    publish_records(cluster, make_records(50), output="sorted/03-01")
+    second = create_night(storage, "03-02", make_records(50, seed=3),
+                          "--exclude-sorted", storage.get_url("sorted/03-*"))
+    job_id = cluster.submit_job(second)
+    cluster.submit_job(create_night(storage, "03-03", make_records(50, seed=5)))
+    wait_until(lambda: cluster.run_command("read", storage.get_url("sorted/*")).stderr.count(
+        "is left out") == 2, "a read names both unfinished nights")
+    assert cluster.submit_job(second) == job_id
+
+
+def test_output_with_an_underscore_is_not_left_out_if_it_is_named(cluster, storage):
+    cluster.start(1)
+    publish_night(cluster, "a", make_records(50))
+    urls = [storage.get_url("sorted/*"), publish_night(cluster, "_x", make_records(50, seed=3))]
+    result = cluster.run_command("read", *urls)
+    assert (len(result.stdout), result.stderr) == (100 * 100, "")
+    cluster.run_job(create_night(storage, "b", make_records(50, seed=5), "--exclude-sorted", *urls))
+
+
+def test_merge_says_how_to_remove_the_marker_of_an_unknown_job(cluster, storage):
+    cluster.start(1)
+    records = make_records(50)
+    publish_night(cluster, "03-01", records)
+    marker_path = storage.root / "sorted/.03-02.rangesort-0123456789abcdef"
+    marker_path.mkdir()
+    merge = Job(storage, records, ("sorted/03-*",), "month")
+    message = cluster.run_job(merge, expected_status=2)["error"]["message"]
+    assert str(marker_path) in message and "delete it" in message
+    marker_path.rmdir()
+    cluster.run_job(merge)

@@ -1,10 +1,13 @@
 """The Python reader treats S3 settings as the program does."""
 
+import datetime
 import traceback
 
+import botocore.credentials
 import pytest
 
 import rangesort
+from support.credential_service import CredentialService, issue_credentials
 from support.outputs import get_output_url, publish_records
 from support.records import make_records
 from support.s3_proxy import S3Proxy, enable_tls, insert_s3_proxy
@@ -68,3 +71,27 @@ def test_bad_setting_raises_os_error_without_the_secret(cluster, url, monkeypatc
     with pytest.raises(OSError) as caught:
         count_records(url)
     assert secret not in "".join(traceback.format_exception(caught.value))
+
+
+def test_instance_role_is_not_fetched_through_a_proxy(cluster, minio_server, url, monkeypatch):
+    service = cluster.enter_context(CredentialService(issue_credentials(minio_server)))
+    proxy = cluster.enter_context(S3Proxy(f"127.0.0.1:{service.server_port}"))
+    for name in ("no_proxy", "NO_PROXY", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("AWS_EC2_METADATA_SERVICE_ENDPOINT", f"{service.url}/")
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "false")
+    monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{proxy.server_port}")
+    try:
+        assert count_records(url) == 100 and service.fetch_count > 0
+    finally:
+        assert proxy.request_count == 0
+
+
+def test_renewed_variables_are_used(url, monkeypatch):
+    monkeypatch.setenv("AWS_CREDENTIAL_EXPIRATION", "2100-01-01T00:00:00Z")
+    output = rangesort.SortedOutput(url)
+    monkeypatch.setenv("AWS_CREDENTIAL_EXPIRATION", "2102-01-01T00:00:00Z")
+    monkeypatch.setattr(botocore.credentials.RefreshableCredentials, "_seconds_remaining",
+                        lambda self: (self._expiry_time - datetime.datetime(
+                            2101, 1, 1, tzinfo=datetime.timezone.utc)).total_seconds())
+    assert len(list(output.read_records())) == 100

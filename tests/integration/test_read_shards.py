@@ -78,3 +78,20 @@ def test_read_of_an_output_that_is_deleted_meanwhile_exits_with_status_1(cluster
         shutil.rmtree(url)
         assert len(reader.stdout.read()) < 119_000_000
     assert reader.returncode == 1
+
+
+@pytest.mark.parametrize("key", ["0:20", "0:20:desc"])
+def test_shard_does_not_divide_a_blank_id_with_two_paddings(cluster, key):
+    records = make_id_records([b" " * 20, b"\0" * 20] * 5, 1)
+    url = get_output_url(publish_records(cluster, records, 1, key=key))
+    assert sorted(map(len, read_shards(cluster, [url], 2))) == [0, 10]
+
+
+def test_late_output_that_is_a_symbolic_link_moves_no_record(cluster, storage):
+    first_url, _ = (get_output_url(publish_records(
+        cluster, make_id_records([f"{name}{number:02}".encode().ljust(20) for number in range(20)],
+                                 seed), 1, directory=f"input-{name}", output=name))
+                    for name, seed in [("night", 1), ("target", 3)])
+    first_shard, _ = read_shards(cluster, [first_url], 2)
+    (storage.root / "night-late-1").symlink_to("target")
+    assert read_shards(cluster, [first_url, f"{first_url}-late-1"], 2)[0] == first_shard
