@@ -561,6 +561,12 @@ check_night() {
   if (($1 != 0 && ${start_indexes[$1]} == 0)); then
     # Tonight's options may be meant for tonight alone, and that night may have had its own.
     options+=(--inherit-options "$(get_last_output_url "$1")")
+    # An accepted mount point describes the storage of every night.
+    for option in "${name_options[@]}"; do
+      if [[ $option == --include=/* ]] && mountpoint -q "${option#*=}"; then
+        options+=("$option")
+      fi
+    done
   else
     for option in "${name_options[@]}"; do options+=("$(shift_date "$1" "$option")"); done
   fi

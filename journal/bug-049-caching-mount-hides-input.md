@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: a listing cache beneath another mount, or in a FUSE mount without a subtype, can hide a new input file from a job that succeeds; turn that cache off, or use the bucket's `s3://` URL.
+Known issue: a listing cache beneath another mount, or in a FUSE mount without a subtype, can hide a new input file, and sshfs with an attribute timeout above 20 s a change of a named file, from a job that succeeds; turn that cache off, or use the bucket's `s3://` URL.
 
 Known from journal/audit-of-environments.md, and reproduced by the model tester "known" (K1), on 2b3457f.
 
@@ -16,14 +16,16 @@ Only sshfs was known, only by the prefix of a URL, and its wait was a constant.
 
 ## Fix
 
-`ListingCacheGuard` looks up the mount of each directory that a submission or seal lists, after links. On sshfs only a listing from the server has entry types, so two such listings bound the cache's timeout; the guard waits that long, and refuses if it finds no bound in 65 s. Other FUSE subtypes are refused unless they are in a list of overlays and coherent network file systems. That list rests on general knowledge; only bindfs and unionfs were run. `--include MOUNT_POINT` overrides both refusals.
+`ListingCacheGuard` looks up the mount of each directory that a submission or seal lists, after links. On sshfs only a listing from the server has entry types, so the guard waits 21 s, as 1.2 did, and then reads each directory until it gets such a listing. It refuses after 65 s. Only one reader sees each expiry, so processes take turns by `flock`. Other FUSE subtypes are refused unless they are in a list of overlays and coherent network file systems. That list rests on general knowledge; only bindfs and unionfs were run. `--include MOUNT_POINT` overrides both refusals.
+
+The first version measured the timeout at the mount's root. The model tester "patterns" broke it: one `mkdir` there gave a timeout of 3 s and a night without a file (find 1), concurrent commands took each other's expiries and were refused (4), and an unreadable root was refused (9). A lower limit of 21 s was rejected, because a longer timeout could still be measured too short. The nightly command also withheld `--include MOUNT_POINT` from the other nights (5); it now passes on an absolute pattern that is a mount point on its host.
 
 The rest has no fix in a client: an overlay's entry in the mount table does not say what is beneath it, and a cached listing equals a current one.
 
 ## Cost
 
-One path resolution for each listed directory. The first listing on default sshfs waits 21 to 42 s instead of 21 s. A correctly configured mount of another FUSE type needs `--include`.
+One path resolution for each listed directory. On sshfs with a cache, each directory is opened once more, and a listing waits up to 20 s more for each concurrent reader of a directory. A long timeout may be refused only at the seal, if the first listing found the cache empty. A correctly configured mount of another FUSE type needs `--include`.
 
 ## Tests
 
-The tests of `tests/faults/test_caching_mounts.py` fail on 2b3457f: one output lacks a file, and the other jobs are not refused. The ordinary cases are in `test_shared_mounts.py`. `known/caching_mount_hides_input.py` passes in its three variants; its rclone control would now need `--include`. `test_cache_beneath_another_mount_hides_no_file` is the expected failure.
+The tests of `tests/faults/test_caching_mounts.py` fail on 2b3457f: one output lacks a file, and the other jobs are not refused. `test_changes_in_the_root_of_sshfs_do_not_shorten_the_wait_for_its_cache` and `test_accepted_mount_point_applies_to_the_late_files_of_a_preceding_night` fail on 7a18c38 instead. The ordinary cases are in `test_shared_mounts.py`. `known/caching_mount_hides_input.py` passes in its three variants; its rclone control would now need `--include`. `test_cache_beneath_another_mount_hides_no_file` is the expected failure.

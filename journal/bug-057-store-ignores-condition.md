@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: on MinIO before October 2025 without read quorum, a delayed PUT of a takeover can replace a log segment, which stops the next coordinator with `corrupt state log`, and one of a manifest can replace a manifest; use a later MinIO, and `verify` the outputs committed around such an outage.
+Known issue: on MinIO before October 2025 without read quorum, a delayed PUT of a takeover, or of a leader whose successor died before its first lease, can replace a log segment, which stops the next coordinator with `corrupt state log`, and one of a manifest can replace a manifest; use a later MinIO, and `verify` the outputs committed around such an outage.
 
 Known from journal/store-trust.md, and reproduced by the model tester "known" (K3), on 2b3457f.
 
@@ -19,6 +19,8 @@ The store applied a conditional PUT without its condition.
 A fenced leader can hit only one number, that of its successor's epoch segment. That segment has no records, so the segment after it determines all its fields. The replay rebuilds it, and uses the result only if it has the checksum that the next segment names.
 
 The rest has no fix in a client. A delayed takeover can replace a segment with records, of which no other copy exists; a second copy would be written with the same broken operation, and without compare-and-set two coordinators can both be told that they lead. A replaced manifest is likewise gone after its job has ended. The first case stays a loud failure.
+
+The model tester "window" (find 8) showed a second remaining case: a third coordinator takes over before the successor's first lease. The next segment then has the third one's random epoch id, and no copy of the successor's is left. It fails as loudly, and has no test of its own.
 
 ## Cost
 

@@ -16,10 +16,12 @@ A preparation accepts a URL that matches nothing, and replaced the job's input b
 
 On a [known mount](bug-007-output-beneath-mount-point.md) the command now ends with status 3 and changes nothing. Apart from that, a preparation leaves its job as it is if one of its URLs matches nothing although the job has files from it. A refusal was rejected: the day's only file may have been withdrawn, and the final command decides that anyway.
 
+The model tester "patterns" (find 8) showed that one withdrawn file then stopped the preparation of all other inputs. The job now stays as it is only while the listing has no more bytes than the job, so the smaller amount of work is lost.
+
 ## Cost
 
-While such a URL stays empty, the other URLs' new files wait for the final command. `Provenance` has a new optional field, which is not published.
+While such a URL stays empty, the other URLs' new files wait until they outweigh its files. If it was an absent mount that is not known, its files are then mapped again. `Provenance` has a new optional field, which is not published.
 
 ## Tests
 
-`test_command_during_the_absence_of_an_input_mount_keeps_the_prepared_runs` and `test_preparation_whose_input_matches_nothing_keeps_its_runs` fail on 2b3457f. `storage/prepare_while_unmounted.py` and `input/preparation_without_mount_drops_runs.py` pass.
+`test_emptied_input_does_not_stop_the_preparation_of_more_new_input` fails on 7a18c38. `test_command_during_the_absence_of_an_input_mount_keeps_the_prepared_runs` and `test_preparation_whose_input_matches_nothing_keeps_its_runs` fail on 2b3457f. `storage/prepare_while_unmounted.py` and `input/preparation_without_mount_drops_runs.py` pass.

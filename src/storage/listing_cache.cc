@@ -1,19 +1,21 @@
 #include "storage/listing_cache.h"
 
 #include <dirent.h>
+#include <fcntl.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
 
+#include "base/file_io.h"
 #include "base/logging.h"
-#include "base/mutex.h"
 #include "base/sleep.h"
 #include "storage/io_error_classifier.h"
+#include "storage/mount_table.h"
 #include "storage/url.h"
 
 namespace rangesort::storage {
@@ -27,62 +29,31 @@ constexpr std::array<std::string_view, 11> kCoherentFuseTypes = {
     "fuse.bindfs",     "fuse.ceph-fuse", "fuse.encfs",       "fuse.fuse-overlayfs",
     "fuse.glusterfs",  "fuse.gocryptfs", "fuse.juicefs",     "fuse.mergerfs",
     "fuse.squashfuse", "fuse.unionfs",   "fuse.unionfs-fuse"};
-constexpr std::chrono::milliseconds kProbeInterval{250};
-// Three periods of the default dcache_timeout. Another reader of the mount point may take one.
-constexpr std::chrono::seconds kMaxMeasurementDuration{65};
-// sshfs counts whole seconds, so the lifetimes of two entries differ by up to this.
-constexpr std::chrono::seconds kCacheResolution{1};
+// The default dcache_timeout of sshfs is 20 s, and an entry is still valid in the second after it.
+constexpr std::chrono::seconds kDefaultCacheAge{21};
+constexpr std::chrono::milliseconds kProbeInterval{50};
+// Three periods of the default dcache_timeout. Another reader of the directory may take an expiry.
+constexpr std::chrono::seconds kMaxProbeDuration{65};
 
 // The mount table omits the cache's options, but only a listing from the server has the types of
-// its entries. That listing fills the cache.
-Result<bool> is_listed_by_server(const std::string& path) {
+// its entries. That listing fills the cache. Returns nothing for a listing without even ".".
+Result<std::optional<bool>> is_listed_by_server(const std::string& path) {
   const std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(path.c_str()), ::closedir);
   errno = directory == nullptr ? errno : 0;
   const dirent* entry = directory == nullptr ? nullptr : ::readdir(directory.get());
   RS_RETURN_IF_ERROR(classify_io_status(
       {"probe", path}, errno == 0 ? Status() : make_errno_error(errno, "readdir", path)));
-  return entry != nullptr && entry->d_type != DT_UNKNOWN;
+  if (entry == nullptr) return std::nullopt;
+  return entry->d_type != DT_UNKNOWN;
 }
 
-// Two listings of a mount point from the server are at least the cache's timeout apart. Concurrent
-// measurements share them, since each would otherwise refill the cache for the other.
-class CacheTimeouts {
- public:
-  // Lists the mount point unless its timeout is known. Returns an upper bound once there is one.
-  Result<std::optional<Clock::duration>> probe_timeout(
-      const std::string& mount_point, const std::shared_ptr<const MountTable>& table) {
-    {
-      const MutexLock lock(&mutex_);
-      // It may have been mounted again, with other options.
-      if (std::exchange(table_, table) != table) measurements_.clear();
-      if (const auto timeout = measurements_[mount_point].timeout) return timeout;
-    }
-    const Clock::time_point start_time = Clock::now();
-    RS_ASSIGN_OR_RETURN(const bool is_fresh, is_listed_by_server(mount_point));
-    if (!is_fresh) return std::nullopt;
-    RS_ASSIGN_OR_RETURN(const bool is_uncached, is_listed_by_server(mount_point));
-    const MutexLock lock(&mutex_);
-    Measurement& measurement = measurements_[mount_point];
-    if (is_uncached) measurement.timeout = Clock::now() - start_time;
-    const auto previous_time = std::exchange(measurement.fill_time, start_time);
-    // The time since an abandoned measurement would be a useless bound.
-    if (!measurement.timeout && previous_time &&
-        start_time - *previous_time < kMaxMeasurementDuration) {
-      measurement.timeout = Clock::now() - *previous_time + kCacheResolution;
-    }
-    return measurement.timeout;
+bool may_cache_listings(const std::string& mount_point) {
+  // The first listing fills the cache.
+  for (int probe_count = 0; probe_count < 2; ++probe_count) {
+    if (is_listed_by_server(mount_point).value_or(false) != true) return true;
   }
-
- private:
-  struct Measurement {
-    std::optional<Clock::time_point> fill_time;
-    std::optional<Clock::duration> timeout;
-  };
-
-  Mutex mutex_;
-  std::shared_ptr<const MountTable> table_ ABSL_GUARDED_BY(mutex_);
-  std::map<std::string, Measurement> measurements_ ABSL_GUARDED_BY(mutex_);  // By mount point.
-};
+  return false;
+}
 
 Status make_cache_error(const std::string& mount_point, std::string_view cause,
                         std::string_view remedy) {
@@ -104,7 +75,7 @@ Status ListingCacheGuard::wait_for_urls(const proto::JobRequest& request) const 
     if (mount.type == kSshfsType &&
         (std::ranges::any_of(request.input_urls(), is_on_mount) ||
          std::ranges::any_of(request.input_options().excluded_output_urls(), is_on_mount))) {
-      RS_RETURN_IF_ERROR(wait_for_sshfs(mount_point, table));
+      RS_RETURN_IF_ERROR(wait_for_default_timeout(mount_point).status());
     }
   }
   return {};
@@ -117,7 +88,10 @@ Status ListingCacheGuard::wait_for_directory(const std::string& path) const {
   const auto mount = table->mounts.find(mount_point);
   if (mount == table->mounts.end()) return {};
   const std::string& type = mount->second.type;
-  if (type == kSshfsType) return wait_for_sshfs(mount_point, table);
+  if (type == kSshfsType) {
+    RS_ASSIGN_OR_RETURN(const bool has_cache, wait_for_default_timeout(mount_point));
+    return has_cache ? wait_for_server_listing(real_path, mount_point) : Status();
+  }
   if (!type.starts_with("fuse.") || std::ranges::count(kCoherentFuseTypes, type) > 0 ||
       is_accepted_(mount_point)) {
     return {};
@@ -126,28 +100,64 @@ Status ListingCacheGuard::wait_for_directory(const std::string& path) const {
                           "use the s3:// URL of a bucket, or name each file with --input-list");
 }
 
-Status ListingCacheGuard::wait_for_sshfs(const std::string& mount_point,
-                                         const std::shared_ptr<const MountTable>& table) const {
-  static auto* const timeouts = new CacheTimeouts();
-  if (is_accepted_(mount_point)) return {};
-  const Clock::time_point deadline = Clock::now() + kMaxMeasurementDuration;
-  for (int probe_count = 0;; ++probe_count) {
-    RS_ASSIGN_OR_RETURN(const auto timeout, timeouts->probe_timeout(mount_point, table));
-    if (timeout && Clock::now() >= start_time_ + *timeout) return {};
-    if (!timeout && Clock::now() > deadline) {
-      return make_cache_error(mount_point,
-                              fmt::format("the cache of sshfs did not expire twice in {} s",
-                                          kMaxMeasurementDuration.count()),
-                              "mount it with dir_cache=no");
-    }
-    if (probe_count == 1) {
-      log_info("waiting for the cache of sshfs at path={}; dir_cache=no avoids this", mount_point);
-    }
-    const Clock::duration delay = timeout ? start_time_ + *timeout - Clock::now() : kProbeInterval;
-    if (!sleep_unless_stopped(std::min<Clock::duration>(delay, kProbeInterval), stop_token_)) {
-      return absl::CancelledError("the client has left");
+Result<bool> ListingCacheGuard::wait_for_default_timeout(const std::string& mount_point) const {
+  if (is_accepted_(mount_point)) return false;
+  {
+    const MutexLock lock(&mutex_);
+    const auto [entry, is_new] = has_cache_.try_emplace(mount_point);
+    if (is_new) entry->second = may_cache_listings(mount_point);
+    if (!entry->second) return false;
+    if (is_new) {
+      log_info("waiting {} s for the cache of sshfs at path={}; dir_cache=no avoids this",
+               kDefaultCacheAge.count(), mount_point);
     }
   }
+  RS_RETURN_IF_ERROR(sleep_until(start_time_ + kDefaultCacheAge));
+  return true;
+}
+
+// Only one reader sees each expiry, so processes take turns by a lock, which is local to this host.
+// Its holder may be paused, or be another program, so the wait for it has a limit.
+Status ListingCacheGuard::wait_for_server_listing(const std::string& path,
+                                                  const std::string& mount_point) const {
+  RS_ASSIGN_OR_RETURN(bool is_current, probe_directory(path));
+  if (is_current) return {};
+  RS_ASSIGN_OR_RETURN(const FileDescriptor directory, open_file(path, O_RDONLY | O_DIRECTORY));
+  Clock::time_point deadline = Clock::now() + kMaxProbeDuration;
+  while (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0 && Clock::now() < deadline) {
+    RS_RETURN_IF_ERROR(sleep_until(Clock::now() + kProbeInterval));
+  }
+  for (deadline = Clock::now() + kMaxProbeDuration; Clock::now() < deadline;) {
+    RS_ASSIGN_OR_RETURN(is_current, probe_directory(path));
+    if (is_current) return {};
+    RS_RETURN_IF_ERROR(sleep_until(Clock::now() + kProbeInterval));
+  }
+  return make_cache_error(mount_point,
+                          fmt::format("the cache of sshfs did not expire in {} s for path={}",
+                                      kMaxProbeDuration.count(), path),
+                          "mount it with dir_cache=no");
+}
+
+// Returns whether the cache's listing of `path` is newer than this object.
+Result<bool> ListingCacheGuard::probe_directory(const std::string& path) const {
+  {
+    const MutexLock lock(&mutex_);
+    if (current_directories_.contains(path)) return true;
+  }
+  const Result<std::optional<bool>> is_fresh = is_listed_by_server(path);
+  if (absl::IsUnavailable(is_fresh.status())) return is_fresh.status();
+  // The caller's own read reports any other error. For an empty listing, the default timeout is all
+  // that is known.
+  if (is_fresh.ok() && *is_fresh == false) return false;
+  const MutexLock lock(&mutex_);
+  current_directories_.insert(path);
+  return true;
+}
+
+Status ListingCacheGuard::sleep_until(Clock::time_point time) const {
+  const Clock::time_point now = Clock::now();
+  if (time <= now || sleep_unless_stopped(time - now, stop_token_)) return {};
+  return absl::CancelledError("the client has left");
 }
 
 }  // namespace rangesort::storage

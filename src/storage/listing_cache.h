@@ -4,19 +4,22 @@
 
 #include <chrono>
 #include <functional>
+#include <map>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/status.h"
 #include "proto/job.pb.h"
-#include "storage/mount_table.h"
 
 namespace rangesort::storage {
 
-// Makes one listing show every change that preceded this object. It waits for the cache of sshfs,
-// whose timeout it measures, and refuses a mount whose cache has an unknown timeout: the errors are
-// kInvalidArgument, or kCancelled after a stop request. Thread-safe.
+// Makes one listing show every change that preceded this object. On sshfs with a cache, it waits
+// for the default timeout, and then until each directory is listed by the server. It refuses a
+// mount whose cache may last longer: the errors are kInvalidArgument, or kCancelled after a stop
+// request. Thread-safe.
 class ListingCacheGuard {
  public:
   // `is_accepted` tells whether the user vouches for a mount point.
@@ -30,12 +33,18 @@ class ListingCacheGuard {
   Status wait_for_directory(const std::string& path) const;
 
  private:
-  Status wait_for_sshfs(const std::string& mount_point,
-                        const std::shared_ptr<const MountTable>& table) const;
+  // Returns whether the sshfs at `mount_point` has a cache.
+  Result<bool> wait_for_default_timeout(const std::string& mount_point) const;
+  Status wait_for_server_listing(const std::string& path, const std::string& mount_point) const;
+  Result<bool> probe_directory(const std::string& path) const;
+  Status sleep_until(std::chrono::steady_clock::time_point time) const;
 
   const std::function<bool(const std::string&)> is_accepted_;
   const std::stop_token stop_token_;
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  mutable Mutex mutex_;
+  mutable std::map<std::string, bool> has_cache_ ABSL_GUARDED_BY(mutex_);  // By mount point.
+  mutable std::set<std::string> current_directories_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::storage

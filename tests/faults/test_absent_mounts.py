@@ -204,6 +204,17 @@ def test_preparation_whose_input_matches_nothing_keeps_its_runs(cluster, storage
     check_output(job)
 
 
+def test_emptied_input_does_not_stop_the_preparation_of_more_new_input(cluster, storage):
+    write_records(storage, "a", make_records(1000))
+    write_records(storage, "b", make_records(1000, seed=3))
+    preparation = Job(storage, make_records(1), inputs=("a", "b"), options=("--prepare",))
+    cluster.start(1)
+    cluster.run_job(preparation)
+    storage.delete_directory("b")
+    write_records(storage, "a/new", make_records(2000, seed=5))
+    assert cluster.run_job(preparation)["input_bytes"] == 300_000
+
+
 def test_file_that_is_deleted_from_a_present_mount_is_a_removed_source(cluster):
     mount = Mount(cluster, "depots/a")
     job = create_depot_job(cluster, mount)

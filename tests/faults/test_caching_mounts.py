@@ -6,7 +6,10 @@ import numpy as np
 import pytest
 
 from support.checker import check_no_output, check_output
-from support.fuse_mounts import mount_storage
+from support.fuse_mounts import mount_storage, start_daemon
+from support.namespace import Namespace
+from support.nightly import SCRIPT, SEARCH_PATH, Nights, get_nightly_arguments
+from support.process import TIMEOUT_SECONDS
 from support.records import Job, create_job, make_records
 
 
@@ -31,6 +34,18 @@ def test_cache_of_sshfs_behind_a_link_hides_no_file(cluster, storage):
     check_output(job)
 
 
+def test_changes_in_the_root_of_sshfs_do_not_shorten_the_wait_for_its_cache(cluster, storage):
+    """Each change invalidates the root's listing alone. The timeout is above the default."""
+    cluster.prefix = mount_storage(cluster, options=["dcache_timeout=26"], file_system="sshfs")
+    cluster.start(1)
+    job = Job(storage, add_hidden_file(cluster, "input"))
+    start_daemon(cluster, [*cluster.prefix, "sh", "-c",
+                           'while mkdir "$0" && rmdir "$0"; do sleep 1; done',
+                           storage.root / "reports"])
+    reply = cluster.run_client("submit", "--dry-run", *job.get_options())
+    assert reply["input_bytes"] == job.records.nbytes
+
+
 def test_sshfs_with_a_long_cache_timeout_is_refused(cluster, storage):
     cluster.prefix = mount_storage(cluster, options=["dcache_timeout=3000"], file_system="sshfs")
     cluster.start(1)
@@ -50,3 +65,20 @@ def test_mount_of_an_unknown_type_is_listed_only_on_request(cluster, storage, re
            else job.replace(inputs=storage.list_files("input")))
     cluster.run_job(job)
     check_output(job)
+
+
+def test_accepted_mount_point_applies_to_the_late_files_of_a_preceding_night(cluster, storage):
+    namespace = cluster.enter_context(Namespace("mount"))
+    cluster.prefix = namespace.prefix
+    nights = Nights(cluster)
+    cluster.start(1)
+    nights.deliver_file("2027-03-01", "a.dat")
+    nights.sort_day("2027-03-01")
+    nights.deliver_file("2027-03-01", "late.dat")
+    nights.deliver_file("2027-03-02", "a.dat")
+    mount_storage(cluster, namespace, ["subtype=rclone"])
+    job = nights.make_job("2027-03-02", "--include", storage.root)
+    subprocess.run(
+        [*cluster.prefix, SCRIPT, *get_nightly_arguments(cluster.coordinator_addresses[0], job)],
+        env={**cluster.environment, "PATH": SEARCH_PATH}, check=True, timeout=TIMEOUT_SECONDS)
+    nights.check_outputs()

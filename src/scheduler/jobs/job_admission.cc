@@ -227,6 +227,17 @@ bool has_emptied_input_url(const proto::JobRecord& job, const InputDifference& d
   });
 }
 
+bool exceeds_pinned_bytes(const proto::JobRecord& job, std::span<const proto::InputFile> files) {
+  const proto::PinnedInputs inputs(job);
+  uint64_t pinned_bytes = 0;
+  for (uint32_t index = 0; index < inputs.get_count(); ++index) {
+    pinned_bytes += inputs.get_file(index).size_bytes();
+  }
+  uint64_t listed_bytes = 0;
+  for (const proto::InputFile& file : files) listed_bytes += file.size_bytes();
+  return listed_bytes > pinned_bytes;
+}
+
 }  // namespace
 
 Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submission) {
@@ -298,7 +309,8 @@ Result<const proto::JobRecord*> JobAdmission::continue_job(const proto::JobRecor
   RS_RETURN_IF_ERROR(submission.output_status);
   proto::JobRequest request = submission.request;
   const InputDifference difference(job, *files);
-  if (has_emptied_input_url(job, difference, submission)) {
+  // The files may have been withdrawn instead, so the choice that prepares more bytes is taken.
+  if (has_emptied_input_url(job, difference, submission) && !exceeds_pinned_bytes(job, *files)) {
     submission.notices.push_back(fmt::format(
         "job_id={} keeps its files, since an input that matches nothing may be an absent mount",
         job.job_id()));
