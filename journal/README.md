@@ -140,7 +140,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [42](bug-042-deleted-log-files.md) | Log files that are deleted under a leader lose the jobs that it accepts afterwards | fixed |
 | [43](bug-043-small-worker-cannot-decode.md) | A small worker makes a re-sent file "changed", and fails `verify` | fixed |
 | [44](bug-044-merged-read-hides-late-file.md) | A merged read hides the warning about a late file that no other output holds | fixed |
-| [45](bug-045-first-output-hides-late-outputs.md) | Reading a night's first output alone does not warn that late outputs exist | fixed |
+| [45](bug-045-first-output-hides-late-outputs.md) | Reading a night's first output alone does not warn that late outputs exist | partly fixed |
 | [46](bug-046-python-thread-after-main.md) | Python threads read no record of a zstd output once the main thread has returned | fixed |
 | [47](bug-047-read-drops-brackets.md) | `read '[12]'` loses its brackets, and reads another output | fixed |
 | [48](bug-048-merge-and-read-order-ties.md) | One glob orders equal keys differently in a merge and in a read | fixed |
@@ -236,7 +236,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [138](bug-138-start-host-ignores-exit.md) | Start_host.sh exits 0 although a service exits at once | fixed |
 | [139](bug-139-cluster-ready-without-own-workers.md) | Cluster --coordinator counts other hosts' workers as its own | open |
 | [140](bug-140-http-without-secret-file.md) | --http listens beyond loopback without an explicit secret file | open |
-| [141](bug-141-reused-url-hides-omitted-file.md) | A merged read hides an omitted file if a later night reuses its URL | fixed |
+| [141](bug-141-reused-url-hides-omitted-file.md) | A merged read hides an omitted file if a later night reuses its URL | partly fixed |
 | [142](bug-142-verify-ignores-late-bad-file.md) | `verify --input` passes although a late truncated or unfinished file is in no output | fixed |
 | [143](bug-143-shards-of-resorted-night.md) | Shards of one URL mix two outputs if the night is sorted again | partly fixed |
 | [144](bug-144-exclude-path-is-not-normalized.md) | `--exclude` with `..`, `//` or a scheme matches nothing | fixed |
