@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: the directory beneath an absent mount is used for input, output and state if a coordinator starts without its file of known mounts (a new home directory, as in a new container), if it starts with a new host name or `--listen` and that directory is not empty, or if the mount covered another whole file system at the same path; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, start services with `RequiresMountsFor`, and do not stack mounts.
+Known issue: The directory beneath an absent mount is used for input, output and state if a coordinator starts without its file of known mounts (a new home directory, as in a new container), if it starts with a new host name or `--listen` and that directory is not empty, or if the mount covered another whole file system at the same path; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, start services with `RequiresMountsFor`, and do not stack mounts.
 
 Found by the model tester "storage" (find 1), on 2b3457f.
 

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: once a night is merged, deleted and archived, sorting a file for it under the URL of one of its earlier files passes for sorting it again, and the next nights then sort their skipped copies of its files. Give such a file a new name. Conversely, a copy stays refused after its holder's night was sorted again, if that night kept none of its file names, or if release 1.2 skipped the copy. Sort it with `--duplicate-files keep`.
+Known issue: Once a night is merged, deleted and archived, sorting a file for it under the URL of one of its earlier files passes for sorting it again, and the next nights then sort their skipped copies of its files. Give such a file a new name. Conversely, a copy stays refused after its holder's night was sorted again, if that night kept none of its file names, or if release 1.2 skipped the copy. Sort it with `--duplicate-files keep`.
 
 Found by the model tester "operator" (find 2), on 2b3457f.
 

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: on S3, a manifest PUT that the network delays until after its output was published and deleted creates the manifest again; readers then report missing files, never wrong records; delete that manifest again.
+Known issue: On S3, a manifest PUT that the network delays until after its output was published and deleted creates the manifest again; readers then report missing files, never wrong records; delete that manifest again.
 
 Found by the model tester "leads" (find 5), on 2b3457f.
 

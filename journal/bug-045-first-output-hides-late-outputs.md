@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: behind a gateway that answers an S3 listing with status 200 and an HTML page, `read` fails after 30 s, although 1.2 read the output. Let the gateway pass listings on, or refuse them with a 4xx status.
+Known issue: Behind a gateway that answers an S3 listing with status 200 and an HTML page, `read` fails after 30 s, although 1.2 read the output. Let the gateway pass listings on, or refuse them with a 4xx status.
 
 Known from the journal (K13), and reproduced on 2b3457f.
 

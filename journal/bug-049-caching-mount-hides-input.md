@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: a listing cache beneath another mount, or in a FUSE mount without a subtype, can hide a new input file, and sshfs with an attribute timeout above 20 s a change of a named file, from a job that succeeds; turn that cache off, or use the bucket's `s3://` URL.
+Known issue: A listing cache beneath another mount, or in a FUSE mount without a subtype, can hide a new input file, and sshfs with an attribute timeout above 20 s a change of a named file, from a job that succeeds; turn that cache off, or use the bucket's `s3://` URL.
 
 Known from journal/audit-of-environments.md, and reproduced by the model tester "known" (K1), on 2b3457f.
 

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: a copy under another name is sorted beside its original if records were added at its start, if the original has one record, or if it is nearly all filler. So is a cut, grown or recompressed copy of a range of an output in `--exclude-sorted`. Deliver only the new records, or keep the name so that a late check refuses the file.
+Known issue: A copy under another name is sorted beside its original if records were added at its start, if the original has one record, or if it is nearly all filler. So is a cut, grown or recompressed copy of a range of an output in `--exclude-sorted`. Deliver only the new records, or keep the name so that a late check refuses the file.
 
 Known from the journal, and found by the model tester "input" (find 21), on 2b3457f.
 

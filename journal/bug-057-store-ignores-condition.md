@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: on MinIO before October 2025 without read quorum, a delayed PUT of a takeover, or of a leader whose successor died before its first lease, can replace a log segment, which stops the next coordinator with `corrupt state log`, and one of a manifest can replace a manifest; use a later MinIO, and `verify` the outputs committed around such an outage.
+Known issue: On MinIO before October 2025 without read quorum, a delayed PUT of a takeover, or of a leader whose successor died before its first lease, can replace a log segment, which stops the next coordinator with `corrupt state log`, and one of a manifest can replace a manifest; use a later MinIO, and `verify` the outputs committed around such an outage.
 
 Known from journal/store-trust.md, and reproduced by the model tester "known" (K3), on 2b3457f.
 

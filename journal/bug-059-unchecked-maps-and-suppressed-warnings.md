@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: after a clock step, a merged read can still drop the warning about a late or omitted file, if an earlier job among its outputs named that URL as a file, or excluded an output of the same name. Keep the coordinators' clocks synchronized.
+Known issue: After a clock step, a merged read can still drop the warning about a late or omitted file, if an earlier job among its outputs named that URL as a file, or excluded an output of the same name. Keep the coordinators' clocks synchronized.
 
 Found by the model reviewer "design" (D6, (b) and (d)) by reading 2b3457f.
 

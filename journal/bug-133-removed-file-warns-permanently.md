@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue: if a file that a failed or prepared job has read is removed on purpose or moved to its own night, every later command for that night exits with 4 and readers warn, although the outputs are right; check `removed_sources`, or sort the night again.
+Known issue: If a file that a failed or prepared job has read is removed on purpose or moved to its own night, every later command for that night exits with 4 and readers warn, although the outputs are right; check `removed_sources`, or sort the night again.
 
 Found by the model tester "operations" (find 8), on 2b3457f.
 

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: if nights share one input directory and a name is reused, the later file can pass for the repair of an omitted or late one, and a merged read or a merge drops the warning. That needs a later job that has the first night in `--exclude-sorted` or reads only missing names, or a late file and a merge. Give each night a dated input directory, or read each night alone to see its warnings.
+Known issue: If nights share one input directory and a name is reused, the later file can pass for the repair of an omitted or late one, and a merged read or a merge drops the warning. That needs a later job that has the first night in `--exclude-sorted` or reads only missing names, or a late file and a merge. Give each night a dated input directory, or read each night alone to see its warnings.
 
 Found by the model tester "connectors" (find 1), on 2b3457f.
 

@@ -1,7 +1,7 @@
 # Bug 143: shards of one URL mix two outputs if the night is sorted again
 
 State: partly fixed
-Known issue: if a night is deleted and sorted again between two shards that name it by its plain URL, both succeed, and records are lost or repeated. Give the shards the pinned URLs of `read --list-outputs` or `SortedOutput.pinned_urls`, as the manual's recipes do.
+Known issue: If a night is deleted and sorted again between two shards that name it by its plain URL, both succeed, and records are lost or repeated. Give the shards the pinned URLs of `read --list-outputs` or `SortedOutput.pinned_urls`, as the manual's recipes do.
 
 Found by the model tester "connectors" (find 3), on 2b3457f.
 

@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue: if a host with three or more workers loses its output mount or has it read-only, the job can fail with `output_unwritable` although other hosts can write; repair or stop that host and repeat the command, which keeps the finished work.
+Known issue: If a host with three or more workers loses its output mount or has it read-only, the job can fail with `output_unwritable` although other hosts can write; repair or stop that host and repeat the command, which keeps the finished work.
 
 Found by the model tester "core" (find 2), on 2b3457f.
 

@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue: if a prepared file is missing at night and restored later, a repeat sorts it into a late output but still exits with 4 and readers warn; check that the late output holds each file in `removed_sources`, or sort the night again.
+Known issue: If a prepared file is missing at night and restored later, a repeat sorts it into a late output but still exits with 4 and readers warn; check that the late output holds each file in `removed_sources`, or sort the night again.
 
 Found by the model tester "core" (find 4), on 2b3457f.
 

@@ -2,7 +2,7 @@
 
 State: open
 
-Known issue: with `--state` on MinIO, a leader that pauses between the header and the body of a log PUT delays the standby's takeover to about 30 s; nothing is lost, and clients need a `--connect-timeout` above that.
+Known issue: With `--state` on MinIO, a leader that pauses between the header and the body of a log PUT delays the standby's takeover to about 30 s; nothing is lost, and clients need a `--connect-timeout` above that.
 
 Found by the model tester "mounts" (find 10), on ac3678a. 2b3457f has it too.
 
