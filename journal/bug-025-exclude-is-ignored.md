@@ -25,6 +25,8 @@ The model tester "patterns" broke the first version twice:
 - It skipped `extra.dat` in `--input scans extra.dat --exclude staging` if the working directory lay below one named `staging`, with exit status 0. That was a regression. Above a named file, a relative pattern is now refused if another URL is searched. With named files alone it has no other meaning, and still skips.
 - A pattern that matched a link above an input directory was ignored, since the coordinator sees only the target. The client now gives the same refusal as for a directory.
 
+The model tester "copies" noted that a pattern above all typed inputs is refused if a link takes one of them elsewhere, which 1.2 sorted. That refusal stays, and is documented: it names the pattern and the way on.
+
 ## Cost
 
 No further storage request. The client resolves two more paths at most for each input without `..`, and compares each pattern with each linked input. A long `--input-list` would show it.

@@ -98,12 +98,16 @@ bool is_single_line(std::string_view record) {
   return offset == record.size() - 1;
 }
 
-// Returns whether `head` is mostly printable, and has a line feed at a constant distance that no
-// field of a record gives.
-bool has_other_line_period(std::string_view head, uint32_t record_size) {
+// The lowest byte of consecutive integers is a line feed once in 256 values.
+bool may_be_counter(std::string_view head, size_t period) {
   const auto printable_count = std::ranges::count_if(head, absl::ascii_isprint);
   const auto nonzero_count = std::ssize(head) - std::ranges::count(head, '\0');
-  if (static_cast<double>(printable_count) < kMinPrintableShare * nonzero_count) return false;
+  return period % 256 == 0 &&
+         static_cast<double>(printable_count) < kMinPrintableShare * nonzero_count;
+}
+
+// Returns whether `head` has a line feed at a constant distance that no field of a record gives.
+bool has_other_line_period(std::string_view head, uint32_t record_size) {
   const std::vector<std::string_view> lines = split_first_lines(head, kPeriodEndCount);
   for (size_t first = 0; first < std::min(lines.size(), kPeriodStartCount); ++first) {
     size_t period = 0;
@@ -113,7 +117,7 @@ bool has_other_line_period(std::string_view head, uint32_t record_size) {
       size_t line_count = 0;
       for (; offset < head.size() && head[offset] == '\n'; offset += period) ++line_count;
       if (offset >= head.size() && line_count >= kMinRegularLineCount) {
-        return !is_commensurate(period, record_size);
+        return !is_commensurate(period, record_size) && !may_be_counter(head, period);
       }
     }
   }
@@ -130,7 +134,7 @@ bool has_padded_lines(std::string_view head, uint32_t record_size) {
       line_bytes * std::ranges::count(lines, line_bytes, &std::string_view::size);
   const auto ends_record = [&](std::string_view line) {
     const size_t end = line.data() + line.size() - head.data();
-    return end % record_size == 0 && !is_beside_nul(head, end - 1);
+    return end % record_size == 0 && (line_bytes > record_size || !is_beside_nul(head, end - 1));
   };
   // An integer field with the value 10 gives line feeds at constant offsets inside records.
   return line_bytes >= kMinPaddedLineBytes &&

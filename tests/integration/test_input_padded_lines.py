@@ -66,3 +66,15 @@ def test_consecutive_integers_are_sorted(tree):
 def test_padded_lines_of_half_the_record_size_are_refused(tree):
     write_lines(tree, [line[:49] + b"\n" for line in make_lines(2000)])
     tree.check_refusal(["input"], "a.dat", "pass --record-size 50")
+
+
+def test_lines_of_another_size_that_are_mostly_binary_are_refused(tree):
+    generator = np.random.default_rng(1)
+    write_lines(tree, [(b"\1\1" + generator.bytes(24)).ljust(100, b"\0") + b"\n"
+                       for _ in range(1000)])
+    tree.check_refusal(["input"], "a.dat", "not record_size=100")
+
+
+def test_lines_of_two_records_with_a_padded_last_field_are_refused(tree):
+    write_lines(tree, [line[:20].ljust(199, b"\0") + b"\n" for line in make_lines(1000)])
+    tree.check_refusal(["input"], "a.dat", "pass --record-size 200")
