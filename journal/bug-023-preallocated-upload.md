@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: An unfinished upload that already has its final size is sorted with its zeros if it was sized with `ftruncate`, lacks only the rest of one 4 KiB block, or is on a file system that reports no extents, such as tmpfs, ZFS, NFS or FUSE. Upload as `NAME.part` and rename it, or pass `--record-terminator` for lines.
+Known issue: An unfinished upload that already has its final size is sorted with its zeros if it was sized with `ftruncate`, lacks only the rest of one 4 KiB block (up to 2 MiB if written through `mmap`), or is on a file system that reports no extents, such as tmpfs, ZFS, NFS or FUSE. Upload as `NAME.part` and rename it, or pass `--record-terminator` for lines. Conversely, on XFS a complete sparse copy with 4 KiB of zeros is taken for such an upload; pass `--include`.
 
 Known from the journal (K4), and reproduced by a model on 2b3457f.
 
@@ -22,6 +22,12 @@ Rejected:
 
 - `SEEK_HOLE`. Sparse copies and compressing file systems store written zero records as holes, and an unwritten extent counts as data once it is cached. A file that was sized with `ftruncate` has the bytes and extents of a complete sparse copy, so that case stays open.
 - A read lease. It needs the file's owner or `CAP_LEASE`, which the packaged services lack for uploads, and misses remote and dead writers. It would refuse a complete file that is merely open, and block an uploader while a worker is paused.
+
+The model tester "writers" found three gaps:
+
+- With a header, a wholly unwritten file of one page was sorted. That is fixed, with `test_unwritten_upload_of_one_page_with_a_header_is_refused`.
+- A store through a mapping makes a whole large folio written, so a gap of up to 2 MiB has no unwritten extent. That stays open, without a test of its own.
+- XFS allocates beyond the end of a growing file, so a writer that seeks over zeros leaves an unwritten extent in a complete file, which 1.2 sorted. Its extents equal those of a stalled upload in segments. The refusal stays, because it names the file and its override, whereas the old result was silently wrong. It has no test, since the tests have no XFS.
 
 ## Cost
 

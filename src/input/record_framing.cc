@@ -25,7 +25,7 @@ Status make_framing_error(const proto::InputFile& file, uint64_t offset_bytes,
       file, fmt::format("offset_bytes={}: {}", file.header_bytes() + offset_bytes, message));
 }
 
-// Whether the part of some page that lies in `bytes`, from the page's start, holds only zeros.
+// Whether `bytes`, or the part of some page that lies in them from its start, holds only zeros.
 bool has_zero_page(uint64_t file_offset, std::string_view bytes) {
   constexpr uint64_t kPageBytes = 4 * kKiB;
   for (uint64_t index = -file_offset % kPageBytes; index < bytes.size(); index += kPageBytes) {
@@ -33,7 +33,7 @@ bool has_zero_page(uint64_t file_offset, std::string_view bytes) {
       return true;
     }
   }
-  return false;
+  return !bytes.empty() && bytes.find_first_not_of('\0') == std::string_view::npos;
 }
 
 Status check_first_block(const proto::InputFile& file, const RecordFormat& format) {

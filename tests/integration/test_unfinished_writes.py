@@ -62,6 +62,13 @@ def test_preallocated_upload_is_refused_until_it_is_complete(cluster, path, inde
     tree.sort(["input"], "output", ["input/a.dat"])
 
 
+def test_unwritten_upload_of_one_page_with_a_header_is_refused(cluster, path):
+    subprocess.run(["fallocate", "-l", "3064", path], check=True)
+    cluster.start(1)
+    InputTree(cluster).check_refusal(["input"], "the file is preallocated",
+                                     options=("--header-bytes", 64))
+
+
 def test_preallocated_upload_can_be_omitted_or_accepted(cluster, path):
     cluster.start(1)
     tree = InputTree(cluster)
