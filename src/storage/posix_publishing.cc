@@ -35,38 +35,35 @@ Status discard_assembly(const std::string& path) {
   return make_errno_error(errno, "rename", path);
 }
 
+struct OutputRules {
+  AccessRules rules;
+  bool affects_files = true;  // False if the assembly has inherited all but the mode.
+};
+
 // Returns the rules of the empty OUTPUT that the output will replace. Without that directory,
-// OUTPUT-late-N has those of OUTPUT, whose records it completes. Returns none if the rules that the
-// assembly has inherited are the right ones.
-Result<std::optional<AccessRules>> find_output_rules(const std::string& output_path,
+// OUTPUT-late-N has those of OUTPUT, whose records it completes. Otherwise there are none.
+Result<std::optional<OutputRules>> find_output_rules(const std::string& output_path,
                                                      const std::string& assembly_path) {
   Result<AccessRules> rules = make_replacement_rules(output_path);
+  bool affects_files = true;
   const std::string first_path(get_first_output_url(output_path));
   if (absl::IsNotFound(rules.status()) && first_path != output_path && !first_path.ends_with('/')) {
     RS_ASSIGN_OR_RETURN(const AccessRules inherited, read_access_rules(assembly_path));
     rules = read_access_rules(first_path);
-    if (rules.ok() && *rules == inherited) return std::optional<AccessRules>();
-    // A mount may choose the owner. A chmod clears the setgid bit unless the user has the group.
-    if (rules.ok() && (rules->owner != inherited.owner || rules->group != inherited.group ||
-                       (rules->mode & S_ISGID) != 0)) {
+    // A mount may choose the owner, and a setgid parent a group of which the user is no member.
+    if (rules.ok() && rules->owner == inherited.owner && rules->group == inherited.group) {
+      affects_files = rules->attributes != inherited.attributes;
+    }
+    if (rules.ok() && affects_files &&
+        (rules->owner != inherited.owner || rules->group != inherited.group ||
+         (rules->mode & S_ISGID) != 0)) {
       rules = make_replacement_rules(first_path);
     }
   }
-  if (absl::IsNotFound(rules.status())) return std::optional<AccessRules>();
+  if (absl::IsNotFound(rules.status())) return std::optional<OutputRules>();
   RS_RETURN_IF_ERROR(rules.status());
-  return std::optional(*std::move(rules));
-}
-
-// Gives the assembly the output's access rules, so that files created in it inherit the same rules.
-// Returns whether there are any.
-Result<bool> copy_directory_rules(const std::string& output_path,
-                                  const std::string& assembly_path) {
-  RS_ASSIGN_OR_RETURN(std::optional<AccessRules> rules,
-                      find_output_rules(output_path, assembly_path));
-  if (!rules) return false;
   rules->mode |= S_IRWXU;
-  RS_RETURN_IF_ERROR(apply_access_rules(assembly_path, *rules).status());
-  return true;
+  return std::optional(OutputRules{*std::move(rules), affects_files});
 }
 
 // Data files were created in the staging directory, and have inherited the rules of OUTPUT's
@@ -140,8 +137,12 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
   if (::mkdir(assembly_path.c_str(), ACCESSPERMS) != 0) {
     return make_errno_error(errno, "mkdir", assembly_path);
   }
-  RS_ASSIGN_OR_RETURN(const bool has_rules,
-                      copy_directory_rules(request.output_url, assembly_path));
+  RS_ASSIGN_OR_RETURN(const std::optional<OutputRules> output,
+                      find_output_rules(request.output_url, assembly_path));
+  // Files that are created in the assembly then inherit the same rules.
+  if (output && output->affects_files) {
+    RS_RETURN_IF_ERROR(apply_access_rules(assembly_path, output->rules).status());
+  }
   for (const PublishRequest::DataFile& file : request.data_files) {
     RS_RETURN_IF_ERROR(link_staged_file(file, join_url(assembly_path, file.published_path)));
   }
@@ -152,7 +153,12 @@ Status assemble_output(const PublishRequest& request, const std::string& assembl
   RS_RETURN_IF_ERROR(inject_fault("publish.manifest", assembly_path));
   RS_RETURN_IF_ERROR(write_new_file(join_url(assembly_path, request.manifest.published_path),
                                     request.manifest.content));
-  if (has_rules) RS_RETURN_IF_ERROR(copy_file_rules(request, assembly_path));
+  if (output && output->affects_files) {
+    RS_RETURN_IF_ERROR(copy_file_rules(request, assembly_path));
+  } else if (output) {
+    // After the files, because a chmod clears the setgid bit unless the user has the group.
+    RS_RETURN_IF_ERROR(apply_access_rules(assembly_path, output->rules).status());
+  }
   RS_RETURN_IF_ERROR(inject_fault("publish.sync_directory", assembly_path));
   return sync_directory(assembly_path);
 }

@@ -131,6 +131,24 @@ def test_late_output_inherits_a_group_of_which_the_user_is_no_member(cluster):
 
 
 @needs_root
+@pytest.mark.parametrize("mode", [0o2555, 0o2750], ids=oct)
+def test_late_output_below_a_setgid_parent_gets_a_restricted_mode(cluster, mode):
+    root = create_directory(cluster.storage.root / "sorted", mode=0o2755, owner=SERVICE_ID,
+                            group=BILLING_GROUP_ID)
+    use_service_user(cluster)
+    cluster.start(1)
+    nights, day = Nights(cluster), "2027-03-01"
+    for name in ("a.dat", "b.dat"):
+        nights.deliver_file(day, name)
+        nights.sort_day(day)
+        (root / day).chmod(mode)
+    late_output = root / f"{day}-late-1"
+    assert {path.stat().st_gid for path in (late_output, *late_output.iterdir())} == {
+        BILLING_GROUP_ID}
+    assert late_output.stat().st_mode & 0o077 == mode & 0o077
+
+
+@needs_root
 def test_former_owner_keeps_access_through_the_acl(cluster):
     service_entry = (NAMED_USER, 7, SERVICE_ID)
     output = create_directory(cluster.storage.root / "output", owner=ANALYST_ID, group=SERVICE_ID,
