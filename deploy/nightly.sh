@@ -10,6 +10,8 @@ shopt -s extglob
 readonly EXIT_FAILURE=1 EXIT_USAGE=2 EXIT_UNKNOWN=3 EXIT_INCOMPLETE=4
 # A further job is needed only if files arrive during the previous one, which may never stop.
 readonly MAX_LATE_JOB_COUNT=3
+# A deletion in name order removes -late-9 last, unless there are 90 late outputs.
+readonly MAX_LATE_GAP_SIZE=9
 readonly LATE_OUTPUT_PATTERN='-late-[0-9]+$'
 
 exit_with_error() {
@@ -89,6 +91,7 @@ duplicate_policy=${duplicate_policy:-$(get_config_word 'duplicate[-_]files')}
 expected_count=${expected_count:-$(get_config_word 'expect[-_]records')}
 timeout=${timeout:-$(get_config_word timeout)}
 config_exclusions=$(get_config_word 'exclude[-_]sorted')
+config_patterns=$(get_config_word exclude)
 
 # Other nights are those whose URLs differ only in the date. An input without that date may be
 # cumulative, so its files are not excluded. Dates are in UTC, in which each has a midnight.
@@ -102,6 +105,7 @@ fi
 # Usage: shift_date DAY_OFFSET TEXT [unpadded]. Prints TEXT for the night that is DAY_OFFSET days
 # later. In a TEXT with the date, directories such as 2027, 2027-03, 2027/03/01 or year=2027/month=3
 # follow it. They get leading zeros unless TEXT lacks one, or the third argument is given.
+is_day_directory_constant=false
 shift_date() {
   if (($1 == 0)) || [[ $2 != *"$day"* ]]; then
     printf '%s\n' "$2"
@@ -115,8 +119,9 @@ shift_date() {
     { ((month_day < 10)) && [[ $2 =~ $start$year${separator}0?$month$separator$month_day$end ]]; }; then
     new_month=${new_month#0} new_day=${new_day#0}
   fi
+  ! $is_day_directory_constant || new_day='\4'
   LC_ALL=C sed -E "
-    s#$start$year${separator}0?$month${separator}0?$month_day$end#\1$new_year\2$new_month\3$new_day\4#g
+    s#$start$year${separator}0?$month$separator(0?$month_day)$end#\1$new_year\2$new_month\3$new_day\5#g
     s#$start$year${separator}0?$month$end#\1$new_year\2$new_month\3#g
     s#$start$year$end#\1$new_year\2#g" <<<"${2//$day/$date}"
 }
@@ -199,16 +204,22 @@ report_problem() {
   ((final_status != 0 && final_status < $1)) || final_status=$1
 }
 
-declare -A first_urls
-for ((day_offset = -2 * window_days; day_offset <= 2 * window_days; ++day_offset)); do
-  first_urls[$day_offset]=$(shift_date "$day_offset" "$output_url")
-  # A URL with 2027/10 does not show whether September is 09 or 9.
-  unpadded_url=$(shift_date "$day_offset" "$output_url" unpadded)
-  if [[ $unpadded_url != "${first_urls[$day_offset]}" ]] &&
-    { run_quietly ranges --json "$unpadded_url" || has_member code '"data_loss"'; }; then
-    first_urls[$day_offset]=$unpadded_url
-  fi
-done
+has_output() {
+  run_quietly ranges --json "$1" || has_member code '"data_loss"'
+}
+
+declare -A first_urls=([0]=$output_url)
+find_first_urls() {
+  local offset unpadded_url
+  for ((offset = -2 * window_days; offset <= 2 * window_days; ++offset)); do
+    first_urls[$offset]=$(shift_date "$offset" "$output_url")
+    # A URL with 2027/10 does not show whether September is 09 or 9.
+    unpadded_url=$(shift_date "$offset" "$output_url" unpadded)
+    if [[ $unpadded_url != "${first_urls[$offset]}" ]] && has_output "$unpadded_url"; then
+      first_urls[$offset]=$unpadded_url
+    fi
+  done
+}
 
 # Usage: get_output_url DAY_OFFSET LATE_INDEX. Index 0 is the night's first output.
 get_output_url() {
@@ -258,15 +269,17 @@ add_output_urls() {
   done
 }
 
-# Prints `timeout`, such as 1h30m, in whole seconds.
+# Prints `timeout`, such as 1h30m or 0.5h, rounded up to whole seconds.
 get_timeout_seconds() {
-  local rest=${timeout,,} seconds=0
-  local -A unit_seconds=([h]=3600 [m]=60 [s]=1)
-  while [[ $rest =~ ([0-9]+)[.0-9]*([a-z]+)(.*) ]]; do
-    seconds=$((seconds + 10#${BASH_REMATCH[1]} * ${unit_seconds[${BASH_REMATCH[2]}]-0}))
-    rest=${BASH_REMATCH[3]}
+  local rest=${timeout,,} microseconds=0 fraction thousandths
+  local -A unit_milliseconds=([h]=3600000 [m]=60000 [s]=1000 [ms]=1)
+  while [[ $rest =~ ([0-9]*)\.?([0-9]*)([a-z]+)(.*) ]]; do
+    fraction=${BASH_REMATCH[2]}000
+    thousandths=$((10#${BASH_REMATCH[1]}${fraction:0:3}))
+    microseconds=$((microseconds + thousandths * ${unit_milliseconds[${BASH_REMATCH[3]}]-0}))
+    rest=${BASH_REMATCH[4]}
   done
-  echo "$seconds"
+  echo $(((microseconds + 999999) / 1000000))
 }
 
 # Two commands can sort one file if their nights are up to three windows apart. Each locks that many
@@ -340,6 +353,18 @@ submit_job() {
     --output "$(get_output_url "$1" "$2")" "${@:3}" "${exclusions[@]}"
 }
 
+# Usage: get_selection COMMAND... Runs a dry run. Prints how many files it accepts, or its refusal.
+get_selection() {
+  local hidden_messages=all
+  "$@" || true
+  printf '%s\n' "${reply%%,\"input_bytes\":*}"
+}
+
+# Usage: get_late_selection DAY_OFFSET OPTION... As get_selection, for that night's next late job.
+get_late_selection() {
+  get_selection submit_job "$1" "${end_indexes[$1]}" "${@:2}" --dry-run
+}
+
 # The commit has compared an output's count and checksum with those of the input as it was read. An
 # input that has changed since then would make a correct output fail a full verification.
 is_input_intact=true
@@ -387,7 +412,10 @@ sort_first_output() {
     report_changed_input "output=$output_url holds files that have since been changed or removed"
   elif has_reason format_changed; then
     echo "output=$output_url keeps its format; the new options apply to its late files" >&2
+    [[ ! $expected_count =~ ^[0-9]+$ ]] || is_count_unchecked=true
   elif ((exit_status != 0)); then
+    [[ $reply != *"other exclusions"* ]] ||
+      echo "to sort a file that this night excluded, see nightly.md#end-an-exclusion" >&2
     # That job may publish at any time, and does not exclude a late output of another night.
     if $has_unfinished_job && ((exit_status == EXIT_USAGE)); then exit "$exit_status"; fi
     # If the output is another job's, these options must add no late output to the other nights.
@@ -422,16 +450,16 @@ get_last_output_url() {
 # Usage: record_name_options URL OPTION... Other nights' commands use the patterns of this night's
 # last output. If they would find a late file that this command excludes, adds an empty output.
 record_name_options() {
-  local hidden_messages=all
-  submit_job 0 "${end_indexes[0]}" "${input_options[@]}" "${late_options[@]}" --dry-run \
-    --allow-empty=false --inherit-options "$(get_last_output_url 0)" || true
-  if has_reason all_sorted; then return; fi
-  hidden_messages=none
+  [[ -n $config_patterns || ${#name_options[@]} -gt 0 ]] || return 0
+  local options=(--inherit-options "$(get_last_output_url 0)")
+  [[ $(get_late_selection 0 "${@:2}" "${options[@]}") != \
+    "$(get_late_selection 0 "${@:2}" "${options[@]}" --replace-exclusions)" ]] || return 0
   if submit_job 0 "${end_indexes[0]}" "${@:2}" --allow-empty; then
     check_job "$1"
     find_outputs 0
   else
-    report_problem "$?" "output=$1 does not record the exclusions: see the error above"
+    report_problem $(($? == EXIT_USAGE ? EXIT_INCOMPLETE : $?)) \
+      "output=$1 does not record the exclusions: see the error above"
   fi
 }
 
@@ -470,12 +498,11 @@ sort_late_files() {
       echo "$input is empty or no longer exists" >&2
     elif has_reason all_sorted; then
       # A dry run cannot find the copies that only a job's maps have found.
-      if (($1 == 0 && ${#name_options[@]} > 0 && exit_status == EXIT_USAGE)); then
-        record_name_options "$url" "${@:2}"
-      fi
+      (($1 != 0 || exit_status != EXIT_USAGE)) || record_name_options "$url" "${@:2}"
     elif ((exit_status == EXIT_USAGE)) || has_member error '{"code":"input_' ||
       has_member error '{"code":"record_count_mismatch"'; then
       report_changed_input "$input differs from its outputs: see the error above"
+      (($1 != 0)) || record_name_options "$url" "${@:2}"
     else
       report_problem "$EXIT_FAILURE" "the late files of $input are not sorted: see the error above"
     fi
@@ -483,6 +510,27 @@ sort_late_files() {
   done
   report_problem "$EXIT_INCOMPLETE" \
     "output=$url lacks its late_files, which keep arriving: repeat this command"
+}
+
+# Usage: sort_inherited_files DAY_OFFSET OPTION... As sort_late_files, for another night. Its late
+# output must record only its own exclusions, because later commands inherit them.
+sort_inherited_files() {
+  local selection
+  if has_day_directory && is_foreign_input "$@"; then
+    report_problem "$EXIT_INCOMPLETE" "${2#--} has no file of output=${first_urls[$1]}, so may be \
+the input of another series: run the nightly command for that night"
+    return
+  fi
+  if [[ -n $config_patterns ]]; then
+    selection=$(get_late_selection "$@")
+    if [[ $selection != "$(get_late_selection "$@" --replace-exclusions)" ]]; then
+      [[ $selection =~ \"reason\":\"(all_sorted|no_records|no_files)\" ]] ||
+        report_problem "$EXIT_INCOMPLETE" "config=$config_path excludes a late file of ${2#--} \
+which that night did not exclude: run the nightly command for that night"
+      return
+    fi
+  fi
+  sort_late_files "$@" --replace-exclusions
 }
 
 # Usage: check_unsorted_night DAY_OFFSET OPTION... Reports the files of a night without an output.
@@ -528,6 +576,30 @@ has_files() {
   run_dry_run "$1" "${late_options[@]}" || ! has_reason no_files
 }
 
+# Whether the other nights' inputs depend on a directory that is named like the day of the month.
+has_day_directory() {
+  [[ $(shift_date 1 "$input_url") != "$(is_day_directory_constant=true shift_date 1 "$input_url")" ]]
+}
+
+# Such a directory is constant, like a depot's number, if it also holds the input of another night.
+classify_day_directory() {
+  local offset
+  ((window_days > 0)) && has_day_directory || return 0
+  is_day_directory_constant=true
+  for ((offset = -window_days; offset <= window_days; ++offset)); do
+    if ((offset != 0)) && has_files "--input=$(shift_date "$offset" "$input_url")"; then return; fi
+  done
+  is_day_directory_constant=false
+}
+
+# Usage: is_foreign_input DAY_OFFSET OPTION... Whether it has files, but none of that night's outputs.
+is_foreign_input() {
+  local selection
+  selection=$(get_selection run_dry_run "${@:2}")
+  [[ $selection == *'"input_file_count":'* &&
+    $selection == "$(get_selection run_dry_run "${@:2}" --exclude-sorted "${first_urls[$1]}")" ]]
+}
+
 # Usage: select_inputs DAY_OFFSET. Sets `options` to the inputs of another night. One without the
 # date is tonight's. Of several, one may have been archived, or be newer than that night.
 select_inputs() {
@@ -554,10 +626,15 @@ select_inputs() {
 
 # Usage: check_night DAY_OFFSET. A following night without an output is not due yet.
 check_night() {
-  local option options=("${input_options[@]}") new_index=${end_indexes[$1]}
+  local option path options=("${input_options[@]}") new_index=${end_indexes[$1]}
   (($1 <= 0 || ${start_indexes[$1]} < ${end_indexes[$1]})) || return 0
   (($1 == 0)) || select_inputs "$1"
-  for option in "${late_options[@]}"; do options+=("$(shift_date "$1" "$option")"); done
+  for option in "${late_options[@]}"; do
+    path=$(shift_date "$1" "${option#--config=}")
+    # A night without its own configuration file uses tonight's.
+    [[ $option == --config=* && ! -e ${path/#\~/$HOME} ]] || option=$(shift_date "$1" "$option")
+    options+=("$option")
+  done
   if (($1 != 0 && ${start_indexes[$1]} == 0)); then
     # Tonight's options may be meant for tonight alone, and that night may have had its own.
     options+=(--inherit-options "$(get_last_output_url "$1")")
@@ -577,7 +654,7 @@ check_night() {
     ! $may_lack_files || sort_late_files 0 "${options[@]}"
     ! $is_count_unchecked || check_record_count
   elif ((${start_indexes[$1]} == 0)); then
-    sort_late_files "$1" "${options[@]}"
+    sort_inherited_files "$1" "${options[@]}"
   elif (($1 < 0)); then
     check_unsorted_night "$1" "${options[@]}"
   fi
@@ -623,16 +700,15 @@ check_window_overlap() {
   done
 }
 
-# Without the outputs' mount, this host would exclude nothing. The coordinator must agree that no
-# other night has an output.
+# Without the outputs' mount, this host would exclude nothing. The coordinator must agree about
+# each first output that this host does not see. Only an output holds all of its own files.
 check_outputs_are_visible() {
-  local offset url urls=()
-  add_output_urls $((-window_days)) "$window_days"
-  ((${#urls[@]} == 0)) || return 0
+  local offset url
   for ((offset = -window_days; offset <= window_days; ++offset)); do
-    ((offset != 0)) || continue
+    ((offset != 0 && ${start_indexes[$offset]} != 0)) || continue
     url=$(get_output_url "$offset" 0)
-    if run_dry_run --input "$url" "${late_options[@]}" || has_reason no_records; then
+    if run_dry_run --input "$url" --exclude-sorted "$url" "${late_options[@]}" ||
+      has_reason all_sorted || has_reason no_records; then
       find_outputs "$offset" # A command on another host may have published it.
       ((${start_indexes[$offset]} == 0)) || exit_with_error "$EXIT_USAGE" \
         "output=$url exists for the coordinator, but not on this host: mount its storage here"
@@ -640,7 +716,30 @@ check_outputs_are_visible() {
   done
 }
 
+# An interrupted deletion can leave late outputs after a gap, which a new first job would not exclude.
+check_remaining_late_outputs() {
+  local index url
+  ((start_indexes[0] != 0)) || return 0
+  for ((index = end_indexes[0] + 1; index <= end_indexes[0] + MAX_LATE_GAP_SIZE; ++index)); do
+    url=$(get_output_url 0 "$index")
+    ! has_output "$url" || exit_with_error "$EXIT_USAGE" \
+      "output=$url remains of a deleted night: delete all late outputs of output=$output_url"
+  done
+}
+
+# Late outputs that have outlived the first output may have another key than its replacement.
+check_outputs_are_compatible() {
+  local urls=() exit_status=0
+  add_output_urls 0 0
+  ((${#urls[@]} > 1)) || return 0
+  run_quietly read --json --from 0 --to 0 --duplicate-files keep "${urls[@]}" || exit_status=$?
+  ((exit_status != EXIT_USAGE)) || report_problem "$EXIT_INCOMPLETE" \
+    "output=$output_url and its late outputs cannot be read together: sort the night again. $reply"
+}
+
 find_outputs 0
+classify_day_directory
+find_first_urls
 if $is_preparing; then
   for ((day_offset = -window_days; day_offset <= window_days; ++day_offset)); do
     find_outputs "$day_offset"
@@ -656,7 +755,9 @@ fi
 ((window_days == 0)) || lock_nights
 wait_for_outputs
 check_outputs_are_visible
+check_remaining_late_outputs
 check_night 0
+check_outputs_are_compatible
 is_other_night=true
 # A following night may have skipped a file that tonight's output held before it was sorted again.
 for ((day_offset = -window_days; day_offset <= window_days; ++day_offset)); do

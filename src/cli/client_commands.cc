@@ -121,7 +121,11 @@ Result<console::ExitStatus> request_workers(const client::ClientOptions& options
 Result<console::ExitStatus> run_submit(const CommandOptions& options) {
   RS_ASSIGN_OR_RETURN(proto::JobRequest request, client::make_job_request(options.job));
   if (!options.inherited_output_url.empty()) {
+    if (options.replaces_exclusions) request.mutable_input_options()->clear_exclude_patterns();
     RS_RETURN_IF_ERROR(client::inherit_options(options.inherited_output_url, request));
+  } else if (options.replaces_exclusions) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "--replace-exclusions requires --inherit-options");
   }
   client::SignalStopSource stop;
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,

@@ -261,6 +261,8 @@ void declare_submit(OptionSet& set, CommandOptions& options) {
                 options.job.priority, parse_priority);
   set.add_url({"--inherit-options", "OUTPUT", "Treat late files as the job of this output would"},
               options.inherited_output_url);
+  set.add_flag("--replace-exclusions", "With --inherit-options, ignore the given --exclude",
+               options.replaces_exclusions);
   set.add_flag("--detach", "Print the job id and exit once the job is accepted", options.detach);
   declare_timeout(set, options);
   declare_client(set, options);

@@ -61,11 +61,142 @@ def test_patterns_on_the_command_line_apply_to_their_night_alone(nights):
 
 def test_new_patterns_and_header_prefix_of_the_config_apply_to_every_night(nights):
     nights.sort_day(DAYS[0])
-    write_unexpected_file(nights, f"{DAYS[0]}/replay.dat")
     nights.deliver_file(DAYS[0], "b.dat", b"HDR".ljust(64))
     write_config(nights, 'exclude = ["replay.dat"]\nheader_bytes = 64\nheader_prefix = "HDR"\n')
     nights.sort_day(DAYS[1])
+    write_unexpected_file(nights, f"{DAYS[0]}/replay.dat")
+    nights.sort_day(DAYS[1])
     nights.check_outputs()
+    nights.deliver_file(DAYS[0], "c.dat")
+    assert "that night did not exclude" in nights.sort_day(DAYS[1], expected_status=4).stderr
+    for day in DAYS[:2]:
+        nights.sort_day(day)
+    nights.check_outputs()
+
+
+def test_exclusion_in_the_config_of_one_night_does_not_persist_in_another(nights):
+    nights.sort_day(DAYS[0])
+    nights.deliver_file(DAYS[0], "north.dat")
+    write_config(nights, 'exclude = ["south*"]\n')
+    nights.sort_day(DAYS[1])
+    write_config(nights, "")
+    nights.deliver_file(DAYS[0], "south.dat")
+    nights.deliver_file(DAYS[2], "a.dat")
+    nights.sort_day(DAYS[2])
+    nights.check_outputs()
+
+
+@pytest.mark.parametrize("case", ["config", "unfinished_upload"])
+def test_repeat_without_a_new_file_records_its_exclusion(nights, case):
+    nights.options = ("--max-bad-files", 1)
+    nights.sort_day(DAYS[0])
+    write_unexpected_file(nights, f"{DAYS[0]}/replay.dat")
+    for _ in range(2):
+        if case == "config":
+            write_config(nights, 'exclude = ["replay.dat"]\n')
+            nights.sort_day(DAYS[0])
+        else:
+            write_unexpected_file(nights, f"{DAYS[0]}/b.dat.part")
+            nights.sort_day(DAYS[0], "--exclude", "replay.dat", expected_status=4)
+            nights.storage.delete_file(f"scans/{DAYS[0]}/b.dat.part")
+    assert len(nights.list_outputs()) == 2
+    nights.options = ()
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_late_output_without_the_pattern_ends_an_exclusion(cluster, nights):
+    nights.storage.write_file(f"scans/{DAYS[0]}/b.dat", bytes(7))
+    nights.sort_day(DAYS[0], "--exclude", "b*")
+    nights.deliver_file(DAYS[0], "b.dat")
+    assert "#end-an-exclusion" in nights.sort_day(DAYS[0], expected_status=2).stderr
+    job = nights.make_job(DAYS[0], "--exclude-sorted", *nights.list_output_urls())
+    run_nightly(cluster, job.replace(output=f"sorted/{DAYS[0]}-late-1"))
+    nights.deliver_file(DAYS[0], "b2.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+    nights.sort_day(DAYS[0], "--exclude", "b*", expected_status=None)
+    nights.check_outputs()
+
+
+def test_repeat_with_a_header_for_every_file_is_refused(nights):
+    nights.sort_day(DAYS[0])
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.sort_day(DAYS[0], "--header-bytes", 100, expected_status=2)
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_repeat_with_another_compression_checks_the_count(nights):
+    nights.sort_day(DAYS[0])
+    result = nights.sort_day(DAYS[0], "--compression", "zstd", "--expect-records", 999,
+                             expected_status=4)
+    assert "record_count=2000, not 999" in result.stderr
+    nights.sort_day(DAYS[0], "--compression", "zstd", "--expect-records", 2000)
+
+
+def test_config_with_the_date_in_its_name_need_not_exist_for_other_nights(cluster, nights):
+    for day in DAYS[:2]:
+        (cluster.directory / f"{day}.toml").write_text("max_bad_files = 1\n")
+        nights.sort_day(day, "--config", cluster.directory / f"{day}.toml")
+    nights.check_outputs()
+
+
+@pytest.mark.parametrize("content", ["foreign_file", "nothing"])
+def test_directory_without_a_manifest_is_no_invisible_output(nights, content):
+    write_config(nights, "allow_empty = true\n")
+    (nights.storage.root / f"sorted/{DAYS[2]}").mkdir(parents=True)
+    if content == "foreign_file":
+        nights.storage.write_file(f"sorted/{DAYS[2]}/part-0", make_records(10).tobytes())
+    nights.sort_day(DAYS[0])
+    assert nights.list_outputs() == [DAYS[0]]
+
+
+def test_late_output_after_a_gap_refuses_a_new_first_output(nights):
+    for name in ("b.dat", "c.dat", "d.dat"):
+        nights.deliver_file(DAYS[0], name)
+        nights.sort_day(DAYS[0])
+    for suffix in ("", "-late-1"):
+        nights.delete_output(DAYS[0] + suffix)
+    assert f"{DAYS[0]}-late-2" in nights.sort_day(DAYS[0], expected_status=2).stderr
+    nights.delete_output(f"{DAYS[0]}-late-2")
+    for day in DAYS[:2]:
+        nights.sort_day(day)
+    nights.check_outputs()
+
+
+def test_remaining_late_output_with_another_key_is_reported(cluster, nights):
+    for name in ("b.dat", "c.dat"):
+        nights.deliver_file(DAYS[0], name)
+        nights.sort_day(DAYS[0])
+    nights.delete_output(DAYS[0])
+    result = run_nightly(cluster, nights.make_job(DAYS[0]).replace(key="0:8"), expected_status=4)
+    assert "cannot be read together" in result.stderr
+
+
+@pytest.mark.parametrize("is_archived", [False, True], ids=["present", "archived"])
+def test_depot_number_is_not_taken_for_the_day(cluster, is_archived):
+    cluster.start(1)
+    nights = Nights(cluster)
+    write_unexpected_file(nights, "2027/10/1/2027-10-01/other.dat")
+    for day in ("2027-10-01", "2027-10-02"):
+        nights.deliver_file(f"2027/10/2/{day}", "a.dat")
+        job = nights.make_job(f"2027/10/2/{day}").replace(output=f"sorted/{day}")
+        result = run_nightly(cluster, job, expected_status=None)
+        if is_archived:
+            nights.storage.delete_directory(f"scans/2027/10/2/{day}")
+    nights.check_outputs()
+    assert result.returncode == (4 if is_archived else 0), result.stderr
+
+
+def test_fractional_timeout_applies_to_the_lock(cluster, nights):
+    directory = cluster.directory / "bin"
+    directory.mkdir()
+    (directory / "flock").write_text(f'#!/bin/sh\necho "$@" >>{directory}/arguments\nexit 1\n')
+    (directory / "flock").chmod(0o755)
+    nights.sort_day(DAYS[0], "--timeout", "0.5h1.5m", expected_status=3,
+                    PATH=f"{directory}:{SEARCH_PATH}", RANGESORT_NIGHTLY_ATTEMPTS="2")
+    assert "--timeout 3780 " in (directory / "arguments").read_text()
 
 
 def test_keep_for_tonight_sorts_no_grown_file_of_another_night(nights):
@@ -169,15 +300,21 @@ def test_night_waits_until_an_output_with_unknown_sources_is_deleted(nights, nam
     nights.check_outputs()
 
 
-def test_host_without_the_mount_of_the_outputs_starts_no_job(cluster, nights):
-    nights.sort_day(DAYS[0])
+@pytest.mark.parametrize("is_partial", [False, True], ids=["all_outputs", "one_output"])
+def test_host_without_the_mount_of_the_outputs_starts_no_job(cluster, nights, is_partial):
+    expected_outputs = ["2027-02-28"] * is_partial + [DAYS[0]]
+    if is_partial:
+        nights.deliver_file("2027-02-28", "a.dat")
+    for day in expected_outputs:
+        nights.sort_day(day)
     nights.copy_file(f"{DAYS[0]}/a.dat", f"{DAYS[1]}/copy.dat")
     host = cluster.enter_context(Namespace("mount"))
-    host.run_command("mount", "-t", "tmpfs", "none", nights.storage.get_url("sorted"))
+    host.run_command("mount", "-t", "tmpfs", "none",
+                     nights.storage.get_url(f"sorted/{DAYS[0]}" if is_partial else "sorted"))
     result = subprocess.run(
         [*host.prefix, SCRIPT,
          *get_nightly_arguments(cluster.coordinator_addresses[0], nights.make_job(DAYS[1]))],
         env={**cluster.environment, "PATH": SEARCH_PATH}, capture_output=True, text=True,
         timeout=TIMEOUT_SECONDS)
-    assert nights.list_outputs() == [DAYS[0]]
+    assert nights.list_outputs() == expected_outputs
     assert result.returncode == 2 and "not on this host" in result.stderr

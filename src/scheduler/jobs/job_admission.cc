@@ -418,9 +418,17 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
   // A preparation that comes too late has nothing to report.
   const bool is_compared = !submission.request.prepare() || !has_same_format(published, submission);
   if (is_compared && !is_same_job(published, submission)) {
-    // Late outputs with these options can be read together with this one.
+    // Late outputs with these options can be read together with this one. Another header is safe
+    // only if a prefix identifies it, since it could otherwise cut records from a late file.
+    const proto::InputOptions& old_options = published.request().input_options();
+    const proto::InputOptions& new_options = submission.request.input_options();
+    const bool has_same_header = old_options.header_bytes() == new_options.header_bytes() &&
+                                 old_options.header_prefix() == new_options.header_prefix();
+    const bool adds_prefixed_header =
+        old_options.header_bytes() == 0 && !new_options.header_prefix().empty();
     if (published.request().key() == submission.request.key() &&
         published.request().record_size() == submission.request.record_size() &&
+        (has_same_header || adds_prefixed_header) &&
         has_same_input(published, submission)) {
       const Status error = make_error(
           StatusCode::kInvalidArgument,
