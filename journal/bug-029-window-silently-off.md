@@ -18,10 +18,14 @@ The date is validated in UTC. In a URL with the date, directories that start wit
 
 The model tester "proof" found that the first version missed `month=3` and a URL that ends with `2027/03/10`. Leading zeros now follow tonight's URL. Where that does not show them, as in `2027/10`, the script takes the form without them if it exists.
 
+The model tester "patterns" (find 7) found that `2027/10/2/2027-10-02`, where 2 is a depot, published depot 1's files of the day before. A day directory is now constant if it holds the input of another night in the window. Where it follows the date, another night's input must have a file of that night's outputs, or gives status 4.
+
 ## Cost
 
-A constant directory that is named like the night's year or month is taken for a dated one, so the window ends at that year's or month's boundary.
+A constant directory that is named like the night's year or month is taken for a dated one, so the window ends at that year's or month's boundary. Likewise, a real day directory that holds a directory with another night's date is taken for a constant one. A command with a day directory takes up to 18 more dry runs.
 
 ## Tests
 
 In `tests/integration/test_nightly_window.py`: `test_window_reaches_the_previous_night`. Before the fix, five of its six layouts held a file twice. The sixth has constant names that resemble dates. Both original scripts pass. Five more layouts cover those finds.
+
+`test_depot_number_is_not_taken_for_the_day` in `tests/integration/test_nightly_options.py` found the other depot's records before that repair.

@@ -18,6 +18,8 @@ Without its own directory, `OUTPUT-late-N` gets the group, mode, ACLs and label 
 
 The model tester "proof" found that the first version refused every late job below a setgid parent whose group the user lacks, and failed it on a mount that maps owners. It had treated the first output like a prepared directory. The rules are now compared with those that the new directory has anyway, and only a difference is applied.
 
+The model tester "patterns" (find 6) found that a late job still failed there once the first output had another mode. If only the mode differs, it is now applied after the files are created, so they inherit the group.
+
 ## Cost
 
 Five system calls for each commit of a late output. A late job fails if the coordinator's user cannot give it the first output's group, and that group affects access.
@@ -25,3 +27,5 @@ Five system calls for each commit of a late output. A late job fails if the coor
 ## Tests
 
 `test_late_output_has_the_access_of_the_first_one` in `tests/integration/test_output_access.py`. Before the fix, its cases with a mode and an ACL failed, and the unrestricted one passed. The original script passes. `test_late_output_inherits_a_group_of_which_the_user_is_no_member` failed on the first version.
+
+`test_late_output_below_a_setgid_parent_gets_a_restricted_mode` failed on the second version.

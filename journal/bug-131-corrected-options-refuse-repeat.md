@@ -22,6 +22,12 @@ Another key or record size still stops it, since such outputs cannot be read tog
 
 Rejected: reporting the output as the command's success. It was not written with these options.
 
+The model tester "window" (find 3) found that a new header without a prefix then cut a record from
+a late file, and that `--expect-records` was not checked. A header now gives `format_changed` only
+if the output had none and the new one has a prefix, and the script compares the night's count.
+Its lead on `--stable` needs no change: the option only sets a member of the manifest, and does not
+affect the order.
+
 ## Cost
 
 None.
@@ -30,3 +36,6 @@ None.
 
 `test_nightly_repeat_with_corrected_options_sorts_the_omitted_file` got exit status 2 before the
 fix. The original script passes in both forms.
+
+`test_repeat_with_a_header_for_every_file_is_refused` and
+`test_repeat_with_another_compression_checks_the_count` got status 0 before that repair.

@@ -14,12 +14,16 @@ The script took its own host's `no_manifest` for the absence of an output.
 
 ## Fix
 
-If the script sees no output in the whole window, it asks the coordinator, with a dry run that has each other night's output as its input. An output that only the coordinator sees refuses the command before any job. The job history was rejected as evidence: it can be lost, and it names outputs that were deleted on purpose.
+For each other night whose first output it does not see, the script asks the coordinator, with a dry run that has that output as its input and excludes it. An output that only the coordinator sees refuses the command before any job. The job history was rejected as evidence: it can be lost, and it names outputs that were deleted on purpose.
+
+The model tester "window" found that the first version took any directory with records for an output (find 1), and asked only if no output at all was visible (find 7).
 
 ## Cost
 
-Six dry runs for a command whose window has no output, as on the first night.
+One dry run for each other night without an output: usually three.
 
 ## Tests
 
 In `tests/integration/test_nightly_options.py`: `test_host_without_the_mount_of_the_outputs_starts_no_job` had a second output before the fix. Every first night of the other tests is the ordinary case. The original script passes.
+
+Its case `one_output` and `test_directory_without_a_manifest_is_no_invisible_output` failed on the first version.
