@@ -428,8 +428,7 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
         old_options.header_bytes() == 0 && !new_options.header_prefix().empty();
     if (published.request().key() == submission.request.key() &&
         published.request().record_size() == submission.request.record_size() &&
-        (has_same_header || adds_prefixed_header) &&
-        has_same_input(published, submission)) {
+        (has_same_header || adds_prefixed_header) && has_same_input(published, submission)) {
       const Status error = make_error(
           StatusCode::kInvalidArgument,
           "output={} is not empty: it holds the result of job_id={}, which had another header, "
