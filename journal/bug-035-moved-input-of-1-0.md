@@ -14,16 +14,18 @@ Release 1.0 recorded no digests. A file with a source's size and modification ti
 
 ## Fix
 
-A source that still has its version can be read, so it is: first its head, and all of it if a new file has that size and head. The usual rule then skips a copy and refuses a correction. Refusing every file with a source's size and time was rejected, since files of one batch share both.
+A source that still has its version can be read, so it is: first its head, and all of it if a new file's head equals or overlaps it. The usual rule then skips a copy and refuses a correction. Refusing every file with a source's size and time was rejected, since files of one batch share both.
 
 If the original cannot be read, a file with its size and time is refused as before. If a night's source is neither found nor below the input URLs, that night's late job also refuses the files of its size, which covers `cp -r` and a deletion.
 
 The model tester "proof" found two faults of that fix on 7398888. A compressed copy was compared by its estimated size, and sorted again (find 10); it is now compared with sources of any size. A file was refused for its size although the source was readable and different (find 4); only an unreadable source counts now.
 
+The model tester "copies" found two more gaps on 5b6589e (find 5). Only a file with a readable source's size and exact head was compared, so a grown copy, or one with a corrected first record, was sorted again; the heads are now compared by the usual rule, whatever the sizes. And a moved source that was also compressed escaped the refusal by size, which used the estimate; such a file is now decompressed for its size. Of an unreadable source, nothing but size and time is known, so a copy of another size is a distinct file.
+
 ## Cost
 
-Only with sources of 1.0: each listing reads the heads of those that have a new file's size, or of all if a new file is compressed, and each copy and its original completely.
+Only with sources of 1.0: each listing reads the heads of all of them if there is a new file, and the new files' heads a second time. It reads each pair with equal or overlapping heads completely. A late job whose night has an unreadable source decompresses its compressed new files on the coordinator, one at a time, up to the size of the largest such source.
 
 ## Tests
 
-`test_copied_input_of_release_1_0_is_compared_with_the_originals` failed on 1.2 with 150 records for 50, and `test_moved_input_of_release_1_0_with_other_times_is_refused` with exit status 0. Both also sort a distinct file of equal size. `test_compressed_copy_of_a_source_of_release_1_0_is_skipped` and `test_new_file_with_the_size_of_a_readable_source_of_release_1_0_is_sorted` failed after the first fix. All three scripts pass.
+`test_copied_input_of_release_1_0_is_compared_with_the_originals` failed on 1.2 with 150 records for 50, and `test_moved_input_of_release_1_0_with_other_times_is_refused` with exit status 0. Both also sort a distinct file of equal size. `test_compressed_copy_of_a_source_of_release_1_0_is_skipped` and `test_new_file_with_the_size_of_a_readable_source_of_release_1_0_is_sorted` failed after the first fix. The five cases of `test_copies_of_release_1_0.py` failed after the second, with exit status 0. All the testers' scripts pass.

@@ -10,6 +10,7 @@
 #include "base/late_output.h"
 #include "base/runtime.h"
 #include "input/excluded_outputs.h"
+#include "input/file_digest.h"
 #include "input/file_names.h"
 #include "input/range_copies.h"
 #include "input/source_matching.h"
@@ -54,7 +55,7 @@ class SortedExclusion {
       files.pop_back();
     }
     record_siblings(excluded.listed_outputs);
-    RS_RETURN_IF_ERROR(check_missing_sources());
+    RS_RETURN_IF_ERROR(check_missing_sources(context.stop_token));
     RS_RETURN_IF_ERROR(refuse_orphaned_copies(excluded.orphaned_copies, context));
     refuse_changed_copies(excluded.released_copy_urls);
     if (!keeps_duplicates_) {
@@ -278,9 +279,11 @@ class SortedExclusion {
 
   // Finds the sources that were rewritten under their names, or withdrawn. A copy of the earlier
   // content excuses no rewrite: a backup of a corrected file looks like a rotated log.
-  Status check_missing_sources() {
+  Status check_missing_sources(const std::stop_token& stop_token) {
     absl::flat_hash_set<uint64_t> file_sizes;
     for (const proto::InputFile& file : selection_.files) file_sizes.insert(file.size_bytes());
+    const bool has_compressed_file = std::ranges::any_of(
+        selection_.files, [](const auto& file) { return proto::is_compressed(file); });
     // By size, the sources without a digest that a moved input may still have under other versions.
     absl::flat_hash_map<uint64_t, sort::Source> moved_sources;
     for (const output::OutputSources& output : excluded_outputs_) {
@@ -294,7 +297,7 @@ class SortedExclusion {
         } else if (is_selected(request_, source.url())) {
           (*selection_.provenance.add_removed_sources() = source).clear_digest();
         } else if (!source.has_digest() && is_same_night(output.output_url) &&
-                   file_sizes.contains(source.size_bytes()) &&
+                   (has_compressed_file || file_sizes.contains(source.size_bytes())) &&
                    !moved_sources.contains(source.size_bytes())) {
           // match_files has compared the files with each source that is still readable.
           const Status status = storage::check_readable(
@@ -304,11 +307,35 @@ class SortedExclusion {
         }
       }
     }
+    return refuse_moved_files(moved_sources, stop_token);
+  }
+
+  // Refuses the files whose size is a key of `moved_sources`. The listed size of a compressed file
+  // is an estimate, so it is decompressed until it ends or exceeds those sizes.
+  Status refuse_moved_files(const absl::flat_hash_map<uint64_t, sort::Source>& moved_sources,
+                            const std::stop_token& stop_token) {
+    if (moved_sources.empty() || keeps_duplicates_) return {};
+    const uint32_t record_size = request_.record_size();
+    uint64_t max_source_bytes = 0;
+    for (const auto& entry : moved_sources)
+      max_source_bytes = std::max(max_source_bytes, entry.first);
     for (proto::InputFile& file : selection_.files) {
-      const auto entry = moved_sources.find(file.size_bytes());
-      if (entry == moved_sources.end() || file.is_refused() || !file.sorted_output_url().empty())
-        continue;
-      refuse_changed_file(file, entry->second, "may have");
+      if (file.is_refused() || !file.sorted_output_url().empty()) continue;
+      uint64_t size_bytes = file.size_bytes();
+      if (proto::is_compressed(file)) {
+        RS_ASSIGN_OR_RETURN(
+            const auto contents,
+            digest_files({&file, 1}, record_size,
+                         (max_source_bytes / record_size + 1) * record_size, stop_token));
+        if (!contents[0].ok()) {
+          selection_.bad_files.try_emplace(file.url(), contents[0].status());
+          file.set_is_refused(true);
+          continue;
+        }
+        size_bytes = contents[0]->size_bytes();
+      }
+      const auto entry = moved_sources.find(size_bytes);
+      if (entry != moved_sources.end()) refuse_changed_file(file, entry->second, "may have");
     }
     return {};
   }

@@ -73,7 +73,7 @@ class FileMatcher {
         by_content_.emplace_back(
             file.has_digest() ? file.digest().checksum() : hash_size_and_time(file),
             sources_.size());
-        (file.has_digest() ? source_sizes_ : sizes_without_digest_).insert(file.size_bytes());
+        if (file.has_digest()) source_sizes_.insert(file.size_bytes());
         source_heads_.insert(hash_head(file.digest()));
         if (!sort::get_identifying_body(file.digest()).empty())
           filler_heads_.insert(hash_head(file.digest()));
@@ -94,13 +94,14 @@ class FileMatcher {
       if (!files_.get_file(index).sorted_output_url().empty()) continue;
       if (!match_unchanged_file(index) && !match_known_copy(index)) indexes.push_back(index);
     }
-    RS_RETURN_IF_ERROR(match_contents(indexes, sort::kHeadRecordCount * record_size_));
+    RS_RETURN_IF_ERROR(match_contents(indexes, sources_, sort::kHeadRecordCount * record_size_));
     std::vector<uint32_t> filler_indexes;
     std::ranges::copy_if(indexes, std::back_inserter(filler_indexes), [&](uint32_t index) {
       return matches_[index].relation == Relation::kDifferent &&
              filler_heads_.contains(file_heads_[index]);
     });
-    RS_RETURN_IF_ERROR(match_contents(filler_indexes, sort::kBodyRecordCount * record_size_));
+    RS_RETURN_IF_ERROR(
+        match_contents(filler_indexes, sources_, sort::kBodyRecordCount * record_size_));
     std::vector<uint32_t> copy_indexes;
     for (const uint32_t index : indexes) {
       const proto::InputFile& file = files_.get_file(index);
@@ -116,7 +117,7 @@ class FileMatcher {
         copy_indexes.push_back(index);
       }
     }
-    RS_RETURN_IF_ERROR(match_contents(copy_indexes, get_max_copy_bytes()));
+    RS_RETURN_IF_ERROR(match_contents(copy_indexes, sources_, get_max_copy_bytes()));
     for (const uint32_t index : indexes) {
       if (matches_[index].relation == Relation::kDifferent)
         RS_RETURN_IF_ERROR(match_sources_without_digest(index));
@@ -196,43 +197,50 @@ class FileMatcher {
   }
 
   // Compares the unmatched ones of these files with the sources without a digest that still have
-  // their versions. Reads all of a source only if one of the files has its size and its head.
+  // their versions. Reads all of a source only if its head equals or overlaps that of a file.
   Status match_reread_sources(std::span<const uint32_t> indexes) {
-    constexpr uint64_t kAnySize = 0;  // The size of a compressed file is an estimate.
-    absl::flat_hash_map<uint64_t, absl::flat_hash_map<size_t, std::vector<uint32_t>>> by_size;
-    for (const uint32_t index : indexes) {
-      if (matches_[index].relation != Relation::kDifferent || file_heads_[index] == 0) continue;
-      const proto::InputFile& file = files_.get_file(index);
-      const uint64_t size_bytes = proto::is_compressed(file) ? kAnySize : file.size_bytes();
-      if (size_bytes == kAnySize || sizes_without_digest_.contains(size_bytes))
-        by_size[size_bytes][file_heads_[index]].push_back(index);
-    }
+    std::vector<uint32_t> unmatched_indexes;
+    std::ranges::copy_if(indexes, std::back_inserter(unmatched_indexes), [&](uint32_t index) {
+      return matches_[index].relation == Relation::kDifferent && matches_[index].error.ok() &&
+             file_heads_[index] != 0;
+    });
+    if (unmatched_indexes.empty()) return {};
     std::vector<sort::Source> candidates;
     std::vector<proto::InputFile> files;
     for (const sort::Source& source : sources_) {
-      if (source.file->has_digest() ||
-          !(by_size.contains(kAnySize) || by_size.contains(source.file->size_bytes())))
-        continue;
+      if (source.file->has_digest() || source.file->size_bytes() == 0) continue;
       candidates.push_back(source);
       files.push_back(make_input_file(*source.file));
     }
-    RS_ASSIGN_OR_RETURN(
-        const auto heads,
-        digest_files(files, record_size_, sort::kHeadRecordCount * record_size_, stop_token_));
+    const uint64_t head_bytes = sort::kHeadRecordCount * record_size_;
+    RS_ASSIGN_OR_RETURN(const auto heads,
+                        digest_files(files, record_size_, head_bytes, stop_token_));
     files.clear();
-    std::vector<sort::Source> originals;
+    std::vector<sort::Source> head_sources;
+    absl::flat_hash_set<size_t> head_hashes;
+    for (const Result<proto::SourceFile>& head : heads) {
+      if (!head.ok()) continue;
+      head_sources.push_back({.file = &*head, .is_head_only = true});
+      head_hashes.insert(hash_head(head->digest()));
+    }
+    if (head_sources.empty()) return {};
+    RS_RETURN_IF_ERROR(match_contents(unmatched_indexes, head_sources, head_bytes));
     std::vector<uint32_t> copy_indexes;
-    for (size_t index = 0; index < candidates.size(); ++index) {
-      if (!heads[index].ok()) continue;
-      bool has_copy = false;
-      for (const uint64_t size_bytes : {kAnySize, candidates[index].file->size_bytes()}) {
-        auto& by_head = by_size[size_bytes];
-        const auto entry = by_head.find(hash_head(heads[index]->digest()));
-        if (entry == by_head.end()) continue;
-        has_copy = true;
-        std::ranges::copy(std::exchange(entry->second, {}), std::back_inserter(copy_indexes));
+    absl::flat_hash_set<size_t> matched_head_hashes;
+    for (const uint32_t index : unmatched_indexes) {
+      if (matches_[index].relation != Relation::kDifferent) {
+        matched_head_hashes.insert(hash_head(matches_[index].source.file->digest()));
+        matches_[index] = {};  // The whole contents decide.
+      } else if (!head_hashes.contains(file_heads_[index])) {
+        continue;
       }
-      if (!has_copy) continue;
+      matched_head_hashes.insert(file_heads_[index]);
+      copy_indexes.push_back(index);
+    }
+    std::vector<sort::Source> originals;
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      if (!heads[index].ok() || !matched_head_hashes.contains(hash_head(heads[index]->digest())))
+        continue;
       originals.push_back(candidates[index]);
       files.push_back(make_input_file(*candidates[index].file));
     }
@@ -258,17 +266,19 @@ class FileMatcher {
     return {};
   }
 
-  // Compares up to `max_bytes` of each of these files with the sources.
-  Status match_contents(absl::Span<const uint32_t> indexes, uint64_t max_bytes) {
+  // Compares up to `max_bytes` of each of these files with `sources`, which is left unchanged.
+  Status match_contents(absl::Span<const uint32_t> indexes, std::vector<sort::Source>& sources,
+                        uint64_t max_bytes) {
     const size_t batch_size =
-        std::max(kDigestBatchFileCount, sources_.size() / kMaxSourcesPerBatchFile);
+        std::max(kDigestBatchFileCount, sources.size() / kMaxSourcesPerBatchFile);
     for (size_t offset = 0; offset < indexes.size(); offset += batch_size) {
-      RS_RETURN_IF_ERROR(match_batch(indexes.subspan(offset, batch_size), max_bytes));
+      RS_RETURN_IF_ERROR(match_batch(indexes.subspan(offset, batch_size), sources, max_bytes));
     }
     return {};
   }
 
-  Status match_batch(absl::Span<const uint32_t> indexes, uint64_t max_bytes) {
+  Status match_batch(absl::Span<const uint32_t> indexes, std::vector<sort::Source>& sources,
+                     uint64_t max_bytes) {
     std::vector<Result<proto::SourceFile>> contents(indexes.size());
     std::vector<proto::InputFile> unknown_files;
     for (size_t index = 0; index < indexes.size(); ++index) {
@@ -283,26 +293,25 @@ class FileMatcher {
     RS_ASSIGN_OR_RETURN(auto digests, digest_files(std::exchange(unknown_files, {}), record_size_,
                                                    max_bytes, stop_token_));
     auto digest = digests.begin();
-    const size_t source_count = sources_.size();
+    const size_t source_count = sources.size();
     for (size_t index = 0; index < indexes.size(); ++index) {
       Result<proto::SourceFile>& content = contents[index];
       if (!content.ok()) content = std::move(*digest++);
       matches_[indexes[index]] = {.is_empty = content.ok() && content->size_bytes() == 0,
                                   .error = content.status()};
       if (!content.ok()) content = proto::SourceFile();
-      sources_.push_back({.file = &*content,
-                          .group_index = 1,
-                          .is_head_only = content->size_bytes() == max_bytes});
+      sources.push_back({.file = &*content,
+                         .group_index = 1,
+                         .is_head_only = content->size_bytes() == max_bytes});
     }
-    const std::vector<sort::SourceMatch> matches = sort::match_sources(sources_, record_size_);
-    sources_.resize(source_count);
+    const std::vector<sort::SourceMatch> matches = sort::match_sources(sources, record_size_);
+    sources.resize(source_count);
     for (size_t index = 0; index < indexes.size(); ++index) {
       const auto [relation, source_index] = matches[source_count + index];
       matches_[indexes[index]].relation = relation;
       if (contents[index]->size_bytes() > 0)
         file_heads_[indexes[index]] = hash_head(contents[index]->digest());
-      if (relation != Relation::kDifferent)
-        matches_[indexes[index]].source = sources_[source_index];
+      if (relation != Relation::kDifferent) matches_[indexes[index]].source = sources[source_index];
     }
     return {};
   }
@@ -317,7 +326,6 @@ class FileMatcher {
   SourceIndex by_name_;
   SourceIndex by_content_;  // By checksum, or without a digest by hash_size_and_time.
   absl::flat_hash_set<uint64_t> source_sizes_;  // Of those with a digest.
-  absl::flat_hash_set<uint64_t> sizes_without_digest_;
   uint64_t max_source_bytes_ = 0;
   absl::flat_hash_set<size_t> copy_names_;    // By hash_name, the files that `outputs` skipped.
   absl::flat_hash_set<size_t> source_heads_;  // By hash_head.
