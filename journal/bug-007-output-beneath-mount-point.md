@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: The directory beneath an absent mount is used for input, output and state if a coordinator starts without its file of known mounts (a new home directory, as in a new container), if it starts with a new host name or `--listen` and that directory is not empty, or if the mount covered another whole file system at the same path; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, start services with `RequiresMountsFor`, and do not stack mounts.
+Known issue: The directory beneath an absent mount is used for input, output and state if a coordinator starts without its file of known mounts (a new home directory, as in a new container) or with one that lacks the mount (first used while the home directory was absent), if it starts with a new host name or `--listen` and that directory is not empty, or if the mount covered another whole file system at the same path; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, start services with `RequiresMountsFor`, and do not stack mounts. An unmount between the mount check and a write can also leave a staging directory or state file beneath the mount point, after which the job waits; delete it before you mount again.
 
 Found by the model tester "storage" (find 1), on 2b3457f.
 
@@ -29,6 +29,14 @@ Four more of its finds are fixed:
 - One night's absent input mount ended the nightly command before it checked the other nights. It now reports that night, checks the others, and exits with 3.
 - From reading only: `stat` does not trigger an automount at the last component, so an expired one could stay absent. A listing or a write now looks up `PATH/.` before it reports an absence. The kernel of the tests has no autofs, so this was not run against an automounter.
 
+The model tester "copies" found three more:
+
+- Another owner's line replaced the entry of a mount that a standby had at its start, and the next read of the file erased it. Such an entry now returns to its state at the start.
+- A file that was created beneath an absent home directory counted as an operator's edit, and erased every saved mount. A new file now starts with a random ID, and only a file with the same ID erases entries. An inode number would not do, since editors replace the file. An older copy of the same file still counts as an edit.
+- A healthy path is refused after its bind source changed. The mount table shows the same for a container whose host lost the mount, so the refusal stays. The message now names both source directories, and the manual and the upgrade table state the rule.
+
+The check and the operation are separate system calls. One CI run found a staging directory beneath a mount that was detached just after the submission; a fault point between the two calls gives the same result. The second check reports the absence, so the job waits, but the entry stays. Closing that window needs every write to be relative to a descriptor of the mount, which was not attempted. The tests that detach after a submission now wait for the staging directory first. 1.2 creates none for a queued job, so the test of that case now stops there on 1.2.
+
 Rejected:
 
 - Creating ancestors only before a job's first range. It misses a queued job, a new job, and an output directly below the mount point, and refuses a parent that was deleted on purpose.
@@ -40,7 +48,7 @@ A host on which no coordinator has ever seen the mount cannot tell its mount poi
 
 ## Cost
 
-One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again after a mount changes, and for each submission and input listing. One synced line for each new mount point. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.
+One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again after a mount changes, and for each submission and input listing. One synced line and one read of the file for each new mount point. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.
 
 ## Tests
 
@@ -48,4 +56,6 @@ In `tests/faults/test_absent_mounts.py`, `test_output_is_not_published_beneath_i
 
 These fail on 7a18c38: `test_coordinator_with_a_new_host_name_knows_its_mounts`, `test_successor_does_not_wait_for_a_mount_that_only_its_predecessor_needs`, `test_absent_mount_is_noticed_after_a_directory_above_it_was_renamed` and `test_absent_input_mount_of_one_night_does_not_end_the_checks_of_the_others`.
 
-The expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts` and `test_output_is_not_published_on_a_file_system_that_its_mount_has_covered`.
+These fail on ed31027's version of `known_mounts.cc`: `test_standby_that_shares_the_file_of_known_mounts_keeps_a_mount_of_its_start`, `test_mount_stays_known_after_the_file_of_known_mounts_is_replaced` and, for its message, `test_changed_bind_source_is_named_and_accepted_after_its_line_is_deleted`.
+
+The expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts`, `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`, `test_unmount_after_the_mount_check_leaves_nothing_beneath_the_mount_point` and `test_output_is_not_published_on_a_file_system_that_its_mount_has_covered`.

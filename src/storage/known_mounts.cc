@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <filesystem>
 #include <map>
@@ -15,6 +16,7 @@
 #include "base/file_io.h"
 #include "base/logging.h"
 #include "base/mutex.h"
+#include "base/random_id.h"
 #include "base/text_file.h"
 #include "storage/mount_table.h"
 #include "storage/url.h"
@@ -22,11 +24,17 @@
 namespace rangesort::storage {
 namespace {
 
-Status append_line(const std::string& file_path, const std::string& line) {
+// Starts the line that distinguishes an edited file from another file at the same path.
+constexpr std::string_view kFileIdPrefix = "# Keep this line. file_id=";
+
+Status append_line(const std::string& file_path, std::string line) {
   std::error_code error;
   std::filesystem::create_directories(get_parent_url(file_path), error);
   if (error) return make_errno_error(error.value(), "mkdir", get_parent_url(file_path));
   RS_ASSIGN_OR_RETURN(FileDescriptor file, open_file(file_path, O_WRONLY | O_CREAT | O_APPEND));
+  if (::lseek(file.get(), 0, SEEK_END) == 0) {
+    line = fmt::format("{}{}{}", kFileIdPrefix, generate_random_id(), line);
+  }
   // Linux ignores the offset of a write to a file with O_APPEND.
   RS_RETURN_IF_ERROR(write_fully(file.get(), std::as_bytes(std::span(line)), 0, file_path));
   RS_RETURN_IF_ERROR(close_written_file(std::move(file), /*make_durable=*/true, file_path));
@@ -101,13 +109,22 @@ class KnownMounts {
  private:
   Status make_absence_error(const std::string& path, const std::string& mount_point) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    const KnownMount& known = mounts_.at(mount_point);
+    std::string remedy =
+        known.is_in_file() ? "delete its line from " + file_path_ : "restart this process";
+    if (known.origin == Origin::kOtherOwner && start_roots_.contains(mount_point)) {
+      remedy += " and restart this process";
+    }
+    const auto mount = table_->mounts.find(mount_point);
     return make_path_error(
         StatusCode::kUnavailable, path,
-        "path={}: mount_point={} is no longer mounted; mount it again, or if it was removed "
-        "permanently, {}",
+        "path={}: mount_point={} is no longer mounted{}; mount it again, or if the change is "
+        "permanent and the path shows the correct files, {}",
         path, mount_point,
-        mounts_.at(mount_point).is_in_file() ? "delete its line from " + file_path_
-                                             : "restart this process");
+        mount == table_->mounts.end()
+            ? ""
+            : fmt::format(" from source_directory={}, but from {}", known.root, mount->second.root),
+        remedy);
   }
 
   std::vector<std::string> list_absent_below(const std::string& directory_path) const
@@ -127,6 +144,7 @@ class KnownMounts {
     if (table_ == nullptr) {
       for (const auto& [path, mount] : table->mounts) {
         mounts_.emplace(path, KnownMount{Origin::kProcessStart, mount.root});
+        start_roots_.emplace(path, mount.root);
       }
     }
     table_ = table;
@@ -150,18 +168,33 @@ class KnownMounts {
     return std::nullopt;
   }
 
-  void load_file() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    if (file_path_.empty()) return;
-    const Result<std::string> text = read_text_file(file_path_);
-    // The file's own mount may be absent, so only a readable file makes a mount unknown.
-    if (!text.ok()) {
+  // Returns the lines of the file. The file's own mount may be absent, so a file that is unreadable
+  // or has another ID is not an operator's edit: the entries of the former file become unsaved.
+  std::vector<std::string> read_file_lines() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    std::vector<std::string> lines = split_nonblank_lines(read_text_file(file_path_).value_or(""));
+    const auto id_line = std::ranges::find_if(
+        lines, [](const std::string& line) { return line.starts_with(kFileIdPrefix); });
+    if (id_line == lines.end() || *id_line != file_id_line_) {
       for (auto& [path, mount] : mounts_) {
         if (mount.is_in_file()) mount.origin = Origin::kUnsavedUse;
       }
-      return;
+      file_id_line_ = id_line == lines.end() ? "" : *id_line;
+    }
+    return lines;
+  }
+
+  void load_file() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (file_path_.empty()) return;
+    const std::vector<std::string> lines = read_file_lines();
+    // A mount that this process had at its start does not depend on another owner's line.
+    for (const auto& [path, root] : start_roots_) {
+      const auto known = mounts_.find(path);
+      if (known != mounts_.end() && known->second.origin == Origin::kOtherOwner) {
+        known->second = {Origin::kProcessStart, root};
+      }
     }
     std::erase_if(mounts_, [](const auto& entry) { return entry.second.is_in_file(); });
-    for (const std::string& line : split_nonblank_lines(*text)) {
+    for (const std::string& line : lines) {
       std::vector<std::string> fields = absl::StrSplit(line, '\t');
       fields.resize(3);
       std::string path;
@@ -200,15 +233,18 @@ class KnownMounts {
       log_warning("a restart will forget mount_point={}; set {} to a writable path: {}",
                   mount_point, kKnownMountsVariable, get_message(status));
     }
+    if (status.ok()) read_file_lines();  // The append may have created a file with a new ID.
     return status.ok();
   }
 
   Mutex mutex_;
   std::string file_path_ ABSL_GUARDED_BY(mutex_);
+  std::string file_id_line_ ABSL_GUARDED_BY(mutex_);
   std::string owner_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const MountTable> table_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, KnownMount, std::less<>> mounts_
-      ABSL_GUARDED_BY(mutex_);  // By mount point.
+      ABSL_GUARDED_BY(mutex_);                                              // By mount point.
+  std::map<std::string, std::string> start_roots_ ABSL_GUARDED_BY(mutex_);  // By mount point.
 };
 
 KnownMounts& get_known_mounts() {

@@ -1,5 +1,6 @@
 #include "storage/mounted_storage.h"
 
+#include "base/fault_injection.h"
 #include "storage/io_error_classifier.h"
 #include "storage/known_mounts.h"
 #include "storage/mount_table.h"
@@ -81,8 +82,10 @@ class MountedStorage final : public OutputStorage {
     return run_on_mount("link", url, [&] { return posix_.create_if_absent(url, content); });
   }
   Status prepare_directory(const std::string& directory_url) override {
-    return run_on_mount("mkdir", directory_url,
-                        [&] { return posix_.prepare_directory(directory_url); });
+    return run_on_mount("mkdir", directory_url, [&]() -> Status {
+      RS_RETURN_IF_ERROR(inject_fault("storage.prepare_directory", directory_url));
+      return posix_.prepare_directory(directory_url);
+    });
   }
   Status delete_file(const std::string& url) override {
     return run_on_mount("delete", url, [&] { return posix_.delete_file(url); });

@@ -2,6 +2,7 @@
 
 import json
 import re
+import subprocess
 
 import numpy as np
 import pytest
@@ -49,6 +50,12 @@ def wait_for_outage(cluster, job_id):
     return wait_until(find_status, "the job waits for the mount, or ends")
 
 
+def wait_for_staging_directory(storage, job_id):
+    """An unmount between the mount check and this mkdir is a known issue of bug 7."""
+    wait_until(lambda: any(storage.root.rglob(f".*.rangesort-{job_id}")),
+               "the job creates its staging directory")
+
+
 def create_depot_job(cluster, mount, inputs=("depots/*/night",)):
     """Returns a job for one depot on `mount`, at depots/a, and one beside it."""
     parts = [make_records(2000, seed=seed) for seed in (1, 3)]
@@ -92,6 +99,7 @@ def test_queued_job_waits_for_the_mount_of_its_output(cluster, restarts):
     job = first_job.replace(output="mount/sorted/night")
     cluster.submit_job(first_job)
     job_id = cluster.submit_job(job)
+    wait_for_staging_directory(mount.volume, job_id)
     mount.detach()
     if restarts:
         cluster.coordinators[0].restart()
@@ -146,6 +154,7 @@ def test_standby_of_another_host_waits_for_a_mount_that_it_has_not_used(cluster)
     cluster.start_coordinator("--standby", prefix=(
         *cluster.prefix, "env", f"RANGESORT_KNOWN_MOUNTS_FILE={cluster.directory}/standby-mounts"))
     job_id = cluster.submit_job(job)
+    wait_for_staging_directory(mount.volume, job_id)
     mount.detach()
     leader.kill()
     cluster.start(1)
@@ -298,6 +307,70 @@ def test_mount_stays_known_while_the_file_of_known_mounts_is_absent(cluster):
     assert ABSENT_MOUNT_MESSAGE in client.read_log()
 
 
+@pytest.mark.parametrize("absent_mount", ["old", "new"])
+def test_mount_stays_known_after_the_file_of_known_mounts_is_replaced(cluster, absent_mount):
+    """The second job creates a new file. For the mount saved there, the old file returns."""
+    mount = Mount(cluster, "old")
+    new_path = cluster.storage.root / "new"
+    mount.namespace.mount_tmpfs(new_path, 10_000_000)
+    job = create_job(cluster.storage, make_records(1000), output="old/first")
+    cluster.start(1)
+    cluster.run_job(job)
+    home_path = cluster.directory / ".local"
+    moved_path = home_path.rename(cluster.directory / "absent-home")
+    cluster.run_job(job.replace(output="new/first"))
+    assert list(home_path.rglob("mounts-*"))
+    if absent_mount == "new":
+        home_path.rename(cluster.directory / "bare-home")
+        moved_path.rename(home_path)
+    mount.namespace.run_command("umount", "--lazy", cluster.storage.root / absent_mount)
+    client = start_submit(cluster, job.replace(output=f"{absent_mount}/second"))
+    wait_for_outage_or_exit(client)
+    assert ABSENT_MOUNT_MESSAGE in client.read_log()
+    assert list((cluster.storage.root / absent_mount).iterdir()) == []
+
+
+def test_standby_that_shares_the_file_of_known_mounts_keeps_a_mount_of_its_start(cluster):
+    mount = Mount(cluster, "mount")
+    (mount.path / ".not-mounted").touch()
+    job = create_job(cluster.storage, make_records(1000), output="mount/night")
+    cluster.reserve_standby_address()
+    leader = cluster.start_coordinator()
+    job_id = cluster.submit_job(job)
+    cluster.start_coordinator("--standby")
+    wait_for_staging_directory(mount.volume, job_id)
+    mount.detach()
+    leader.kill()
+    cluster.start(1)
+    assert wait_for_outage(cluster, job_id)["state"] == "running"
+    assert mount.list_hidden_paths() == [mount.path / ".not-mounted"]
+    mount.attach()
+    cluster.wait_for_job(job_id)
+    check_output(job.replace(storage=mount.volume, output="night"))
+
+
+def test_changed_bind_source_is_named_and_accepted_after_its_line_is_deleted(cluster):
+    mount = Mount(cluster, "mount")
+    job = create_job(cluster.storage, make_records(1000), output="mount/first")
+    cluster.start(1)
+    cluster.run_job(job)
+    cluster.workers[0].kill()
+    mount.detach()
+    mount.volume = PosixStorage(cluster.directory / "new-volume")
+    mount.attach()
+    cluster.workers[0].start()
+    job = job.replace(output="mount/second")
+    client = start_submit(cluster, job)
+    wait_for_outage_or_exit(client)
+    client.kill()
+    match = re.search(r"source_directory=\S+/volume, but from \S+/new-volume; .*"
+                      r"delete its line from (\S+)", client.read_log())
+    assert match
+    subprocess.run(["sed", "-i", f"\\|^{mount.path}\t|d", match[1]], check=True)
+    cluster.run_job(job)
+    check_output(job.replace(storage=mount.volume, output="second"))
+
+
 def test_absent_mount_is_noticed_after_the_removal_of_its_parent(cluster):
     mount = Mount(cluster, "depots/a/export")
     job = create_depot_job(cluster, mount, ("depots",))
@@ -443,6 +516,7 @@ def test_absent_state_mount_loses_no_job(cluster, state_path, second_process):
     leader = cluster.start_coordinator()
     first_job = create_job(cluster.storage, make_records(1000))
     first_id = cluster.submit_job(first_job)
+    wait_for_staging_directory(cluster.storage, first_id)
     if second_process == "standby":
         cluster.start_coordinator("--standby")
     mount.detach()
