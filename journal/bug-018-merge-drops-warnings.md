@@ -1,6 +1,8 @@
 # Bug 18: a merged month loses its nights' warnings about omitted and withdrawn files
 
-State: fixed
+State: partly fixed
+
+Known issue: A read or a merge can report a late file that it holds: for two months of one cumulative input, if the first was merged after a night of the second, and for a merge of months with a night's late output. No record is missing. Look for the file among the sources of the other output.
 
 Found by the model testers "clients" (find 3) and "operator" (find 12), on 2b3457f.
 
@@ -23,6 +25,8 @@ An output with exclusions records its origin if it is a night's first: both URLs
 Rejected: an origin for every output with exclusions, which calls the earlier days of a cumulative input late. Also rejected: dropping an entry if the file now at its URL equals a source, which hides the file when a depot reuses one name.
 
 The model tester "readers" (find 1) showed a regression: a merge listed a file that it held, if the late output was older than the month, was inside another merge, or was a queued night inside the month's late output. The rule of bug 44 now covers these.
+
+The model tester "merges" (find 6) showed that a month's older `b.dat` hid the omitted `b.dat.part` of its late output. An older output now holds a file only if its job followed that of the output that lacks it; a date is not enough (`test_older_file_does_not_hide_an_omitted_upload_of_its_name`). Finds 2 and 3, false warnings, are open, with expected failures in `tests/known_bugs/test_known_missing_files.py`: a merge records neither its nights' exclusions nor the night of a late file.
 
 ## Cost
 

@@ -1,6 +1,8 @@
 # Bug 110: a completed upload warns for ever
 
-State: fixed
+State: partly fixed
+
+Known issue: If an omitted file is repaired as an exact copy of a sorted file, readers and the month's merge still report it as omitted. No record is missing. Exit status 0 of the nightly command confirms the repair.
 
 Found by the model tester "clients" (find 13), on 2b3457f.
 
@@ -15,6 +17,8 @@ Readers compared whole URLs, and an upload always changes its name.
 ## Fix
 
 Under the rule of [bug 44](bug-044-merged-read-hides-late-file.md), a URL also counts as held without its upload suffix. Merges would otherwise have inherited the false warning.
+
+The model tester "merges" (find 4) showed that an upload that completes as a copy is still reported: no output records the repair. `test_month_does_not_report_an_upload_that_completed_as_a_copy` is an expected failure.
 
 ## Cost
 

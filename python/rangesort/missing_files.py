@@ -76,6 +76,9 @@ class _Holder:
         if not is_later and (not output.earlier_urls
                              or any(file.url == url for file in output.files)):
             return False
+        # An older output has an earlier file of that name, unless its job followed the owner's.
+        if not is_later:
+            return not self._predecessor_urls.isdisjoint(owner_urls)
         # --exclude-sorted OUTPUT also covers OUTPUT-late-N.
         return any(not self._predecessor_urls.isdisjoint([owner, get_first_output_url(owner)])
                    or _has_owner_date(url, owner) for owner in owner_urls)

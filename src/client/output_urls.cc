@@ -1,7 +1,6 @@
 #include "client/output_urls.h"
 
 #include <algorithm>
-#include <filesystem>
 #include <map>
 #include <set>
 
@@ -54,21 +53,6 @@ Result<std::string> find_s3_staging_url(const std::string& output_url) {
   if (was_published) return "";
   // The marker is absent during the store's probe and during cleanup, and up to release 1.2.
   return marked_url.empty() && !has_other_key ? staging_url : marked_url;
-}
-
-// Whether a job has published `output_url`, or was accepted for it.
-bool has_accepted_job(const std::string& output_url) {
-  if (check_manifest_exists(output_url).ok()) return true;
-  if (is_s3_url(output_url)) {
-    return find_s3_staging_url(output_url).value_or("").starts_with(output_url + "/_data/");
-  }
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(storage::get_parent_url(output_url), error), end;
-       entry != end; entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (input::parse_staging_name(name) == storage::get_base_name(output_url)) return true;
-  }
-  return false;
 }
 
 Result<std::vector<GlobMatch>> find_matches(const std::string& glob);
@@ -265,7 +249,8 @@ Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::st
     return make_error(StatusCode::kInvalidArgument, "--exclude-sorted takes no URL with {}",
                       kPinInfix);
   }
-  if (outputs.warnings.empty() || has_accepted_job(own_output_url)) {
+  // A staging marker is no exemption: a prepared, failed or expired job lists its input again.
+  if (outputs.warnings.empty() || check_manifest_exists(own_output_url).ok()) {
     return std::move(outputs.urls);
   }
   return make_error(StatusCode::kInvalidArgument,

@@ -35,7 +35,7 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
                                        const std::string& own_output_url = "");
 
 // As resolve_output_urls, for the outputs whose files a job must not sort again. Refuses a glob
-// that leaves out another output, unless `own_output_url` is published or has an accepted job.
+// that leaves out another output, unless `own_output_url` is published.
 Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::string>& arguments,
                                                        const std::string& own_output_url);
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "input/input_selection.h"
 #include "input/source_matching.h"
@@ -13,6 +14,15 @@ namespace rangesort::input {
 namespace {
 
 bool is_identical(const FileMatch& match) { return match.relation == sort::Relation::kEqual; }
+
+// Whether `url` has a date below the directory that it shares with the first of `pinned_files`.
+// No other night reuses such a URL, whereas a directory above both may hold several nights.
+bool has_own_date(const std::string& url, const std::vector<proto::InputFile>& pinned_files) {
+  static const std::regex pattern("[0-9]{4}-[0-9]{2}-[0-9]{2}");
+  const std::string pinned_url = pinned_files.empty() ? "" : pinned_files.front().url();
+  const std::string_view prefix(url.begin(), std::ranges::mismatch(url, pinned_url).in1);
+  return std::regex_search(url.substr(prefix.rfind('/') + 1), pattern);
+}
 
 }  // namespace
 
@@ -30,7 +40,7 @@ Result<InheritedLateFiles> find_inherited_late_files(
   const output::OutputSources sources{
       .files = {provenance.inherited_sources().begin(), provenance.inherited_sources().end()}};
   std::vector<proto::InputFile> listed_files;
-  std::vector<size_t> origin_ends;
+  std::vector<std::pair<size_t, bool>> origin_ends;  // The end index, and has_own_date.
   for (const proto::Origin& origin : provenance.origins()) {
     proto::JobRequest request;
     request.add_input_urls(origin.url());
@@ -55,16 +65,16 @@ Result<InheritedLateFiles> find_inherited_late_files(
         listed_files.push_back(std::move(file));
       }
     }
-    origin_ends.push_back(listed_files.size());
+    origin_ends.emplace_back(listed_files.size(), has_own_date(origin.url(), pinned_files));
   }
   RS_ASSIGN_OR_RETURN(const std::vector<FileMatch> matches,
                       match_files(proto::PinnedInputs(listed_files), {&sources, 1}, record_size,
                                   ReadDepth::kCopies, context));
   size_t begin_index = 0;
-  for (const size_t end_index : origin_ends) {
+  for (const auto& [end_index, is_dated] : origin_ends) {
     const bool has_source = std::ranges::any_of(
         std::span(matches).subspan(begin_index, end_index - begin_index), is_identical);
-    for (size_t index = begin_index; has_source && index < end_index; ++index) {
+    for (size_t index = begin_index; (is_dated || has_source) && index < end_index; ++index) {
       if (!is_identical(matches[index]) && !matches[index].is_empty) {
         late.files.push_back(listed_files[index]);
       }

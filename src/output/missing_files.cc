@@ -127,6 +127,12 @@ void remove_held_files(std::span<const OutputSources> sources, const UrlSet& rea
           return false;
         }
         const std::vector<std::string> owner_urls = get_owners();
+        // An older output has an earlier file of that name, unless its job followed the owner's.
+        if (!is_later) {
+          return std::ranges::any_of(owner_urls, [&](const std::string& owner_url) {
+            return predecessor_urls.contains(owner_url);
+          });
+        }
         return std::ranges::any_of(owner_urls, is_predecessor) || has_owner_date(url, owner_urls);
       };
       std::erase_if(manifest.late_files, [&](const std::string& url) {

@@ -230,3 +230,24 @@ def test_reused_url_of_the_next_night_does_not_hide_an_omitted_file(tree, cluste
     [warning] = list_warnings(cluster, *map(tree.get_url, paths))
     assert "omitted_files" in warning and "inbox/b.dat" in warning
     assert merge_outputs(tree, paths, "year")[1]["omitted_files"] == ["b.dat"]
+
+
+def test_older_file_does_not_hide_an_omitted_upload_of_its_name(tree, cluster):
+    night = "2027-03-31"
+    tree.write_files(f"scans/{night}/b.dat")
+    sort_night(tree, night, ["b.dat"])
+    merge_outputs(tree, [f"sorted/{night}"], "month")
+    tree.write_files(f"scans/{night}/late.dat", f"scans/{night}/b.dat.part")
+    sort_night(tree, f"{night}-late-1", ["late.dat"], night)
+    merge_outputs(tree, [f"sorted/{night}-late-1"], "month-late-1")
+    warnings = list_warnings(cluster, *map(tree.get_url, ["month", "month-late-1"]))
+    assert any("b.dat.part" in line for line in warnings)
+
+
+@pytest.mark.parametrize("name", ["late.dat", "a.dat"], ids=["archived", "grown"])
+def test_merge_finds_late_files_in_a_dated_directory_without_a_source(tree, name):
+    tree.write_files("scans/2027-03-01/a.dat")
+    sort_night(tree, "2027-03-01", ["a.dat"])
+    tree.storage.delete_directory("scans")
+    tree.write_files(f"scans/2027-03-01/{name}", record_count=60)
+    assert merge_outputs(tree, ["sorted/*"], "month")[1] == {"late_files": [name]}

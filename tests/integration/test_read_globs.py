@@ -386,16 +386,17 @@ def test_reader_behind_a_gateway_without_listings_names_first_late_output(cluste
 
 
 @pytest.mark.all_storages
-def test_exclusion_glob_does_not_refuse_the_repeat_of_an_accepted_job(cluster, storage):
+def test_exclusion_glob_refuses_an_unfinished_night_after_a_preparation(cluster, storage):
     cluster.start_coordinator()
     publish_records(cluster, make_records(50), output="sorted/03-01")
-    second = create_night(storage, "03-02", make_records(50, seed=3),
-                          "--exclude-sorted", storage.get_url("sorted/03-*"))
-    job_id = cluster.submit_job(second)
-    cluster.submit_job(create_night(storage, "03-03", make_records(50, seed=5)))
+    third = create_night(storage, "03-03", make_records(50, seed=3),
+                         "--exclude-sorted", storage.get_url("sorted/03-*"))
+    cluster.run_client("submit", *third.get_options(), "--prepare", "--detach")
+    cluster.submit_job(create_night(storage, "03-02", make_records(50, seed=5)))
     wait_until(lambda: cluster.run_command("read", storage.get_url("sorted/*")).stderr.count(
         "is left out") == 2, "a read names both unfinished nights")
-    assert cluster.submit_job(second) == job_id
+    reply = cluster.run_client("submit", *third.get_options(), "--detach", expected_status=2)
+    assert "03-02 is left out" in reply["error"]["message"]
 
 
 def test_output_with_an_underscore_is_not_left_out_if_it_is_named(cluster, storage):
