@@ -112,8 +112,8 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [14](bug-014-resorted-night-drops-skipped-copy.md) | Sorting a night again drops a file that the next night had skipped | fixed |
 | [15](bug-015-superseded-late-job-publishes.md) | A late job publishes after its night was sorted again | fixed |
 | [16](bug-016-concurrent-nights.md) | Two nights that run at once both sort one file | fixed |
-| [17](bug-017-glob-omits-unfinished-night.md) | A month's glob silently omits a failed or unfinished night | fixed |
-| [18](bug-018-merge-drops-warnings.md) | A merged month loses its nights' warnings about omitted and withdrawn files | fixed |
+| [17](bug-017-glob-omits-unfinished-night.md) | A month's glob silently omits a failed or unfinished night | partly fixed |
+| [18](bug-018-merge-drops-warnings.md) | A merged month loses its nights' warnings about omitted and withdrawn files | partly fixed |
 | [19](bug-019-verify-ignores-replaced-duplicate.md) | `verify --input` passes although a replaced duplicate's records are in no output | fixed |
 | [20](bug-020-restored-state-misreports-output.md) | After a state restore, a repeat answers from the backup | fixed |
 | [21](bug-021-sort-attaches-across-stores.md) | `sort` attaches to a `sort` on another S3 store | fixed |
@@ -205,7 +205,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [107](bug-107-verify-fails-correct-outputs.md) | `verify --input` fails correct outputs | fixed |
 | [108](bug-108-unchanged-input-reported-changed.md) | Unchanged input is reported as changed | open |
 | [109](bug-109-s3-glob-lists-every-range.md) | On S3, a glob of over 64 outputs lists every range, and is refused for a year | fixed |
-| [110](bug-110-completed-upload-warns.md) | A completed upload warns for ever | fixed |
+| [110](bug-110-completed-upload-warns.md) | A completed upload warns for ever | partly fixed |
 | [111](bug-111-read-exits-2-after-records.md) | `read` exits 2 after it has written records | fixed |
 | [112](bug-112-python-follows-moved-link.md) | Python reports damage when a link to the output moves | fixed |
 | [113](bug-113-gateway-replies-misclassified.md) | A truncated reply counts as damage, and a gateway's 404 as absence | open |
@@ -217,7 +217,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [119](bug-119-restarted-reruns-and-missing-backups.md) | A brief reconnection restarts running reruns, and a slow stream gets no backup | partly fixed |
 | [120](bug-120-host-loss-at-scale.md) | The fix for excess reruns after a host loss is not shown on real processes | open |
 | [121](bug-121-small-waits-and-refusals.md) | Small needless waits and refusals | open |
-| [122](bug-122-next-night-sorts-excluded-file.md) | The next night publishes a file that a night had excluded | fixed |
+| [122](bug-122-next-night-sorts-excluded-file.md) | The next night publishes a file that a night had excluded | partly fixed |
 | [123](bug-123-keep-applies-to-other-nights.md) | `--duplicate-files keep` for one night sorts another night's grown file again | fixed |
 | [124](bug-124-late-output-outlives-first.md) | A repeat sorts files twice if only a night's first output was deleted | fixed |
 | [125](bug-125-late-output-inside-first.md) | An output URL that ends with `//` puts the late output inside the first one | fixed |
@@ -266,5 +266,5 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [168](bug-168-next-night-discards-ranges.md) | A failed night loses its ranges once a neighbouring night is published | open |
 | [169](bug-169-one-host-without-output-mount.md) | One host that cannot write the output fails the job | open |
 | [170](bug-170-restored-file-keeps-status-4.md) | A prepared file that is removed and restored leaves status 4 | open |
-| [171](bug-171-merge-misses-late-files-of-nights.md) | A month's merge lists late files only for nights without exclusions | fixed |
+| [171](bug-171-merge-misses-late-files-of-nights.md) | A month's merge lists late files only for nights without exclusions | partly fixed |
 | [172](bug-172-incomplete-put-delays-takeover.md) | On MinIO, a leader that pauses inside a log PUT delays the takeover | open |
