@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A listing cache beneath another mount, or in a FUSE mount without a subtype, can hide a new input file, and sshfs with an attribute timeout above 20 s a change of a named file, from a job that succeeds; turn that cache off, or use the bucket's `s3://` URL.
+Known issue: A listing cache beneath another mount, or in a FUSE mount without a subtype, can hide a new input file, and sshfs with an attribute timeout above 20 s a change of a named file, from a job that succeeds; turn that cache off, or use the bucket's `s3://` URL. On sshfs with its cache, a listing can also wait 20 s for each directory that another program polls; mount with `dir_cache=no`.
 
 Known from journal/audit-of-environments.md, and reproduced by the model tester "known" (K1), on 2b3457f.
 
@@ -19,6 +19,8 @@ Only sshfs was known, only by the prefix of a URL, and its wait was a constant.
 `ListingCacheGuard` looks up the mount of each directory that a submission or seal lists, after links. On sshfs only a listing from the server has entry types, so the guard waits 21 s, as 1.2 did, and then reads each directory until it gets such a listing. It refuses after 65 s. Only one reader sees each expiry, so processes take turns by `flock`. Other FUSE subtypes are refused unless they are in a list of overlays and coherent network file systems. That list rests on general knowledge; only bindfs and unionfs were run. `--include MOUNT_POINT` overrides both refusals.
 
 The first version measured the timeout at the mount's root. The model tester "patterns" broke it: one `mkdir` there gave a timeout of 3 s and a night without a file (find 1), concurrent commands took each other's expiries and were refused (4), and an unreadable root was refused (9). A lower limit of 21 s was rejected, because a longer timeout could still be measured too short. The nightly command also withheld `--include MOUNT_POINT` from the other nights (5); it now passes on an absolute pattern that is a mount point on its host.
+
+The model tester "options" found a regression of the second version: the guard waits for one directory at a time, so eight directories that another program polled took 175 s instead of 23 s. It is not fixed; probing all waiting directories together should fix it. `test_known_sshfs_waits.py` is its expected failure, marked `large`.
 
 The rest has no fix in a client: an overlay's entry in the mount table does not say what is beneath it, and a cached listing equals a current one.
 

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: Lines with NUL-padded or binary fields are sorted as misaligned records if their sizes are irregular, or if their size divides the record size and their last field ends with a NUL byte or is binary. Pass `--record-terminator lf`.
+Known issue: Lines with NUL-padded or binary fields are sorted as misaligned records if their sizes are irregular, or if their size divides the record size and their last field ends with a NUL byte or is binary. Pass `--record-terminator lf`. Conversely, padded records whose last integer is 10 at a constant period are refused as lines; pass `--record-terminator none`.
 
 Known from the journal (K12), and reproduced by a model on 2b3457f.
 
@@ -25,6 +25,8 @@ Records that have other control characters and start aligned remain binary: thei
 The model tester "patterns" found that the second version refused valid records: consecutive integers, and padded text with an integer field of 10. A line feed beside a NUL byte is therefore no line end, and lines with other control characters must be mostly printable. The same tester showed the lines of irregular sizes that remain unchecked.
 
 The model tester "copies" then showed that those two conditions were too wide: they passed lines of 101 bytes with Cyrillic text or a binary UUID, and lines of 200 bytes. The first now applies only to lines that divide the record size, and the second only to a distance that is a multiple of 256. Two more tests failed before that.
+
+The model tester "options" found the price of that: records whose last field is 10 in every second record have the bytes of such lines of 200 bytes, and are refused although 1.2 sorted them. The refusal stays, with an expected failure, because the alternative is a silent wrong result.
 
 ## Cost
 

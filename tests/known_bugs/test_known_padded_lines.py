@@ -1,4 +1,4 @@
-"""An open bug: NUL-padded lines of irregular sizes are taken for binary records."""
+"""An open bug: NUL-padded lines are taken for binary records, or the reverse."""
 
 from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
@@ -15,3 +15,15 @@ def test_padded_lines_of_irregular_sizes_are_refused(cluster):
     result = tree.submit(tree.create_job(["input"]), expected_status=None)
     with expect_bug():
         assert result.returncode != 0
+
+
+@mark_known_bug(52)
+def test_padded_records_whose_last_integer_is_10_in_every_second_one_are_sorted(cluster):
+    cluster.start(1)
+    cluster.storage.write_file("input/a.dat", b"".join(
+        (b"P%010d" % index).ljust(96, b"\0") + (50, 10)[index % 2].to_bytes(4, "big")
+        for index in range(3000)))
+    tree = InputTree(cluster)
+    result = tree.submit(tree.create_job(["input"]), expected_status=None)
+    with expect_bug():
+        assert result.returncode == 0, result.stderr
