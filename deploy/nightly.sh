@@ -85,13 +85,12 @@ late_options+=(--expect-records=any)
 # Usage: get_config_word KEY_PATTERN. Prints the start of that key's value, without quotes and `_`.
 get_config_word() {
   LC_ALL=C sed -nE "s/^(\xef\xbb\xbf)?\s*[\"']?$1[\"']?\s*=\s*[\"'+]*([[:alnum:]_.]+|.).*/\2/p" \
-    "$config_path" 2>/dev/null | tr -d _ || true
+    "${config_path/#\~/${HOME-}}" 2>/dev/null | tr -d _ || true
 }
 duplicate_policy=${duplicate_policy:-$(get_config_word 'duplicate[-_]files')}
 expected_count=${expected_count:-$(get_config_word 'expect[-_]records')}
 timeout=${timeout:-$(get_config_word timeout)}
 config_exclusions=$(get_config_word 'exclude[-_]sorted')
-config_patterns=$(get_config_word exclude)
 
 # Other nights are those whose URLs differ only in the date. An input without that date may be
 # cumulative, so its files are not excluded. Dates are in UTC, in which each has a midnight.
@@ -447,13 +446,30 @@ get_last_output_url() {
   get_output_url "$1" $((${end_indexes[$1]} - 1))
 }
 
+# Usage: excludes_more_files URL OPTION... Whether this command excludes a late file of its night
+# that the patterns of that output accept.
+excludes_more_files() {
+  [[ -n $config_patterns || ${#name_options[@]} -gt 0 ]] || return 1
+  [[ $(get_late_selection 0 "${@:2}" --inherit-options "$1") != \
+    "$(get_late_selection 0 "${@:2}" --inherit-options "$1" --replace-exclusions)" ]]
+}
+
+# Usage: sort_own_late_files OPTION... As sort_late_files, for this command's night. A repeat needs
+# the first output's exclusions, so they must not replace those of a late output that ended one.
+sort_own_late_files() {
+  if ((end_indexes[0] > 1)) && excludes_more_files "$(get_last_output_url 0)" "$@" &&
+    ! excludes_more_files "$output_url" "$@"; then
+    report_problem "$EXIT_INCOMPLETE" "this command excludes a late file whose exclusion \
+output=$(get_last_output_url 0) has ended: to sort the late files, see nightly.md#end-an-exclusion"
+  else
+    sort_late_files 0 "$@"
+  fi
+}
+
 # Usage: record_name_options URL OPTION... Other nights' commands use the patterns of this night's
 # last output. If they would find a late file that this command excludes, adds an empty output.
 record_name_options() {
-  [[ -n $config_patterns || ${#name_options[@]} -gt 0 ]] || return 0
-  local options=(--inherit-options "$(get_last_output_url 0)")
-  [[ $(get_late_selection 0 "${@:2}" "${options[@]}") != \
-    "$(get_late_selection 0 "${@:2}" "${options[@]}" --replace-exclusions)" ]] || return 0
+  excludes_more_files "$(get_last_output_url 0)" "${@:2}" || return 0
   if submit_job 0 "${end_indexes[0]}" "${@:2}" --allow-empty; then
     check_job "$1"
     find_outputs 0
@@ -581,13 +597,32 @@ has_day_directory() {
   [[ $(shift_date 1 "$input_url") != "$(is_day_directory_constant=true shift_date 1 "$input_url")" ]]
 }
 
+# Usage: check_constant_directory INPUT_URL. That input of another night suggests a constant
+# directory. Refuses the command if other nights have outputs only where the directory is the day.
+check_constant_directory() {
+  local offset url dated_url=
+  for ((offset = -window_days; offset <= window_days; ++offset)); do
+    ((offset != 0)) || continue
+    ! has_output "$(shift_date "$offset" "$output_url")" || return 0
+    url=$(is_day_directory_constant=false shift_date "$offset" "$output_url")
+    ! has_output "$url" || dated_url=$url
+  done
+  [[ -z $dated_url ]] || exit_with_error "$EXIT_USAGE" "input=$1 has files of another night, but \
+output=$dated_url suggests one directory for each day: move those files to their day's directory. \
+If the directory is not a day, set RANGESORT_NIGHTLY_WINDOW_DAYS=0 for this command"
+}
+
 # Such a directory is constant, like a depot's number, if it also holds the input of another night.
 classify_day_directory() {
-  local offset
+  local offset input
   ((window_days > 0)) && has_day_directory || return 0
   is_day_directory_constant=true
   for ((offset = -window_days; offset <= window_days; ++offset)); do
-    if ((offset != 0)) && has_files "--input=$(shift_date "$offset" "$input_url")"; then return; fi
+    input=$(shift_date "$offset" "$input_url")
+    if ((offset != 0)) && has_files "--input=$input"; then
+      check_constant_directory "$input"
+      return
+    fi
   done
   is_day_directory_constant=false
 }
@@ -627,6 +662,7 @@ select_inputs() {
 # Usage: check_night DAY_OFFSET. A following night without an output is not due yet.
 check_night() {
   local option path options=("${input_options[@]}") new_index=${end_indexes[$1]}
+  local config_path=$config_path config_patterns
   (($1 <= 0 || ${start_indexes[$1]} < ${end_indexes[$1]})) || return 0
   (($1 == 0)) || select_inputs "$1"
   for option in "${late_options[@]}"; do
@@ -634,7 +670,9 @@ check_night() {
     # A night without its own configuration file uses tonight's.
     [[ $option == --config=* && ! -e ${path/#\~/$HOME} ]] || option=$(shift_date "$1" "$option")
     options+=("$option")
+    [[ $option != --config=* ]] || config_path=${option#*=}
   done
+  config_patterns=$(get_config_word exclude)
   if (($1 != 0 && ${start_indexes[$1]} == 0)); then
     # Tonight's options may be meant for tonight alone, and that night may have had its own.
     options+=(--inherit-options "$(get_last_output_url "$1")")
@@ -651,7 +689,7 @@ check_night() {
   is_input_intact=true
   if (($1 == 0)); then
     sort_first_output "${options[@]}"
-    ! $may_lack_files || sort_late_files 0 "${options[@]}"
+    ! $may_lack_files || sort_own_late_files "${options[@]}"
     ! $is_count_unchecked || check_record_count
   elif ((${start_indexes[$1]} == 0)); then
     sort_inherited_files "$1" "${options[@]}"

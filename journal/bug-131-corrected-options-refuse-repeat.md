@@ -28,6 +28,10 @@ if the output had none and the new one has a prefix, and the script compares the
 Its lead on `--stable` needs no change: the option only sets a member of the manifest, and does not
 affect the order.
 
+The model tester "options" (find 1) found that this refused the header recipe for a night that had
+`header_bytes` alone. Adding a prefix to an unchanged `header_bytes` now gives `format_changed` too.
+Other nights' commands keep that night's header, and give status 4 until it is repeated.
+
 ## Cost
 
 None.
@@ -39,3 +43,4 @@ fix. The original script passes in both forms.
 
 `test_repeat_with_a_header_for_every_file_is_refused` and
 `test_repeat_with_another_compression_checks_the_count` got status 0 before that repair.
+`test_repeat_that_adds_a_header_prefix_sorts_the_file_without_a_header` was refused before the last one.

@@ -59,7 +59,7 @@ def test_patterns_on_the_command_line_apply_to_their_night_alone(nights):
     nights.check_outputs()
 
 
-def test_new_patterns_and_header_prefix_of_the_config_apply_to_every_night(nights):
+def test_new_config_exclusion_defers_other_late_files_to_their_own_night(nights):
     nights.sort_day(DAYS[0])
     nights.deliver_file(DAYS[0], "b.dat", b"HDR".ljust(64))
     write_config(nights, 'exclude = ["replay.dat"]\nheader_bytes = 64\nheader_prefix = "HDR"\n')
@@ -116,6 +116,78 @@ def test_late_output_without_the_pattern_ends_an_exclusion(cluster, nights):
     nights.sort_day(DAYS[1])
     nights.check_outputs()
     nights.sort_day(DAYS[0], "--exclude", "b*", expected_status=None)
+    nights.check_outputs()
+
+
+@pytest.mark.parametrize("case", ["dated", "tilde"])
+def test_config_exclusion_is_read_from_the_file_that_the_job_uses(cluster, nights, case):
+    def sort_day(day):
+        path = cluster.directory / f"{day}.toml" if case == "dated" else "~/job.toml"
+        nights.sort_day(day, f"--config={path}", HOME=str(cluster.directory))
+
+    config = cluster.directory / (f"{DAYS[0]}.toml" if case == "dated" else "job.toml")
+    for path in (config, cluster.directory / f"{DAYS[1]}.toml"):
+        path.write_text("")
+    sort_day(DAYS[0])
+    write_unexpected_file(nights, f"{DAYS[0]}/replay.dat")
+    config.write_text('exclude = ["replay.dat"]\n')
+    sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+@pytest.mark.parametrize("names", [["b2.dat"], ["b2.dat", "c.dat"]], ids=["alone", "with_other"])
+def test_repeat_does_not_restore_an_ended_exclusion_of_a_late_file(cluster, nights, names):
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.sort_day(DAYS[0], "--exclude", "b*")
+    job = nights.make_job(DAYS[0], "--exclude-sorted", *nights.list_output_urls())
+    run_nightly(cluster, job.replace(output=f"sorted/{DAYS[0]}-late-1"))
+    nights.sort_day(DAYS[0], "--exclude", "b*")
+    for name in names:
+        nights.deliver_file(DAYS[0], name)
+    result = nights.sort_day(DAYS[0], "--exclude", "b*", expected_status=None)
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+    assert result.returncode == 4 and "#end-an-exclusion" in result.stderr
+
+
+def test_file_with_another_date_in_a_day_directory_is_refused(cluster):
+    cluster.start(1)
+    nights = Nights(cluster)
+
+    def sort_day(day, expected_status=0):
+        directory = day.replace("-", "/")
+        job = nights.make_job(f"{directory}/*{day}*").replace(output=f"sorted/{directory}/{day}")
+        return run_nightly(cluster, job, expected_status)
+
+    nights.deliver_file("2027/03/01", f"a-{DAYS[0]}.dat")
+    sort_day(DAYS[0])
+    nights.deliver_file("2027/03/01", f"late-{DAYS[0]}.dat")
+    nights.deliver_file("2027/03/02", f"a-{DAYS[1]}.dat")
+    nights.copy_file(f"2027/03/01/a-{DAYS[0]}.dat", f"2027/03/02/copy-{DAYS[1]}.dat")
+    write_unexpected_file(nights, f"2027/03/02/early-{DAYS[2]}.dat")
+    assert f"2027/03/02/*{DAYS[2]}*" in sort_day(DAYS[1], expected_status=2).stderr
+    nights.storage.delete_file(f"scans/2027/03/02/early-{DAYS[2]}.dat")
+    sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_depot_number_in_input_and_output_urls_is_accepted(cluster):
+    cluster.start(1)
+    nights = Nights(cluster)
+    for path in ("1/2027-10-01", "2/2027-10-01", "2/2027-10-02"):
+        nights.deliver_file(f"2027/10/{path}", "a.dat")
+        nights.sort_day(f"2027/10/{path}")
+    nights.check_outputs()
+
+
+def test_repeat_that_adds_a_header_prefix_sorts_the_file_without_a_header(nights):
+    day = "2027-04-01"
+    nights.deliveries.clear()
+    nights.deliver_file(day, "a.dat", b"HDR".ljust(64))
+    nights.deliver_file(day, "b.dat")
+    nights.options = ("--max-bad-files", 1, "--header-bytes", 64)
+    nights.sort_day(day, expected_status=4)
+    nights.sort_day(day, "--header-prefix", "HDR")
     nights.check_outputs()
 
 

@@ -424,8 +424,10 @@ Result<const proto::JobRecord*> JobAdmission::attach_to_published_job(
     const proto::InputOptions& new_options = submission.request.input_options();
     const bool has_same_header = old_options.header_bytes() == new_options.header_bytes() &&
                                  old_options.header_prefix() == new_options.header_prefix();
-    const bool adds_prefixed_header =
-        old_options.header_bytes() == 0 && !new_options.header_prefix().empty();
+    const bool adds_prefixed_header = old_options.header_prefix().empty() &&
+                                      !new_options.header_prefix().empty() &&
+                                      (old_options.header_bytes() == 0 ||
+                                       old_options.header_bytes() == new_options.header_bytes());
     if (published.request().key() == submission.request.key() &&
         published.request().record_size() == submission.request.record_size() &&
         (has_same_header || adds_prefixed_header) && has_same_input(published, submission)) {
