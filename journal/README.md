@@ -124,13 +124,13 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [26](bug-026-final-slash-of-glob.md) | A glob's final slash is ignored | fixed |
 | [27](bug-027-json-exclusion-accepts-incomplete-output.md) | `--exclude '*.json'` turns off the refusal of an incomplete output | fixed |
 | [28](bug-028-removed-source-is-not-listed.md) | A pattern that matches above the input hides `removed_sources` | fixed |
-| [29](bug-029-window-silently-off.md) | The window is off on a date without midnight, and with month directories | fixed |
+| [29](bug-029-window-silently-off.md) | The window is off on a date without midnight, and with month directories | partly fixed |
 | [30](bug-030-archived-second-input.md) | With two inputs, archiving one hides the late files of the other | fixed |
 | [31](bug-031-late-output-not-verified.md) | A night is called complete although its late output is damaged | fixed |
 | [32](bug-032-correction-with-equal-time.md) | A correction that keeps size and modification time counts as sorted | fixed |
 | [33](bug-033-late-output-stat-error.md) | A late output whose `stat` fails is ignored | fixed |
 | [34](bug-034-reused-inode.md) | A new file that reuses a sorted file's inode is not reported as late | fixed |
-| [35](bug-035-moved-input-of-1-0.md) | Moving the input of nights that 1.0 sorted sorts them a second time | fixed |
+| [35](bug-035-moved-input-of-1-0.md) | Moving the input of nights that 1.0 sorted sorts them a second time | partly fixed |
 | [36](bug-036-continued-job-leaves-files-out.md) | A continued job leaves out a new or repaired file although it keeps no range | fixed |
 | [37](bug-037-command-attaches-to-weaker-job.md) | A command without `--max-bad-files` attaches to a job that has it | fixed |
 | [38](bug-038-repeat-erases-late-bad-file.md) | A repeat erases a late bad file from the status | fixed |
@@ -202,7 +202,7 @@ Model testers found these in release 1.2. Those from 122 were found later, and a
 | [104](bug-104-foreign-manifest.md) | Another program's _manifest.json refuses the input | open |
 | [105](bug-105-remaining-ranges-refused.md) | The remaining ranges of a damaged output are refused as duplicates | open |
 | [106](bug-106-upload-refuses-plain-objects.md) | On S3, an unfinished upload makes --prepare refuse objects without an extension | fixed |
-| [107](bug-107-verify-fails-correct-outputs.md) | `verify --input` fails correct outputs | fixed |
+| [107](bug-107-verify-fails-correct-outputs.md) | `verify --input` fails correct outputs | partly fixed |
 | [108](bug-108-unchanged-input-reported-changed.md) | Unchanged input is reported as changed | open |
 | [109](bug-109-s3-glob-lists-every-range.md) | On S3, a glob of over 64 outputs lists every range, and is refused for a year | fixed |
 | [110](bug-110-completed-upload-warns.md) | A completed upload warns for ever | partly fixed |

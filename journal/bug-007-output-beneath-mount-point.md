@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: The directory beneath an absent mount is used for input, output and state if a coordinator starts without its file of known mounts (a new home directory, as in a new container) or with one that lacks the mount (first used while the home directory was absent), if it starts with a new host name or `--listen` and that directory is not empty, or if the mount covered another whole file system at the same path; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, start services with `RequiresMountsFor`, and do not stack mounts. An unmount between the mount check and a write can also leave a staging directory or state file beneath the mount point, after which the job waits; delete it before you mount again.
+Known issue: The directory beneath an absent mount is used for input, output and state if a coordinator starts without its file of known mounts (a new home directory, as in a new container) or with one that lacks the mount (first used while the home directory was absent, or before the file was deleted under a running coordinator), if it starts with a new host name or `--listen` and that directory is not empty, or if the mount covered another whole file system at the same path; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, do not delete that file, start services with `RequiresMountsFor`, and do not stack mounts. An unmount between the mount check and a write can also leave a staging directory or state file beneath the mount point, after which the job waits; delete it before you mount again.
 
 Found by the model tester "storage" (find 1), on 2b3457f.
 
@@ -35,6 +35,8 @@ The model tester "copies" found three more:
 - A file that was created beneath an absent home directory counted as an operator's edit, and erased every saved mount. A new file now starts with a random ID, and only a file with the same ID erases entries. An inode number would not do, since editors replace the file. An older copy of the same file still counts as an edit.
 - A healthy path is refused after its bind source changed. The mount table shows the same for a container whose host lost the mount, so the refusal stays. The message now names both source directories, and the manual and the upgrade table state the rule.
 
+The model tester "final" (find 5) showed a gap that is open. If the file is deleted while the coordinator runs, a mount that was already saved is not saved again when later jobs use it. A restart during an outage then publishes beneath the mount point, with exit status 0.
+
 The check and the operation are separate system calls. One CI run found a staging directory beneath a mount that was detached just after the submission; a fault point between the two calls gives the same result. The second check reports the absence, so the job waits, but the entry stays. Closing that window needs every write to be relative to a descriptor of the mount, which was not attempted. The tests that detach after a submission now wait for the staging directory first. 1.2 creates none for a queued job, so the test of that case now stops there on 1.2.
 
 Rejected:
@@ -58,4 +60,4 @@ These fail on 7a18c38: `test_coordinator_with_a_new_host_name_knows_its_mounts`,
 
 These fail on ed31027's version of `known_mounts.cc`: `test_standby_that_shares_the_file_of_known_mounts_keeps_a_mount_of_its_start`, `test_mount_stays_known_after_the_file_of_known_mounts_is_replaced` and, for its message, `test_changed_bind_source_is_named_and_accepted_after_its_line_is_deleted`.
 
-The expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts`, `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`, `test_unmount_after_the_mount_check_leaves_nothing_beneath_the_mount_point` and `test_output_is_not_published_on_a_file_system_that_its_mount_has_covered`.
+The expected failures are `test_used_mount_is_saved_again_after_the_file_of_known_mounts_is_deleted`, `test_coordinator_with_a_new_home_directory_knows_its_mounts`, `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`, `test_unmount_after_the_mount_check_leaves_nothing_beneath_the_mount_point` and `test_output_is_not_published_on_a_file_system_that_its_mount_has_covered`.

@@ -33,7 +33,7 @@ The model tester "readers" found two more regressions:
 - Find 2: a glob in `--exclude-sorted` refused the repeat of an accepted job once a later night was queued. A command whose own output has an accepted job is now exempt, as one with a published output was. A new job is still refused while another match is prepared, because both could sort one file.
 - Find 4: `cancel` cannot remove the marker of a job that the coordinator no longer knows. The marker stays, because the night is still missing, also if another cluster's output was deleted again. The refusal and the manual now say to delete it. The script expects the merge to succeed without that step, and still fails.
 
-The model tester "merges" (find 1) showed that the exemption for an accepted job sorted a file into two nights: a preparation has the same marker, and its publishing command lists the input again. The exemption is removed, so only a published output is exempt, and find 2 of "readers" is open again. A refusal is the lesser fault. Telling the two apart needs the job's state from the coordinator, which was not attempted.
+The model tester "merges" (find 1) showed that the exemption for an accepted job sorted a file into two nights: a preparation has the same marker, and its publishing command lists the input again. The exemption is removed, so only a published output is exempt, and find 2 of "readers" is open again. The fix of this bug itself causes that refusal of a repeat, through its marker for every accepted job. A refusal is the lesser fault. Telling the two apart needs the job's state from the coordinator, which was not attempted.
 
 ## Cost
 

@@ -8,7 +8,6 @@
 #include "input/file_names.h"
 #include "input/input_listing.h"
 #include "output/input_list.h"
-#include "output/sources.h"
 #include "storage/url.h"
 
 namespace rangesort::tools {
@@ -52,88 +51,6 @@ void remove_deleted_outputs(proto::InputOptions& options, VerifyReport& report) 
   }
 }
 
-using ContentKey = std::pair<uint64_t, uint64_t>;  // The record count and the checksum.
-
-ContentKey get_content_key(const auto& file, uint32_t record_size) {
-  return {file.size_bytes() / record_size, file.digest().checksum()};
-}
-
-// Returns the contents of the sources of `output_url`, or none with a notice if it is unreadable.
-Result<std::set<ContentKey>> read_holder_contents(const std::string& output_url,
-                                                  VerifyReport& report) {
-  const Result<output::Manifest> manifest = output::read_manifest(output_url);
-  const Result<output::OutputSources> sources =
-      manifest.ok() ? output::read_sources(output_url, *manifest) : manifest.status();
-  RS_RETURN_IF_ERROR(keep_outage(sources.status()));
-  std::set<ContentKey> contents;
-  if (!sources.ok()) {
-    report.notices.push_back(fmt::format(
-        "output={} is missing or unreadable; input files that were skipped as copies of its "
-        "sources count as unsorted",
-        output_url));
-    return contents;
-  }
-  for (const proto::SourceFile& file : sources->files) {
-    contents.insert(get_content_key(file, manifest->record_size));
-  }
-  return contents;
-}
-
-// Counts the copies that the jobs of the earlier outputs in `list` skipped, and their originals.
-// `listed_sources` are those that the verified input has in range files.
-Status count_inherited_copies(const output::InputList& list, const auto& listed_sources,
-                              uint32_t record_size, VerifiedInput& input, VerifyReport& report) {
-  if (!list.provenance || list.provenance->inherited_sources().empty() ||
-      list.provenance->skipped_copies().empty())
-    return {};
-  const auto add_source = [&](const auto& file, int64_t count) {
-    input.held_contents[get_content_key(file, record_size)].sorted_count += count;
-  };
-  for (const proto::InputFile& file : list.files) {
-    if (file.sorted_output_url().empty()) add_source(file, 1);
-  }
-  for (const proto::SourceFile& file : list.provenance->inherited_sources()) add_source(file, 1);
-  for (const proto::SourceFile& file : listed_sources) add_source(file, -1);
-  std::set<std::string_view> copy_urls;  // A night's late outputs record its copies again.
-  std::map<std::string, std::set<ContentKey>> holder_contents;  // By output URL.
-  for (const proto::SkippedCopy& copy : list.provenance->skipped_copies()) {
-    if (!copy_urls.insert(copy.file().url()).second) continue;
-    if (!copy.file().has_digest()) {
-      ++input.undigested_copy_count;
-      continue;
-    }
-    const ContentKey key = get_content_key(copy.file(), record_size);
-    if (!input.held_contents.contains(key)) {
-      const auto [holder, is_new] = holder_contents.try_emplace(copy.output_url());
-      if (is_new) {
-        RS_ASSIGN_OR_RETURN(holder->second, read_holder_contents(copy.output_url(), report));
-      }
-      if (!holder->second.contains(key)) continue;
-    }
-    ++input.held_contents[key].skipped_count;
-  }
-  return {};
-}
-
-// Marks the files whose content the input has more often than the output, up to the number of
-// copies that were skipped.
-void mark_inherited_copies(const VerifiedInput& input,
-                           std::span<const proto::ScanSummary> summaries,
-                           std::vector<bool>& is_duplicate) {
-  std::map<ContentKey, ContentCounts> contents = input.held_contents;
-  int64_t undigested_count = input.undigested_copy_count;
-  for (size_t index = 0; index < summaries.size(); ++index) {
-    const auto entry =
-        contents.find({summaries[index].record_count(), summaries[index].checksum()});
-    if (entry == contents.end() || is_duplicate[index] ||
-        !input.files[index]->sorted_output_url().empty())
-      continue;
-    ContentCounts& counts = entry->second;
-    if (counts.sorted_count-- > 0) continue;
-    is_duplicate[index] = counts.skipped_count-- > 0 || undigested_count-- > 0;
-  }
-}
-
 }  // namespace
 
 Result<VerifiedInput> list_named_input(const VerifyOptions& options,
@@ -141,7 +58,8 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   proto::JobRequest request;
   request.mutable_input_urls()->Add(options.input_urls.begin(), options.input_urls.end());
   // A late output must not exclude its own files. One that was archived below its input is not
-  // where --exclude-sorted looks, and the listing would refuse it as a job's output.
+  // where
+  // --exclude-sorted looks, and the listing would refuse it as a job's output.
   const bool is_below_input = std::ranges::any_of(options.input_urls, [&](const std::string& url) {
     return storage::is_below_url(options.output_url, url) ||
            input::is_matched_by_glob(url, options.output_url);
@@ -165,11 +83,8 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
       .files = {listing.files.begin(), listing.files.end()},
       .skips_duplicates = request.input_options().duplicate_files() == proto::DUPLICATES_SKIP};
   for (const proto::SourceFile& file : listing.provenance.inherited_sources()) {
-    input.inherited_contents.insert(get_content_key(file, manifest.record_size));
-  }
-  if (list.ok()) {
-    RS_RETURN_IF_ERROR(count_inherited_copies(*list, listing.provenance.inherited_sources(),
-                                              manifest.record_size, input, report));
+    input.inherited_contents.emplace(file.size_bytes() / manifest.record_size,
+                                     file.digest().checksum());
   }
   return input;
 }
@@ -177,16 +92,16 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
 std::vector<bool> find_skipped_duplicates(const VerifiedInput& input,
                                           std::span<const proto::ScanSummary> summaries) {
   std::vector<bool> is_duplicate(summaries.size());
+  if (!input.skips_duplicates) return is_duplicate;
   std::set<std::pair<uint64_t, uint64_t>> contents = input.inherited_contents;
   for (const bool is_range : {true, false}) {
-    for (size_t index = 0; input.skips_duplicates && index < summaries.size(); ++index) {
+    for (size_t index = 0; index < summaries.size(); ++index) {
       const proto::ScanSummary& summary = summaries[index];
       if (input.files[index]->sorted_output_url().empty() == is_range) continue;
       const bool is_new = contents.emplace(summary.record_count(), summary.checksum()).second;
       is_duplicate[index] = !is_new && !is_range && summary.record_count() > 0;
     }
   }
-  mark_inherited_copies(input, summaries, is_duplicate);
   return is_duplicate;
 }
 

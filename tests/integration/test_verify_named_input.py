@@ -101,36 +101,13 @@ def test_deleted_excluded_output_matters_only_for_the_files_that_it_held(tree):
     assert "but the input has record_count=100" in problem
 
 
-def sort_night_with_copy(tree):
+def test_merge_that_lacks_the_holder_of_a_removed_copy_is_a_problem(tree):
     tree.sort(["in"], "day", ["in/a.dat"])
     tree.write_files("next/b.dat")
     tree.write_records("next/a.dat", tree.records["in/a.dat"])
     tree.sort(["next"], "next-day", ["next/b.dat"], ["--exclude-sorted", tree.get_url("day")])
-
-
-def test_merge_is_verified_without_the_copies_that_its_nights_skipped(tree):
-    sort_night_with_copy(tree)
-    for name in ("a.dat", "b.dat"):
-        tree.write_records(f"last/{name}", tree.records["in/a.dat"])
-    tree.sort(["last"], "last-day", ["last/a.dat"], SKIP)
-    tree.sort(["day", "next-day", "last-day"], "month", ["in/a.dat", "next/b.dat", "last/a.dat"],
-              ["--duplicate-files", "keep"])
-    assert verify_output(tree, "month", "day", "next-day", "last-day")["ok"]
-    tree.storage.delete_directory("day")
-    archive_input(tree)
-    inputs = ["archive", "next", "last"]
-    assert verify_output(tree, "month", *inputs)["input_record_count"] == 150
-
-    tree.write_records("last/c.dat", tree.records["in/a.dat"])  # No job has skipped this copy.
-    assert verify_output(tree, "month", *inputs, expected_status=1)["input_record_count"] == 200
-    (tree.storage.root / "last/c.dat").unlink()
-    tree.write_files("next/a.dat")
-    assert verify_output(tree, "month", *inputs, expected_status=1)["input_record_count"] == 200
-
-
-def test_copy_whose_holder_is_outside_the_merge_counts_once_that_is_deleted(tree):
-    sort_night_with_copy(tree)
+    tree.storage.delete_file("next/a.dat")
     tree.sort(["next-day"], "month", ["next/b.dat"])
     assert verify_output(tree, "month", "next")["input_record_count"] == 50
-    tree.storage.delete_directory("day")
-    assert verify_output(tree, "month", "next", expected_status=1)["input_record_count"] == 100
+    [problem] = verify_output(tree, "month", "in", "next", expected_status=1)["problems"]
+    assert "but the input has record_count=100" in problem
