@@ -88,6 +88,7 @@ Entries describe the code at their time; [the manual](../README.md#documentation
 - [cluster-benchmark](cluster-benchmark.md): one command for a measurement on VMs.
 - [depot-files-on-vms](depot-files-on-vms.md): 500 GB of depot files, 10 and 40 TB, and what they changed.
 - [projection](projection.md): the cost model for 40 and 400 TB. Its separate plan above 8.6 TB is **replaced** by one planner.
+- [cost-of-fixes](cost-of-fixes.md): the fixes since release 1.2, timed against it.
 - [measurements-1.1](measurements-1.1.md): the full tables up to release 1.1.
 
 ## Bugs

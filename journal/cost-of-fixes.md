@@ -1,0 +1,20 @@
+# What the fixes since 1.2 cost
+
+Release 1.2 (2b3457f) and d103e16 ran alternately, three times each, on one idle virtual machine: 32 AMD EPYC cores, ext4, and MinIO on loopback. Times are wall seconds, in the order of the runs. Each command exited with status 0; only the nightly commands verified their outputs. Nothing was tuned.
+
+| Workload | 1.2 | d103e16 | Ratio of medians | Likely cause |
+|---|---|---|---|---|
+| `sort` of 4 GB that are on disk, 16 workers | 3.84, 2.71, 2.31 | 2.74, 2.27, 2.26 | Within the noise | |
+| The same, just after the input was copied | 2.45, 2.40, 2.38 | 5.03, 3.92, 4.01 | 1.67 | A read waits for the writeback of its interval (bug 50) |
+| `sort` of 100,000 files of 300 bytes in 5,000 directories | 4.08, 3.97, 4.02 | 4.59, 4.60, 4.72 | 1.14 | Mount checks (7, 49), encoded names (56), one call for each read (50) |
+| Fourth nightly command; 10,000 files of 10 KB a night, 4 workers | 4.47, 4.40, 4.57 | 6.32, 5.63, 5.61 | 1.26 | Every night of the window is checked and verified (2, 3, 16, 31, 157) |
+| Its repeat | 3.80, 3.78, 3.85 | 5.22, 4.83, 5.30 | 1.37 | The same |
+| Its repeat after `chmod -R` of all input | 6.08, 5.91, 6.38 | 8.09, 7.82, 8.59 | 1.33 | Files with a new version are read whole (32) |
+| Merge of those four nights | 2.54, 2.70, 2.98 | 4.89, 4.90, 5.23 | 1.81 | The commit lists every night's input (18, 171) |
+| `read --key` of their glob | 0.19, 0.22, 0.19 | 0.22, 0.21, 0.24 | 1.16 | The search for late and unfinished outputs (17, 45) |
+| Fourth nightly command on MinIO; 200 objects of 100 KB a night | 1.00, 1.16, 1.01 | 2.45, 2.36, 2.95 | 2.43 | More probes and dry runs |
+| One such job on MinIO | 0.25, 0.27, 0.19 | 0.22, 0.20, 0.34 | Within the noise | |
+
+The fixes were timed together, so the causes come from reading, not from measurements of single fixes. Each bug's file counts its own operations.
+
+Not timed: large files after a `chmod` or a rename, which the coordinator now reads whole; sources of 1.0; versioned buckets; slow disks; stores with real latency; and the coordinator's memory with many files.
