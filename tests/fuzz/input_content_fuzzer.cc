@@ -29,7 +29,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       pattern.ok()) {
     proto::InputOptions options;
     options.add_exclude_patterns(*pattern);
-    RS_CHECK(input::is_excluded(options, "/input/" + *pattern));
+    // A URL has no empty component and no final slash, and an absolute pattern starts at the root.
+    std::string url = pattern->starts_with('/') ? *pattern : "/input/" + *pattern;
+    if (url.ends_with('/')) url.pop_back();
+    RS_CHECK(input::is_excluded(options, url));
   }
   return 0;
 }
