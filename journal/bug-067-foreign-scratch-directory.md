@@ -1,8 +1,6 @@
 # Bug 67: a worker adopts another user's directory
 
-State: open
-
-Known issue: If `--scratch` or `cluster --directory` is in a place such as `/tmp`, another local user can create its subdirectories first, read the runs, and make the coordinator overwrite files. Use directories whose parents only the service user can write.
+State: fixed
 
 Found by the model tester "storage" (find 8), on 2b3457f.
 
@@ -16,8 +14,14 @@ The other user read every run. A link named `coordinator.address.tmp` redirected
 
 ## Fix
 
-Not attempted yet.
+One rule, `check_path_owners`: no component of a path, or of its target, may be another user's entry in a sticky directory. It applies to a worker's subdirectories, `cluster --directory`, a POSIX `--state` and the directories of `sort`, whose own check it replaces. Root, the owner of the sticky directory and mounted volumes are trusted. Runs have mode 0600, so they stay private in a directory that is not. The address file's temporary name is random.
+
+Rejected: requiring that the service user owns each directory. Mounts that map owners, and container volumes, would be refused. In a directory that others can write and that is not sticky, they can replace any entry, so no check of owners helps there.
+
+## Cost
+
+A few `stat` calls at start-up. `sudo rangesort sort` below the calling user's directory in `/tmp` is now refused.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_processes.py`: `test_worker_stores_no_run_in_the_directory_of_another_user`. It needs root. It covers `worker`, not `cluster` or the link.
+`tests/integration/test_local_users.py`: five refusals, the mode of runs and the prepared link fail on 2b3457f. Two more tests cover an own directory in a shared one, and volumes. The original script passes.

@@ -1,8 +1,6 @@
 # Bug 76: file names reach the logs unescaped
 
-State: open
-
-Known issue: A file name with control characters can put escape sequences and forged lines into the logs, and a forged line into an alert of the status page. Read logs through `cat -v`, and confirm a result with `rangesort status`.
+State: fixed
 
 Found by the model testers "storage" (find 13) and "status" (find 7), on 2b3457f.
 
@@ -16,8 +14,12 @@ The name of a truncated file wrote ESC and a false `job_succeeded` line to the l
 
 ## Fix
 
-Not attempted yet.
+`write_log_line` escapes each line with the function that the clients already used. The page does the same in `convertToNode`, through which all text enters it; only an alert's own line breaks bypass it.
+
+## Cost
+
+One pass over each log line.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_processes.py`: `test_file_name_cannot_forge_a_log_line`. It does not cover the page.
+`test_file_name_cannot_forge_a_log_line` in `test_local_users.py` and `test_line_feed_in_a_file_name_starts_no_line_in_an_alert` in `test_status_page.py`, which runs in Chromium, fail on 2b3457f. The original script passes.

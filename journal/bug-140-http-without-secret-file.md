@@ -1,8 +1,6 @@
 # Bug 140: --http listens beyond loopback without an explicit secret file
 
-State: open
-
-Known issue: `--http 0.0.0.0:PORT` starts without the explicit secret file that the manual requires beyond loopback; its token still applies. Bind `--http` to loopback unless other hosts should reach it.
+State: fixed
 
 Found by the model tester "operations" (find 20), on 2b3457f.
 
@@ -16,8 +14,12 @@ The coordinator listened on all interfaces with the default secret, whereas `--l
 
 ## Fix
 
-Not attempted yet.
+`--http` gets the check of `--listen`. Changing the sentence instead would have weakened a promise, and the check makes an exposed port a deliberate step.
+
+## Cost
+
+A coordinator with `--http` beyond loopback and the default secret is refused; the changelog has the step.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_operations.py`: `test_http_address_beyond_loopback_needs_an_explicit_secret_file`. It runs in a private network namespace, and takes the manual's sentence as the rule.
+`test_http_address_beyond_loopback_needs_an_explicit_secret_file` in `test_local_users.py`, in a private network namespace. The case without a secret file fails on 2b3457f.

@@ -29,7 +29,7 @@ Result<std::unique_ptr<FileWriter>> FileWriter::create_file(const std::string& p
   std::unique_ptr<FileWriter> writer(new FileWriter);
   writer->path_ = path;
   writer->fault_point_ = options.fault_point;
-  RS_ASSIGN_OR_RETURN(writer->file_, open_file(path, O_RDWR | O_CREAT | O_EXCL));
+  RS_ASSIGN_OR_RETURN(writer->file_, open_file(path, O_RDWR | O_CREAT | O_EXCL, options.mode));
   const int descriptor = writer->file_.get();
   // A file system without O_DIRECT refuses the flag. On tmpfs it would still be a copy.
   writer->is_direct_ = options.use_direct_io && !is_on_tmpfs(descriptor) &&

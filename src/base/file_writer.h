@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstddef>
 #include <memory>
 #include <span>
@@ -20,6 +22,8 @@ struct FileWriterOptions {
   uint64_t expected_size_bytes = 0;
   // Passed to inject_fault before each write.
   std::string fault_point;
+  // The file's permissions, before the umask.
+  mode_t mode = 0666;
 };
 
 // Writes a new local file sequentially in aligned chunks, whatever the sizes of the appends.

@@ -3,6 +3,8 @@
 #include <spdlog/logger.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
+#include "base/control_characters.h"
+
 namespace rangesort {
 
 void write_log_line(LogLevel level, std::string_view line) {
@@ -12,7 +14,8 @@ void write_log_line(LogLevel level, std::string_view line) {
     created->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l pid=%P %v", spdlog::pattern_time_type::utc);
     return created;
   }();
-  logger->log(level == LogLevel::kInfo ? spdlog::level::info : spdlog::level::warn, line);
+  logger->log(level == LogLevel::kInfo ? spdlog::level::info : spdlog::level::warn,
+              escape_control_characters(line));
 }
 
 }  // namespace rangesort

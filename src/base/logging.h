@@ -1,4 +1,5 @@
-// Timestamped lines on standard error, written as "event key=value ...". Thread-safe.
+// Timestamped lines on standard error, written as "event key=value ...", with control characters
+// escaped. Thread-safe.
 #pragma once
 
 #include <fmt/format.h>

@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "base/control_characters.h"
 #include "base/refusal_reason.h"
 #include "monitoring/status_json.h"
 
@@ -17,13 +18,6 @@ namespace rangesort::console {
 namespace {
 
 using Utf8 = boost::locale::utf::utf_traits<char>;
-
-bool is_printable(uint32_t code_point) {
-  const bool is_control = code_point < 0x20 || (code_point >= 0x7f && code_point < 0xa0);
-  const bool is_override = (code_point >= 0x202a && code_point <= 0x202e) ||
-                           (code_point >= 0x2066 && code_point <= 0x2069);
-  return boost::locale::utf::is_valid_codepoint(code_point) && !is_control && !is_override;
-}
 
 // Requires: `text` is valid UTF-8.
 size_t count_code_points(std::string_view text) {
@@ -54,20 +48,6 @@ ExitStatus get_exit_status(const Status& status) {
     default:
       return ExitStatus::kFailure;
   }
-}
-
-std::string escape_control_characters(std::string_view text) {
-  std::string escaped;
-  for (const char* position = text.begin(); position != text.end();) {
-    const char* next = position;
-    if (is_printable(Utf8::decode(next, text.end()))) {
-      escaped.append(position, next);
-      position = next;
-    } else {
-      escaped += fmt::format("\\x{:02x}", static_cast<unsigned char>(*position++));
-    }
-  }
-  return escaped;
 }
 
 void print_output_line(std::string_view line) {

@@ -22,10 +22,6 @@ enum class ExitStatus : uint8_t {
 
 ExitStatus get_exit_status(const Status& status);
 
-// Returns `text` with each byte of a control character (C0, DEL, C1), a bidirectional override or
-// an invalid UTF-8 sequence written as \xNN.
-std::string escape_control_characters(std::string_view text);
-
 // Write one escaped line.
 void print_output_line(std::string_view line);
 void print_diagnostic_line(std::string_view line);

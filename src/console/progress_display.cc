@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/control_characters.h"
 #include "base/units.h"
 #include "console/console.h"
 

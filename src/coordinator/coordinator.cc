@@ -10,6 +10,8 @@
 #include <memory>
 
 #include "base/logging.h"
+#include "base/path_owners.h"
+#include "base/random_id.h"
 #include "base/s3_url.h"
 #include "base/signals.h"
 #include "base/text_file.h"
@@ -28,7 +30,8 @@ using namespace std::chrono_literals;
 constexpr auto kShutdownTimeout = 2s;
 
 Status write_address_file(const std::string& path, const std::string& content) {
-  const std::string temporary_path = path + ".tmp";
+  // Nobody can have prepared a link under a random name.
+  const std::string temporary_path = fmt::format("{}.{}.tmp", path, generate_random_id());
   std::ofstream stream(temporary_path);
   stream << content;
   stream.close();
@@ -104,6 +107,7 @@ class Server {
  private:
   Status start_http_server(const net::ClusterSecret& secret) {
     RS_ASSIGN_OR_RETURN(const net::Address address, net::parse_address(options_.http_address));
+    RS_RETURN_IF_ERROR(secret.check_address(address));
     RS_ASSIGN_OR_RETURN(const monitoring::HttpToken token,
                         monitoring::load_http_token(options_.http_token_file, secret));
     const monitoring::SnapshotSource source = [this](const monitoring::SnapshotQuery& query) {
@@ -135,6 +139,7 @@ Status run_coordinator(const CoordinatorOptions& options) {
   // heap. It is above the buffers of a connection, and below a vector of 10,000 files.
   constexpr int kMinMappedAllocationBytes = 256 * 1024;
   ::mallopt(M_MMAP_THRESHOLD, kMinMappedAllocationBytes);
+  if (!is_s3_url(options.state_url)) RS_RETURN_IF_ERROR(check_path_owners(options.state_url));
   select_known_mounts_file(options);
   RS_ASSIGN_OR_RETURN(storage::Storage * state_storage, storage::get_storage(options.state_url));
   Server server(options, state_storage);

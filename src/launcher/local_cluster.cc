@@ -11,6 +11,7 @@
 #include <cmath>
 #include <filesystem>
 
+#include "base/path_owners.h"
 #include "base/resource_limits.h"
 #include "base/text_file.h"
 #include "client/job_options.h"
@@ -70,7 +71,7 @@ Status create_local_directory(const std::string& path) {
   std::filesystem::create_directories(path, error);
   return error ? change_error_code(make_errno_error(error.value(), "mkdir", path),
                                    StatusCode::kInvalidArgument)
-               : Status();
+               : check_path_owners(path);
 }
 
 Result<FileDescriptor> lock_cluster_directory(const std::string& directory) {

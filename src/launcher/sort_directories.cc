@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "base/parallel.h"
+#include "base/path_owners.h"
 #include "base/random_id.h"
 #include "launcher/local_cluster.h"
 #include "storage/url.h"
@@ -29,15 +30,10 @@ std::string get_temporary_directory() {
   return path != nullptr && *path != '\0' ? path : "/var/tmp";
 }
 
-// The names are predictable and the parent may be shared. Network file systems can map the owner,
-// so it is compared only in a sticky directory: elsewhere, whoever could have created the entry
-// can also replace it.
+// The names are predictable and the parent may be shared.
 bool is_own_directory(const std::string& path) {
-  struct stat parent {};
-  struct stat entry {};
-  return ::stat(storage::get_parent_url(path).c_str(), &parent) == 0 &&
-         ::lstat(path.c_str(), &entry) == 0 && S_ISDIR(entry.st_mode) &&
-         ((parent.st_mode & S_ISVTX) == 0 || entry.st_uid == ::geteuid());
+  std::error_code ignored;
+  return fs::is_directory(fs::symlink_status(path, ignored)) && check_path_owners(path).ok();
 }
 
 // Returns an empty list if `path` is absent.

@@ -49,7 +49,8 @@ class RunWriter {
         .min_span_bytes = kMaxBlockBytes,
         .expected_size_bytes =
             options_.on_growth ? 0 : get_max_run_file_bytes(plan_, options_.record_count),
-        .fault_point = "scratch.write"};
+        .fault_point = "scratch.write",
+        .mode = 0600};
     RS_ASSIGN_OR_RETURN(file_, FileWriter::create_file(options_.path, staging, file_options));
     RS_RETURN_IF_ERROR(write_blocks(source, record_buffer));
     const std::string key_index =

@@ -17,6 +17,7 @@
 #include "base/fault_injection.h"
 #include "base/file_io.h"
 #include "base/page_cache.h"
+#include "base/path_owners.h"
 #include "base/random_id.h"
 #include "storage/posix_files.h"
 #include "storage/url.h"
@@ -77,7 +78,7 @@ Result<FileDescriptor> try_lock_directory(const std::string& path) {
 // The host name and the path enter the id, so that a copy of a directory is another worker.
 Result<std::string> load_worker_id(const std::string& directory_path) {
   const std::string path = storage::join_url(directory_path, "worker_id");
-  RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDWR | O_CREAT));
+  RS_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW));
   std::string seed = generate_random_id();
   if (!read_fully(file.get(), std::as_writable_bytes(std::span(seed)), 0, path).ok()) {
     RS_RETURN_IF_ERROR(write_fully(file.get(), std::as_bytes(std::span(seed)), 0, path));
@@ -165,6 +166,7 @@ Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
     if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
       return make_errno_error(errno, "mkdir", path);
     }
+    RS_RETURN_IF_ERROR(check_path_owners(path));
     RS_ASSIGN_OR_RETURN(FileDescriptor lock, try_lock_directory(path));
     if (lock.is_open()) return LockedDirectory{std::move(path), std::move(lock)};
   }
@@ -233,6 +235,7 @@ void ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {
     for (const std::string& name : list_names(root_path)) {
       if (!name.starts_with(kSubdirectoryPrefix)) continue;
       const std::string path = storage::join_url(root_path, name);
+      if (!check_path_owners(path).ok()) continue;
       // The lock is released at once, so that a starting worker does not skip the subdirectory.
       if (!try_lock_directory(path).value_or(FileDescriptor()).is_open()) continue;
       for (const OwnedFile& file : list_owned_files(path)) {

@@ -91,6 +91,19 @@ def test_html_in_file_names_stays_text(cluster, storage, page):
     assert page.take_console_errors() == []
 
 
+def test_line_feed_in_a_file_name_starts_no_line_in_an_alert(cluster, storage, page):
+    api = HttpApi(cluster)
+    job = create_job(storage, make_records(1000))
+    cluster.start(1)
+    cluster.run_job(job)
+    storage.write_file("input/a\nNext step: b\u202e.dat", make_records(1, seed=2).tobytes())
+    cluster.run_job(job)
+    page.open(api)
+    page.wait_for_text("#job-alerts .warning", "Next step: b")
+    lines = page.get_text("#job-alerts .warning").splitlines()
+    assert len(lines) == 2 and "input/a\\x0aNext step: b\\xe2\\x80\\xae.dat" in lines[1]
+
+
 def test_page_selects_jobs_and_reports_coordinator_outage(cluster, storage, page):
     api = HttpApi(cluster)
     job = create_job(storage, make_records(1000), "--deadline", "1ms")

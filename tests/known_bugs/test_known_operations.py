@@ -11,7 +11,6 @@ from support.checker import is_published
 from support.gated_job import RANGE_COUNT, run_to_full_output
 from support.http_api import HttpApi
 from support.known_bug import expect_bug, mark_known_bug
-from support.namespace import Namespace
 from support.nightly import Nights
 from support.process import wait_until
 from support.records import create_job, make_records
@@ -88,22 +87,6 @@ def test_cluster_is_not_ready_if_only_the_workers_of_other_hosts_have_joined(clu
     assert len(cluster.list_workers()) == 1
     with expect_bug():
         assert "cluster ready" not in host.read_log()
-
-
-@mark_known_bug(140)
-def test_http_address_beyond_loopback_needs_an_explicit_secret_file(cluster):
-    namespace = cluster.enter_context(Namespace("net"))
-    namespace.run_command("ip", "link", "set", "lo", "up")
-    del cluster.environment["RANGESORT_SECRET_FILE"]
-    address_path = cluster.directory / "addresses"
-    coordinator = cluster.start_process(
-        "coordinator", "--state", cluster.state_url, "--listen", "127.0.0.1:0",
-        "--http", "0.0.0.0:0", "--address-file", address_path, prefix=namespace.prefix)
-    wait_until(lambda: address_path.exists() or not coordinator.is_running(),
-               "the coordinator listens or exits")
-    with expect_bug():
-        assert not address_path.exists(), address_path.read_text()
-    assert coordinator.wait_for_exit() == 2
 
 
 @mark_known_bug(164)

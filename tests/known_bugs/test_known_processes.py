@@ -1,33 +1,17 @@
 """Open bugs: processes that abort, exceed their memory, or expose private data."""
 
-import os
 import signal
 
 import numpy as np
 import pytest
 
-from support.compressors import compress_gzip, compress_zstd
+from support.compressors import compress_zstd
 from support.known_bug import expect_bug, mark_known_bug
 from support.outputs import get_output_url, publish_records
 from support.records import Job, create_job, make_random_records, make_records
 
 MIB = 2**20
 RSS_OVERHEAD_BYTES = 32 * MIB
-OTHER_USER_ID = 61002
-
-
-@mark_known_bug(67)
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create another user's directory")
-def test_worker_stores_no_run_in_the_directory_of_another_user(cluster):
-    foreign_directory = cluster.directory / "shared/rangesort-worker-0"
-    foreign_directory.mkdir(parents=True)
-    foreign_directory.chmod(0o777)
-    os.chown(foreign_directory, OTHER_USER_ID, OTHER_USER_ID)
-    cluster.start(1, scratch_directory=foreign_directory.parent)
-    if cluster.workers[0].is_running():
-        cluster.run_job(create_job(cluster.storage, make_records(1000), "--prepare"))
-    with expect_bug():
-        assert list(foreign_directory.glob("*.run")) == []
 
 
 @mark_known_bug(72)
@@ -74,20 +58,6 @@ def test_memory_limit_holds_while_streams_with_a_large_window_are_sampled(cluste
     cluster.wait_for_status(job_id, lambda status: status["phase"] not in ("plan", "sample"))
     with expect_bug():
         assert worker.get_peak_rss_bytes() <= 256 * MIB + RSS_OVERHEAD_BYTES
-
-
-@mark_known_bug(76)
-def test_file_name_cannot_forge_a_log_line(cluster):
-    forged_line = "2027-01-01T00:00:00.000Z info pid=1 job_succeeded job_id=0123456789abcdef"
-    records = make_records(30_000)
-    cluster.storage.write_file(f"input/a\x1b[2J\n{forged_line}\n.gz",
-                               compress_gzip(records.tobytes())[:-2000])
-    cluster.start(1)
-    cluster.run_job(Job(cluster.storage, records), expected_status=1)
-    logs = cluster.read_logs()
-    assert forged_line in logs
-    with expect_bug():
-        assert "\x1b" not in logs and forged_line not in logs.splitlines()
 
 
 @mark_known_bug(80)

@@ -5,10 +5,18 @@ function getElement(id) {
   return document.getElementById(id);
 }
 
+// Returns `content`, a node or text, as a node. A control character or a bidirectional override in
+// a file name could imitate another line, so its bytes appear as \xNN, as in the logs.
+function convertToNode(content) {
+  if (content instanceof Node) return content;
+  return new Text(String(content).replace(/[\p{Cc}\u202a-\u202e\u2066-\u2069]/gu,
+    (character) => encodeURIComponent(character).toLowerCase().replaceAll('%', '\\x')));
+}
+
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;
-  element.append(...children);
+  element.append(...children.map(convertToNode));
   return element;
 }
 
@@ -50,7 +58,7 @@ function updateChildren(parent, contents) {
     unusedNodesByKey.get(getKey(node)).push(node);
   }
   const nodes = contents.map((content) => {
-    const model = content instanceof Node ? content : new Text(content);
+    const model = convertToNode(content);
     const node = unusedNodesByKey.get(getKey(model))?.pop();
     if (node) updateNode(node, model);
     return node ?? model;

@@ -56,8 +56,8 @@ function summarizeProblems(job, nowMs) {
 
 function renderAlerts(job, nowMs) {
   const alerts = [];
-  const addAlert = (key, tone, ...lines) =>
-    alerts.push(setKey(createElement('p', `alert ${tone}`, lines.filter(Boolean).join('\n')), key));
+  const addAlert = (key, tone, ...lines) => alerts.push(setKey(createElement('p', `alert ${tone}`,
+    ...lines.filter(Boolean).flatMap((line, index) => index === 0 ? [line] : [new Text('\n'), line])), key));
   if (job.error) {
     const {path, worker} = job.error;
     addAlert('error', 'bad', formatError(job.error), path && `Path: ${path}`, worker && `Worker: ${worker}`);

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+
+namespace rangesort {
+
+// Returns kInvalidArgument if a component of the absolute `path`, or of its target, is another
+// user's entry in a sticky directory such as /tmp, unless that user is root or owns the sticky
+// directory, or the entry is a mounted volume. Elsewhere, whoever could have created an entry can
+// also replace it. Components that cannot be examined are left to the operation that follows.
+Status check_path_owners(const std::string& path);
+
+}  // namespace rangesort
