@@ -11,6 +11,7 @@ from support.checker import is_published
 from support.gated_job import RANGE_COUNT, run_to_full_output
 from support.http_api import HttpApi
 from support.known_bug import expect_bug, mark_known_bug
+from support.namespace import Namespace
 from support.nightly import Nights
 from support.process import wait_until
 from support.records import create_job, make_records
