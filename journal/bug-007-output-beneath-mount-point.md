@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: The directory beneath an absent mount is used for input, output and state if a coordinator starts without its file of known mounts (a new home directory, as in a new container) or with one that lacks the mount (first used while the home directory was absent, or before the file was deleted under a running coordinator), if it starts with a new host name or `--listen` and that directory is not empty, or if the mount covered another whole file system at the same path; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, do not delete that file, start services with `RequiresMountsFor`, and do not stack mounts. An unmount between the mount check and a write can also leave a staging directory or state file beneath the mount point, after which the job waits; delete it before you mount again.
+Known issue: The directory beneath an absent mount is used if a coordinator starts during the outage without its file of known mounts (a new home directory, as in a new container, or a home that was absent throughout the earlier run), or with a new host name or `--listen` while that directory is not empty; set `RANGESORT_KNOWN_MOUNTS_FILE` to a lasting local path, and start services with `RequiresMountsFor`. If `--state` is itself a mount point, an unmount during a log write can leave a file beneath it.
 
 Found by the model tester "storage" (find 1), on 2b3457f.
 
@@ -35,9 +35,11 @@ The model tester "copies" found three more:
 - A file that was created beneath an absent home directory counted as an operator's edit, and erased every saved mount. A new file now starts with a random ID, and only a file with the same ID erases entries. An inode number would not do, since editors replace the file. An older copy of the same file still counts as an edit.
 - A healthy path is refused after its bind source changed. The mount table shows the same for a container whose host lost the mount, so the refusal stays. The message now names both source directories, and the manual and the upgrade table state the rule.
 
-The model tester "final" (find 5) showed a gap that is open. If the file is deleted while the coordinator runs, a mount that was already saved is not saved again when later jobs use it. A restart during an outage then publishes beneath the mount point, with exit status 0.
+The model tester "final" (find 5) deleted the file under a running coordinator, which never saved its mounts again. A thread now reads the file every 2 s and at each submission for a POSIX output, and saves the used mounts again if it is missing or has another ID. That also covers a home directory that returns and hides the file beneath it. The thread reads without the lock, and a submission waits for at most 1 s, because a home directory may hang.
 
-The check and the operation are separate system calls. One CI run found a staging directory beneath a mount that was detached just after the submission; a fault point between the two calls gives the same result. The second check reports the absence, so the job waits, but the entry stays. Closing that window needs every write to be relative to a descriptor of the mount, which was not attempted. The tests that detach after a submission now wait for the staging directory first. 1.2 creates none for a queued job, so the test of that case now stops there on 1.2.
+A mount that covered another whole file system left a mount point with the same root. The table now counts the distinct devices that are stacked at a mount point, and fewer than were known is an absence. The count survives a reboot, unlike a device number, and a file system that was mounted twice counts once.
+
+One CI run found a staging directory beneath a mount that was detached between the check and the `mkdir`. Each `mkdir` is now relative to a descriptor of its parent that was opened before the check. Files are only created in existing directories, so the window remains only for a `--state` that is the mount point itself. The second check reports that write as unknown.
 
 Rejected:
 
@@ -46,11 +48,21 @@ Rejected:
 - Comparing a mount's source or device, which would tell two stacked file systems apart. Both change at a reboot or a file server's failover.
 - `/etc/fstab`. Cloud images list disks with `nofail` that never exist.
 
-A host on which no coordinator has ever seen the mount cannot tell its mount point from a directory. `RequiresMountsFor` covers that first start.
+### What has no fix
+
+| | History A | History B |
+|---|---|---|
+| Before | A coordinator used the mount `/data` for its state and outputs. Its home directory and the mount are gone. | Nothing ran. `/data` is a new, empty directory. |
+| Observable at the start | No file of known mounts, no mount at `/data`, an empty directory | The same |
+| Right result | Wait | Create the state |
+
+Likewise, a line of another owner whose mount point has files is either this host under a new name, with stray files beneath the mount point (wait), or another host that has the data without a mount (proceed). `RequiresMountsFor` and `RANGESORT_KNOWN_MOUNTS_FILE` supply the missing fact.
+
+If the state survives elsewhere, as on S3, it could hold a second copy of the lines. That was not built: an operator could then forget a mount only by editing both.
 
 ## Cost
 
-One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again after a mount changes, and for each submission and input listing. One synced line and one read of the file for each new mount point. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.
+One `poll` for each check, and one more path resolution for each listed directory and each `ENOENT`. The table is read again after a mount changes, and for each submission and input listing. One synced line and two reads of the file for each new mount point, and one read every 2 s. After a mount is removed permanently, its paths are unavailable until the operator deletes that line or restarts the process, as the message says. No format or protocol changes.
 
 ## Tests
 
@@ -60,4 +72,6 @@ These fail on 7a18c38: `test_coordinator_with_a_new_host_name_knows_its_mounts`,
 
 These fail on ed31027's version of `known_mounts.cc`: `test_standby_that_shares_the_file_of_known_mounts_keeps_a_mount_of_its_start`, `test_mount_stays_known_after_the_file_of_known_mounts_is_replaced` and, for its message, `test_changed_bind_source_is_named_and_accepted_after_its_line_is_deleted`.
 
-The expected failures are `test_used_mount_is_saved_again_after_the_file_of_known_mounts_is_deleted`, `test_coordinator_with_a_new_home_directory_knows_its_mounts`, `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`, `test_unmount_after_the_mount_check_leaves_nothing_beneath_the_mount_point` and `test_output_is_not_published_on_a_file_system_that_its_mount_has_covered`.
+In `tests/faults/test_known_mounts.py`, all tests but the ordinary case `test_file_system_that_was_mounted_twice_can_be_mounted_once` fail on e733443.
+
+The expected failures are `test_coordinator_with_a_new_home_directory_knows_its_mounts` and `test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent`. Both are history A.

@@ -1,22 +1,27 @@
 #include "storage/known_mounts.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <chrono>
+#include <condition_variable>
 #include <filesystem>
 #include <map>
 #include <memory>
 #include <optional>
 #include <tuple>
+#include <utility>
 
 #include "base/file_io.h"
 #include "base/logging.h"
 #include "base/mutex.h"
 #include "base/random_id.h"
+#include "base/runtime.h"
 #include "base/text_file.h"
 #include "storage/mount_table.h"
 #include "storage/url.h"
@@ -26,14 +31,27 @@ namespace {
 
 // Starts the line that distinguishes an edited file from another file at the same path.
 constexpr std::string_view kFileIdPrefix = "# Keep this line. file_id=";
+constexpr std::chrono::seconds kFileCheckInterval{2};
+constexpr std::chrono::seconds kFileCheckTimeout{1};
+
+std::vector<std::string> read_lines(const std::string& file_path) {
+  return split_nonblank_lines(read_text_file(file_path).value_or(""));
+}
+
+// Returns an empty string if there is none.
+std::string find_id_line(const std::vector<std::string>& lines) {
+  const auto id_line = std::ranges::find_if(
+      lines, [](const std::string& line) { return line.starts_with(kFileIdPrefix); });
+  return id_line == lines.end() ? "" : *id_line;
+}
 
 Status append_line(const std::string& file_path, std::string line) {
   std::error_code error;
   std::filesystem::create_directories(get_parent_url(file_path), error);
   if (error) return make_errno_error(error.value(), "mkdir", get_parent_url(file_path));
   RS_ASSIGN_OR_RETURN(FileDescriptor file, open_file(file_path, O_WRONLY | O_CREAT | O_APPEND));
-  if (::lseek(file.get(), 0, SEEK_END) == 0) {
-    line = fmt::format("{}{}{}", kFileIdPrefix, generate_random_id(), line);
+  if (find_id_line(read_lines(file_path)).empty()) {
+    line = fmt::format("\n{}{}{}", kFileIdPrefix, generate_random_id(), line);
   }
   // Linux ignores the offset of a write to a file with O_APPEND.
   RS_RETURN_IF_ERROR(write_fully(file.get(), std::as_bytes(std::span(line)), 0, file_path));
@@ -56,6 +74,9 @@ struct KnownMount {
   // A container's volume is a mount point even while it shows the bare mount point of its host.
   // Empty, as in a line without this field, matches any root.
   std::string root;
+  // An unmount of the top layer leaves a mount point too. A source or a device would not tell the
+  // layers apart, since both change at a reboot or a file server's failover.
+  uint32_t layer_count;
 };
 
 class KnownMounts {
@@ -68,9 +89,44 @@ class KnownMounts {
     load_file();
   }
 
+  [[noreturn]] void maintain_file(const std::string& file_path) {
+    const std::string real_path = normalize_url(file_path).value_or(file_path);
+    while (true) {
+      const uint64_t request_count = wait_for_check_request();
+      // Without the lock, since the file's mount may hang.
+      const std::string id_line = find_id_line(read_lines(file_path));
+      const MutexLock lock(&mutex_);
+      // Beneath its own absent mount, the file would be lost again.
+      if (update_table().ok() &&
+          !find_absent_mount(real_path, table_->find_mount_point(real_path))) {
+        if (id_line.empty() || id_line != file_id_line_) load_file();
+        for (auto& [path, mount] : mounts_) {
+          if (mount.origin == Origin::kUnsavedUse) save_mount(path, mount).IgnoreError();
+        }
+      }
+      completed_check_count_ = request_count;
+      condition_.notify_all();
+    }
+  }
+
+  void request_file_check() {
+    const MutexLock lock(&mutex_);
+    if (!has_thread_) return;
+    const uint64_t request_count = ++requested_check_count_;
+    condition_.notify_all();
+    const auto is_checked = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+      return completed_check_count_ >= request_count;
+    };
+    wait_until(condition_, mutex_, is_checked, get_steady_time() + kFileCheckTimeout);
+  }
+
   Status check_mount(const std::string& path) {
     const MutexLock lock(&mutex_);
     RS_RETURN_IF_ERROR(update_table());
+    // Not before the first use of storage, so that the thread inherits the final signal mask.
+    if (!file_path_.empty() && !std::exchange(has_thread_, true)) {
+      start_detached_thread([this, file_path = file_path_] { maintain_file(file_path); });
+    }
     const std::string mount_point = table_->find_mount_point(path);
     // An operator may have deleted the line.
     if (find_absent_mount(path, mount_point)) load_file();
@@ -78,12 +134,17 @@ class KnownMounts {
       return make_absence_error(path, *absent);
     }
     const auto known = mounts_.find(mount_point);
-    if (mount_point != "/" &&
-        (known == mounts_.end() || known->second.origin == Origin::kProcessStart ||
-         known->second.origin == Origin::kOtherOwner)) {
-      const std::string& root = table_->mounts.at(mount_point).root;
-      mounts_[mount_point] = {try_save(mount_point, root) ? Origin::kFile : Origin::kUnsavedUse,
-                              root};
+    if (mount_point == "/") return {};
+    const Mount& mount = table_->mounts.at(mount_point);
+    if (known == mounts_.end() || known->second.origin == Origin::kProcessStart ||
+        known->second.origin == Origin::kOtherOwner ||
+        known->second.layer_count < mount.layer_count) {
+      KnownMount& used =
+          mounts_[mount_point] = {Origin::kUnsavedUse, mount.root, mount.layer_count};
+      if (const Status status = save_mount(mount_point, used); !status.ok()) {
+        log_warning("a restart will forget mount_point={}; set {} to a writable path: {}",
+                    mount_point, kKnownMountsVariable, get_message(status));
+      }
     }
     return {};
   }
@@ -107,24 +168,37 @@ class KnownMounts {
   }
 
  private:
+  uint64_t wait_for_check_request() {
+    const MutexLock lock(&mutex_);
+    const auto is_requested = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+      return requested_check_count_ > completed_check_count_;
+    };
+    wait_until(condition_, mutex_, is_requested, get_steady_time() + kFileCheckInterval);
+    return requested_check_count_;
+  }
+
   Status make_absence_error(const std::string& path, const std::string& mount_point) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const KnownMount& known = mounts_.at(mount_point);
     std::string remedy =
         known.is_in_file() ? "delete its line from " + file_path_ : "restart this process";
-    if (known.origin == Origin::kOtherOwner && start_roots_.contains(mount_point)) {
+    if (known.origin == Origin::kOtherOwner && start_mounts_.contains(mount_point)) {
       remedy += " and restart this process";
     }
     const auto mount = table_->mounts.find(mount_point);
+    std::string change;
+    if (mount != table_->mounts.end()) {
+      change = mount->second.layer_count < known.layer_count
+                   ? fmt::format(" with layer_count={} stacked file systems, but with {}",
+                                 known.layer_count, mount->second.layer_count)
+                   : fmt::format(" from source_directory={}, but from {}", known.root,
+                                 mount->second.root);
+    }
     return make_path_error(
         StatusCode::kUnavailable, path,
         "path={}: mount_point={} is no longer mounted{}; mount it again, or if the change is "
         "permanent and the path shows the correct files, {}",
-        path, mount_point,
-        mount == table_->mounts.end()
-            ? ""
-            : fmt::format(" from source_directory={}, but from {}", known.root, mount->second.root),
-        remedy);
+        path, mount_point, change, remedy);
   }
 
   std::vector<std::string> list_absent_below(const std::string& directory_path) const
@@ -143,16 +217,16 @@ class KnownMounts {
     // A standby uses the mounts of a job only after its takeover.
     if (table_ == nullptr) {
       for (const auto& [path, mount] : table->mounts) {
-        mounts_.emplace(path, KnownMount{Origin::kProcessStart, mount.root});
-        start_roots_.emplace(path, mount.root);
+        mounts_.emplace(path, KnownMount{Origin::kProcessStart, mount.root, mount.layer_count});
       }
+      start_mounts_ = mounts_;
     }
     table_ = table;
     return {};
   }
 
   // Returns a known mount point that encloses `path` more closely than `mount_point`, or that one
-  // if it showed another directory when it was used.
+  // if it had more layers, or showed another directory when it was used.
   std::optional<std::string> find_absent_mount(std::string_view path,
                                                const std::string& mount_point) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
@@ -160,9 +234,11 @@ class KnownMounts {
       if (mounts_.contains(path)) return std::string(path);
     }
     const auto known = mounts_.find(mount_point);
-    if (mount_point != "/" && known != mounts_.end() &&
-        known->second.origin != Origin::kProcessStart && !known->second.root.empty() &&
-        known->second.root != table_->mounts.at(mount_point).root) {
+    if (mount_point == "/" || known == mounts_.end()) return std::nullopt;
+    const Mount& mount = table_->mounts.at(mount_point);
+    if (mount.layer_count < known->second.layer_count ||
+        (known->second.origin != Origin::kProcessStart && !known->second.root.empty() &&
+         known->second.root != mount.root)) {
       return mount_point;
     }
     return std::nullopt;
@@ -171,14 +247,13 @@ class KnownMounts {
   // Returns the lines of the file. The file's own mount may be absent, so a file that is unreadable
   // or has another ID is not an operator's edit: the entries of the former file become unsaved.
   std::vector<std::string> read_file_lines() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    std::vector<std::string> lines = split_nonblank_lines(read_text_file(file_path_).value_or(""));
-    const auto id_line = std::ranges::find_if(
-        lines, [](const std::string& line) { return line.starts_with(kFileIdPrefix); });
-    if (id_line == lines.end() || *id_line != file_id_line_) {
+    std::vector<std::string> lines = read_lines(file_path_);
+    const std::string id_line = find_id_line(lines);
+    if (id_line.empty() || id_line != file_id_line_) {
       for (auto& [path, mount] : mounts_) {
         if (mount.is_in_file()) mount.origin = Origin::kUnsavedUse;
       }
-      file_id_line_ = id_line == lines.end() ? "" : *id_line;
+      file_id_line_ = id_line;
     }
     return lines;
   }
@@ -187,27 +262,29 @@ class KnownMounts {
     if (file_path_.empty()) return;
     const std::vector<std::string> lines = read_file_lines();
     // A mount that this process had at its start does not depend on another owner's line.
-    for (const auto& [path, root] : start_roots_) {
+    for (const auto& [path, start_mount] : start_mounts_) {
       const auto known = mounts_.find(path);
       if (known != mounts_.end() && known->second.origin == Origin::kOtherOwner) {
-        known->second = {Origin::kProcessStart, root};
+        known->second = start_mount;
       }
     }
     std::erase_if(mounts_, [](const auto& entry) { return entry.second.is_in_file(); });
     for (const std::string& line : lines) {
       std::vector<std::string> fields = absl::StrSplit(line, '\t');
-      fields.resize(3);
+      fields.resize(4);
+      uint32_t layer_count = 0;
+      if (!absl::SimpleAtoi(fields[3], &layer_count)) layer_count = 1;
       std::string path;
       if (absl::CUnescape(fields[0], &path) && path.starts_with('/')) {
-        add_saved_mount(path, /*root=*/fields[1], /*owner=*/fields[2]);
+        add_saved_mount(path, /*root=*/fields[1], /*owner=*/fields[2], layer_count);
       }
     }
   }
 
-  void add_saved_mount(const std::string& path, const std::string& root, const std::string& owner)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+  void add_saved_mount(const std::string& path, const std::string& root, const std::string& owner,
+                       uint32_t layer_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (owner.empty() || owner_.empty() || owner == owner_) {
-      mounts_[path] = {Origin::kFile, root};
+      mounts_[path] = {Origin::kFile, root, layer_count};
       return;
     }
     const auto known = mounts_.find(path);
@@ -217,24 +294,23 @@ class KnownMounts {
       return;
     // A present mount is not read, since its server may hang.
     const auto mount = table_->mounts.find(path);
-    if ((mount != table_->mounts.end() && mount->second.root == root) || is_empty_or_absent(path)) {
-      mounts_[path] = {Origin::kOtherOwner, root};
+    if ((mount != table_->mounts.end() && mount->second.root == root &&
+         mount->second.layer_count >= layer_count) ||
+        is_empty_or_absent(path)) {
+      mounts_[path] = {Origin::kOtherOwner, root, layer_count};
     }
   }
 
-  bool try_save(const std::string& mount_point, const std::string& root)
+  Status save_mount(const std::string& mount_point, KnownMount& mount)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    if (file_path_.empty()) return false;
+    if (file_path_.empty()) return {};
     // An editor may have left the last line without its end.
-    const Status status = append_line(
-        file_path_,
-        fmt::format("\n{}\t{}\t{}\n", absl::Utf8SafeCEscape(mount_point), root, owner_));
-    if (!status.ok()) {
-      log_warning("a restart will forget mount_point={}; set {} to a writable path: {}",
-                  mount_point, kKnownMountsVariable, get_message(status));
-    }
-    if (status.ok()) read_file_lines();  // The append may have created a file with a new ID.
-    return status.ok();
+    RS_RETURN_IF_ERROR(append_line(
+        file_path_, fmt::format("\n{}\t{}\t{}\t{}\n", absl::Utf8SafeCEscape(mount_point),
+                                mount.root, owner_, mount.layer_count)));
+    read_file_lines();  // The append may have created a file with a new ID.
+    mount.origin = Origin::kFile;
+    return {};
   }
 
   Mutex mutex_;
@@ -243,8 +319,12 @@ class KnownMounts {
   std::string owner_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const MountTable> table_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, KnownMount, std::less<>> mounts_
-      ABSL_GUARDED_BY(mutex_);                                              // By mount point.
-  std::map<std::string, std::string> start_roots_ ABSL_GUARDED_BY(mutex_);  // By mount point.
+      ABSL_GUARDED_BY(mutex_);  // By mount point.
+  std::map<std::string, KnownMount, std::less<>> start_mounts_ ABSL_GUARDED_BY(mutex_);
+  std::condition_variable_any condition_;
+  bool has_thread_ ABSL_GUARDED_BY(mutex_) = false;
+  uint64_t requested_check_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t completed_check_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 KnownMounts& get_known_mounts() {
@@ -257,6 +337,8 @@ KnownMounts& get_known_mounts() {
 void persist_known_mounts(std::string file_path, std::string owner) {
   get_known_mounts().set_file_path(std::move(file_path), std::move(owner));
 }
+
+void sync_known_mounts() { get_known_mounts().request_file_check(); }
 
 Status check_mount(const std::string& path) { return get_known_mounts().check_mount(path); }
 

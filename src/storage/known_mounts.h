@@ -17,8 +17,12 @@ inline constexpr char kKnownMountsVariable[] = "RANGESORT_KNOWN_MOUNTS_FILE";
 // that they outlive this process. Deleting its lines forgets a mount. A line of another `owner` is
 // from a process with other mounts, or from this one under a former host name, so it applies only
 // while its mount point is an empty directory or does not exist. An empty owner is every process.
-// A missing file, or another file at that path, forgets nothing.
+// A missing file, or another file at that path, forgets nothing: a background thread
+// saves the mounts there again. Call it at most once.
 void persist_known_mounts(std::string file_path, std::string owner);
+
+// Makes that thread check the file now. Waits for at most 1 s, since the file's mount may hang.
+void sync_known_mounts();
 
 // Returns kUnavailable if `path` is on a known mount that is absent. Otherwise remembers its mount.
 Status check_mount(const std::string& path);

@@ -8,6 +8,7 @@
 #include <array>
 #include <cerrno>
 #include <cstdio>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -17,6 +18,10 @@ namespace rangesort::storage {
 namespace {
 
 constexpr char kTablePath[] = "/proc/self/mountinfo";
+constexpr size_t kParentIdIndex = 1;
+constexpr size_t kDeviceIndex = 2;
+constexpr size_t kRootIndex = 3;
+constexpr size_t kMountPointIndex = 4;
 
 // The kernel reports each change once for each open file.
 bool has_changed(FILE* file) {
@@ -24,10 +29,22 @@ bool has_changed(FILE* file) {
   return ::poll(&request, 1, 0) != 0;
 }
 
+// Counts the devices of the mount with `fields` and of its ancestors at the same mount point.
+uint32_t count_layers(const std::map<std::string, std::vector<std::string>>& fields_by_id,
+                      const std::vector<std::string>& fields) {
+  std::set<std::string> devices = {fields[kDeviceIndex]};
+  std::set<std::string> visited_ids;  // The root of a namespace is its own parent.
+  for (auto parent = fields_by_id.find(fields[kParentIdIndex]);
+       parent != fields_by_id.end() && visited_ids.insert(parent->first).second &&
+       parent->second[kMountPointIndex] == fields[kMountPointIndex];
+       parent = fields_by_id.find(parent->second[kParentIdIndex])) {
+    devices.insert(parent->second[kDeviceIndex]);
+  }
+  return devices.size();
+}
+
 // See proc_pid_mountinfo(5). Paths have octal escapes.
 MountTable parse_table(FILE* file) {
-  constexpr size_t kRootIndex = 3;
-  constexpr size_t kMountPointIndex = 4;
   std::string text;
   std::rewind(file);
   std::array<char, 4096> buffer{};
@@ -35,6 +52,8 @@ MountTable parse_table(FILE* file) {
     text.append(buffer.data(), size);
   }
   MountTable table;
+  std::map<std::string, std::vector<std::string>> fields_by_id;
+  std::map<std::string, std::string> ids;  // By mount point.
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
     const size_t type_index = std::ranges::find(fields, "-") - fields.begin() + 1;
@@ -42,7 +61,12 @@ MountTable parse_table(FILE* file) {
     if (type_index > kMountPointIndex && type_index < fields.size() &&
         fields[type_index] != "autofs" && absl::CUnescape(fields[kMountPointIndex], &mount_point)) {
       table.mounts[mount_point] = {fields[type_index], fields[kRootIndex]};
+      fields_by_id[fields[0]] = fields;
+      ids[mount_point] = fields[0];
     }
+  }
+  for (const auto& [mount_point, id] : ids) {
+    table.mounts[mount_point].layer_count = count_layers(fields_by_id, fields_by_id[id]);
   }
   return table;
 }

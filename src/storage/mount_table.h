@@ -1,6 +1,7 @@
 // The mounts that this process sees.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
@@ -16,6 +17,7 @@ struct Mount {
 
   std::string type;
   std::string root;  // The directory of the file system that is mounted: "/" unless it is bound.
+  uint32_t layer_count = 1;  // The number of file systems that are stacked at the mount point.
 };
 
 struct MountTable {

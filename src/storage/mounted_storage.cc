@@ -99,6 +99,7 @@ class MountedStorage final : public OutputStorage {
   }
   Status check_output_unused(const std::string& output_url) override {
     expire_mount_table();
+    sync_known_mounts();
     return run_on_mount("check", output_url,
                         [&] { return posix_.check_output_unused(output_url); });
   }

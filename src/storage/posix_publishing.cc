@@ -12,6 +12,7 @@
 #include "base/late_output.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "storage/known_mounts.h"
 #include "storage/object_storage.h"
 #include "storage/posix_access.h"
 #include "storage/posix_files.h"
@@ -114,13 +115,19 @@ Status probe_hard_link(const std::string& directory_path) {
   return status;
 }
 
-Status create_directories(const std::string& path) {
+// Creates `path`, which is `target_path` or an ancestor of it.
+Status create_directories(const std::string& path, const std::string& target_path) {
   const std::string parent_path = get_parent_url(path);
   if (parent_path == path) return {};
-  RS_RETURN_IF_ERROR(create_directories(parent_path));
+  RS_RETURN_IF_ERROR(create_directories(parent_path, target_path));
+  // A descriptor that was opened before the check stays on the mount after an unmount.
+  RS_ASSIGN_OR_RETURN(const FileDescriptor parent, open_file(parent_path, O_PATH));
+  RS_RETURN_IF_ERROR(check_mount(target_path));
   // Staged data must not be more readable than an OUTPUT that its owner restricted.
   const mode_t mode = is_staging_directory(path) ? S_IRWXU : ACCESSPERMS;
-  if (::mkdir(path.c_str(), mode) == 0) return sync_directory(parent_path);
+  if (::mkdirat(parent.get(), get_base_name(path).c_str(), mode) == 0) {
+    return sync_directory(parent_path);
+  }
   const int error_number = errno;
   std::error_code error;
   if (!std::filesystem::is_directory(path, error)) {
@@ -203,7 +210,7 @@ bool is_staging_directory(const std::string& path) {
 }
 
 Status PosixStorage::prepare_directory(const std::string& directory_url) {
-  RS_RETURN_IF_ERROR(create_directories(directory_url));
+  RS_RETURN_IF_ERROR(create_directories(directory_url, directory_url));
   return is_staging_directory(directory_url) ? probe_hard_link(directory_url) : Status();
 }
 

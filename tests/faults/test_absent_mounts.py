@@ -51,7 +51,7 @@ def wait_for_outage(cluster, job_id):
 
 
 def wait_for_staging_directory(storage, job_id):
-    """An unmount between the mount check and this mkdir is a known issue of bug 7."""
+    """Until then, the job has not started to write on its mount."""
     wait_until(lambda: any(storage.root.rglob(f".*.rangesort-{job_id}")),
                "the job creates its staging directory")
 

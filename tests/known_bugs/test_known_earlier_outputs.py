@@ -9,7 +9,6 @@ from support.inputs import InputTree, convert_input_list_to_release_1_0
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
 from support.reader_warnings import list_warnings
-from support.records import create_job, make_records
 
 pytestmark = pytest.mark.usefixtures("storage_environment")
 
@@ -134,22 +133,3 @@ def test_merge_finds_a_late_file_of_a_first_night_whose_output_is_beside_its_inp
     assert f"{days[1]}/scans/late.dat" in late_files
     with expect_bug():
         assert f"{days[0]}/scans/late.dat" in late_files
-
-
-@mark_known_bug(7)
-def test_used_mount_is_saved_again_after_the_file_of_known_mounts_is_deleted(cluster, storage):
-    host = cluster.enter_context(Namespace("mount"))
-    cluster.prefix = host.prefix
-    mount_point = storage.root / "mount"
-    host.mount_tmpfs(mount_point, 10_000_000)
-    job = create_job(storage, make_records(1000), output="mount/first")
-    cluster.start(1)
-    cluster.run_job(job)
-    [known_mounts_path] = (cluster.directory / ".local").rglob("mounts-*")
-    known_mounts_path.unlink()
-    cluster.run_job(job.replace(output="mount/second"))
-    host.run_command("umount", "--lazy", mount_point)
-    cluster.coordinators[0].restart()
-    submit_during_outage(cluster, job.replace(output="mount/third"))
-    with expect_bug():
-        assert list(mount_point.iterdir()) == []

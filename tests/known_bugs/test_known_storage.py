@@ -130,39 +130,3 @@ def test_restart_knows_a_mount_that_was_first_used_while_the_home_was_absent(clu
                or "no longer mounted" in coordinator.read_log(), "the coordinator leads or waits")
     with expect_bug():
         assert list(mount_point.iterdir()) == []
-
-
-@mark_known_bug(7)
-def test_unmount_after_the_mount_check_leaves_nothing_beneath_the_mount_point(cluster, storage):
-    host = cluster.enter_context(Namespace("mount"))
-    mount_point = storage.root / "mount"
-    host.mount_tmpfs(mount_point, 10_000_000)
-    gate = cluster.create_gate()
-    # The first directory is that of the state.
-    coordinator = cluster.start_coordinator(
-        prefix=host.prefix, faults=gate.make_rule("storage.prepare_directory", 2))
-    job_id = cluster.submit_job(create_job(storage, make_records(1000), output="mount/night"))
-    coordinator.wait_for_fault("storage.prepare_directory")
-    host.run_command("umount", "--lazy", mount_point)
-    gate.open()
-    cluster.wait_for_status(
-        job_id, lambda status: "no longer mounted" in (status["blocked_reason"] or ""))
-    with expect_bug():
-        assert list(mount_point.iterdir()) == []
-
-
-@mark_known_bug(7)
-def test_output_is_not_published_on_a_file_system_that_its_mount_has_covered(cluster, storage):
-    host = cluster.enter_context(Namespace("mount"))
-    mount_point = storage.root / "mount"
-    host.mount_tmpfs(mount_point, 10_000_000)
-    host.run_command("mount", "-t", "tmpfs", "upper", mount_point)
-    cluster.prefix = host.prefix
-    cluster.start_coordinator()
-    job_id = cluster.submit_job(create_job(storage, make_records(1000), output="mount/night"))
-    host.run_command("umount", "--lazy", mount_point)
-    cluster.start(1)
-    status = cluster.wait_for_status(job_id, lambda status: status["state"] == "succeeded"
-                                     or "no longer mounted" in (status["blocked_reason"] or ""))
-    with expect_bug():
-        assert status["state"] != "succeeded"

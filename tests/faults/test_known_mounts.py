@@ -1,0 +1,86 @@
+"""What a coordinator remembers of its mounts, and unmounts that leave a mount point behind."""
+
+import pytest
+
+from support.namespace import Namespace
+from support.process import wait_until
+from support.records import create_job, make_records
+
+
+def run_job_on_mount(cluster):
+    """Returns the namespace, the mount point and the job."""
+    host = cluster.enter_context(Namespace("mount"))
+    cluster.prefix = host.prefix
+    mount_point = cluster.storage.root / "mount"
+    host.mount_tmpfs(mount_point, 10_000_000)
+    job = create_job(cluster.storage, make_records(1000), output="mount/first")
+    cluster.start(1)
+    cluster.run_job(job)
+    return host, mount_point, job
+
+
+@pytest.mark.parametrize("change", ["deleted", "covered"])
+def test_used_mount_is_saved_again_after_the_file_of_known_mounts_is_lost(cluster, change):
+    host, mount_point, job = run_job_on_mount(cluster)
+    [file_path] = (cluster.directory / ".local").rglob("mounts-*")
+    if change == "deleted":
+        file_path.unlink()
+    else:
+        home_path = cluster.directory / "home"
+        home_path.mkdir()
+        host.run_command("mount", "--bind", home_path, file_path.parent)
+        file_path = home_path / file_path.name
+    wait_until(lambda: file_path.exists() and f"{mount_point}\t" in file_path.read_text(),
+               "the mount is saved again", timeout_seconds=30)
+    host.run_command("umount", "--lazy", mount_point)
+    cluster.coordinators[0].restart()
+    client = cluster.start_process("submit", *cluster.get_coordinator_option(),
+                                   *job.replace(output="mount/second").get_options())
+    client.wait_for_log("is no longer mounted")
+    assert list(mount_point.iterdir()) == []
+
+
+def test_file_system_that_was_mounted_twice_can_be_mounted_once(cluster):
+    host, mount_point, job = run_job_on_mount(cluster)
+    host.run_command("mount", "--bind", mount_point, mount_point)
+    cluster.run_job(job.replace(output="mount/second"))
+    host.run_command("umount", "--lazy", mount_point)
+    cluster.run_job(job.replace(output="mount/third"))
+
+
+def test_unmount_after_the_mount_check_leaves_nothing_beneath_the_mount_point(cluster, storage):
+    host = cluster.enter_context(Namespace("mount"))
+    mount_point = storage.root / "mount"
+    host.mount_tmpfs(mount_point, 10_000_000)
+    gate = cluster.create_gate()
+    # The first directory is that of the state.
+    coordinator = cluster.start_coordinator(
+        prefix=host.prefix, faults=gate.make_rule("storage.prepare_directory", 2))
+    job_id = cluster.submit_job(create_job(storage, make_records(1000), output="mount/night"))
+    coordinator.wait_for_fault("storage.prepare_directory")
+    host.run_command("umount", "--lazy", mount_point)
+    gate.open()
+    cluster.wait_for_status(
+        job_id, lambda status: "no longer mounted" in (status["blocked_reason"] or ""))
+    assert list(mount_point.iterdir()) == []
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["same_process", "restarted"])
+def test_output_is_not_published_on_a_file_system_that_its_mount_has_covered(
+        cluster, storage, restarts):
+    host = cluster.enter_context(Namespace("mount"))
+    mount_point = storage.root / "mount"
+    host.mount_tmpfs(mount_point, 10_000_000)
+    host.run_command("mount", "-t", "tmpfs", "upper", mount_point)
+    cluster.prefix = host.prefix
+    cluster.start_coordinator()
+    job_id = cluster.submit_job(create_job(storage, make_records(1000), output="mount/night"))
+    host.run_command("umount", "--lazy", mount_point)
+    if restarts:
+        cluster.coordinators[0].restart()
+    cluster.start(1)
+    status = cluster.wait_for_status(job_id, lambda status: status["state"] == "succeeded"
+                                     or "no longer mounted" in (status["blocked_reason"] or ""))
+    assert status["state"] != "succeeded" and "layer_count=2" in status["blocked_reason"]
+    host.run_command("mount", "-t", "tmpfs", "upper", mount_point)
+    cluster.wait_for_job(job_id)
