@@ -359,9 +359,9 @@ get_selection() {
   printf '%s\n' "${reply%%,\"input_bytes\":*}"
 }
 
-# Usage: get_late_selection DAY_OFFSET OPTION... As get_selection, for that night's next late job.
+# Usage: get_late_selection OPTION... As get_selection, for this night's next late job.
 get_late_selection() {
-  get_selection submit_job "$1" "${end_indexes[$1]}" "${@:2}" --dry-run
+  get_selection submit_job 0 "${end_indexes[0]}" "$@" --dry-run
 }
 
 # The commit has compared an output's count and checksum with those of the input as it was read. An
@@ -446,37 +446,40 @@ get_last_output_url() {
   get_output_url "$1" $((${end_indexes[$1]} - 1))
 }
 
-# Usage: excludes_more_files URL OPTION... Whether this command excludes a late file of its night
-# that the patterns of that output accept.
-excludes_more_files() {
-  [[ -n $config_patterns || ${#name_options[@]} -gt 0 ]] || return 1
-  [[ $(get_late_selection 0 "${@:2}" --inherit-options "$1") != \
-    "$(get_late_selection 0 "${@:2}" --inherit-options "$1" --replace-exclusions)" ]]
-}
-
-# Usage: sort_own_late_files OPTION... As sort_late_files, for this command's night. A repeat needs
-# the first output's exclusions, so they must not replace those of a late output that ended one.
-sort_own_late_files() {
-  if ((end_indexes[0] > 1)) && excludes_more_files "$(get_last_output_url 0)" "$@" &&
-    ! excludes_more_files "$output_url" "$@"; then
-    report_problem "$EXIT_INCOMPLETE" "this command excludes a late file whose exclusion \
-output=$(get_last_output_url 0) has ended: to sort the late files, see nightly.md#end-an-exclusion"
-  else
-    sort_late_files 0 "$@"
-  fi
-}
-
-# Usage: record_name_options URL OPTION... Other nights' commands use the patterns of this night's
-# last output. If they would find a late file that this command excludes, adds an empty output.
-record_name_options() {
-  excludes_more_files "$(get_last_output_url 0)" "${@:2}" || return 0
-  if submit_job 0 "${end_indexes[0]}" "${@:2}" --allow-empty; then
-    check_job "$1"
+# Usage: record_exclusions OPTION... Other nights' commands inherit the patterns of this night's last
+# output. A new pattern gets an empty output, because the late job may fail or find no file.
+record_exclusions() {
+  local url hidden_messages=all exit_status=0
+  url=$(get_output_url 0 "${end_indexes[0]}")
+  submit_job 0 "${end_indexes[0]}" "$@" --inherit-options "$(get_last_output_url 0)" \
+    --record-exclusions || exit_status=$?
+  if ((exit_status == 0)); then
+    check_job "$url"
+    echo "output=$url is empty, and records the new exclusions" >&2
     find_outputs 0
-  else
-    report_problem $(($? == EXIT_USAGE ? EXIT_INCOMPLETE : $?)) \
-      "output=$1 does not record the exclusions: see the error above"
+  elif ! has_reason all_sorted; then
+    report_problem $((exit_status == EXIT_USAGE ? EXIT_INCOMPLETE : exit_status)) \
+      "output=$url does not record the exclusions: $reply"
   fi
+}
+
+# Usage: check_ended_exclusions OPTION... A repeat needs the first output's patterns, even those that
+# a late output has ended. Reports a file that this command leaves out but the next night will sort.
+check_ended_exclusions() {
+  local options=("$@" --inherit-options "$(get_last_output_url 0)")
+  ((end_indexes[0] == 1)) || [[ $(get_late_selection "${options[@]}") == \
+    "$(get_late_selection "${options[@]}" --replace-exclusions)" ]] ||
+    report_problem "$EXIT_INCOMPLETE" "this command excludes a late file whose exclusion has ended: \
+to sort it, see nightly.md#end-an-exclusion; to leave it out, exclude it by another pattern"
+}
+
+# Usage: sort_own_late_files OPTION... As sort_late_files, for this command's night.
+sort_own_late_files() {
+  if [[ ${name_options[*]} == *--exclude=* || -n $(get_config_word exclude) ]]; then
+    record_exclusions "$@"
+    check_ended_exclusions "$@"
+  fi
+  sort_late_files 0 "$@"
 }
 
 # Compares `expected_count` with the total of the night's outputs.
@@ -513,12 +516,10 @@ sort_late_files() {
     elif has_no_records; then
       echo "$input is empty or no longer exists" >&2
     elif has_reason all_sorted; then
-      # A dry run cannot find the copies that only a job's maps have found.
-      (($1 != 0 || exit_status != EXIT_USAGE)) || record_name_options "$url" "${@:2}"
+      return
     elif ((exit_status == EXIT_USAGE)) || has_member error '{"code":"input_' ||
       has_member error '{"code":"record_count_mismatch"'; then
       report_changed_input "$input differs from its outputs: see the error above"
-      (($1 != 0)) || record_name_options "$url" "${@:2}"
     else
       report_problem "$EXIT_FAILURE" "the late files of $input are not sorted: see the error above"
     fi
@@ -528,25 +529,14 @@ sort_late_files() {
     "output=$url lacks its late_files, which keep arriving: repeat this command"
 }
 
-# Usage: sort_inherited_files DAY_OFFSET OPTION... As sort_late_files, for another night. Its late
-# output must record only its own exclusions, because later commands inherit them.
+# Usage: sort_inherited_files DAY_OFFSET OPTION... As sort_late_files, for another night.
 sort_inherited_files() {
-  local selection
   if has_day_directory && is_foreign_input "$@"; then
     report_problem "$EXIT_INCOMPLETE" "${2#--} has no file of output=${first_urls[$1]}, so may be \
 the input of another series: run the nightly command for that night"
-    return
+  else
+    sort_late_files "$@"
   fi
-  if [[ -n $config_patterns ]]; then
-    selection=$(get_late_selection "$@")
-    if [[ $selection != "$(get_late_selection "$@" --replace-exclusions)" ]]; then
-      [[ $selection =~ \"reason\":\"(all_sorted|no_records|no_files)\" ]] ||
-        report_problem "$EXIT_INCOMPLETE" "config=$config_path excludes a late file of ${2#--} \
-which that night did not exclude: run the nightly command for that night"
-      return
-    fi
-  fi
-  sort_late_files "$@" --replace-exclusions
 }
 
 # Usage: check_unsorted_night DAY_OFFSET OPTION... Reports the files of a night without an output.
@@ -662,7 +652,6 @@ select_inputs() {
 # Usage: check_night DAY_OFFSET. A following night without an output is not due yet.
 check_night() {
   local option path options=("${input_options[@]}") new_index=${end_indexes[$1]}
-  local config_path=$config_path config_patterns
   (($1 <= 0 || ${start_indexes[$1]} < ${end_indexes[$1]})) || return 0
   (($1 == 0)) || select_inputs "$1"
   for option in "${late_options[@]}"; do
@@ -670,9 +659,7 @@ check_night() {
     # A night without its own configuration file uses tonight's.
     [[ $option == --config=* && ! -e ${path/#\~/$HOME} ]] || option=$(shift_date "$1" "$option")
     options+=("$option")
-    [[ $option != --config=* ]] || config_path=${option#*=}
   done
-  config_patterns=$(get_config_word exclude)
   if (($1 != 0 && ${start_indexes[$1]} == 0)); then
     # Tonight's options may be meant for tonight alone, and that night may have had its own.
     options+=(--inherit-options "$(get_last_output_url "$1")")

@@ -120,12 +120,16 @@ Result<console::ExitStatus> request_workers(const client::ClientOptions& options
 
 Result<console::ExitStatus> run_submit(const CommandOptions& options) {
   RS_ASSIGN_OR_RETURN(proto::JobRequest request, client::make_job_request(options.job));
-  if (!options.inherited_output_url.empty()) {
+  if (options.inherited_output_url.empty()) {
+    if (options.replaces_exclusions || options.records_exclusions) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "--replace-exclusions and --record-exclusions require --inherit-options");
+    }
+  } else {
     if (options.replaces_exclusions) request.mutable_input_options()->clear_exclude_patterns();
-    RS_RETURN_IF_ERROR(client::inherit_options(options.inherited_output_url, request));
-  } else if (options.replaces_exclusions) {
-    return make_error(StatusCode::kInvalidArgument,
-                      "--replace-exclusions requires --inherit-options");
+    RS_RETURN_IF_ERROR(options.records_exclusions
+                           ? client::record_exclusions(options.inherited_output_url, request)
+                           : client::inherit_options(options.inherited_output_url, request));
   }
   client::SignalStopSource stop;
   RS_ASSIGN_OR_RETURN(client::CoordinatorClient client,

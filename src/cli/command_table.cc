@@ -263,6 +263,8 @@ void declare_submit(OptionSet& set, CommandOptions& options) {
               options.inherited_output_url);
   set.add_flag("--replace-exclusions", "With --inherit-options, ignore the given --exclude",
                options.replaces_exclusions);
+  set.add_flag("--record-exclusions", "With --inherit-options, only record the given --exclude",
+               options.records_exclusions);
   set.add_flag("--detach", "Print the job id and exit once the job is accepted", options.detach);
   declare_timeout(set, options);
   declare_client(set, options);

@@ -36,6 +36,7 @@ struct CommandOptions {
   std::string connection_config_file;  // A job's file, of which only the connection keys apply.
   std::string inherited_output_url;
   bool replaces_exclusions = false;
+  bool records_exclusions = false;
   std::string cluster_directory;
   uint32_t first_worker_port = 0;  // 0: any ports.
   std::string job_id;

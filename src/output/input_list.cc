@@ -164,6 +164,9 @@ std::string serialize_files(const auto& files, const proto::InputOptions& option
   writer.add_member("max_bad_files", options.max_bad_file_count());
   add_strings("include", options.include_patterns(), writer);
   add_strings("exclude", options.exclude_patterns(), writer);
+  if (!options.transient_exclude_patterns().empty()) {
+    add_strings("transient_exclude", options.transient_exclude_patterns(), writer);
+  }
   add_strings("exclude_sorted", options.excluded_output_urls(), writer);
   writer.add_array("files", files.size(), [&](size_t index) {
     const proto::InputFile& file = *(files.begin() + static_cast<std::ptrdiff_t>(index));
@@ -264,7 +267,7 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
       origin.add_exclude_patterns(pattern.get_bytes());
     }
   };
-  const std::array<StreamedArray, 9> arrays = {
+  const std::array<StreamedArray, 10> arrays = {
       {{"files", kMaxElementCount, add_file},
        {"inherited_sources", kMaxElementCount, add_source},
        {"origins", kMaxElementCount, add_origin},
@@ -273,6 +276,7 @@ Result<InputList> parse_input_list(std::string_view content, const FileConsumer&
        stream_strings("unknown_sources", *provenance.mutable_unknown_source_urls()),
        stream_strings("include", *list.options.mutable_include_patterns()),
        stream_strings("exclude", *list.options.mutable_exclude_patterns()),
+       stream_strings("transient_exclude", *list.options.mutable_transient_exclude_patterns()),
        stream_strings("exclude_sorted", *list.options.mutable_excluded_output_urls())}};
   Status error;
   RS_ASSIGN_OR_RETURN(const InputJson document, parse_document(content, arrays, error));

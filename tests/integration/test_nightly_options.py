@@ -59,7 +59,7 @@ def test_patterns_on_the_command_line_apply_to_their_night_alone(nights):
     nights.check_outputs()
 
 
-def test_new_config_exclusion_defers_other_late_files_to_their_own_night(nights):
+def test_new_patterns_and_header_prefix_of_the_config_apply_to_every_night(nights):
     nights.sort_day(DAYS[0])
     nights.deliver_file(DAYS[0], "b.dat", b"HDR".ljust(64))
     write_config(nights, 'exclude = ["replay.dat"]\nheader_bytes = 64\nheader_prefix = "HDR"\n')
@@ -68,9 +68,76 @@ def test_new_config_exclusion_defers_other_late_files_to_their_own_night(nights)
     nights.sort_day(DAYS[1])
     nights.check_outputs()
     nights.deliver_file(DAYS[0], "c.dat")
-    assert "that night did not exclude" in nights.sort_day(DAYS[1], expected_status=4).stderr
-    for day in DAYS[:2]:
-        nights.sort_day(day)
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_config_exclusion_that_matches_a_sorted_file_blocks_no_late_file(nights):
+    nights.deliver_file(DAYS[0], "test-1.dat")
+    nights.sort_day(DAYS[0])
+    write_unexpected_file(nights, f"{DAYS[0]}/test-2.dat")
+    nights.deliver_file(DAYS[0], "b.dat")
+    write_config(nights, 'exclude = ["test-*"]\n')
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_malformed_file_that_the_config_excludes_is_not_listed_as_omitted(nights):
+    nights.sort_day(DAYS[0])
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.storage.write_file(f"scans/{DAYS[0]}/b.dat.log", b"log")
+    write_config(nights, 'exclude = ["*.log"]\nmax_bad_files = 1\n')
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+    assert not read_manifest(nights.make_job(f"{DAYS[0]}-late-1")).get("omitted_files")
+
+
+@pytest.mark.all_storages
+def test_exclusion_of_a_failed_repeat_lasts(nights):
+    nights.sort_day(DAYS[0])
+    for name in ("replay.dat", "b.dat.part"):
+        write_unexpected_file(nights, f"{DAYS[0]}/{name}")
+    nights.sort_day(DAYS[0], "--exclude", "replay.dat", expected_status=4)
+    nights.storage.delete_file(f"scans/{DAYS[0]}/b.dat.part")
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.sort_day(DAYS[1], RANGESORT_NIGHTLY_VERIFY="full")
+    nights.check_outputs()
+
+
+def test_exclusion_of_a_repeat_lasts_if_its_file_arrives_afterwards(nights):
+    nights.sort_day(DAYS[0])
+    nights.sort_day(DAYS[0], "--exclude", "replay.dat", RANGESORT_NIGHTLY_VERIFY="full")
+    write_unexpected_file(nights, f"{DAYS[0]}/replay.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+@pytest.mark.parametrize("has_late_file", [False, True], ids=["no_late_file", "late_file"])
+def test_new_first_output_overrides_the_patterns_of_a_remaining_late_output(nights, has_late_file):
+    for name in ("b.dat", "c.dat"):
+        nights.deliver_file(DAYS[0], name)
+        nights.sort_day(DAYS[0])
+    nights.delete_output(DAYS[0])
+    write_unexpected_file(nights, f"{DAYS[0]}/replay.dat")
+    nights.sort_day(DAYS[0], "--exclude", "replay.dat")
+    if has_late_file:
+        nights.deliver_file(DAYS[0], "d.dat")
+        nights.sort_day(DAYS[0], "--exclude", "replay.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_repeat_that_sorts_a_late_file_does_not_restore_an_ended_exclusion(cluster, nights):
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.sort_day(DAYS[0], "--exclude", "b*")
+    job = nights.make_job(DAYS[0], "--exclude-sorted", *nights.list_output_urls())
+    run_nightly(cluster, job.replace(output=f"sorted/{DAYS[0]}-late-1"))
+    nights.deliver_file(DAYS[0], "c.dat")
+    nights.sort_day(DAYS[0], "--exclude", "b*")
+    write_unexpected_file(nights, f"{DAYS[0]}/b3.dat")
+    nights.sort_day(DAYS[0], "--exclude", "b*", "b3.dat")
+    nights.deliver_file(DAYS[0], "b2.dat")
+    nights.sort_day(DAYS[1])
     nights.check_outputs()
 
 

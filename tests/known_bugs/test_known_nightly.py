@@ -28,19 +28,3 @@ def test_command_that_the_client_refuses_raises_an_alert(cluster):
     assert "--stabel" in nights.sort_day("2027-03-01", "--stabel", expected_status=2).stderr
     with expect_bug():
         assert api.get_metrics()["rangesort_refused_outputs"] == 1
-
-
-@mark_known_bug(122)
-def test_exclusion_of_a_failed_repeat_lasts(cluster, storage):
-    cluster.start(1)
-    nights, day = Nights(cluster), "2027-03-01"
-    nights.deliver_file(day, "a.dat")
-    nights.sort_day(day)
-    for name in ("replay.dat", "b.dat.part"):
-        storage.write_file(f"scans/{day}/{name}", bytes(100))
-    assert nights.sort_day(day, "--exclude", "replay.dat", expected_status=None).returncode != 0
-    storage.delete_file(f"scans/{day}/b.dat.part")
-    nights.deliver_file("2027-03-02", "a.dat")
-    nights.sort_day("2027-03-02")
-    with expect_bug():
-        nights.check_outputs()
