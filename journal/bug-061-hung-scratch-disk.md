@@ -1,8 +1,6 @@
 # Bug 61: one hung scratch disk stops the job
 
-State: open
-
-Known issue: If a worker's scratch disk hangs while the other workers are nearly full, or one of their runs is damaged, the job waits without a `blocked_reason`. Stop the worker with the hung disk.
+State: fixed
 
 Found by the model tester "datapath" (find 5), on 2b3457f.
 
@@ -16,8 +14,20 @@ Aborted attempts that block in the disk keep their slots (`SlotAllocator::comput
 
 ## Fix
 
-Not attempted yet.
+An attempt is hung if it is stalled, or has not ended 30 s after its abort (`AttemptTable::is_hung`). A worker whose hung attempts leave no slot is blocked:
+
+- No task waits for it, however well it is rated.
+- It counts as having tried, as does a worker on which the task itself hangs. A job that fails on all other workers therefore fails, instead of repeating the task without limit.
+- Plans, the sum of scratch and the waits for a larger worker leave it out. They all use `is_usable_worker`.
+
+`workers` shows hung attempts as a `problem`. After 30 s without progress, `blocked_reason` names the first required task and its worker, or says why none can take it. It stays empty if a worker could take the task now, so that the simulator notices a wait without a cause.
+
+Rejected: marking the worker slow while an attempt hangs. That also affects backups and the other workers of its host, and a slow worker still outranks one that has failed the task. Also rejected: closing its session. It would reconnect with the same attempts.
+
+## Cost
+
+A task can wait 30 s for a worker whose disk has just hung. If a task fails on all other workers, a disk that stalls for over 30 s now fails the job like a dead one; the job can be resumed.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_hung_scratch_disk_does_not_keep_a_map_from_the_healthy_worker`. It covers the damaged run, not the nearly full workers.
+`HungWorkerTest` in `src/scheduler/capacity_test.cc`. Before the fix, the map was never assigned, the failing jobs kept running, and `blocked_reason` was empty. Both forms of the original script pass.

@@ -1,8 +1,6 @@
 # Bug 63: draining the only worker that can decode a file blocks the queue
 
-State: open
-
-Known issue: Draining the only worker with enough memory for a file's zstd window blocks the job, the drain and the queue. Start another worker of that size, or stop the draining one so that the job fails.
+State: fixed
 
 Found by the model tester "history" (find H9), on 2b3457f.
 
@@ -16,8 +14,16 @@ The job stayed in `map` with no task and no `blocked_reason`, and the worker sta
 
 ## Fix
 
-Not attempted yet.
+`check_arena_sizes` counts only usable workers (`is_usable_worker`), and only tasks without a running attempt. The job shows the required `--memory` in `blocked_reason`, and fails with `plan_impossible` after 30 s unless such a worker joins. The drain and the queue then continue.
+
+The test showed a second wait: a run of the draining worker moved at most once, even if that attempt only found its worker too small. It now goes on to a larger worker.
+
+Rejected: giving the map to the draining worker. With many such files its drain would last the whole job.
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_drain_of_the_only_worker_that_can_decode_a_file_does_not_block_the_job`. It does not check the drain or the queued job.
+`ShortageTest.DrainingWorkerDoesNotCountAsLargeEnoughToDecode` and `test_job_names_the_memory_that_only_a_draining_worker_has`. Before the fix, the job had no `blocked_reason` and did not fail, and the drain did not end. The original script passes.

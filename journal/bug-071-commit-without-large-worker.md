@@ -1,8 +1,6 @@
 # Bug 71: a commit waits for a large worker to compare a file
 
-State: open
-
-Known issue: If a file is sent again after the seal and the large workers then leave, the job waits in `commit` without limit. Start a worker with the memory that `blocked_reason` names.
+State: fixed
 
 Found by the model tester "history" (find H10), on 2b3457f.
 
@@ -16,8 +14,14 @@ All ranges were accepted, and a smaller worker was idle. The job still waited af
 
 ## Fix
 
-Not attempted yet.
+A comparison sorts nothing, so it takes an equal share of any worker's arena. It still grows for a large zstd window, and the job fails with `plan_impossible` if no worker can decode that.
+
+Rejected: planning the job again, which would discard every range to read one file.
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_commit_compares_a_resent_file_without_the_large_worker`. It waits 15 s, so it would not notice a fix that only adds the timeout of 15 minutes.
+`test_commit_compares_a_resent_file_without_the_large_worker` compares 150 MB on a worker of 16 MiB. On 2b3457f the job stayed in `commit`. The original script passes.

@@ -1,8 +1,6 @@
 # Bug 78: each lost worker postpones the failure of a job that cannot fit
 
-State: open
-
-Known issue: While workers keep leaving, a job that lacks scratch or memory waits instead of failing after 30 s. Its `blocked_reason` names the shortage: add workers, or `cancel` it.
+State: fixed
 
 First recorded in [audit-of-promises.md](audit-of-promises.md), and listed as open by the model tester "known", on 2b3457f.
 
@@ -16,8 +14,14 @@ With one worker killed every 20 s, a job of twice the scratch size was still `ru
 
 ## Fix
 
-Not attempted yet. The rule was only documented.
+Each shortage has its own timer, which starts with it (`ShortageTimer`). Departures have no effect. A join restarts the timer, since more workers may follow, but only once for each worker: one that kept restarting also postponed the failure without limit.
+
+The same mistake was in `TaskSet`: any recent departure postponed a task's final failure. It now waits only for a departed worker that has the memory for the task, and has not failed it.
+
+## Cost
+
+On a cluster that has not changed for 30 s, a job that cannot fit failed at once. It now waits the 30 s that the runbook gives for adding workers. `sort`, which knows its worker count, still fails at once.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_worker_losses_do_not_postpone_the_failure_of_a_job_that_cannot_fit`. It covers scratch, not memory.
+`ShortageTest.DeparturesDoNotPostponeTheFailure`, for full scratch, memory and failed scratch, and `ShortageTest.RestartingWorkerPostponesTheFailureOnce`. Before the fix, each job was still running. The original script passes.

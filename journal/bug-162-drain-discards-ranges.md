@@ -1,8 +1,6 @@
 # Bug 162: draining the large workers discards the accepted ranges at once
 
-State: open
-
-Known issue: Draining all workers that have enough memory for a job's plan, while a smaller one remains, discards its ranges at once instead of after 15 minutes. Start the replacements before the drain.
+State: fixed
 
 Found by the model tester "core" (find 17), on 2b3457f.
 
@@ -16,8 +14,12 @@ The replacement joined 3 s after the drain, and over 1,000 accepted ranges were 
 
 ## Fix
 
-Not attempted yet.
+The timeout starts when the usable workers are first all too small, whatever the cause; see [bug 78](bug-078-losses-postpone-shortage.md).
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_scratch.py`: `test_drain_of_the_large_worker_starts_the_timeout_for_a_new_plan`. It checks the same rule for a job without accepted ranges, whose timeout is 30 s. The case with ranges would take 15 minutes.
+`ShortageTest.DrainOfTheLargeWorkerStartsTheTimeoutForANewPlan` has accepted ranges, and checks the 15 minutes from both sides. Before the fix, the plan was discarded at once.

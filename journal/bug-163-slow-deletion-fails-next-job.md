@@ -1,8 +1,6 @@
 # Bug 163: a job fails while the preceding job's runs are being deleted
 
-State: open
-
-Known issue: With tight scratch and a slow disk, a queued job can fail with `scratch_exhausted` while the preceding job's runs are still being deleted. Repeat its command once `rangesort workers` shows the space as free.
+State: fixed
 
 Found by the model tester "core" (find 7), on 2b3457f.
 
@@ -16,8 +14,12 @@ Each of two jobs fitted alone. The second failed seconds before the space was fr
 
 ## Fix
 
-Not attempted yet.
+The 30 s count from the start of the shortage, and start again with each stored run; see [bug 78](bug-078-losses-postpone-shortage.md). A deletion frees space file by file, so the job continues while it frees one run's space in 30 s. A disk that is slower than that counts as stalled elsewhere too.
+
+## Cost
+
+That of bug 78.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_scratch.py`: `test_job_waits_for_the_deletion_of_the_runs_of_the_preceding_job`. It blocks the deleting thread instead of slowing the disk.
+`ShortageTest.EachShortageOnAnUnchangedClusterGetsItsTimeout`. Before the fix, the job failed at once. The former expected failure, which blocked the deleting thread, passed before it was removed for its 31 s of waiting. The original script passes.

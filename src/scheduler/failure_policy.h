@@ -152,8 +152,8 @@ struct FailurePolicy {
   Duration max_planning_delay = Seconds(3);
   // With an expected worker count, it waits for them until no new one has joined for this long.
   Duration expected_worker_timeout = Seconds(10);
-  // Too little memory or scratch fails a job once the set of workers has been constant for this
-  // long. Service managers restart a worker sooner.
+  // Too little memory or scratch fails a job after this long; see ShortageTimer. Service managers
+  // restart a worker sooner.
   Duration shortage_timeout = Seconds(30);
   // Each change of run locations goes to every worker, so changes are collected for long enough to
   // stay below this rate.

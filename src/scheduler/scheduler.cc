@@ -250,7 +250,7 @@ Result<proto::DryRunReply> Scheduler::plan_dry_run(const Submission& submission)
   reply.set_input_bytes(job.input_bytes());
   reply.set_scratch_needed_bytes(job.input_bytes());
   reply.set_scratch_free_bytes(
-      sum_scratch_bytes(implementation_->context, implementation_->cluster.workers, job));
+      sum_scratch_bytes(implementation_->context, implementation_->cluster, job));
   reply.set_worker_count(capacities.size());
   return reply;
 }

@@ -26,6 +26,7 @@ struct ScenarioWorker {
   proto::Hello hello;
   SessionId session_id = 0;
   bool is_silent = false;
+  bool has_hung_maps = false;  // They neither progress nor end, even if aborted.
   Duration heartbeat_interval = kPolicy.heartbeat_interval;
   double busy_fraction = 0.1;
   double serving_rate = 100e6;  // Bytes per second of busy time.
@@ -221,6 +222,7 @@ class Scenario {
     worker.tasks.erase(attempt_id);
     if (failure) {
       result.mutable_failure()->set_cause(*failure);
+      result.mutable_failure()->set_required_arena_bytes(worker.hello.arena_bytes() + 1);
       result.mutable_failure()->set_message(proto::TaskFailure::Cause_Name(*failure));
     } else if (result.attempt().kind() == proto::MAP_TASK) {
       *result.mutable_split() = job_.mapped_splits().at(result.attempt().index());
@@ -242,6 +244,7 @@ class Scenario {
       const Duration duration = is_map ? worker.map_duration : worker.reduce_duration;
       const auto failure = is_map ? worker.map_failure : worker.reduce_failure;
       has_reduce |= !is_map;
+      if (is_map && worker.has_hung_maps) continue;
       if (duration != kNever && (is_map || worker.unreachable_holders.empty())) {
         task.progress += Seconds(step) / duration;
       }
@@ -273,6 +276,8 @@ class Scenario {
     if (message.has_task()) {
       worker.tasks[message.task().attempt().attempt_id()] = {message.task().attempt()};
     } else if (!worker.is_silent && worker.tasks.contains(message.abort_attempt_id())) {
+      const proto::TaskKind kind = worker.tasks.at(message.abort_attempt_id()).identity.kind();
+      if (kind == proto::MAP_TASK && worker.has_hung_maps) return;
       finish_task(worker, message.abort_attempt_id(), proto::TaskFailure::ABORTED);
     }
   }

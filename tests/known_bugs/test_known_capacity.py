@@ -9,15 +9,12 @@ import numpy as np
 
 from support.checker import check_output
 from support.compressors import compress_gzip, compress_zstd
-from support.gated_job import GatedJob
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
 from support.process import wait_until
 from support.records import Job, create_job, make_random_records
 
 KEY = "0:10"
-# docs/fault-tolerance.md: a shortage fails a job after 30 s.
-SHORTAGE_TIMEOUT_SECONDS = 30
 
 
 def create_random_job(cluster, record_count, *options, seed=1, **fields):
@@ -25,24 +22,10 @@ def create_random_job(cluster, record_count, *options, seed=1, **fields):
                       key=KEY, **fields)
 
 
-def create_large_window_job(cluster, file_count, record_count, *options):
-    """Only a worker of 128 MiB can decode the files, whose zstd window has 32 MiB."""
-    records = make_random_records(file_count * record_count)
-    for index, part in enumerate(np.array_split(records, file_count)):
-        cluster.storage.write_file(f"input/{index}.dat.zst",
-                                   compress_zstd(part.tobytes(), "--long=25"))
-    return Job(cluster.storage, records, key=KEY, options=options)
-
-
 def prepare_job(cluster, job):
     status = cluster.run_client("submit", *job.get_options(), "--prepare")
     assert status["state"] == "prepared"
     return status
-
-
-def wait_for_job(cluster, job_id, timeout_seconds):
-    return cluster.run_client("wait", job_id, "--timeout", f"{timeout_seconds}s",
-                              expected_status=None)
 
 
 def check_success_without_shortage(cluster, job):
@@ -71,60 +54,6 @@ def damage_run(worker):
     path.write_bytes(content)
 
 
-@mark_known_bug(61)
-def test_hung_scratch_disk_does_not_keep_a_map_from_the_healthy_worker(cluster):
-    [faulty] = cluster.start(1, faults=cluster.create_gate().make_rule("scratch.write"))
-    [healthy] = cluster.start(1)
-    cluster.run_job(create_random_job(cluster, 240_000, directory="first", output="first-output"))
-    assert faulty.count_faults("scratch.write", "block")
-    wait_until(lambda: not cluster.get_worker_status(faulty)["problem"], "the slow mark expires")
-    job = create_random_job(cluster, 240_000, seed=2)
-    prepare_job(cluster, job)
-    damage_run(healthy)
-    job_id = cluster.submit_job(job)
-    cluster.wait_for_events(job_id, "run_lost")
-    status = wait_for_job(cluster, job_id, SHORTAGE_TIMEOUT_SECONDS)
-    with expect_bug():
-        assert status["state"] == "succeeded"
-    check_output(job)
-
-
-@mark_known_bug(63)
-def test_drain_of_the_only_worker_that_can_decode_a_file_does_not_block_the_job(cluster):
-    gated = GatedJob(cluster, "map.done", 2, create_large_window_job(cluster, 6, 200_000))
-    cluster.start(2, memory="32MiB")
-    [large_worker] = gated.add_workers(1, memory="128MiB")
-    gated.submit()
-    gated.wait_for_status(lambda status: status["maps"]["completed"]
-                          and large_worker.count_faults("map.done", "block"))
-    drain_worker(cluster, large_worker)
-    gated.gate.open()
-    status = wait_for_job(cluster, gated.job_id, SHORTAGE_TIMEOUT_SECONDS + 10)
-    with expect_bug():
-        assert status["state"] != "running"
-
-
-@mark_known_bug(71)
-def test_commit_compares_a_resent_file_without_the_large_worker(cluster):
-    job = create_random_job(cluster, 1_500_000, "--ranges", 1, file_count=1)
-    small_file = make_random_records(1000, seed=2)
-    cluster.storage.write_file("input/small.dat", small_file.tobytes())
-    gated = GatedJob(cluster, "reduce.done", 1,
-                     job.replace(records=np.vstack([job.records, small_file])))
-    [large_worker] = gated.add_workers(1, memory="128MiB")
-    gated.submit()
-    large_worker.wait_for_fault("reduce.done", "block")
-    cluster.storage.write_file("input/small.dat", small_file.tobytes())
-    drain_worker(cluster, large_worker)
-    gated.gate.open()
-    gated.wait_for_status(lambda status: status["phase"] == "commit")
-    cluster.start_worker(memory="32MiB")
-    status = wait_for_job(cluster, gated.job_id, 15)
-    with expect_bug():
-        assert status["state"] == "succeeded", status["blocked_reason"]
-    check_output(gated.job)
-
-
 @mark_known_bug(75)
 def test_worker_that_cannot_delete_its_runs_is_not_listed_as_drained(cluster):
     namespace = cluster.enter_context(Namespace("mount"))
@@ -139,18 +68,6 @@ def test_worker_that_cannot_delete_its_runs_is_not_listed_as_drained(cluster):
     assert list(namespace.resolve_path(disk).glob("*/*.run"))
     with expect_bug():
         assert cluster.get_worker_status(worker)["state"] == "lost"
-
-
-@mark_known_bug(78)
-def test_worker_losses_do_not_postpone_the_failure_of_a_job_that_cannot_fit(cluster):
-    workers = cluster.start(5, "--scratch-limit", "2MB")
-    job_id = cluster.submit_job(create_random_job(cluster, 200_000))
-    cluster.wait_for_status(job_id, lambda status: "scratch" in (status["blocked_reason"] or ""))
-    for worker in workers[1:]:
-        worker.kill()
-        status = wait_for_job(cluster, job_id, SHORTAGE_TIMEOUT_SECONDS // 3)
-    with expect_bug():
-        assert status["state"] == "failed"
 
 
 @mark_known_bug(82)

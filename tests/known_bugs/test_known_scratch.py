@@ -1,20 +1,15 @@
 """Open bugs: runs that outlive their job, and scratch space that a job cannot use."""
 
 import contextlib
-import datetime
-import time
-
-import pytest
 
 from support.checker import check_output
 from support.compressors import compress_gzip
-from support.gated_job import GatedJob
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
 from support.process import wait_until
 from support.records import Job, make_random_records
-from test_known_capacity import (KEY, SHORTAGE_TIMEOUT_SECONDS, check_success_without_shortage,
-                                 create_random_job, drain_worker, prepare_job)
+from test_known_capacity import (KEY, check_success_without_shortage, create_random_job,
+                                 drain_worker, prepare_job)
 
 DISK_BYTES = 100_000_000
 
@@ -23,11 +18,6 @@ def wait_for_unused_scratch(cluster, worker):
     """A worker unlinks a run before it subtracts the run from scratch_used_bytes."""
     wait_until(lambda: cluster.get_worker_status(worker)["scratch_used_bytes"] == 0,
                "scratch_used_bytes=0")
-
-
-def exceed_shortage_timeout():
-    """The timeout counts from the last join or departure of a worker, and is not configurable."""
-    time.sleep(SHORTAGE_TIMEOUT_SECONDS + 1)
 
 
 def prepare_on_second_subdirectory(cluster, job):
@@ -89,48 +79,6 @@ def test_runs_of_a_failed_urgent_job_do_not_fail_the_job_that_it_suspended(clust
     error = cluster.wait_for_job(urgent_id, expected_status=1)["error"]
     assert error["code"] == "record_count_mismatch"
     check_success_without_shortage(cluster, job)
-
-
-@mark_known_bug(162)
-def test_drain_of_the_large_worker_starts_the_timeout_for_a_new_plan(cluster):
-    """The job has no accepted range, so its timeout is 30 s. With one, it is 15 minutes."""
-    gated = GatedJob(cluster, "reduce.start", 1,
-                     create_random_job(cluster, 600_000, "--ranges", 1, file_count=1))
-    [large_worker] = gated.add_workers(1, memory="256MiB")
-    gated.submit()
-    large_worker.wait_for_fault("reduce.start", "block")
-    cluster.start(1)
-    exceed_shortage_timeout()
-    assert gated.list_events("plan_discarded") == []
-    drain_time = time.time()
-    drain_worker(cluster, large_worker)
-    event = gated.wait_for_events("plan_discarded")[0]
-    delay_seconds = datetime.datetime.fromisoformat(event["time"]).timestamp() - drain_time
-    with expect_bug():
-        assert delay_seconds >= SHORTAGE_TIMEOUT_SECONDS - 1
-
-
-@mark_known_bug(163)
-def test_job_waits_for_the_deletion_of_the_runs_of_the_preceding_job(cluster):
-    """The gate blocks the worker's maintenance thread, which also deletes runs."""
-    gate = cluster.create_gate()
-    [worker] = cluster.start(1, "--scratch-limit", "30MB", faults=gate.make_rule("scratch.probe"))
-    first_job = create_random_job(cluster, 200_000, directory="first", output="first-output")
-    job = create_random_job(cluster, 200_000, seed=2)
-    exceed_shortage_timeout()
-    worker.wait_for_fault("scratch.probe", "block")
-    cluster.run_job(first_job)
-    assert worker.list_run_files()
-    job_id = cluster.submit_job(job)
-    cluster.wait_for_status(job_id, lambda status: status["state"] == "failed"
-                            or "scratch" in (status["blocked_reason"] or ""))
-    if worker.read_log().count("coordinator_connected") > 1:
-        pytest.skip("a reconnection of the worker has restarted the shortage timeout")
-    gate.open()
-    status = cluster.wait_for_job(job_id, expected_status=None)
-    with expect_bug():
-        assert status["state"] == "succeeded", status["error"]
-    check_output(job)
 
 
 @mark_known_bug(165)

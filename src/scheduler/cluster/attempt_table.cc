@@ -24,6 +24,12 @@ const AttemptTable::AttemptList& AttemptTable::get_attempts_on(WorkerIndex worke
   return worker_index < attempts_by_worker_.size() ? attempts_by_worker_[worker_index] : kEmpty;
 }
 
+bool AttemptTable::is_hung(const Attempt& attempt) const {
+  return (attempt.is_aborted() || attempt.is_stalled) &&
+         context_.get_now() - std::max(attempt.abort_time, attempt.progress.time) >
+             kPolicy.progress_timeout;
+}
+
 std::string AttemptTable::create_attempt_id() {
   return fmt::format("{}-{}", context_.get_options().epoch_id, ++attempt_count_);
 }
@@ -69,6 +75,7 @@ void AttemptTable::remove_from_group(const Attempt& attempt) {
 void AttemptTable::abort_attempt(Attempt& attempt) {
   remove_from_group(attempt);
   attempt.group_id = 0;
+  if (!attempt.is_stalled) attempt.abort_time = context_.get_now();
   proto::CoordinatorMessage message;
   message.set_abort_attempt_id(attempt.identity.attempt_id());
   context_.send_message(workers_.get_worker(attempt.worker_index).session_id, std::move(message));

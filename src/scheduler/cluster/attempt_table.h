@@ -25,6 +25,7 @@ struct Attempt {
   GroupId group_id = 0;
   TaskMemory memory;  // Zero stands for an equal share; see proto::Task.
   Instant start_time;
+  Instant abort_time;       // Not set for a stalled attempt, whose timeout has already passed.
   ProgressSample progress;  // The last increase.
   // One to two progress windows old, and less than one.
   ProgressSample older_progress;
@@ -58,6 +59,9 @@ class AttemptTable {
   const Group& get_group(GroupId group_id) const { return groups_.at(group_id); }
   const AttemptList& get_attempts_on(WorkerIndex worker_index) const;
   bool has_attempt(const std::string& attempt_id) const { return attempts_.contains(attempt_id); }
+  // Whether the attempt is aborted or stalled, and has neither ended nor progressed within
+  // progress_timeout. It may keep its slot indefinitely, as in a system call on a hung disk.
+  bool is_hung(const Attempt& attempt) const;
 
   std::string create_attempt_id();
   // Sends `task`. Requires: it has an id from create_attempt_id.

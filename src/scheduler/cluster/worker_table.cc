@@ -35,9 +35,11 @@ bool WorkerTable::has_unroutable_address(const Worker& worker) const {
          hosts_.at(worker.hello.host()).connected_count < sessions_.size();
 }
 
-bool WorkerTable::has_recent_departure() const {
+bool WorkerTable::has_recent_departure(const std::function<bool(const Worker&)>& is_ignored) const {
   return std::ranges::any_of(departure_times_, [&](const auto& entry) {
-    return context_.get_now() - entry.second < kPolicy.shortage_timeout;
+    if (context_.get_now() - entry.second >= kPolicy.shortage_timeout) return false;
+    const auto index = indexes_.find(entry.first);
+    return index == indexes_.end() || !is_ignored(workers_[index->second]);
   });
 }
 
@@ -64,7 +66,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   worker.heartbeat.set_scratch_free_bytes(hello.scratch_free_bytes());
   worker.session_id = session_id;
   worker.was_told_to_exit = false;
-  last_join_time_ = context_.get_now();
+  last_join_time_ = worker.join_time = context_.get_now();
   sessions_[session_id] = worker.index;
   departure_times_.erase(worker.get_id());
 
@@ -87,7 +89,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
 void WorkerTable::disconnect_worker(Worker& worker, bool is_reconnecting) {
   sessions_.erase(std::exchange(worker.session_id, 0));
   --hosts_.at(worker.hello.host()).connected_count;
-  last_departure_time_ = departure_times_[worker.get_id()] = context_.get_now();
+  departure_times_[worker.get_id()] = context_.get_now();
   if (is_reconnecting) {
     awaited_ids_.insert(worker.get_id());
     await_deadline_ = context_.get_now() + kPolicy.work_loss_timeout;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -21,6 +22,7 @@ struct Worker {
   proto::Heartbeat heartbeat;
   std::set<uint64_t> run_set_ids;  // Those of which it may hold runs.
   SessionId session_id = 0;        // 0 once lost.
+  Instant join_time;               // Of its last session.
   bool draining = false;
   bool was_told_to_exit = false;
 
@@ -46,9 +48,9 @@ class WorkerTable {
 
   Instant get_last_join_time() const { return last_join_time_; }
   Instant get_last_new_worker_time() const { return last_new_worker_time_; }
-  Instant get_last_departure_time() const { return last_departure_time_; }
-  // Whether a worker has left within shortage_timeout, and has not returned.
-  bool has_recent_departure() const;
+  // Whether a worker has left within shortage_timeout, and has not returned. Ignores those of this
+  // epoch for which `is_ignored` is true.
+  bool has_recent_departure(const std::function<bool(const Worker&)>& is_ignored) const;
 
   // Sends Welcome. Requires: the worker has no session.
   Worker& connect_worker(SessionId session_id, const proto::Hello& hello);
@@ -86,7 +88,6 @@ class WorkerTable {
   std::map<std::string, Instant> departure_times_;  // By worker id.
   Instant last_join_time_;
   Instant last_new_worker_time_;
-  Instant last_departure_time_;
   Instant last_ping_time_;
   Instant await_deadline_;
   Instant min_await_time_;

@@ -1,7 +1,5 @@
 #include "scheduler/jobs/execution_context.h"
 
-#include <algorithm>
-
 namespace rangesort::scheduler {
 
 ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const proto::JobRecord& job,
@@ -14,16 +12,10 @@ ExecutionContext::ExecutionContext(Context& context, Cluster& cluster, const pro
       statistics(context, cluster, job, details),
       budget(context, job) {}
 
-Duration ExecutionContext::get_membership_age() const {
-  const WorkerTable& workers = cluster.workers;
-  return context.get_now() -
-         std::max(workers.get_last_join_time(), workers.get_last_departure_time());
-}
-
-void ExecutionContext::report_shortage(proto::JobError cause) {
+void ExecutionContext::report_shortage(proto::JobError cause, ShortageTimer& timer) {
   const size_t expected_count = job.request().expected_worker_count();
   if ((expected_count > 0 && cluster.workers.get_connected_count() >= expected_count) ||
-      get_membership_age() >= kPolicy.shortage_timeout) {
+      timer.update_elapsed_time(cluster.workers, context.get_now()) >= kPolicy.shortage_timeout) {
     error = std::move(cause);
   } else {
     shortage = "waiting for more workers, memory or scratch: " + cause.message();

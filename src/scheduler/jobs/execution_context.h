@@ -7,6 +7,7 @@
 #include "scheduler/cluster/cluster.h"
 #include "scheduler/jobs/job_statistics.h"
 #include "scheduler/jobs/optional_work_budget.h"
+#include "scheduler/jobs/shortage_timer.h"
 #include "sort/record_layout.h"
 
 namespace rangesort::scheduler {
@@ -17,10 +18,8 @@ struct ExecutionContext {
                    proto::JobDetails& details);
 
   // Fails the job if more workers are not to be expected. Otherwise only sets `shortage`, and the
-  // caller reports it again while it lasts.
-  void report_shortage(proto::JobError cause);
-  // Returns how long no worker has joined or left.
-  Duration get_membership_age() const;
+  // caller reports it again while it lasts, and then stops `timer`.
+  void report_shortage(proto::JobError cause, ShortageTimer& timer);
   // Call before logging a change that the input has undergone. Returns true and sets needs_restart,
   // unless the input has changed too often. The job then fails with `cause`.
   bool try_change_input(proto::JobError cause);

@@ -157,7 +157,7 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
 
 void MapStage::update_compression() {
   const proto::JobRecord& job = job_.job;
-  needs_compression_ = sum_scratch_bytes(job_.context, job_.cluster.workers, job) <
+  needs_compression_ = sum_scratch_bytes(job_.context, job_.cluster, job) <
                        kScratchHeadroomFactor * job.input_bytes();
 }
 
@@ -180,15 +180,22 @@ void MapStage::handle_tick() {
 
 void MapStage::check_arena_sizes() {
   for (const auto& [index, failure] : tasks_.get_arena_failures()) {
-    const auto is_large_enough = [&failure = failure](const Worker& worker) {
-      return worker.is_connected() && worker.hello.arena_bytes() >= failure.required_arena_bytes();
+    const auto can_decode = [this, index = index](const Worker& worker) {
+      return is_usable_worker(job_.cluster, worker) && !tasks_.lacks_arena(worker, index);
     };
-    if (tasks_.get_need(index) == Need::kRequired &&
-        std::ranges::none_of(job_.cluster.workers.get_workers(), is_large_enough)) {
+    if (tasks_.needs_required_attempt(index) &&
+        std::ranges::none_of(job_.cluster.workers.get_workers(), can_decode)) {
       return job_.report_shortage(proto::create_job_error(proto::ErrorCode::kPlanImpossible,
-                                                          failure.message(), failure.path()));
+                                                          failure.message(), failure.path()),
+                                  arena_timer_);
     }
   }
+  if (arena_timer_.stop_timer()) job_.shortage.clear();
+}
+
+void MapStage::clear_shortage() {
+  job_.shortage.clear();
+  scratch_timer_.stop_timer();
 }
 
 void MapStage::handle_worker_joined(Worker& worker) {
@@ -238,7 +245,7 @@ void MapStage::handle_result(const Worker& worker, const proto::TaskResult& resu
     heartbeat.set_scratch_free_bytes(heartbeat.scratch_free_bytes() - stored_bytes);
     heartbeat.set_scratch_used_bytes(heartbeat.scratch_used_bytes() + stored_bytes);
   }
-  if (catalog_.add_stored_runs(worker, result.stored_runs()) > 0) job_.shortage.clear();
+  if (catalog_.add_stored_runs(worker, result.stored_runs()) > 0) clear_shortage();
   if (result.has_failure() || catalog_.try_add_result(result.split())) return;
   const uint32_t index = catalog_.find_split(result.split().split_id()).value();
   const proto::Split& split = catalog_.get_entry(index).split;
@@ -282,7 +289,7 @@ void MapStage::handle_run_lost(const Worker& worker, RunName name, const std::st
 
 bool MapStage::has_other_host(uint32_t index) const {
   return std::ranges::any_of(job_.cluster.workers.get_workers(), [&](const Worker& worker) {
-    return worker.is_connected() && !worker.draining &&
+    return is_usable_worker(job_.cluster, worker) &&
            !task_states_[index].unreadable_host_indexes.contains(worker.host_index) &&
            rate_worker(worker, index) != Rating::kUnable;
   });
@@ -318,7 +325,7 @@ bool MapStage::handle_failure(const Attempt& attempt, const proto::TaskFailure& 
     if (cause == Failure::INPUT_UNREADABLE) job_.cluster.health.clear_histories(proto::MAP_TASK);
     handle_input_failure(index, failure);
   } else if (cause == Failure::SCRATCH_FULL) {
-    job_.report_shortage(proto::convert_to_job_error(failure, worker.get_id()));
+    job_.report_shortage(proto::convert_to_job_error(failure, worker.get_id()), scratch_timer_);
   } else {
     return true;
   }
@@ -451,7 +458,7 @@ void MapStage::update_need(uint32_t index) {
   if (inherited_rerun_indexes_.contains(index)) need = std::max(need, Need::kOptional);
   const bool has_input_failure = input_failures_.contains(index);
   tasks_.set_need(index, has_input_failure ? Need::kNone : need);
-  if (tasks_.get_required_count() == 0) job_.shortage.clear();
+  if (tasks_.get_required_count() == 0) clear_shortage();
   if (has_input_failure && has_lost_run && job_.job.phase() == proto::REDUCE &&
       !job_.needs_restart) {
     job_.context.record_event(job_.job, "job_unsealed", input_failures_.at(index).message());

@@ -84,6 +84,7 @@ class MapStage final : public Stage {
   bool has_other_host(uint32_t index) const;
   void handle_input_failure(uint32_t index, const proto::TaskFailure& failure);
   void check_arena_sizes();
+  void clear_shortage();
   bool has_available_copy(RunName name) const;
   bool is_rerun_faster_than_waiting(WorkerIndex holder);
   Need compute_run_need(RunName name, bool is_running);
@@ -100,6 +101,8 @@ class MapStage final : public Stage {
   bool are_runs_required_ = true;
   std::set<uint32_t> delayed_indexes_;
   std::set<uint32_t> inherited_rerun_indexes_;
+  ShortageTimer arena_timer_;
+  ShortageTimer scratch_timer_;
   bool needs_compression_ = false;
   std::map<WorkerIndex, Instant> inventory_deadlines_;
   std::map<RunName, uint32_t> loss_counts_;  // Since a range was last accepted.

@@ -16,7 +16,7 @@ std::vector<partition::WorkerCapacity> get_worker_capacities(const Cluster& clus
       find_oversubscribed_workers(cluster, proto::REDUCE_TASK, is_usable);
   std::vector<partition::WorkerCapacity> capacities;
   for (const Worker& worker : cluster.workers.get_workers()) {
-    if (!worker.is_connected() || worker.draining) continue;
+    if (!is_usable_worker(cluster, worker)) continue;
     capacities.push_back(
         {worker.hello.memory_bytes(), worker.hello.thread_count(), !skips_maps[worker.index],
          !skips_reduces[worker.index],
@@ -29,13 +29,13 @@ bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan) {
   return worker.hello.arena_bytes() >= plan.slot_bytes() + plan.output_buffer_bytes();
 }
 
-uint64_t sum_scratch_bytes(const Context& context, const WorkerTable& workers,
+uint64_t sum_scratch_bytes(const Context& context, const Cluster& cluster,
                            const proto::JobRecord& job) {
   const proto::Plan& plan = job.plan();
   uint64_t sum = 0;
   std::map<std::string_view, uint64_t> free_bytes_by_scratch;
-  for (const Worker& worker : workers.get_workers()) {
-    if (!worker.is_connected() || worker.draining || !has_memory_for_plan(worker, plan)) continue;
+  for (const Worker& worker : cluster.workers.get_workers()) {
+    if (!is_usable_worker(cluster, worker) || !has_memory_for_plan(worker, plan)) continue;
     sum += worker.heartbeat.scratch_used_bytes();
     const std::string& shared_id = worker.hello.shared_scratch_id();
     uint64_t& free_bytes = free_bytes_by_scratch[shared_id.empty() ? worker.get_id() : shared_id];
@@ -66,7 +66,7 @@ bool PlanStage::is_awaiting_workers() {
 void PlanStage::report_impossible_plan(const Status& cause) {
   proto::JobError error = proto::convert_to_job_error(proto::ErrorCode::kPlanImpossible, cause);
   error.set_path(job_.job.request().output_url());
-  job_.report_shortage(std::move(error));
+  job_.report_shortage(std::move(error), planning_timer_);
 }
 
 void PlanStage::advance() {
@@ -83,7 +83,7 @@ void PlanStage::advance() {
       partition::plan_job(job, job_.layout, capacities, job_.context.get_options().force_map_merge);
   if (!change.ok()) return report_impossible_plan(change.status());
   planned_capacity_version_.reset();
-  job_.shortage.clear();
+  if (planning_timer_.stop_timer()) job_.shortage.clear();
   proto::LogRecord record;
   *record.mutable_plan_change() = *std::move(change);
   job_.context.update_job(job, std::move(record));
@@ -98,9 +98,12 @@ std::optional<proto::Plan> PlanStage::try_complete_plan(const partition::RankedR
   if (runs.record_count > 0 && capacities.empty()) return std::nullopt;
   Result<proto::Plan> plan = partition::complete_plan(job_.job, job_.layout, capacities,
                                                       runs.record_count, runs.names.size());
-  if (plan.ok()) return *std::move(plan);
-  report_impossible_plan(plan.status());
-  return std::nullopt;
+  if (!plan.ok()) {
+    report_impossible_plan(plan.status());
+    return std::nullopt;
+  }
+  if (planning_timer_.stop_timer()) job_.shortage.clear();
+  return *std::move(plan);
 }
 
 void PlanStage::check_worker_memory() {
@@ -108,14 +111,19 @@ void PlanStage::check_worker_memory() {
   // A new plan has other ranges, so a job that has written some waits longer.
   const Duration timeout =
       job.accepted_files().empty() ? kPolicy.shortage_timeout : kPolicy.storage_outage_timeout;
-  if (job.phase() == proto::COMMIT || job_.get_membership_age() < timeout) return;
-  bool has_small_worker = false;
-  for (const Worker& worker : job_.cluster.workers.get_workers()) {
-    if (!worker.is_connected() || worker.draining) continue;
-    if (has_memory_for_plan(worker, job.plan())) return;
-    has_small_worker = true;
+  const Cluster& cluster = job_.cluster;
+  bool has_only_small_workers = false;
+  for (const Worker& worker : cluster.workers.get_workers()) {
+    if (!is_usable_worker(cluster, worker)) continue;
+    has_only_small_workers = !has_memory_for_plan(worker, job.plan());
+    if (!has_only_small_workers) break;
   }
-  if (!has_small_worker) return;
+  // The tasks of a commit fit every worker.
+  if (!has_only_small_workers || job.phase() == proto::COMMIT) {
+    memory_timer_.stop_timer();
+    return;
+  }
+  if (memory_timer_.update_elapsed_time(cluster.workers, job_.context.get_now()) < timeout) return;
   job_.context.record_event(
       job, "plan_discarded",
       fmt::format("no worker has memory={} bytes", job.plan().min_worker_memory_bytes()));

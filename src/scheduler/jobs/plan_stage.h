@@ -16,7 +16,7 @@ bool has_memory_for_plan(const Worker& worker, const proto::Plan& plan);
 
 // Returns the scratch space that `job` can use on the workers that have the memory for its plan.
 // Runs of released jobs count as free: a job is planned before the workers have deleted them.
-uint64_t sum_scratch_bytes(const Context& context, const WorkerTable& workers,
+uint64_t sum_scratch_bytes(const Context& context, const Cluster& cluster,
                            const proto::JobRecord& job);
 
 // Waits briefly for the workers of a starting cluster, and logs the plan and the missing splits.
@@ -35,6 +35,8 @@ class PlanStage {
   void report_impossible_plan(const Status& cause);
 
   ExecutionContext& job_;
+  ShortageTimer planning_timer_;  // Runs while no plan is possible.
+  ShortageTimer memory_timer_;    // Runs while no worker has the memory for the plan.
   std::optional<Instant> first_worker_time_;
   std::optional<uint64_t> planned_capacity_version_;
 };

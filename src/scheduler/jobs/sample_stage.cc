@@ -104,19 +104,21 @@ bool SampleStage::check_scratch_space() {
       stored_fraction_count_ == 0 ? 1 : stored_fraction_sum_ / stored_fraction_count_;
   const uint64_t required_bytes =
       job.shuffle_bytes() + static_cast<uint64_t>(sum_unmapped_raw_bytes(job) * stored_fraction);
-  const uint64_t free_bytes = sum_scratch_bytes(job_.context, workers, job);
+  const uint64_t free_bytes = sum_scratch_bytes(job_.context, job_.cluster, job);
   if (free_bytes >= required_bytes) return true;
   const auto worker = std::ranges::find_if(workers.get_workers(), [&](const Worker& worker) {
-    return worker.is_connected() && !worker.draining && has_memory_for_plan(worker, job.plan());
+    return is_usable_worker(job_.cluster, worker) && has_memory_for_plan(worker, job.plan());
   });
   if (worker == workers.get_workers().end()) return false;
   const std::string& path = worker->hello.scratch_path();
-  job_.report_shortage(proto::create_job_error(
-      proto::ErrorCode::kScratchExhausted,
-      fmt::format("No space left for scratch: the job needs scratch_bytes={}, but its workers "
-                  "have scratch_free_bytes={} in path={} and elsewhere",
-                  required_bytes, free_bytes, path),
-      path));
+  job_.report_shortage(
+      proto::create_job_error(
+          proto::ErrorCode::kScratchExhausted,
+          fmt::format("No space left for scratch: the job needs scratch_bytes={}, but its workers "
+                      "have scratch_free_bytes={} in path={} and elsewhere",
+                      required_bytes, free_bytes, path),
+          path),
+      scratch_timer_);
   return false;
 }
 
@@ -125,7 +127,7 @@ void SampleStage::advance() {
   if (!start_time_ && !tasks_.has_queued_tasks()) {
     start_time_ = job_.context.get_now();
     allows_maps_ =
-        sum_scratch_bytes(job_.context, job_.cluster.workers, job_.job) >= job_.job.input_bytes();
+        sum_scratch_bytes(job_.context, job_.cluster, job_.job) >= job_.job.input_bytes();
   }
   if (is_awaiting_tasks() || !(allows_maps_ || check_scratch_space())) return;
   job_.shortage.clear();

@@ -36,6 +36,7 @@ class SampleStage final : public Stage {
   ExecutionContext& job_;
   partition::KeySample sample_;
   TaskSet tasks_;
+  ShortageTimer scratch_timer_;
   bool allows_maps_ = false;
   std::optional<Instant> start_time_;  // When all tasks had first been assigned.
   std::optional<Instant> half_time_;   // When half of them had ended.

@@ -16,10 +16,13 @@ std::string describe_missing_workers(const Cluster& cluster, const proto::Plan& 
   size_t suspect_count = 0;
   size_t draining_count = 0;
   size_t small_count = 0;
+  const Worker* blocked_worker = nullptr;
   for (const Worker& worker : cluster.workers.get_workers()) {
     if (!worker.is_connected()) continue;
     if (worker.draining) {
       ++draining_count;
+    } else if (!is_usable_worker(cluster, worker)) {
+      blocked_worker = &worker;
     } else if (!has_memory_for_plan(worker, plan)) {
       ++small_count;
     } else if (!cluster.is_responsive(worker.index)) {
@@ -36,7 +39,22 @@ std::string describe_missing_workers(const Cluster& cluster, const proto::Plan& 
     return fmt::format("no worker with at least memory={} bytes is available",
                        plan.min_worker_memory_bytes());
   }
+  if (blocked_worker != nullptr) {
+    return fmt::format("no worker has a free slot: the tasks of worker_id={} hang",
+                       blocked_worker->get_id());
+  }
   return draining_count > 0 ? "no worker is available: all are draining" : "no worker is available";
+}
+
+// Returns an empty string unless all tasks have been without progress for progress_timeout.
+std::string describe_stalled_tasks(Instant now, const std::vector<TaskSet*>& task_sets) {
+  for (const TaskSet* tasks : task_sets) {
+    if (now - tasks->get_progress_time() <= kPolicy.progress_timeout) return {};
+  }
+  // The later stages wait for the earlier ones.
+  const auto tasks = std::ranges::find_if(task_sets, &TaskSet::get_required_count);
+  const std::string wait = tasks == task_sets.end() ? "" : (*tasks)->describe_wait();
+  return wait.empty() ? "" : "no task makes progress: " + wait;
 }
 
 std::string format_input_warning(const proto::JobRecord& job) {
@@ -171,9 +189,10 @@ std::string describe_blocked_job(const ExecutionContext& job,
       return "storage is unavailable: " + worker.heartbeat.storage_error();
     }
   }
-  if (std::string reason = describe_missing_workers(cluster, job.job.plan()); !reason.empty()) {
-    return reason;
-  }
+  // The tasks of a commit fit every worker.
+  const proto::Plan& plan =
+      job.job.phase() == proto::COMMIT ? proto::Plan::default_instance() : job.job.plan();
+  if (std::string reason = describe_missing_workers(cluster, plan); !reason.empty()) return reason;
   for (const TaskSet* tasks : task_sets) {
     if (!tasks->get_outage_message().empty()) {
       return "storage is unavailable: " + tasks->get_outage_message();
@@ -182,7 +201,8 @@ std::string describe_blocked_job(const ExecutionContext& job,
   if (cluster.health.get_links().is_failure_widespread()) {
     return "most workers cannot reach each other at their advertised addresses";
   }
-  return job.shortage;
+  if (!job.shortage.empty() || job.needs_restart) return job.shortage;
+  return describe_stalled_tasks(job.context.get_now(), task_sets);
 }
 
 proto::WorkerStatus build_worker_status(const Cluster& cluster, const Worker& worker) {
@@ -201,9 +221,17 @@ proto::WorkerStatus build_worker_status(const Cluster& cluster, const Worker& wo
   }
   status.set_problem(worker.heartbeat.storage_error());
   if (status.problem().empty()) status.set_problem(cluster.health.describe_problem(worker.index));
+  const AttemptTable::AttemptList& attempts = cluster.attempts.get_attempts_on(worker.index);
+  const auto hung_count = std::ranges::count_if(
+      attempts, [&](const Attempt* attempt) { return cluster.attempts.is_hung(*attempt); });
+  if (status.problem().empty() && hung_count > 0) {
+    status.set_problem(
+        fmt::format("task_count={} neither progress nor end; its scratch disk or a mount may hang",
+                    hung_count));
+  }
   status.set_memory_bytes(worker.hello.memory_bytes());
   status.set_thread_count(worker.hello.thread_count());
-  status.set_running_task_count(cluster.attempts.get_attempts_on(worker.index).size());
+  status.set_running_task_count(attempts.size());
   status.set_scratch_free_bytes(worker.heartbeat.scratch_free_bytes());
   status.set_scratch_used_bytes(worker.heartbeat.scratch_used_bytes());
   status.set_peak_rss_bytes(worker.heartbeat.peak_rss_bytes());

@@ -64,7 +64,7 @@ uint64_t VersionComparison::get_size_bytes(uint32_t index) const {
 TaskSet::Policy VersionComparison::create_policy() {
   return {.job_id = job_.job.job_id(),
           .kind = proto::DIGEST_TASK,
-          .memory = {job_.job.plan().slot_bytes()},
+          .memory = {},  // It sorts nothing, so an equal share of any worker suffices.
           .fill_task =
               [this](proto::Task& task) {
                 const Comparison& comparison = comparisons_[task.attempt().index()];

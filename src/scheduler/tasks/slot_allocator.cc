@@ -26,18 +26,36 @@ bool preempts_reducers(proto::TaskKind kind) {
 
 bool SlotAllocator::fits_arena(const Worker& worker) const { return has_free_slot(worker, {}); }
 
+void SlotAllocator::add_usage(const Worker& worker, const Attempt& attempt, Usage& usage) const {
+  const proto::TaskKind kind = attempt.identity.kind();
+  if (kind == proto::QUERY_TASK) return;
+  ++usage.task_count;
+  usage.reduce_count += kind == proto::REDUCE_TASK ? 1 : 0;
+  usage.reserved_bytes += kind == proto::REDUCE_TASK && preempts_reducers(kind_)
+                              ? attempt.memory.output_buffer_bytes
+                              : get_reserved_bytes(worker, attempt.memory);
+}
+
 SlotAllocator::Usage SlotAllocator::compute_usage(const Worker& worker) const {
   Usage usage;
   for (const Attempt* attempt : cluster_.attempts.get_attempts_on(worker.index)) {
-    const proto::TaskKind kind = attempt->identity.kind();
-    if (kind == proto::QUERY_TASK) continue;
-    ++usage.task_count;
-    usage.reduce_count += kind == proto::REDUCE_TASK ? 1 : 0;
-    usage.reserved_bytes += kind == proto::REDUCE_TASK && preempts_reducers(kind_)
-                                ? attempt->memory.output_buffer_bytes
-                                : get_reserved_bytes(worker, attempt->memory);
+    add_usage(worker, *attempt, usage);
   }
   return usage;
+}
+
+bool SlotAllocator::is_blocked(const Worker& worker) const {
+  Usage usage;
+  bool has_hung_attempt = false;
+  for (const Attempt* attempt : cluster_.attempts.get_attempts_on(worker.index)) {
+    const bool is_hung = cluster_.attempts.is_hung(*attempt);
+    has_hung_attempt |= is_hung;
+    // A reduce may be waiting for this task, and then keeps its output buffer.
+    if (is_hung || (attempt->identity.kind() == proto::REDUCE_TASK && preempts_reducers(kind_))) {
+      add_usage(worker, *attempt, usage);
+    }
+  }
+  return has_hung_attempt && !has_free_slot(worker, usage);
 }
 
 bool SlotAllocator::has_free_slot(const Worker& worker, const Usage& usage) const {
@@ -69,6 +87,11 @@ std::vector<const Worker*> SlotAllocator::list_candidates() const {
     candidates.push_back(&cluster_.workers.get_worker(std::get<4>(entry)));
   }
   return candidates;
+}
+
+bool is_usable_worker(const Cluster& cluster, const Worker& worker) {
+  return worker.is_connected() && !worker.draining &&
+         !SlotAllocator(cluster, proto::BATCH_TASK, {}).is_blocked(worker);
 }
 
 std::vector<bool> find_oversubscribed_workers(const Cluster& cluster, proto::TaskKind kind,

@@ -17,6 +17,8 @@ class SlotAllocator {
   // Whether the task fits the worker when it is idle.
   bool fits_arena(const Worker& worker) const;
   bool has_free_slot(const Worker& worker) const;
+  // Whether hung attempts leave no slot for the task, so that waiting for the worker is futile.
+  bool is_blocked(const Worker& worker) const;
   // Returns the responsive workers with a free slot: least loaded first, then for maps those with
   // the least scratch in use, and then one worker of each host before a second.
   std::vector<const Worker*> list_candidates() const;
@@ -28,6 +30,7 @@ class SlotAllocator {
     uint64_t reserved_bytes = 0;
   };
 
+  void add_usage(const Worker& worker, const Attempt& attempt, Usage& usage) const;
   Usage compute_usage(const Worker& worker) const;
   bool has_free_slot(const Worker& worker, const Usage& usage) const;
 
@@ -35,6 +38,10 @@ class SlotAllocator {
   proto::TaskKind kind_;
   TaskMemory memory_;
 };
+
+// Whether plans and waits may count on the worker: it is connected, is not draining, and has a slot
+// without a hung attempt. A suspect worker counts, because it may only be paused.
+bool is_usable_worker(const Cluster& cluster, const Worker& worker);
 
 // Returns, for each worker of a large cluster, whether other usable workers already
 // occupy all CPUs of its host with tasks of `kind`. See journal/holder-count.md.

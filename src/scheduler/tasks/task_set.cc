@@ -22,7 +22,8 @@ TaskSet::TaskSet(Context& context, Cluster& cluster, uint32_t task_count, Policy
       balancer_(cluster),
       stragglers_(context, cluster),
       needs_(task_count),
-      has_used_optional_attempt_(task_count) {
+      has_used_optional_attempt_(task_count),
+      progress_time_(context.get_now()) {
   cluster.health.clear_histories(policy_.kind);
 }
 
@@ -92,10 +93,23 @@ bool TaskSet::lacks_arena(const Worker& worker, uint32_t task_index) const {
          worker.hello.arena_bytes() < failure->second.required_arena_bytes();
 }
 
+bool TaskSet::can_take_tasks(const Worker& worker) const {
+  return worker.is_connected() && !worker.draining && slots_.fits_arena(worker) &&
+         !slots_.is_blocked(worker);
+}
+
+bool TaskSet::can_await_departed_worker(uint32_t task_index) const {
+  const auto failures = failures_.find(task_index);
+  return cluster_.workers.has_recent_departure([&](const Worker& worker) {
+    return !slots_.fits_arena(worker) || lacks_arena(worker, task_index) ||
+           (failures != failures_.end() && failures->second.workers.contains(worker.index));
+  });
+}
+
 bool TaskSet::can_await_larger_worker(uint32_t task_index) const {
-  return cluster_.workers.has_recent_departure() ||
+  return can_await_departed_worker(task_index) ||
          std::ranges::any_of(cluster_.workers.get_workers(), [&](const Worker& worker) {
-           return worker.is_connected() && !worker.draining && !lacks_arena(worker, task_index);
+           return can_take_tasks(worker) && !lacks_arena(worker, task_index);
          });
 }
 
@@ -107,14 +121,14 @@ Rating TaskSet::rate_worker(const Worker& worker, uint32_t task_index) const {
   }
   Rating rating = Rating::kPreferred;
   if (health.state != HealthState::kHealthy ||
-      (policy_.occupies_host_cpus && is_oversubscribed_[worker.index]) ||
+      (worker.index < is_oversubscribed_.size() && is_oversubscribed_[worker.index]) ||
       context_.get_now() < cluster_.health.get_history(worker.index, policy_.kind).avoided_until) {
     rating = Rating::kAvoided;
   }
   const auto failures = failures_.find(task_index);
   if (failures != failures_.end() && failures->second.workers.contains(worker.index)) {
     const bool is_waiting =
-        failures->second.awaits_departed_worker && cluster_.workers.has_recent_departure();
+        failures->second.awaits_departed_worker && can_await_departed_worker(task_index);
     rating = is_waiting ? Rating::kSuspended : Rating::kLastResort;
   }
   if (lacks_arena(worker, task_index)) {
@@ -167,7 +181,7 @@ void TaskSet::assign_tasks_to_required_workers() {
   searched_capacity_version_ = cluster_.capacity_version;
 }
 
-// `best_ratings` caches, by task, the best rating of any worker, busy or not.
+// `best_ratings` caches, by task, the best rating of any worker that has or will have a free slot.
 bool TaskSet::try_assign_required_task(const Worker& worker,
                                        std::map<uint32_t, Rating>& best_ratings) {
   if (policy_.balances_hosts && !balancer_.has_room(worker)) return false;
@@ -180,7 +194,8 @@ bool TaskSet::try_assign_required_task(const Worker& worker,
       const auto [best, is_new] = best_ratings.try_emplace(task_index, rating);
       for (const Worker& other : cluster_.workers.get_workers()) {
         if (!is_new || best->second == Rating::kPreferred) break;
-        best->second = std::min(best->second, rate_worker(other, task_index));
+        const Rating other_rating = rate_worker(other, task_index);
+        if (other_rating < best->second && !slots_.is_blocked(other)) best->second = other_rating;
       }
       // The reason for which a worker is avoided holds for the other tasks too.
       if (best->second < rating && rating == Rating::kAvoided) return false;
@@ -293,6 +308,13 @@ void TaskSet::handle_tick() {
   // Progress changes the shares of the hosts.
   if (policy_.balances_hosts) searched_capacity_version_.reset();
   abort_isolated_attempts();
+  for (const auto& [task_index, attempts] : attempts_) {
+    for (const Attempt* attempt : attempts) {
+      if (attempt->progress.fraction > 0) {
+        progress_time_ = std::max(progress_time_, attempt->progress.time);
+      }
+    }
+  }
   const StragglerDetector::Stragglers stragglers = stragglers_.inspect_attempts(attempts_);
   for (Attempt* attempt : stragglers.stalled) {
     attempt->is_stalled = true;
@@ -356,6 +378,7 @@ void TaskSet::handle_health_changed(WorkerIndex worker_index) {
 void TaskSet::handle_success(const Attempt& attempt) {
   cluster_.health.record_success(attempt.worker_index, policy_.kind, attempt.start_time);
   outage_message_.clear();
+  progress_time_ = context_.get_now();
   stragglers_.record_success(attempt);
   balancer_.record_success(attempt);
   update_queues(attempt.identity.index());
@@ -369,7 +392,10 @@ void TaskSet::record_failure(WorkerIndex worker_index, uint32_t task_index) {
 bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& failure) {
   using Failure = proto::TaskFailure;
   const uint32_t task_index = attempt.identity.index();
-  if (needs_[task_index] == Need::kRelocation) failed_relocations_.insert(task_index);
+  // After ARENA_TOO_SMALL, only a larger worker gets the task.
+  if (needs_[task_index] == Need::kRelocation && failure.cause() != Failure::ARENA_TOO_SMALL) {
+    failed_relocations_.insert(task_index);
+  }
   update_queues(task_index);
   if (failure.cause() == Failure::ABORTED) return false;
   if (failure.cause() == Failure::ARENA_TOO_SMALL) {
@@ -403,24 +429,49 @@ bool TaskSet::handle_failure(const Attempt& attempt, const proto::TaskFailure& f
   const bool has_failed_everywhere = has_failed_on_all_workers(task_index);
   // For full scratch, the job's shortage timeout waits for a departed worker.
   const bool is_waiting = has_failed_everywhere && failure.cause() != Failure::SCRATCH_FULL &&
-                          cluster_.workers.has_recent_departure();
+                          can_await_departed_worker(task_index);
   failures_[task_index].awaits_departed_worker =
       is_waiting && failure.cause() == Failure::INPUT_UNREADABLE;
   return has_failed_everywhere && !is_waiting;
 }
 
-// Returns true if every worker has failed at this task, or at each of its last tasks. A suspect
-// worker still counts, because it may only be paused.
+// Returns true if every worker has failed or hangs at this task, or has failed at each of its last
+// tasks. A suspect worker still counts, because it may only be paused.
 bool TaskSet::has_failed_on_all_workers(uint32_t task_index) const {
   const TaskFailures& failures = failures_.at(task_index);
-  return failures.count >= kPolicy.max_task_failures && !attempts_.contains(task_index) &&
+  const AttemptTable::AttemptList& attempts = get_attempts(task_index);
+  const auto is_hung = [&](const Attempt* attempt) { return cluster_.attempts.is_hung(*attempt); };
+  return failures.count >= kPolicy.max_task_failures && std::ranges::all_of(attempts, is_hung) &&
          std::ranges::all_of(cluster_.workers.get_workers(), [&](const Worker& worker) {
-           return !worker.is_connected() || worker.draining || !slots_.fits_arena(worker) ||
-                  lacks_arena(worker, task_index) || failures.workers.contains(worker.index) ||
+           return !can_take_tasks(worker) || lacks_arena(worker, task_index) ||
+                  failures.workers.contains(worker.index) ||
+                  std::ranges::count(attempts, worker.index, &Attempt::worker_index) != 0 ||
                   cluster_.health.get_history(worker.index, policy_.kind)
                           .consecutive_failure_count >= kPolicy.max_consecutive_failures ||
                   policy_.rate_worker(worker, task_index) == Rating::kUnable;
          });
+}
+
+std::string TaskSet::describe_wait() const {
+  const std::string& kind = proto::TaskKind_Name(policy_.kind);
+  if (!attempts_.empty()) {
+    const auto& [task_index, attempts] = *attempts_.begin();
+    return fmt::format("kind={} index={} is running on worker_id={}", kind, task_index,
+                       cluster_.workers.get_worker(attempts.back()->worker_index).get_id());
+  }
+  const uint32_t task_index = *required_queue_.begin();
+  bool has_busy_worker = false;
+  for (const Worker& worker : cluster_.workers.get_workers()) {
+    if (rate_worker(worker, task_index) >= Rating::kSuspended) continue;
+    if (!slots_.has_free_slot(worker)) {
+      has_busy_worker = true;
+    } else {
+      const std::string& error = cluster_.health.get_history(worker.index, policy_.kind).last_error;
+      return error.empty() ? "" : fmt::format("kind={} keeps failing: {}", kind, error);
+    }
+  }
+  return fmt::format("no worker {} kind={} index={}",
+                     has_busy_worker ? "has a free slot for" : "can run", kind, task_index);
 }
 
 void TaskSet::check_invariants() const {

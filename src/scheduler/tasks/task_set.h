@@ -70,6 +70,8 @@ class TaskSet {
     return task_index < needs_.size() ? needs_[task_index] : Need::kNone;
   }
   bool is_running(uint32_t task_index) const { return attempts_.contains(task_index); }
+  // Whether the task is required, and has no attempt that is neither stalled nor lost.
+  bool needs_required_attempt(uint32_t task_index) const;
   bool is_awaiting_backup(uint32_t task_index) const { return backup_queue_.contains(task_index); }
   size_t get_required_count() const { return required_count_; }
   proto::TaskKind get_kind() const { return policy_.kind; }
@@ -117,6 +119,12 @@ class TaskSet {
   // Returns the message of the storage outage that tasks are failing on, if there is one.
   const std::string& get_outage_message() const { return outage_message_; }
 
+  // Returns when an attempt last progressed or succeeded, or else when this set was created.
+  Instant get_progress_time() const { return progress_time_; }
+  // Returns which required task waits for what, or an empty string if a worker can take it now.
+  // Requires: a task is required.
+  std::string describe_wait() const;
+
   // Aborts the process unless the queues agree with the needs and the attempts.
   void check_invariants() const;
 
@@ -130,7 +138,6 @@ class TaskSet {
   };
 
   const AttemptTable::AttemptList& get_attempts(uint32_t task_index) const;
-  bool needs_required_attempt(uint32_t task_index) const;
   void update_queues(uint32_t task_index);
   void track_attempt(Attempt& attempt);
   Rating rate_worker(const Worker& worker, uint32_t task_index) const;
@@ -140,6 +147,8 @@ class TaskSet {
   void assign_backups(const std::vector<const Worker*>& candidates);
   void abort_isolated_attempts();
   void abort_least_advanced_attempt(uint32_t task_index);
+  bool can_take_tasks(const Worker& worker) const;
+  bool can_await_departed_worker(uint32_t task_index) const;
   bool can_await_larger_worker(uint32_t task_index) const;
   bool has_failed_on_all_workers(uint32_t task_index) const;
 
@@ -165,6 +174,7 @@ class TaskSet {
   std::optional<uint64_t> searched_capacity_version_;
   std::map<uint32_t, TaskFailures> failures_;
   std::map<uint32_t, proto::TaskFailure> arena_failures_;
+  Instant progress_time_;
   std::string outage_message_;
   Instant outage_start_time_;
   Instant outage_failure_time_;  // Of the last such failure.

@@ -1,0 +1,169 @@
+// A job fails only after every usable worker has tried, and never waits for one that cannot take
+// its task.
+
+#include <gmock/gmock.h>
+
+#include "scheduler/test_scenario.h"
+
+namespace rangesort::scheduler {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using Failure = proto::TaskFailure;
+
+// Worker 0 gets the reruns of worker 1's runs, which then keep both of its slots.
+void block_first_worker(Scenario& scenario) {
+  scenario.workers[0].has_hung_maps = true;
+  scenario.lose_run(2);
+  scenario.lose_run(3);
+  scenario.run_for(3min);
+  ASSERT_EQ(scenario.count_map_reruns(), 4);
+}
+
+void restart_with_arena(Scenario& scenario, size_t index, uint64_t arena_bytes) {
+  scenario.kill_worker(index);
+  scenario.workers[index].hello.set_arena_bytes(arena_bytes);
+  scenario.reconnect_worker(index);
+}
+
+void set_map_failure(Scenario& scenario, std::optional<Failure::Cause> cause) {
+  for (ScenarioWorker& worker : scenario.workers) worker.map_failure = cause;
+}
+
+TEST(HungWorkerTest, TaskDoesNotWaitForItsSlots) {
+  Scenario scenario(2);
+  block_first_worker(scenario);
+  EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("task_count=2 neither progress"));
+  scenario.lose_run(2);
+  scenario.run_for(2s);
+  EXPECT_EQ(scenario.count_map_reruns(), 5);
+}
+
+TEST(HungWorkerTest, GetsTasksAgainOnceItsAttemptsEnd) {
+  Scenario scenario(2);
+  block_first_worker(scenario);
+  scenario.workers[0].has_hung_maps = false;
+  scenario.run_for(5s);
+  EXPECT_EQ(scenario.get_worker_status(0).problem(), "");
+  scenario.kill_worker(1);
+  scenario.run_for(5s);
+  EXPECT_EQ(scenario.count_map_reruns(), 4);  // Its late results have stored both runs.
+  scenario.lose_run(0);
+  scenario.run_for(2s);
+  EXPECT_EQ(scenario.count_map_reruns(), 5);
+}
+
+TEST(HungWorkerTest, DoesNotPostponeTheFailureOfATaskThatFailsOnAllOthers) {
+  Scenario scenario(2);
+  block_first_worker(scenario);
+  scenario.workers[1].map_failure = Failure::SCRATCH_FULL;
+  scenario.lose_run(2);
+  scenario.run_for(40s);
+  EXPECT_EQ(scenario.get_status().error().code(), "scratch_exhausted");
+}
+
+TEST(HungWorkerTest, HungAttemptCountsAsItsWorkersTry) {
+  Scenario scenario(2);
+  scenario.workers[0].has_hung_maps = true;
+  scenario.workers[1].map_failure = Failure::SCRATCH_FAILED;
+  scenario.lose_run(2);
+  scenario.run_for(25s);
+  EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
+  scenario.run_for(1min);
+  EXPECT_EQ(scenario.get_status().error().code(), "scratch_failed");
+}
+
+TEST(HungWorkerTest, JobWithoutAnotherWorkerNamesIt) {
+  for (const uint32_t lost_run_count : {1, 2}) {
+    Scenario scenario(1);
+    scenario.workers[0].has_hung_maps = true;
+    scenario.workers[0].reduce_duration = Scenario::kNever;
+    for (uint32_t run_id = 0; run_id < lost_run_count; ++run_id) scenario.lose_run(run_id);
+    scenario.run_for(25s);
+    EXPECT_FALSE(scenario.get_status().has_blocked_reason());
+    scenario.run_for(10s);
+    EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("worker_id=0"));
+    scenario.workers[0].has_hung_maps = false;
+    scenario.run_for(2s);
+    EXPECT_FALSE(scenario.get_status().has_blocked_reason());
+  }
+}
+
+TEST(ShortageTest, DrainingWorkerDoesNotCountAsLargeEnoughToDecode) {
+  for (const bool is_replaced : {false, true}) {
+    Scenario scenario(3);
+    restart_with_arena(scenario, 0, 4 * kMiB);
+    scenario.kill_worker(2);
+    scenario.run_for(1min);
+    scenario.workers[1].map_failure = Failure::ARENA_TOO_SMALL;
+    scenario.drain_worker(0);
+    scenario.lose_run(2);
+    scenario.run_for(25s);
+    EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("ARENA_TOO_SMALL"));
+    scenario.workers[2].hello.set_arena_bytes(4 * kMiB);
+    if (is_replaced) scenario.connect_worker(2);
+    scenario.run_for(10s);
+    EXPECT_EQ(scenario.get_status().error().code(), is_replaced ? "" : "plan_impossible");
+    EXPECT_FALSE(scenario.get_status().has_blocked_reason());
+    EXPECT_TRUE(scenario.workers[0].was_told_to_exit);
+  }
+}
+
+TEST(ShortageTest, DeparturesDoNotPostponeTheFailure) {
+  for (const Failure::Cause cause :
+       {Failure::SCRATCH_FULL, Failure::ARENA_TOO_SMALL, Failure::SCRATCH_FAILED}) {
+    SCOPED_TRACE(Failure::Cause_Name(cause));
+    Scenario scenario(5);
+    set_map_failure(scenario, cause);
+    for (size_t index = 0; index < 4; ++index) {
+      ASSERT_EQ(scenario.get_status().state(), proto::RUNNING);
+      scenario.kill_worker(index);
+      scenario.run_for(9s);
+    }
+    EXPECT_EQ(scenario.get_status().state(), proto::FAILED);
+  }
+}
+
+TEST(ShortageTest, RestartingWorkerPostponesTheFailureOnce) {
+  Scenario scenario(3);
+  set_map_failure(scenario, Failure::SCRATCH_FULL);
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_EQ(scenario.get_status().state(), proto::RUNNING);
+    scenario.kill_worker(0);
+    scenario.connect_worker(0);
+    scenario.run_for(20s);
+  }
+  EXPECT_EQ(scenario.get_status().error().code(), "scratch_exhausted");
+}
+
+TEST(ShortageTest, EachShortageOnAnUnchangedClusterGetsItsTimeout) {
+  Scenario scenario(2);
+  for (const uint32_t run_id : {0, 2}) {
+    scenario.run_for(1min);
+    set_map_failure(scenario, Failure::SCRATCH_FULL);
+    scenario.lose_run(run_id);
+    scenario.run_for(20s);
+    EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("SCRATCH_FULL"));
+    set_map_failure(scenario, std::nullopt);
+    scenario.run_for(20s);
+    EXPECT_EQ(scenario.get_status().state(), proto::RUNNING);
+    EXPECT_FALSE(scenario.get_status().has_blocked_reason());
+  }
+}
+
+TEST(ShortageTest, DrainOfTheLargeWorkerStartsTheTimeoutForANewPlan) {
+  Scenario scenario(2);
+  restart_with_arena(scenario, 1, kMiB / 2);
+  scenario.run_for(16min);
+  ASSERT_GT(scenario.get_status().reduces().completed(), 0);
+  scenario.drain_worker(0);
+  scenario.run_for(899s);
+  EXPECT_EQ(scenario.count_events("plan_discarded"), 0);
+  EXPECT_THAT(scenario.get_status().blocked_reason(), HasSubstr("at least memory="));
+  scenario.run_for(1100ms);
+  EXPECT_EQ(scenario.count_events("plan_discarded"), 1);
+}
+
+}  // namespace
+}  // namespace rangesort::scheduler
