@@ -1,8 +1,8 @@
 # Bug 80: a blocked task, a failed thread creation and a read of many outputs are not handled
 
-State: open
+State: partly fixed
 
-Known issue: A worker with a blocked task does not exit after an upgrade, a process aborts if it cannot create a thread, and a read of many outputs has no memory bound. Kill that worker, raise the process limits, or read fewer outputs at once.
+Known issue: A read of many outputs has no memory bound. Read fewer outputs at once.
 
 Found by the model tester "design", by reading, on 2b3457f.
 
@@ -16,8 +16,14 @@ Found by the model tester "design", by reading, on 2b3457f.
 
 ## Fix
 
-Not attempted yet.
+Threads: `run_in_parallel` continues with the threads that it has. Every other thread is started by `start_thread` or `start_async`, which retry for 5 s, since other threads may end, and then exit with status 3 and the limits to raise. Returning an error from each of the 18 places was rejected: most are constructors, and the process cannot continue without them.
+
+Blocked task: a worker that ends without a signal destroys its service on another thread, waits 2 s for it, and exits with its own status and error.
+
+## Cost
+
+One allocation for each thread.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_processes.py`: `test_read_does_not_abort_if_it_cannot_create_a_thread`. It covers the thread creation in `read` only.
+`test_command_that_cannot_create_a_thread_names_the_limit` (an abort on 2b3457f) and `test_worker_with_a_blocked_task_exits_if_its_coordinator_refuses_it` (no exit within 180 s on 2b3457f), in `tests/faults/test_process_limits.py`.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/threads.h"
+
 namespace rangesort {
 
 BackgroundWriter::BackgroundWriter(std::span<std::byte> buffer, const Options& options, Sink sink)
@@ -14,7 +16,8 @@ BackgroundWriter::BackgroundWriter(std::span<std::byte> buffer, const Options& o
   RS_CHECK(options.min_span_bytes <= options.chunk_bytes &&
            options.chunk_bytes + options.min_span_bytes <= buffer.size());
   for (size_t index = 0; index < options.thread_count; ++index) {
-    threads_.emplace_back([this](const std::stop_token& stop_token) { write_chunks(stop_token); });
+    threads_.push_back(
+        start_thread([this](const std::stop_token& stop_token) { write_chunks(stop_token); }));
   }
 }
 

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
-#include <random>
+
+#include "base/random_number.h"
 
 namespace rangesort {
 
@@ -24,8 +25,7 @@ class Backoff {
     const Duration delay = next_delay_;
     next_delay_ = std::min(2 * delay, max_delay_);
     if (jitter_ == Jitter::kNone) return delay;
-    std::random_device device;
-    return Duration(std::uniform_int_distribution<Duration::rep>(0, delay.count())(device));
+    return Duration(generate_random_number() % (delay.count() + 1));
   }
 
   void reset_delay() { next_delay_ = min_delay_; }

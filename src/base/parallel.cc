@@ -1,9 +1,12 @@
 #include "base/parallel.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <semaphore>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -15,6 +18,27 @@ namespace {
 constexpr ptrdiff_t kMaxNestedThreadCount = 2 * kStorageConcurrency;
 std::counting_semaphore<> nested_thread_slots(kMaxNestedThreadCount);
 thread_local bool is_in_started_thread = false;
+
+// Each thread may hold a file or a connection. The rest of the open-file limit is for the threads
+// and connections that a process cannot do without.
+std::atomic<uint64_t> started_thread_count = 0;
+
+bool try_acquire_thread_slot(bool is_nested) {
+  constexpr uint64_t kReservedDescriptorCount = 192;
+  rlimit limit{};
+  RS_CHECK(::getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  if (kReservedDescriptorCount + 4 * ++started_thread_count <= limit.rlim_cur &&
+      (!is_nested || nested_thread_slots.try_acquire())) {
+    return true;
+  }
+  --started_thread_count;
+  return false;
+}
+
+void release_thread_slot(bool is_nested) {
+  if (is_nested) nested_thread_slots.release();
+  --started_thread_count;
+}
 
 }  // namespace
 
@@ -41,12 +65,17 @@ Status run_in_parallel(
     std::vector<std::jthread> threads;
     for (size_t index = 1; index < std::min(thread_count, item_count); ++index) {
       const bool is_nested = is_in_started_thread;
-      if (is_nested && !nested_thread_slots.try_acquire()) break;
-      threads.emplace_back([&run_items, index, is_nested] {
-        is_in_started_thread = true;
-        run_items(index);
-        if (is_nested) nested_thread_slots.release();
-      });
+      if (!try_acquire_thread_slot(is_nested)) break;
+      try {
+        threads.emplace_back([&run_items, index, is_nested] {
+          is_in_started_thread = true;
+          run_items(index);
+          release_thread_slot(is_nested);
+        });
+      } catch (const std::system_error&) {
+        release_thread_slot(is_nested);
+        break;
+      }
     }
     run_items(0);
   }

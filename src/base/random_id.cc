@@ -2,13 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <random>
+#include "base/random_number.h"
 
 namespace rangesort {
 
-std::string generate_random_id() {
-  std::random_device device("/dev/urandom");
-  return fmt::format("{:08x}{:08x}", device(), device());
-}
+std::string generate_random_id() { return fmt::format("{:016x}", generate_random_number()); }
 
 }  // namespace rangesort

@@ -5,6 +5,8 @@
 #include <thread>
 #include <utility>
 
+#include "base/threads.h"
+
 namespace rangesort {
 
 SteadyTime get_steady_time() { return std::chrono::steady_clock::now(); }
@@ -12,7 +14,7 @@ SteadyTime get_steady_time() { return std::chrono::steady_clock::now(); }
 void release_free_memory() { ::malloc_trim(0); }
 
 void start_detached_thread(std::function<void()> function) {
-  std::thread(std::move(function)).detach();
+  start_thread<std::thread>(std::move(function)).detach();
 }
 
 bool wait_until(std::condition_variable_any& condition, Mutex& mutex,

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/status.h"
+#include "base/threads.h"
 
 namespace rangesort {
 namespace {
@@ -22,7 +23,7 @@ sigset_t block_signals(std::initializer_list<int> signal_numbers) {
 StopSignalHandler::StopSignalHandler(std::function<void(int)> callback, bool ignores_sigint) {
   sigset_t signals = block_signals({SIGINT, SIGTERM});
   if (ignores_sigint) sigdelset(&signals, SIGINT);
-  thread_ = std::thread([signals, callback = std::move(callback)] {
+  thread_ = start_thread<std::thread>([signals, callback = std::move(callback)] {
     int signal_number = 0;
     ::sigwait(&signals, &signal_number);
     callback(signal_number);

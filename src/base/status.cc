@@ -64,6 +64,12 @@ std::string get_attached_path(const Status& status) {
   return std::string(status.GetPayload(kPathPayload).value_or(absl::Cord()));
 }
 
+void exit_for_shortage(std::string_view message) {
+  constexpr int kUnknownOutcomeStatus = 3;
+  std::fputs(fmt::format("error: {}\n", message).c_str(), stderr);
+  std::_Exit(kUnknownOutcomeStatus);
+}
+
 void abort_on_failed_check(const char* condition, const char* file, int line) {
   std::fprintf(stderr, "%s:%d: check failed: %s\n", file, line, condition);
   std::abort();

@@ -58,6 +58,10 @@ inline Status keep_outage(const Status& status) {
 
 inline std::string get_message(const Status& status) { return std::string(status.message()); }
 
+// Prints `message` and ends the process with exit status 3, which is as safe as a crash. For
+// resources that it cannot continue without.
+[[noreturn]] void exit_for_shortage(std::string_view message);
+
 [[noreturn]] void abort_on_failed_check(const char* condition, const char* file, int line);
 
 }  // namespace rangesort

@@ -115,7 +115,8 @@ class Server {
     };
     RS_ASSIGN_OR_RETURN(
         http_server_, monitoring::HttpServer::start(
-                          address, [token, source](const monitoring::HttpRequest& request) {
+                          address, rpc::MessageServer::compute_reserved_descriptor_count() / 4,
+                          [token, source](const monitoring::HttpRequest& request) {
                             return monitoring::handle_status_request(request, token.value, source);
                           }));
     log_info("status page url=http://{}/ token_file={}",

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/threads.h"
 #include "run/run_reader.h"
 
 namespace rangesort::fetch {
@@ -31,7 +32,8 @@ DiskSweep::RequestHandle DiskSweep::add_request(Request request) {
   entry->self = entry;
   const MutexLock lock(&mutex_);
   while (threads_.size() < thread_count_) {
-    threads_.emplace_back([this](const std::stop_token& stop_token) { load_ranges(stop_token); });
+    threads_.push_back(
+        start_thread([this](const std::stop_token& stop_token) { load_ranges(stop_token); }));
   }
   next_pass_.push_back(entry.get());
   work_added_.notify_all();

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/threads.h"
 #include "fetch/fetch_limits.h"
 #include "fetch/fetch_serving_thread.h"
 #include "fetch/overload_responder.h"
@@ -45,7 +46,7 @@ class ThreadedFetchServer final : public FetchServer, private ConnectionQuota {
           options.worker_id, static_cast<ConnectionQuota&>(*this), meter_, sweep,
           std::move(buffer)));
     }
-    accepting_thread_ = std::thread([this] { accept_connections(); });
+    accepting_thread_ = start_thread<std::thread>([this] { accept_connections(); });
     return {};
   }
 

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/signals.h"
+#include "base/threads.h"
 #include "fetch/fetch_limits.h"
 #include "net/socket.h"
 #include "sort/cut_message.h"
@@ -34,7 +35,7 @@ FetchServingThread::FetchServingThread(std::string worker_id, ConnectionQuota& q
       meter_(meter),
       sweep_(sweep),
       buffer_(std::move(buffer)),
-      thread_([this] { run_event_loop(); }) {}
+      thread_(start_thread<std::thread>([this] { run_event_loop(); })) {}
 
 FetchServingThread::~FetchServingThread() {
   is_stopping_ = true;

@@ -5,6 +5,7 @@
 #include "base/aligned_buffer.h"
 #include "base/parallel.h"
 #include "base/sizes.h"
+#include "base/threads.h"
 #include "storage/extents.h"
 
 namespace rangesort::input {
@@ -49,7 +50,8 @@ void Prefetcher::load_pieces(size_t request_index, uint64_t offset) {
   const Piece& last = pieces_.back();
   Pieces next = plan_pieces(last.request_index, last.offset + last.bytes.size(), halves_[1]);
   if (next.empty() || !last.status.ok()) return;
-  next_pieces_ = std::async(std::launch::async, &Prefetcher::fetch_pieces, this, std::move(next));
+  next_pieces_ = start_async(
+      [this, next = std::move(next)]() mutable { return fetch_pieces(std::move(next)); });
 }
 
 Prefetcher::Pieces Prefetcher::plan_pieces(size_t request_index, uint64_t offset,

@@ -14,6 +14,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
+#include "base/threads.h"
 #include "console/console.h"
 
 namespace rangesort::launcher {
@@ -113,7 +114,7 @@ std::string describe_exit(const ChildOptions& options, int wait_status) {
 Supervisor::Supervisor(Options options) : options_(std::move(options)) {
   std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard exit statuses.
   // PR_SET_PDEATHSIG refers to the thread that forks, so one long-lived thread does all forking.
-  thread_ = std::thread([this] { supervise_children(); });
+  thread_ = start_thread<std::thread>([this] { supervise_children(); });
 }
 
 void Supervisor::add_children(std::vector<ChildOptions> children) {

@@ -1,5 +1,6 @@
 #include "monitoring/http_server.h"
 
+#include <algorithm>
 #include <chrono>
 #include <list>
 #include <thread>
@@ -13,6 +14,7 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 
+#include "base/threads.h"
 #include "net/socket.h"
 
 namespace rangesort::monitoring {
@@ -32,7 +34,9 @@ constexpr auto kAcceptRetryDelay = 100ms;
 
 class BeastHttpServer final : public HttpServer {
  public:
-  explicit BeastHttpServer(Handler handler) : handler_(std::move(handler)) {}
+  BeastHttpServer(Handler handler, size_t descriptor_count)
+      : handler_(std::move(handler)),
+        max_connection_count_(std::clamp<size_t>(descriptor_count, 1, kMaxConnectionCount)) {}
 
   ~BeastHttpServer() override {
     context_.stop();
@@ -47,7 +51,7 @@ class BeastHttpServer final : public HttpServer {
     acceptor_.assign(is_ipv4 ? Tcp::v4() : Tcp::v6(), socket.release());
     address_ = {address.host, acceptor_.local_endpoint().port()};
     asio::co_spawn(context_, accept_connections(), asio::detached);
-    thread_ = std::thread([this] { context_.run(); });
+    thread_ = start_thread<std::thread>([this] { context_.run(); });
     return {};
   }
 
@@ -69,7 +73,7 @@ class BeastHttpServer final : public HttpServer {
       }
       // Closing the oldest connection means that idle peers cannot lock out a health check.
       connections.remove_if([](const auto& connection) { return connection.expired(); });
-      if (connections.size() == kMaxConnectionCount) {
+      if (connections.size() == max_connection_count_) {
         connections.front().lock()->close();
         connections.pop_front();
       }
@@ -113,6 +117,7 @@ class BeastHttpServer final : public HttpServer {
   }
 
   const Handler handler_;
+  const size_t max_connection_count_;
   asio::io_context context_{1};
   Tcp::acceptor acceptor_{context_};
   net::Address address_;
@@ -122,13 +127,18 @@ class BeastHttpServer final : public HttpServer {
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(const net::Address& address,
-                                                      Handler handler) {
-  auto server = std::make_unique<BeastHttpServer>(std::move(handler));
-  if (const Status status = server->start_listening(address); !status.ok()) {
-    return make_error(StatusCode::kInvalidArgument, "cannot listen on --http {}: {}",
-                      net::format_address(address), get_message(status));
+                                                      size_t descriptor_count, Handler handler) {
+  std::string reason;
+  try {
+    auto server = std::make_unique<BeastHttpServer>(std::move(handler), descriptor_count);
+    const Status status = server->start_listening(address);
+    if (status.ok()) return server;
+    reason = get_message(status);
+  } catch (const boost::system::system_error& error) {
+    reason = error.code().message();
   }
-  return server;
+  return make_error(StatusCode::kInvalidArgument, "cannot listen on --http {}: {}",
+                    net::format_address(address), reason);
 }
 
 }  // namespace rangesort::monitoring

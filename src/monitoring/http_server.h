@@ -31,8 +31,10 @@ class HttpServer {
  public:
   using Handler = std::function<HttpResponse(const HttpRequest& request)>;
 
-  // Binds `address` and starts the thread that calls `handler`. Errors are kInvalidArgument.
-  static Result<std::unique_ptr<HttpServer>> start(const net::Address& address, Handler handler);
+  // Binds `address` and starts the thread that calls `handler`. Keeps at most `descriptor_count`
+  // connections. Errors are kInvalidArgument.
+  static Result<std::unique_ptr<HttpServer>> start(const net::Address& address,
+                                                   size_t descriptor_count, Handler handler);
 
   // Closes all connections and joins the thread.
   virtual ~HttpServer() = default;

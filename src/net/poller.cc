@@ -11,7 +11,9 @@ namespace rangesort::net {
 Poller::Poller()
     : epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       wake_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  RS_CHECK(epoll_.is_open() && wake_event_.is_open());
+  if (!epoll_.is_open() || !wake_event_.is_open()) {
+    exit_for_shortage("cannot create an epoll instance: raise the open-file limit (ulimit -Hn)");
+  }
   // Each write is a new edge, so the counter never has to be read.
   RS_CHECK(add_socket(wake_event_.get(), kWakeToken, EPOLLIN | EPOLLET));
 }

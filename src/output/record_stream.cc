@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/sizes.h"
+#include "base/threads.h"
 #include "sort/checksum.h"
 
 namespace rangesort::output {
@@ -89,7 +90,7 @@ Status RecordStream::start_read() {
                                          (selected_end - read_position_) * record_size)},
        .needs_file_checksum = needs_file_checksum,
        .is_last_of_file = range_start + blocks.end == range_end,
-       .record_checksum = std::async(std::launch::async, read_records)});
+       .record_checksum = start_async(read_records)});
   read_position_ = range_start + blocks.end;
   return absl::OkStatus();
 }

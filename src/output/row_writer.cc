@@ -5,6 +5,7 @@
 
 #include "base/resource_limits.h"
 #include "base/sizes.h"
+#include "base/threads.h"
 
 namespace rangesort::output {
 namespace {
@@ -46,7 +47,7 @@ Status RowWriter::start_batch() {
   if (started_batches_.size() == max_started_count_) RS_RETURN_IF_ERROR(consume_batch());
   Batch& batch = started_batches_.emplace_back(std::exchange(next_batch_, {}));
   batch.text = std::exchange(spare_text_, {});
-  batch.text_bytes = std::async(std::launch::async, [this, &batch] {
+  batch.text_bytes = start_async([this, &batch] {
     size_t offset = 0;
     for (const RecordChunk& chunk : batch.chunks) {
       offset = formatter_.write_rows(chunk.records, batch.text, offset);

@@ -8,6 +8,7 @@
 
 #include "base/logging.h"
 #include "base/mutex.h"
+#include "base/threads.h"
 #include "net/acceptor.h"
 #include "rpc/frame.h"
 
@@ -20,8 +21,6 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kCloseTimeout = 5s;
 constexpr auto kLimitLogInterval = 60s;
 constexpr auto kPollTimeout = 200ms;
-// Left for the state log, input listing and the status page.
-constexpr uint64_t kReservedDescriptorCount = 64;
 // Frames read from one session before the others are served.
 constexpr int kMaxFramesPerBatch = 64;
 
@@ -43,7 +42,7 @@ class EpollMessageServer final : public MessageServer {
 
   Status start_listening(const net::Address& address) {
     RS_ASSIGN_OR_RETURN(address_, acceptor_.listen_on_tcp(address));
-    thread_ = std::thread([this] { run_event_loop(); });
+    thread_ = start_thread<std::thread>([this] { run_event_loop(); });
     return {};
   }
 
@@ -223,9 +222,13 @@ class EpollMessageServer final : public MessageServer {
 
 }  // namespace
 
-size_t MessageServer::compute_max_session_count() {
+size_t MessageServer::compute_reserved_descriptor_count() {
   const uint64_t limit = net::raise_open_file_limit();
-  return limit - std::min(kReservedDescriptorCount, limit / 2);
+  return std::min(std::max<uint64_t>(64, limit / 16), limit / 2);
+}
+
+size_t MessageServer::compute_max_session_count() {
+  return net::raise_open_file_limit() - compute_reserved_descriptor_count();
 }
 
 Result<std::unique_ptr<MessageServer>> MessageServer::start(const net::Address& address,

@@ -36,6 +36,10 @@ class MessageServer {
       const net::Address& address, const net::ClusterSecret& secret, Callbacks callbacks,
       size_t max_session_count = compute_max_session_count());
 
+  // Returns how much of the open-file limit is left for the state log, input listing and the status
+  // page.
+  static size_t compute_reserved_descriptor_count();
+
   // Raises the soft open-file limit to the hard one, and returns how many sessions it allows.
   // Further peers wait in the listen backlog.
   static size_t compute_max_session_count();

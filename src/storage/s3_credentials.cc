@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "base/sleep.h"
+#include "base/threads.h"
 
 namespace rangesort::storage {
 namespace {
@@ -33,7 +34,7 @@ CredentialCache::CredentialCache(S3Credentials credentials, CredentialFetcher fe
   sigfillset(&all_signals);
   RS_CHECK(::pthread_sigmask(SIG_SETMASK, &all_signals, &old_signals) == 0);
   renewal_thread_ =
-      std::jthread([this](const std::stop_token& stop_token) { renew_before_expiry(stop_token); });
+      start_thread([this](const std::stop_token& stop_token) { renew_before_expiry(stop_token); });
   RS_CHECK(::pthread_sigmask(SIG_SETMASK, &old_signals, nullptr) == 0);
 }
 

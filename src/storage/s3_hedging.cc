@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/sleep.h"
+#include "base/threads.h"
 #include "storage/s3_put.h"
 #include "storage/storage_errors.h"
 
@@ -30,7 +31,7 @@ HedgedResult send_hedged_request(S3Client& client, S3Request request) {
   std::stop_source stop_source;
   request.http.stop_token = stop_source.get_token();
   std::optional<Result<S3Response>> second_response;
-  std::thread second_thread([&, second_request = request]() mutable {
+  std::jthread second_thread = start_thread([&, second_request = request]() mutable {
     if (!sleep_unless_stopped(kHedgeDelay, stop_source.get_token())) return;
     second_request.http.needs_new_connection = true;
     second_request.is_paced = false;

@@ -8,6 +8,7 @@
 
 #include "base/backoff.h"
 #include "base/logging.h"
+#include "base/threads.h"
 #include "proto/client.pb.h"
 #include "rpc/message_connection.h"
 
@@ -90,7 +91,7 @@ class CoordinatorLink {
     hello.set_highest_epoch(highest_epoch_);
     outbox_.open_session(std::move(hello));
     const std::stop_callback close_on_stop(stop_token_, [&] { connection.close(); });
-    const std::jthread sender(
+    const std::jthread sender = start_thread(
         [&](const std::stop_token& stop_token) { send_messages(connection, stop_token); });
     Status status = receive_messages(connection, address);
     connection.close();

@@ -4,13 +4,15 @@
 
 #include <utility>
 
+#include "base/threads.h"
+
 namespace rangesort::worker {
 
 MaintenanceThread::MaintenanceThread(std::chrono::milliseconds period,
                                      std::function<void()> periodic_work)
     : period_(period),
       periodic_work_(std::move(periodic_work)),
-      thread_([this](const std::stop_token& stop_token) { run_work(stop_token); }) {}
+      thread_(start_thread([this](const std::stop_token& stop_token) { run_work(stop_token); })) {}
 
 void MaintenanceThread::post_work(std::function<void()> work) {
   const MutexLock lock(&mutex_);

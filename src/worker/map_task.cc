@@ -10,6 +10,7 @@
 
 #include "base/fault_injection.h"
 #include "base/parallel.h"
+#include "base/threads.h"
 #include "input/record_scanner.h"
 #include "proto/input_file.h"
 #include "proto/job_error.h"
@@ -214,7 +215,7 @@ class SplitMapper {
       memory.reset();
       return summary;
     };
-    background_runs_.push_back({uses_own_memory, std::async(std::launch::async, std::move(store))});
+    background_runs_.push_back({uses_own_memory, start_async(std::move(store))});
     return {};
   }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "base/threads.h"
 #include "worker/map_task.h"
 #include "worker/query_task.h"
 #include "worker/reduce_task.h"
@@ -41,7 +42,7 @@ void TaskExecutor::start_task(proto::Task task, std::shared_ptr<const ActiveRunS
   if (task.has_map()) running->run_set = std::move(run_set);
   if (needs_ranks(task)) running->job = std::move(job);
   running->task = std::move(task);
-  running->thread = std::jthread([this, running] { run_task(running); });
+  running->thread = start_thread([this, running] { run_task(running); });
 }
 
 void TaskExecutor::abort_tasks(const std::function<bool(const proto::Task&)>& is_aborted) {

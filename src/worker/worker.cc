@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "base/signals.h"
+#include "base/threads.h"
 #include "worker/worker_service.h"
 
 namespace rangesort::worker {
@@ -13,10 +14,24 @@ namespace {
 // A task can be blocked in storage for minutes. Exiting without it is as safe as a crash.
 constexpr std::chrono::seconds kShutdownTimeout(2);
 
+// Leaves `service` to the end of the process if a thread of it is blocked.
+void destroy_service(std::unique_ptr<WorkerService> service) {
+  std::packaged_task<void()> destruction(
+      [service = std::move(service)]() mutable { service.reset(); });
+  const std::future<void> destroyed = destruction.get_future();
+  std::jthread thread = start_thread(std::move(destruction));
+  if (destroyed.wait_for(kShutdownTimeout) == std::future_status::ready) return;
+  log_warning("worker_stopped with blocked threads after timeout={}s", kShutdownTimeout.count());
+  thread.detach();
+}
+
 Result<WorkerExit> serve_until_stopped(const WorkerOptions& options,
                                        const std::stop_token& stop_token) {
-  RS_ASSIGN_OR_RETURN(const std::unique_ptr<WorkerService> service, WorkerService::create(options));
-  RS_RETURN_IF_ERROR(service->serve_coordinator(stop_token));
+  RS_ASSIGN_OR_RETURN(std::unique_ptr<WorkerService> service, WorkerService::create(options));
+  const Status status = service->serve_coordinator(stop_token);
+  // After a signal, its handler has the timeout.
+  if (!stop_token.stop_requested()) destroy_service(std::move(service));
+  RS_RETURN_IF_ERROR(status);
   return stop_token.stop_requested() ? WorkerExit::kSignalled : WorkerExit::kDrained;
 }
 

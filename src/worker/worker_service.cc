@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/logging.h"
@@ -49,6 +50,19 @@ Status check_options(const WorkerOptions& options) {
   return absl::OkStatus();
 }
 
+// Tasks get the part of the open-file limit that connections and open runs leave.
+WorkerOptions limit_thread_count(WorkerOptions options) {
+  constexpr uint64_t kDescriptorsPerThread = 16;
+  const uint64_t open_file_limit = net::raise_open_file_limit();
+  const uint64_t max_count = std::max<uint64_t>(open_file_limit / kDescriptorsPerThread, 1);
+  if (options.thread_count > max_count) {
+    log_warning("threads_reduced thread_count={}: the hard open-file limit (ulimit -Hn) is {}",
+                max_count, open_file_limit);
+    options.thread_count = max_count;
+  }
+  return options;
+}
+
 uint64_t hash_cuts(const proto::Partitioning& partitioning) {
   uint64_t hash = 0;
   for (const proto::Cut& cut : partitioning.cuts()) {
@@ -65,7 +79,8 @@ Result<std::unique_ptr<WorkerService>> WorkerService::create(const WorkerOptions
   // Each malloc arena keeps what its threads have freed, and the default is eight for each CPU.
   ::mallopt(M_ARENA_MAX, static_cast<int>(2 + options.memory_bytes / (512 * kMiB)));
   RS_ASSIGN_OR_RETURN(net::ClusterSecret secret, net::ClusterSecret::load(options.secret_file));
-  std::unique_ptr<WorkerService> service(new WorkerService(options, std::move(secret)));
+  std::unique_ptr<WorkerService> service(
+      new WorkerService(limit_thread_count(options), std::move(secret)));
   RS_RETURN_IF_ERROR(service->parse_addresses());
   RS_RETURN_IF_ERROR(service->create_components());
   return service;

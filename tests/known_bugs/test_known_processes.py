@@ -1,13 +1,10 @@
-"""Open bugs: processes that abort, exceed their memory, or expose private data."""
-
-import signal
+"""Open bugs: workers that exceed their memory."""
 
 import numpy as np
 import pytest
 
 from support.compressors import compress_zstd
 from support.known_bug import expect_bug, mark_known_bug
-from support.outputs import get_output_url, publish_records
 from support.records import Job, create_job, make_random_records, make_records
 
 MIB = 2**20
@@ -58,13 +55,3 @@ def test_memory_limit_holds_while_streams_with_a_large_window_are_sampled(cluste
     cluster.wait_for_status(job_id, lambda status: status["phase"] not in ("plan", "sample"))
     with expect_bug():
         assert worker.get_peak_rss_bytes() <= 256 * MIB + RSS_OVERHEAD_BYTES
-
-
-@mark_known_bug(80)
-def test_read_does_not_abort_if_it_cannot_create_a_thread(cluster):
-    job = publish_records(cluster, make_records(10_000))
-    # The stack limit is also the size of each new thread's stack.
-    cluster.prefix = ("prlimit", f"--stack={2**33}", f"--as={2**32}")
-    result = cluster.run_command("read", get_output_url(job), expected_status=None)
-    with expect_bug():
-        assert result.returncode != -signal.SIGABRT, result.stderr
