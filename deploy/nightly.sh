@@ -56,6 +56,9 @@ timeout=
 config_path=/dev/null
 duplicate_policy=
 is_preparing=false
+excludes_outputs=false
+copy_paths=()
+trap '((${#copy_paths[@]} == 0)) || rm -f "${copy_paths[@]}"' EXIT
 for ((index = 0; index < ${#submit_options[@]}; ++index)); do
   option=${submit_options[index]}
   case $option in
@@ -66,13 +69,20 @@ for ((index = 0; index < ${#submit_options[@]}; ++index)); do
     [!-]*) [[ ! ${previous_option-} =~ ^--(input|exclude|include)= ]] || option=${BASH_REMATCH[0]}$option ;;
   esac
   previous_option=$option
+  # Several commands read these files, but only one could read a pipe.
+  if [[ $option =~ ^--(config|input-list)=(.+) && -p ${BASH_REMATCH[2]} ]]; then
+    copy_paths+=("$(mktemp)")
+    cat "${BASH_REMATCH[2]}" >"${copy_paths[-1]}"
+    submit_options[index]=${submit_options[index]%"${BASH_REMATCH[2]}"}${copy_paths[-1]}
+    option=--${BASH_REMATCH[1]}=${copy_paths[-1]}
+  fi
   case $option in
     --secret-file=* | --connect-timeout=*) client_options+=("$option") ;;&
     --config=*) client_options+=("$option") config_path=${option#*=} ;;&
     --timeout=*) timeout=${option#*=} ;;&
     --duplicate-files=*) duplicate_policy=${option#*=} ;;&
-    --exclude-sorted | --exclude-sorted=*) window_days=0 ;;& # The caller chooses the exclusions.
-    --prepare) is_preparing=true ;;&
+    --exclude-sorted | --exclude-sorted=*) excludes_outputs=true ;;&
+    --prepare) is_preparing=true ;;
     --input=* | --input-list=*) input_options+=("$option") ;;
     --exclude=* | --include=*) name_options+=("$option") ;;
     --expect-records=*) expected_count=${option#*=} ;;
@@ -95,11 +105,13 @@ config_exclusions=$(get_config_word 'exclude[-_]sorted')
 # Other nights are those whose URLs differ only in the date. An input without that date may be
 # cumulative, so its files are not excluded. Dates are in UTC, in which each has a midnight.
 day=
+has_other_nights=true
 [[ ! $output_url =~ .*([0-9]{4}-[0-9]{2}-[0-9]{2}) ]] || day=${BASH_REMATCH[1]}
 if [[ -z $day || $input_url != *"$day"* || $output_url =~ $LATE_OUTPUT_PATTERN ]] ||
   ! date --utc --date "$day" &>/dev/null; then
-  window_days=0
+  has_other_nights=false
 fi
+if ! $has_other_nights || $excludes_outputs; then window_days=0; fi
 
 # Usage: shift_date DAY_OFFSET TEXT [unpadded]. Prints TEXT for the night that is DAY_OFFSET days
 # later. In a TEXT with the date, directories such as 2027, 2027-03, 2027/03/01 or year=2027/month=3
@@ -335,6 +347,13 @@ run_dry_run() {
     --output "$(get_output_url 0 "${end_indexes[0]}")" "$@"
 }
 
+# Usage: probe_input OPTION... As run_dry_run, for another input than that of the configuration file.
+probe_input() {
+  local options=("$@" "${late_options[@]}")
+  [[ $1 == --input-list=* ]] || options+=(--input-list=/dev/null)
+  run_dry_run "${options[@]}"
+}
+
 # Usage: submit_job DAY_OFFSET LATE_INDEX OPTION... Excludes all outputs of the nights around that
 # night, because a file may be sent to the directories of two days, and the night's other outputs.
 submit_job() {
@@ -446,10 +465,10 @@ get_last_output_url() {
   get_output_url "$1" $((${end_indexes[$1]} - 1))
 }
 
-# Usage: record_exclusions OPTION... Other nights' commands inherit the patterns of this night's last
-# output. A new pattern gets an empty output, because the late job may fail or find no file.
+# Usage: record_exclusions OPTION... Other nights' commands inherit the exclusions of this night's
+# outputs. A new one gets an empty output, because the late job may fail or find no file.
 record_exclusions() {
-  local url hidden_messages=all exit_status=0
+  local url hidden_messages=all exit_status=0 window_days=0 # Other nights are no new exclusion.
   url=$(get_output_url 0 "${end_indexes[0]}")
   submit_job 0 "${end_indexes[0]}" "$@" --inherit-options "$(get_last_output_url 0)" \
     --record-exclusions || exit_status=$?
@@ -475,7 +494,8 @@ to sort it, see nightly.md#end-an-exclusion; to leave it out, exclude it by anot
 
 # Usage: sort_own_late_files OPTION... As sort_late_files, for this command's night.
 sort_own_late_files() {
-  if [[ ${name_options[*]} == *--exclude=* || -n $(get_config_word exclude) ]]; then
+  if $has_other_nights &&
+    { $excludes_outputs || [[ ${name_options[*]} == *--exclude=* || -n $(get_config_word exclude) ]]; }; then
     record_exclusions "$@"
     check_ended_exclusions "$@"
   fi
@@ -531,7 +551,7 @@ sort_late_files() {
 
 # Usage: sort_inherited_files DAY_OFFSET OPTION... As sort_late_files, for another night.
 sort_inherited_files() {
-  if has_day_directory && is_foreign_input "$@"; then
+  if has_day_directory "$input_url" && is_foreign_input "$@"; then
     report_problem "$EXIT_INCOMPLETE" "${2#--} has no file of output=${first_urls[$1]}, so may be \
 the input of another series: run the nightly command for that night"
   else
@@ -579,50 +599,73 @@ verify_outputs() {
 
 # Usage: has_files INPUT_OPTION
 has_files() {
-  run_dry_run "$1" "${late_options[@]}" || ! has_reason no_files
+  probe_input "$1" || ! has_reason no_files
 }
 
-# Whether the other nights' inputs depend on a directory that is named like the day of the month.
+# Usage: has_day_directory URL. Whether other nights' URLs depend on a directory named like the day.
 has_day_directory() {
-  [[ $(shift_date 1 "$input_url") != "$(is_day_directory_constant=true shift_date 1 "$input_url")" ]]
+  [[ $(shift_date 1 "$1") != "$(is_day_directory_constant=true shift_date 1 "$1")" ]]
 }
 
-# Usage: check_constant_directory INPUT_URL. That input of another night suggests a constant
-# directory. Refuses the command if other nights have outputs only where the directory is the day.
-check_constant_directory() {
-  local offset url dated_url=
+# Usage: is_sorted_from OUTPUT_URL INPUT_URL DAY_OFFSET. A manifest has resolved links, so the input
+# URLs are compared from their year.
+is_sorted_from() {
+  local suffix=${2#*"$(date --utc --date "$day $3 days" +%Y)"}
+  run_quietly ranges --json "$1" && [[ $reply =~ \"first_input_url\":\"([^\"]*) &&
+    ${BASH_REMATCH[1]%/} == *"${suffix%%+(/|/.)}" ]]
+}
+
+# Usage: find_other_night input|output|sorted_input. Whether another night of the window has input
+# files, an output, or an output that was sorted from its input. Sets `found_urls`.
+find_other_night() {
+  local offset padding input url
   for ((offset = -window_days; offset <= window_days; ++offset)); do
-    ((offset != 0)) || continue
-    ! has_output "$(shift_date "$offset" "$output_url")" || return 0
-    url=$(is_day_directory_constant=false shift_date "$offset" "$output_url")
-    ! has_output "$url" || dated_url=$url
+    for padding in "" unpadded; do
+      input=$(shift_date "$offset" "$input_url" "$padding")
+      url=$(shift_date "$offset" "$output_url" "$padding")
+      ((offset != 0)) || continue
+      [[ -z $padding || $found_urls != "input=$input output=$url" ]] || continue
+      found_urls="input=$input output=$url"
+      case $1 in
+        input) probe_input "--input=$input" "${name_options[@]}" --allow-empty=false || ! has_no_records ;;
+        output) has_output "$url" ;;
+        sorted_input) is_sorted_from "$url" "$input" "$offset" ;;
+      esac && return
+    done
   done
-  [[ -z $dated_url ]] || exit_with_error "$EXIT_USAGE" "input=$1 has files of another night, but \
-output=$dated_url suggests one directory for each day: move those files to their day's directory. \
-If the directory is not a day, set RANGESORT_NIGHTLY_WINDOW_DAYS=0 for this command"
+  return 1
 }
 
-# Such a directory is constant, like a depot's number, if it also holds the input of another night.
+# A directory that is named like the day may be constant, like a depot's number. The inputs of other
+# nights' outputs decide, or else the inputs that exist. Refuses the command if both forms have some.
 classify_day_directory() {
-  local offset input
-  ((window_days > 0)) && has_day_directory || return 0
+  local found_urls constant_urls
+  ((window_days > 0)) && has_day_directory "$input_url" || return 0
   is_day_directory_constant=true
-  for ((offset = -window_days; offset <= window_days; ++offset)); do
-    input=$(shift_date "$offset" "$input_url")
-    if ((offset != 0)) && has_files "--input=$input"; then
-      check_constant_directory "$input"
-      return
-    fi
-  done
+  ! find_other_night sorted_input || return 0
+  if ! find_other_night input; then
+    is_day_directory_constant=false
+    return
+  fi
+  constant_urls=$found_urls
   is_day_directory_constant=false
+  # An output in another day directory proves nothing, because it may be another depot's.
+  if ! has_day_directory "$output_url" && find_other_night sorted_input; then return; fi
+  if find_other_night input || { has_day_directory "$output_url" && find_other_night output; }; then
+    exit_with_error "$EXIT_USAGE" "${constant_urls% output=*} has files of another night, but \
+$found_urls suggests one directory for each day: move those files to their day's directory. \
+If the directory is not a day, set RANGESORT_NIGHTLY_WINDOW_DAYS=0 for this command"
+  fi
+  is_day_directory_constant=true
 }
 
 # Usage: is_foreign_input DAY_OFFSET OPTION... Whether it has files, but none of that night's outputs.
 is_foreign_input() {
-  local selection
-  selection=$(get_selection run_dry_run "${@:2}")
+  local option options=() selection
+  for option in "${@:2}"; do [[ $option == --inherit-options=* ]] || options+=("$option"); done
+  selection=$(get_selection run_dry_run "${options[@]}")
   [[ $selection == *'"input_file_count":'* &&
-    $selection == "$(get_selection run_dry_run "${@:2}" --exclude-sorted "${first_urls[$1]}")" ]]
+    $selection == "$(get_selection run_dry_run "${options[@]}" --exclude-sorted "${first_urls[$1]}")" ]]
 }
 
 # Usage: select_inputs DAY_OFFSET. Sets `options` to the inputs of another night. One without the
@@ -636,7 +679,7 @@ select_inputs() {
     path=${option#--input-list=}
     if [[ $path != "$option" ]]; then
       # A night without input has no list of it.
-      ((${start_indexes[$1]} == 0)) || [[ -e ${path/#\~/$HOME} ]] || continue
+      ((${start_indexes[$1]} == 0)) || [[ -e ${path/#\~/${HOME-}} ]] || continue
     elif [[ $unpadded_option != "$option" ]] && has_files "$unpadded_option"; then
       option=$unpadded_option
     fi
@@ -657,12 +700,16 @@ check_night() {
   for option in "${late_options[@]}"; do
     path=$(shift_date "$1" "${option#--config=}")
     # A night without its own configuration file uses tonight's.
-    [[ $option == --config=* && ! -e ${path/#\~/$HOME} ]] || option=$(shift_date "$1" "$option")
+    [[ $option == --config=* && ! -e ${path/#\~/${HOME-}} ]] || option=$(shift_date "$1" "$option")
+    # The input list of tonight's configuration file is tonight's.
+    if (($1 != 0)) && [[ $option == "--config=$config_path" && ${options[*]} != *--input-list=* ]]; then
+      options+=(--input-list=/dev/null)
+    fi
     options+=("$option")
   done
   if (($1 != 0 && ${start_indexes[$1]} == 0)); then
     # Tonight's options may be meant for tonight alone, and that night may have had its own.
-    options+=(--inherit-options "$(get_last_output_url "$1")")
+    options+=("--inherit-options=$(get_last_output_url "$1")")
     # An accepted mount point describes the storage of every night.
     for option in "${name_options[@]}"; do
       if [[ $option == --include=/* ]] && mountpoint -q "${option#*=}"; then
@@ -696,7 +743,7 @@ check_overlap() {
   for command in read merge; do
     arguments=(run_quietly read --json --from 0 --to 0 "${urls[@]}")
     [[ $command == read ]] ||
-      arguments=(run_dry_run "${urls[@]/#/--input=}" "${late_options[@]}" --allow-empty)
+      arguments=(probe_input "${urls[@]/#/--input=}" --allow-empty)
     exit_status=0
     "${arguments[@]}" --duplicate-files refuse || exit_status=$?
     refusal=$reply
@@ -732,7 +779,7 @@ check_outputs_are_visible() {
   for ((offset = -window_days; offset <= window_days; ++offset)); do
     ((offset != 0 && ${start_indexes[$offset]} != 0)) || continue
     url=$(get_output_url "$offset" 0)
-    if run_dry_run --input "$url" --exclude-sorted "$url" "${late_options[@]}" ||
+    if probe_input --input "$url" --exclude-sorted "$url" ||
       has_reason all_sorted || has_reason no_records; then
       find_outputs "$offset" # A command on another host may have published it.
       ((${start_indexes[$offset]} == 0)) || exit_with_error "$EXIT_USAGE" \

@@ -1,8 +1,6 @@
 # Bug 29: the window is off on a date without midnight, and with month directories
 
-State: partly fixed
-
-Known issue: If a day directory of the nightly input, such as `2027/03/02`, holds a file that the input URL selects for another night, the script can take that directory for a constant one, and then misses the other nights' late files with status 0, and their copies too if it finds none of their outputs. Keep each file in the directory of its own day.
+State: fixed
 
 Found by the model tester "public" (finds 1 and 2), on 2b3457f.
 
@@ -22,11 +20,20 @@ The model tester "proof" found that the first version missed `month=3` and a URL
 
 The model tester "patterns" (find 7) found that `2027/10/2/2027-10-02`, where 2 is a depot, published depot 1's files of the day before. A day directory is now constant if it holds the input of another night in the window. Where it follows the date, another night's input must have a file of that night's outputs, or gives status 4.
 
-The model tester "options" (find 6) found that one file with another date in a real day directory then turned the window off: a late file stayed unsorted and a copy was published, with status 0. The command is now refused if the other nights have outputs only where the directory follows the date. An output URL without a day directory gives no such evidence, nor does one whose leading zeros differ from tonight's, so those cases remain.
+The model tester "options" (find 6) found that one file with another date in a real day directory then turned the window off: a late file stayed unsorted and a copy was published, with status 0. The model tester "operator2" (find 8) showed that the first repair missed directories without leading zeros. The evidence is now ranked, with and without leading zeros:
+
+1. Another night's manifest names the constant directory as its input: constant.
+2. That directory has no input of another night: it follows the date.
+3. Another night's manifest names its own day's directory, and the output URL has no day directory, so that the output is of this series: it follows the date.
+4. Other days' directories have input or outputs: refused. Otherwise constant.
+
+Its finds 13 and 14 were regressions of the refusal: with `--prepare` every input seemed to have files, and an excluded or empty file counted as input. The probes now omit that option, and need records.
+
+Rule 2 cannot tell the first night of depot 2, on the second of a month, from a day directory: `2027/10/1/2027-10-01` beside `2027/10/2/2027-10-02` is the same tree in both layouts. It takes the day, so the other depot is checked like a preceding night.
 
 ## Cost
 
-A constant directory that is named like the night's year or month is taken for a dated one, so the window ends at that year's or month's boundary. Likewise, a real day directory that holds a directory with another night's date is taken for a constant one. A command with a day directory takes up to 18 more dry runs, and one with a constant directory up to 12 more manifest reads. The first night of a depot whose number is the day can be refused; the message gives the remedy.
+A constant directory that is named like the night's year or month is taken for a dated one, so the window ends at that year's or month's boundary. A command with a day directory takes up to 12 more manifest reads and 12 dry runs, and twice as many if it holds another night's input. `ranges --json` has the new member `first_input_url`. The first night of a depot whose number is the day can be refused; the message gives the remedy.
 
 ## Tests
 
@@ -34,6 +41,6 @@ In `tests/integration/test_nightly_window.py`: `test_window_reaches_the_previous
 
 `test_depot_number_is_not_taken_for_the_day` in `tests/integration/test_nightly_options.py` found the other depot's records before that repair.
 
-`test_file_with_another_date_in_a_day_directory_is_refused` got status 0 before the refusal, and `test_depot_number_in_input_and_output_urls_is_accepted` has the ordinary case. `test_file_with_another_date_in_a_day_directory_hides_no_late_file` is the expected failure.
+`test_file_with_another_date_in_a_day_directory_hides_no_other_night` got status 0 with missing files in three of its four layouts before the last change. `test_depot_number_in_input_and_output_urls_is_accepted` has the ordinary case. `test_day_directory_with_an_excluded_file_of_another_date_is_prepared_and_sorted` was refused before.
 
-The tester's script for find 6 now stops at the refusal.
+The testers' scripts for finds 6 and 8 stop at the refusal.

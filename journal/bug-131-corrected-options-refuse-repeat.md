@@ -30,7 +30,12 @@ affect the order.
 
 The model tester "options" (find 1) found that this refused the header recipe for a night that had
 `header_bytes` alone. Adding a prefix to an unchanged `header_bytes` now gives `format_changed` too.
-Other nights' commands keep that night's header, and give status 4 until it is repeated.
+
+The model tester "operator2" found two faults with a header of whole records, which leaves a file
+well-formed either way. The next night dropped the added prefix, and cut a record from a late file
+(find 2); `--inherit-options` now keeps it. And a repeat gave status 0 although the new options read
+a sorted file differently (find 3); the coordinator now compares each file's header size, and
+refuses that repeat.
 
 ## Cost
 
@@ -44,3 +49,6 @@ fix. The original script passes in both forms.
 `test_repeat_with_a_header_for_every_file_is_refused` and
 `test_repeat_with_another_compression_checks_the_count` got status 0 before that repair.
 `test_repeat_that_adds_a_header_prefix_sorts_the_file_without_a_header` was refused before the last one.
+`test_next_night_applies_an_added_header_prefix` and
+`test_repeat_whose_header_options_read_a_sorted_file_differently_is_refused` failed before the
+repairs of those two finds.

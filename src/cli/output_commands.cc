@@ -95,15 +95,17 @@ void print_ranges_json(const output::OutputReader& reader) {
                       {"last_key", sort::format_key(reader.get_layout(), range.last_key)},
                       {"continues_previous", range.continues_previous}});
   }
-  console::print_json({{"job_id", manifest.job_id},
-                       {"record_size", manifest.record_size},
-                       {"key", manifest.key},
-                       {"columns", manifest.columns},
-                       {"compression", proto::get_output_compression_name(manifest.compression)},
-                       {"record_count", manifest.record_count},
-                       {"late_files", manifest.late_files},
-                       {"changed_files", manifest.changed_files},
-                       {"ranges", ranges}});
+  console::print_json(
+      {{"job_id", manifest.job_id},
+       {"record_size", manifest.record_size},
+       {"key", manifest.key},
+       {"columns", manifest.columns},
+       {"compression", proto::get_output_compression_name(manifest.compression)},
+       {"record_count", manifest.record_count},
+       {"first_input_url", manifest.input_urls.empty() ? "" : manifest.input_urls[0]},
+       {"late_files", manifest.late_files},
+       {"changed_files", manifest.changed_files},
+       {"ranges", ranges}});
 }
 
 void print_ranges_table(const output::OutputReader& reader) {

@@ -27,21 +27,22 @@ void add_patterns(const Patterns& source, Patterns& target) {
   target.MergeFrom(subtract_patterns(source, target));
 }
 
-// Returns the options of an output's job, without its transient patterns.
-Result<proto::InputOptions> read_options(const std::string& output_url,
-                                         const output::Manifest& manifest) {
+// Of the job that wrote an output.
+struct RecordedJob {
+  output::Manifest manifest;
+  proto::InputOptions options;  // Without its transient patterns.
+  bool marks_transient_patterns = true;
+};
+
+Result<RecordedJob> read_job(const std::string& output_url, Result<output::Manifest> manifest) {
+  RS_RETURN_IF_ERROR(manifest.status());
   RS_ASSIGN_OR_RETURN(storage::Storage* const storage, storage::get_storage(output_url));
   RS_ASSIGN_OR_RETURN(
       output::InputList list,
-      output::read_input_list(*storage, output_url, manifest, [](const proto::InputFile&) {}));
+      output::read_input_list(*storage, output_url, *manifest, [](const proto::InputFile&) {}));
   *list.options.mutable_exclude_patterns() =
       subtract_patterns(list.options.exclude_patterns(), list.options.transient_exclude_patterns());
-  return std::move(list.options);
-}
-
-Result<proto::InputOptions> read_options(const std::string& output_url) {
-  RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_manifest(output_url));
-  return read_options(output_url, manifest);
+  return RecordedJob{*std::move(manifest), std::move(list.options), list.marks_transient_patterns};
 }
 
 struct NightExclusions {
@@ -49,44 +50,52 @@ struct NightExclusions {
   // The patterns of the first output that a late output lacks. Every repeat of the first job needs
   // them, so they do not become active again.
   Patterns ended_patterns;
+  Patterns output_urls;  // Of --exclude-sorted.
 };
 
-// Returns the exclusions of a night up to `output_url`, whose job had `options`.
-Result<NightExclusions> read_exclusions(const std::string& output_url,
-                                        const proto::InputOptions& options) {
-  NightExclusions exclusions{.active_patterns = options.exclude_patterns()};
+// Returns the exclusions of a night up to `output_url`, which `last` wrote.
+Result<NightExclusions> read_exclusions(const std::string& output_url, const RecordedJob& last) {
+  NightExclusions exclusions{.active_patterns = last.options.exclude_patterns(),
+                             .output_urls = last.options.excluded_output_urls()};
   const std::string first_url(get_first_output_url(output_url));
   const std::string prefix = first_url + std::string(kLateOutputInfix);
   int last_index = 0;
   if (first_url == output_url || !absl::SimpleAtoi(output_url.substr(prefix.size()), &last_index))
     return exclusions;
-  const Result<proto::InputOptions> first = read_options(first_url);
+  const Result<RecordedJob> first = read_job(first_url, output::read_manifest(first_url));
   if (absl::IsNotFound(first.status())) return exclusions;
   RS_RETURN_IF_ERROR(first.status());
-  // A first output excludes only the late outputs that remain of its deleted predecessor.
-  const auto precedes_first = [&](const std::string& url) {
-    return std::ranges::count(first->excluded_output_urls(), url) > 0;
+  add_patterns(first->options.excluded_output_urls(), exclusions.output_urls);
+  const Patterns& first_patterns = first->options.exclude_patterns();
+  // A late output may remain of a deleted first output. One of release 1.2 may have the patterns of
+  // another night.
+  const auto is_ignored = [&](const std::string& url, const RecordedJob& late) {
+    return !late.marks_transient_patterns ||
+           (std::ranges::count(first->options.excluded_output_urls(), url) > 0 &&
+            late.manifest.commit_unix_ms <= first->manifest.commit_unix_ms);
   };
-  if (precedes_first(output_url)) return NightExclusions{first->exclude_patterns()};
-  for (int index = 1; index <= last_index && !first->exclude_patterns().empty(); ++index) {
+  if (is_ignored(output_url, last)) exclusions.active_patterns = first_patterns;
+  for (int index = 1; index <= last_index && !first_patterns.empty(); ++index) {
     const std::string url = prefix + std::to_string(index);
-    if (precedes_first(url)) continue;
-    const Result<proto::InputOptions> late = read_options(url);
+    const Result<RecordedJob> late = read_job(url, output::read_manifest(url));
     if (absl::IsNotFound(late.status())) continue;
     RS_RETURN_IF_ERROR(late.status());
-    add_patterns(subtract_patterns(first->exclude_patterns(), late->exclude_patterns()),
+    if (is_ignored(url, *late)) continue;
+    add_patterns(subtract_patterns(first_patterns, late->options.exclude_patterns()),
                  exclusions.ended_patterns);
   }
   exclusions.active_patterns =
-      subtract_patterns(options.exclude_patterns(), exclusions.ended_patterns);
+      subtract_patterns(exclusions.active_patterns, exclusions.ended_patterns);
   return exclusions;
 }
 
-// As inherit_options. Returns the ended patterns.
-Result<Patterns> apply_options(const std::string& output_url, proto::JobRequest& request) {
-  RS_ASSIGN_OR_RETURN(const output::Manifest manifest, output::read_required_manifest(output_url));
-  RS_ASSIGN_OR_RETURN(const proto::InputOptions inherited, read_options(output_url, manifest));
-  RS_ASSIGN_OR_RETURN(NightExclusions exclusions, read_exclusions(output_url, inherited));
+// As inherit_options. Returns whether `request` had an exclusion that is new to that night.
+Result<bool> apply_options(const std::string& output_url, proto::JobRequest& request) {
+  RS_ASSIGN_OR_RETURN(const RecordedJob job,
+                      read_job(output_url, output::read_required_manifest(output_url)));
+  RS_ASSIGN_OR_RETURN(NightExclusions exclusions, read_exclusions(output_url, job));
+  const output::Manifest& manifest = job.manifest;
+  const proto::InputOptions& inherited = job.options;
   request.set_record_size(manifest.record_size);
   request.set_key(manifest.key);
   request.set_columns(manifest.columns);
@@ -95,11 +104,26 @@ Result<Patterns> apply_options(const std::string& output_url, proto::JobRequest&
   proto::InputOptions& options = *request.mutable_input_options();
   *options.mutable_transient_exclude_patterns() =
       subtract_patterns(options.exclude_patterns(), exclusions.active_patterns);
+  const bool has_new_exclusion =
+      !subtract_patterns(options.transient_exclude_patterns(), exclusions.ended_patterns).empty() ||
+      std::ranges::any_of(subtract_patterns(options.excluded_output_urls(), exclusions.output_urls),
+                          [&](const std::string& url) {
+                            return get_first_output_url(url) != get_first_output_url(output_url);
+                          });
+  for (const std::string& url :
+       subtract_patterns(exclusions.output_urls, options.excluded_output_urls())) {
+    // A deleted output holds no file.
+    if (!absl::IsNotFound(output::read_manifest(url).status()))
+      options.add_excluded_output_urls(url);
+  }
   add_patterns(exclusions.active_patterns, *options.mutable_exclude_patterns());
   add_patterns(inherited.include_patterns(), *options.mutable_include_patterns());
   options.set_record_terminator(inherited.record_terminator());
-  // A prefix affects only the files that start with it, which that job may have omitted as bad.
-  if (inherited.header_bytes() > 0 || options.header_prefix().empty()) {
+  // A prefix tells the files with a header from those without, which that job could not.
+  const bool adds_prefix =
+      inherited.header_prefix().empty() && !options.header_prefix().empty() &&
+      (inherited.header_bytes() == 0 || inherited.header_bytes() == options.header_bytes());
+  if (!adds_prefix) {
     options.set_header_bytes(inherited.header_bytes());
     options.set_header_prefix(inherited.header_prefix());
   }
@@ -107,7 +131,7 @@ Result<Patterns> apply_options(const std::string& output_url, proto::JobRequest&
   if (options.duplicate_files() == proto::DUPLICATES_KEEP) {
     options.set_duplicate_files(inherited.duplicate_files());
   }
-  return std::move(exclusions.ended_patterns);
+  return has_new_exclusion;
 }
 
 }  // namespace
@@ -117,12 +141,12 @@ Status inherit_options(const std::string& output_url, proto::JobRequest& request
 }
 
 Status record_exclusions(const std::string& output_url, proto::JobRequest& request) {
-  RS_ASSIGN_OR_RETURN(const Patterns ended_patterns, apply_options(output_url, request));
+  RS_ASSIGN_OR_RETURN(const bool has_new_exclusion, apply_options(output_url, request));
   proto::InputOptions& options = *request.mutable_input_options();
-  if (subtract_patterns(options.transient_exclude_patterns(), ended_patterns).empty()) {
+  if (!has_new_exclusion) {
     return attach_reason(
         make_error(StatusCode::kInvalidArgument,
-                   "--record-exclusions: no --exclude pattern is new to output={}", output_url),
+                   "--record-exclusions: no exclusion is new to output={}", output_url),
         kReasonAllSorted);
   }
   // Without input, the job succeeds whatever the state of the late files.

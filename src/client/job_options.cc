@@ -62,7 +62,9 @@ Result<proto::InputOptions> make_input_options(const JobOptions& options, const 
 
 Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
-  if (options.input_urls.empty() && options.input_list_file.empty()) {
+  // /dev/null overrides the list of a configuration file.
+  const bool has_list = !options.input_list_file.empty() && options.input_list_file != "/dev/null";
+  if (options.input_urls.empty() && !has_list) {
     return make_error(kInvalid, "--input or --input-list is required");
   }
   if (options.output_url.empty()) return make_error(kInvalid, "--output is required");
@@ -80,7 +82,7 @@ Result<proto::JobRequest> make_job_request(const JobOptions& options) {
   for (const std::string& url : options.input_urls) {
     RS_RETURN_IF_ERROR(add_input_url("--input", url, paths, request));
   }
-  if (!options.input_list_file.empty()) {
+  if (has_list) {
     RS_RETURN_IF_ERROR(add_listed_urls(options.input_list_file, paths, request));
   }
   RS_ASSIGN_OR_RETURN(*request.mutable_output_url(),

@@ -1,5 +1,7 @@
 #include "coordinator/submission.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -141,6 +143,31 @@ Status inspect_output(scheduler::Submission& submission) {
   return {};
 }
 
+// A header of whole records leaves a file well-formed whether or not it is skipped, so an output
+// with other header options may lack a record of a file, or hold its header.
+Status check_same_headers(const proto::JobRecord& published, const proto::JobRequest& request,
+                          std::span<const proto::InputFile> files) {
+  const proto::InputOptions& options = published.request().input_options();
+  if (options.header_bytes() == request.input_options().header_bytes() &&
+      options.header_prefix() == request.input_options().header_prefix()) {
+    return {};
+  }
+  absl::flat_hash_map<std::string_view, uint64_t> header_sizes;
+  for (const proto::InputFile& file : files) header_sizes[file.url()] = file.header_bytes();
+  const proto::PinnedInputs inputs(published);
+  for (const proto::InputFile& file : inputs.get_files()) {
+    const auto entry = header_sizes.find(file.url());
+    if (entry == header_sizes.end() || entry->second == file.header_bytes()) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} is not empty: it holds the result of job_id={}, which had other "
+                      "header options and read input={} with header_bytes={}, not {}; nothing is "
+                      "overwritten, so delete the output if its options were wrong",
+                      request.output_url(), published.job_id(), file.url(), file.header_bytes(),
+                      entry->second);
+  }
+  return {};
+}
+
 // A corrected output answers both its own command and that of the output which it corrects.
 Status inspect_corrected_output(scheduler::Submission& submission,
                                 std::vector<proto::InputFile>& files,
@@ -201,6 +228,7 @@ Result<scheduler::Submission> inspect_submission(const proto::JobRequest& reques
   if (submission.published_job && (submission.inputs.ok() || submission.refused_inputs)) {
     std::vector<proto::InputFile>& files =
         submission.refused_inputs ? *submission.refused_inputs : *submission.inputs;
+    RS_RETURN_IF_ERROR(check_same_headers(*submission.published_job, request, files));
     RS_RETURN_IF_ERROR(
         repin_equal_files(*submission.published_job, files, submission.input_warning, stop_token));
     RS_RETURN_IF_ERROR(convert_to_refusal(inspect_corrected_output(submission, files, stop_token)));

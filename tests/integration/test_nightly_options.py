@@ -1,8 +1,10 @@
 """Which options and URLs the late jobs of rangesort-nightly get."""
 
+import re
 import subprocess
 
 import pytest
+import xxhash
 
 from support.checker import read_manifest
 from support.namespace import Namespace
@@ -135,8 +137,8 @@ def test_repeat_that_sorts_a_late_file_does_not_restore_an_ended_exclusion(clust
     nights.deliver_file(DAYS[0], "c.dat")
     nights.sort_day(DAYS[0], "--exclude", "b*")
     write_unexpected_file(nights, f"{DAYS[0]}/b3.dat")
-    nights.sort_day(DAYS[0], "--exclude", "b*", "b3.dat")
     nights.deliver_file(DAYS[0], "b2.dat")
+    nights.sort_day(DAYS[0], "--exclude", "b*", "b3.dat", expected_status=4)
     nights.sort_day(DAYS[1])
     nights.check_outputs()
 
@@ -217,24 +219,84 @@ def test_repeat_does_not_restore_an_ended_exclusion_of_a_late_file(cluster, nigh
     assert result.returncode == 4 and "#end-an-exclusion" in result.stderr
 
 
-def test_file_with_another_date_in_a_day_directory_is_refused(cluster):
+def sort_day_directory(nights, directory, day, output, expected_status=0):
+    job = nights.make_job(f"{directory}/*{day}*").replace(output=f"sorted/{output}")
+    return run_nightly(nights.cluster, job, expected_status)
+
+
+@pytest.mark.parametrize("layout", ["dated_outputs", "unpadded", "flat_outputs", "missed_night"])
+def test_file_with_another_date_in_a_day_directory_hides_no_other_night(cluster, layout):
     cluster.start(1)
     nights = Nights(cluster)
+    days = ["2027-10-09", "2027-10-10"]
+    directories = ["2027/10/9" if layout == "unpadded" else "2027/10/09", "2027/10/10"]
 
-    def sort_day(day, expected_status=0):
+    def sort_day(index, expected_status=0):
+        parent = "" if layout == "flat_outputs" else f"{directories[index]}/"
+        return sort_day_directory(nights, directories[index], days[index], parent + days[index],
+                                  expected_status)
+
+    nights.deliver_file(directories[0], f"a-{days[0]}.dat")
+    if layout != "missed_night":
+        sort_day(0)
+    nights.deliver_file(directories[0], f"late-{days[0]}.dat")
+    nights.deliver_file(directories[1], f"a-{days[1]}.dat")
+    nights.copy_file(f"{directories[0]}/a-{days[0]}.dat", f"{directories[1]}/copy-{days[1]}.dat")
+    write_unexpected_file(nights, f"{directories[1]}/early-2027-10-11.dat")
+    if layout != "flat_outputs":
+        assert f"{directories[1]}/*2027-10-11*" in sort_day(1, expected_status=2).stderr
+        nights.storage.delete_file(f"scans/{directories[1]}/early-2027-10-11.dat")
+    if layout == "missed_night":
+        sort_day(0)
+    sort_day(1)
+    nights.check_outputs()
+
+
+def test_day_directory_with_an_excluded_file_of_another_date_is_prepared_and_sorted(cluster):
+    cluster.start(1)
+    nights = Nights(cluster, "--exclude", "*.log")
+    for day in DAYS[:2]:
         directory = day.replace("-", "/")
+        nights.deliver_file(directory, f"a-{day}.dat")
+        write_unexpected_file(nights, f"{directory}/transfer-2027-02-28.log")
+        nights.storage.write_file(f"scans/{directory}/{DAYS[2]}.done", b"")
         job = nights.make_job(f"{directory}/*{day}*").replace(output=f"sorted/{directory}/{day}")
-        return run_nightly(cluster, job, expected_status)
+        result = run_nightly(cluster, job.replace(options=(*job.options, "--prepare")))
+        assert '"state":"prepared"' in result.stdout
+        run_nightly(cluster, job)
+        nights.deliver_file(directory, f"late-{day}.dat")
+    run_nightly(cluster, job)
+    nights.deliver_file("2027/03/01", f"later-{DAYS[0]}.dat")
+    run_nightly(cluster, job)
+    nights.check_outputs()
 
-    nights.deliver_file("2027/03/01", f"a-{DAYS[0]}.dat")
-    sort_day(DAYS[0])
-    nights.deliver_file("2027/03/01", f"late-{DAYS[0]}.dat")
-    nights.deliver_file("2027/03/02", f"a-{DAYS[1]}.dat")
-    nights.copy_file(f"2027/03/01/a-{DAYS[0]}.dat", f"2027/03/02/copy-{DAYS[1]}.dat")
-    write_unexpected_file(nights, f"2027/03/02/early-{DAYS[2]}.dat")
-    assert f"2027/03/02/*{DAYS[2]}*" in sort_day(DAYS[1], expected_status=2).stderr
-    nights.storage.delete_file(f"scans/2027/03/02/early-{DAYS[2]}.dat")
-    sort_day(DAYS[1])
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["punctual", "late"])
+def test_file_that_a_night_left_to_another_output_is_not_sorted_again(cluster, nights, is_late):
+    if is_late:
+        nights.sort_day(DAYS[0])
+    records = nights.deliver_file(DAYS[0], "urgent.dat")
+    cluster.run_job(nights.make_job(f"{DAYS[0]}/urgent.dat").replace(output="sorted/urgent",
+                                                                     records=records))
+    for _ in range(2):
+        nights.sort_day(DAYS[0], "--exclude-sorted", nights.storage.get_url("sorted/urgent"))
+    assert len(nights.list_outputs()) == 2 + is_late
+    nights.deliver_file(DAYS[0], "b.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+    nights.delete_output("urgent")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_input_list_of_the_config_applies_to_its_night_alone(cluster, nights):
+    path = cluster.directory / "list.txt"
+    write_config(nights, f'input_list = "{path}"\n')
+    for day in DAYS[:2]:
+        nights.deliver_file(f"partner/{day}", "a.dat")
+        path.write_text(nights.storage.get_url(f"scans/partner/{day}"))
+        nights.sort_day(day)
+    assert nights.list_outputs() == DAYS[:2]
     nights.check_outputs()
 
 
@@ -255,6 +317,55 @@ def test_repeat_that_adds_a_header_prefix_sorts_the_file_without_a_header(nights
     nights.options = ("--max-bad-files", 1, "--header-bytes", 64)
     nights.sort_day(day, expected_status=4)
     nights.sort_day(day, "--header-prefix", "HDR")
+    nights.check_outputs()
+
+
+def test_next_night_applies_an_added_header_prefix(nights):
+    days = ["2027-04-01", "2027-04-02"]
+    nights.deliveries.clear()
+    nights.deliver_file(days[0], "a.dat", b"HDR".ljust(100))
+    nights.sort_day(days[0], "--header-bytes", 100)
+    for day in days:
+        nights.deliver_file(day, "b.dat")
+    nights.options = ("--header-bytes", 100, "--header-prefix", "HDR")
+    for day in reversed(days):
+        nights.sort_day(day)
+        nights.check_outputs()
+
+
+@pytest.mark.parametrize("options", [(), ("--header-bytes", 100)], ids=["none", "every_file"])
+def test_repeat_whose_header_options_read_a_sorted_file_differently_is_refused(nights, options):
+    nights.deliver_file(DAYS[0], "b.dat.gz", b"HDR".ljust(100))
+    nights.sort_day(DAYS[0], *options)
+    result = nights.sort_day(DAYS[0], "--header-bytes", 100, "--header-prefix", "HDR",
+                             expected_status=2)
+    assert f"{'a.dat' if options else 'b.dat.gz'} with header_bytes=" in result.stderr
+
+
+def test_pattern_in_a_late_output_of_release_1_2_is_not_inherited(nights):
+    nights.sort_day(DAYS[0])
+    nights.deliver_file(DAYS[0], "b.dat")
+    job = nights.make_job(DAYS[0], "--exclude", "c.dat", "--exclude-sorted",
+                          *nights.list_output_urls()).replace(output=f"sorted/{DAYS[0]}-late-1")
+    run_nightly(nights.cluster, job)
+    path = f"{job.output}/_inputs.json"
+    content = re.sub(rb'"transient_exclude":\s*\[\s*\],', b"", nights.storage.read_file(path))[:-20]
+    checksum = xxhash.xxh3_64_hexdigest(content).encode()
+    nights.storage.write_file(path, content + checksum + b'"\n}\n')
+    nights.deliver_file(DAYS[0], "c.dat")
+    nights.sort_day(DAYS[1])
+    nights.check_outputs()
+
+
+def test_command_needs_no_home_variable_and_accepts_a_piped_config(cluster, nights):
+    cluster.environment.pop("HOME")
+    for day in DAYS[:2]:
+        write_unexpected_file(nights, f"{day}/replay.dat")
+        # A date in only one URL leaves out the locks, which would be in the user's real home.
+        job = nights.make_job(day, "--config", "/dev/stdin").replace(output=f"sorted/{day[5:]}")
+        subprocess.run([SCRIPT, *get_nightly_arguments(cluster.coordinator_addresses[0], job)],
+                       env={**cluster.environment, "PATH": SEARCH_PATH}, check=True,
+                       input=b'exclude = ["replay.dat"]\n', timeout=TIMEOUT_SECONDS)
     nights.check_outputs()
 
 
@@ -321,11 +432,10 @@ def test_depot_number_is_not_taken_for_the_day(cluster, is_archived):
     for day in ("2027-10-01", "2027-10-02"):
         nights.deliver_file(f"2027/10/2/{day}", "a.dat")
         job = nights.make_job(f"2027/10/2/{day}").replace(output=f"sorted/{day}")
-        result = run_nightly(cluster, job, expected_status=None)
+        run_nightly(cluster, job)
         if is_archived:
             nights.storage.delete_directory(f"scans/2027/10/2/{day}")
     nights.check_outputs()
-    assert result.returncode == (4 if is_archived else 0), result.stderr
 
 
 def test_fractional_timeout_applies_to_the_lock(cluster, nights):
