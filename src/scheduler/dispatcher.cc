@@ -294,10 +294,11 @@ void Dispatcher::apply_priorities() {
 
 bool Dispatcher::try_suspend_job() {
   const proto::JobRecord& job = execution_->get_job();
-  // A commit takes seconds unless it waits for storage, and its publisher must learn the outcome.
-  const bool is_committing =
-      job.phase() == proto::COMMIT &&
-      (job.commit_decided() || context_.get_storage_error(job.job_id()).ok());
+  // A commit takes seconds unless it verifies a large output or waits for storage, and its
+  // publisher must learn the outcome.
+  const bool is_brief = !execution_->get_commit().has_long_verification() &&
+                        context_.get_storage_error(job.job_id()).ok();
+  const bool is_committing = job.phase() == proto::COMMIT && (job.commit_decided() || is_brief);
   if (is_committing || !std::exchange(may_be_outranked_, false) || !registry_.is_outranked(job)) {
     return false;
   }

@@ -10,6 +10,7 @@
 #include "tools/generator.h"
 #include "tools/scan_task.h"
 #include "worker/input_memory.h"
+#include "worker/verify_task.h"
 
 namespace rangesort::worker {
 namespace {
@@ -108,6 +109,8 @@ Status execute_storage_task(const proto::Task& task, TaskArena& arena, TaskConte
     case proto::Task::kScan:
       return attach_failure_cause(execute_scan_task(task.scan(), arena, context, result),
                                   ErrorSource::kInput);
+    case proto::Task::kVerify:
+      return execute_verify_task(task.verify(), arena, context);
     case proto::Task::kGenerate:
       return execute_generate_task(task.generate(), arena, context);
     default:

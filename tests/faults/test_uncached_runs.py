@@ -46,20 +46,25 @@ def require_page_cache(tmp_path):
 def test_runs_are_read_once_while_the_page_cache_keeps_nothing(cluster, range_count):
     job = create_job(cluster.storage, make_records(1_000_000), "--ranges", range_count)
     gated = GatedJob(cluster, first_occurrence=1, job=job)
-    workers = gated.add_workers(2)
+    verify_gate = cluster.create_gate()  # Keeps the reads of the output out of the count.
+    workers = gated.add_workers(2, faults=verify_gate.make_rule("verify.start"))
     gated.run_to_gate()
     for worker in workers:
         evict_runs(worker)
     stored_bytes = sum(path.stat().st_size for worker in workers
                        for path in worker.list_run_files())
     initial_bytes = count_read_bytes(workers)
+    gated.gate.open()
     with ThreadPoolExecutor() as executor:
-        status = executor.submit(gated.run_to_success)
-        while not status.done():
+        commit = executor.submit(gated.wait_for_status, lambda status: status["phase"] == "commit")
+        while not commit.done():
             for worker in workers:
                 evict_runs(worker)
-    assert status.result()["maps"]["reruns"] == 0
-    assert 0.9 < (count_read_bytes(workers) - initial_bytes) / stored_bytes < 1.5
+    commit.result()
+    read_bytes = count_read_bytes(workers) - initial_bytes
+    verify_gate.open()
+    assert gated.run_to_success()["maps"]["reruns"] == 0
+    assert 0.9 < read_bytes / stored_bytes < 1.5
 
 
 @pytest.mark.parametrize("useless_sample", [False, True])

@@ -124,6 +124,7 @@ void CostModelWorker::start_task(const MessagePointer& message) {
   const proto::Task& task = message->task();
   const auto running = std::make_shared<RunningTask>(RunningTask{message});
   tasks_[task.attempt().attempt_id()] = running;
+  // A VerifyTask gets no steps, because the measured jobs had none.
   if (task.has_map() || task.has_sample()) plan_read_steps(*running);
   if (task.has_reduce()) plan_reduce_steps(*running);
   for (const Step& step : running->steps) running->total_bytes += step.size_bytes;

@@ -61,13 +61,15 @@ double ModelTask::get_progress() const {
 
 proto::TaskResult ModelTask::run_task() {
   *result_.mutable_attempt() = task_.attempt();
-  const bool has_context =
-      task_.has_sample() || (task_.has_map() ? run_set_ != nullptr : job_ != nullptr);
+  const bool has_context = task_.has_sample() || task_.has_verify() ||
+                           (task_.has_map() ? run_set_ != nullptr : job_ != nullptr);
   world_.checker.check_condition(
       has_context, "a task has no job context or no ranks:", task_.attempt().attempt_id());
   Status status;
   if (task_.has_sample()) {
     status = run_sample();
+  } else if (task_.has_verify()) {
+    status = run_verify();
   } else if (has_context) {
     status = task_.has_map() ? run_map() : task_.has_reduce() ? run_reduce() : run_query();
   }
@@ -97,6 +99,16 @@ Status ModelTask::run_sample() {
     }
   }
   return {};
+}
+
+// The model's storage never changes a file's content.
+Status ModelTask::run_verify() {
+  const proto::RangeFile& file = task_.verify().file();
+  RS_RETURN_IF_ERROR(acquire_memory());
+  RS_RETURN_IF_ERROR(transfer_with_store(worker_.get_hardware().host.inbound_link,
+                                         file.record_count() * kRecordSize, 1, 1));
+  if (world_.storage.get_file_info(file.url()).ok()) return {};
+  return fail_task(proto::TaskFailure::INPUT_UNREADABLE, "the accepted file is absent");
 }
 
 Status ModelTask::run_map() {

@@ -43,6 +43,7 @@ class ModelTask {
 
   // After an error, result_ has its failure.
   Status run_sample();
+  Status run_verify();
   Status run_map();
   bool draw_modification();
   Status write_run(std::vector<Record> records, ModelSplitReader& reader, double progress_share);

@@ -703,7 +703,17 @@ void run_scenario(World& world, const Scenario& scenario) {
     scenario.inject_faults(world);
     has_injected_faults = true;
   });
+  int64_t verification_ms = 0;
+  int64_t last_event_ms = loop.get_time();
+  bool is_verifying = false;
   loop.run_until(loop.get_time() + kTimeoutMs, [&] {
+    if (is_verifying) verification_ms += loop.get_time() - last_event_ms;
+    last_event_ms = loop.get_time();
+    is_verifying = std::ranges::any_of(world.workers, [](const auto& worker) {
+      return std::ranges::any_of(worker->get_tasks(), [](const ModelTask& task) {
+        return task.get_task().has_verify() && !task.is_aborted();
+      });
+    });
     return checker.has_violation() || client.has_succeeded() || world.has_job_failed;
   });
   const int64_t elapsed_ms = loop.get_time() - world.start_ms;
@@ -720,8 +730,10 @@ void run_scenario(World& world, const Scenario& scenario) {
   checker.check_condition(client.has_succeeded(), "the job did not succeed");
   checker.check_condition(has_injected_faults, "the job ended before its faults");
   checker.check_condition(
-      elapsed_ms <= 1000 * scenario.max_seconds,
+      elapsed_ms - verification_ms <= 1000 * scenario.max_seconds,
       "the job took longer than max_seconds:", std::to_string(scenario.max_seconds));
+  checker.check_condition(2 * verification_ms <= elapsed_ms,
+                          "most of the job was verification_ms:", std::to_string(verification_ms));
   if (scenario.max_map_rerun_count) {
     checker.check_condition(
         totals.map_rerun_count <= *scenario.max_map_rerun_count,

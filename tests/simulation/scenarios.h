@@ -14,8 +14,9 @@ struct Scenario {
   WorldShape shape;
   // Runs on a fiber from the start of the simulation.
   std::function<void(World&)> inject_faults;
-  // From the start until the client learns of success. About 1.3 times what recovery takes today,
-  // which is far less than a cascade or a needless timeout would add.
+  // From the start until the client learns of success, except while a worker verifies a range.
+  // About 1.3 times what recovery takes today, which is far less than a cascade or a needless
+  // timeout would add.
   int64_t max_seconds;
   // Without it, at most 1% of the maps may rerun.
   std::optional<uint64_t> max_map_rerun_count;

@@ -138,7 +138,7 @@ std::vector<Stage*> JobExecution::list_stages() {
   if (maps_) stages.push_back(&*maps_);
   if (rebalancing_ && rebalancing_->find_tasks() != nullptr) stages.push_back(&*rebalancing_);
   if (reduces_) stages.push_back(&*reduces_);
-  if (Stage* comparison = commit_.find_comparison()) stages.push_back(comparison);
+  if (Stage* stage = commit_.find_stage()) stages.push_back(stage);
   return stages;
 }
 

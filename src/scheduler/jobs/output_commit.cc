@@ -62,7 +62,23 @@ void add_committed_urls(const proto::JobRecord& job, proto::CommitDecision& deci
 
 OutputCommit::OutputCommit(ExecutionContext& job)
     : job_(job),
-      barrier_sequence_(job.job.state() == proto::RUNNING ? 0 : job.context.get_last_sequence()) {}
+      barrier_sequence_(job.job.state() == proto::RUNNING ? 0 : job.context.get_last_sequence()) {
+  // A successor completes a decided commit without workers, as its predecessor would have.
+  const proto::JobRecord& record = job.job;
+  if (record.state() != proto::RUNNING || !record.commit_decided()) return;
+  const std::set<uint64_t> decided_hashes(record.committed_url_hashes().begin(),
+                                          record.committed_url_hashes().end());
+  for (const auto& [index, file] : record.accepted_files()) {
+    if (decided_hashes.empty() || decided_hashes.contains(proto::hash_committed_url(file.url()))) {
+      verified_urls_.insert(file.url());
+    }
+  }
+}
+
+Stage* OutputCommit::find_stage() {
+  if (verification_) return &*verification_;
+  return comparison_ ? &*comparison_ : nullptr;
+}
 
 std::vector<uint32_t> OutputCommit::advance() {
   Context& context = job_.context;
@@ -82,8 +98,10 @@ std::vector<uint32_t> OutputCommit::advance() {
   const bool awaits_command =
       job.request().stops_with_client() && !job.commit_decided() && !context.has_client();
   if (state_ == State::kStaging && job.phase() == proto::COMMIT && !awaits_command) {
-    state_ = State::kChecking;
+    verification_.emplace(job_, verified_urls_, damage_);
+    state_ = State::kVerifying;
   }
+  if (verification_) advance_verification();
   if (comparison_) {
     comparison_->find_tasks()->assign_tasks();
     if (comparison_->is_finished()) decide_commit(*comparison_);
@@ -101,12 +119,22 @@ std::vector<uint32_t> OutputCommit::advance() {
     withdraw_commit(/*clears_committed_urls=*/is_only_decision_);
   }
   if (!handle_result(*result)) return {};
-  if (!result->damaged_range_indexes.empty()) {
-    revoke_ranges(result->damaged_range_indexes);
-  } else if (state_ == State::kChecking) {
-    handle_check(*result);
+  for (const uint32_t index : result->damaged_range_indexes) {
+    damage_[index] = fmt::format("accepted file path={} is absent or has another size or version",
+                                 job.accepted_files().at(index).url());
   }
-  return result->damaged_range_indexes;
+  if (!damage_.empty()) return revoke_damaged_ranges();
+  if (state_ == State::kChecking) handle_check(*result);
+  return {};
+}
+
+// The check follows, so that its listings are recent at the decision. It also follows the first
+// damage at once: it finds all absent files together, or the manifest that explains them.
+void OutputCommit::advance_verification() {
+  TaskSet& tasks = *verification_->find_tasks();
+  if (damage_.empty() && tasks.get_required_count() > 0) return tasks.assign_tasks();
+  verification_.reset();
+  state_ = State::kChecking;
 }
 
 void OutputCommit::handle_reduce_failure() {
@@ -201,13 +229,13 @@ void OutputCommit::withdraw_commit(bool clears_committed_urls) {
   job_.context.update_job(job_.job, std::move(record));
 }
 
-void OutputCommit::revoke_ranges(const std::vector<uint32_t>& range_indexes) {
+std::vector<uint32_t> OutputCommit::revoke_damaged_ranges() {
+  std::vector<uint32_t> range_indexes;
   proto::LogRecord record;
-  for (const uint32_t index : range_indexes) {
+  for (const auto& [index, cause] : std::exchange(damage_, {})) {
+    range_indexes.push_back(index);
     const std::string url = job_.job.accepted_files().at(index).url();
-    const std::string message = fmt::format(
-        "range_index={}: accepted file path={} is absent or has another size or version", index,
-        url);
+    const std::string message = fmt::format("range_index={}: {}", index, cause);
     job_.context.record_event(job_.job, "range_revoked", message);
     record.mutable_revocation()->add_range_indexes(index);
     if (++revocation_counts_[index] > kPolicy.max_revocations_per_range) {
@@ -218,6 +246,7 @@ void OutputCommit::revoke_ranges(const std::vector<uint32_t>& range_indexes) {
   }
   barrier_sequence_ = job_.context.update_job(job_.job, std::move(record));
   state_ = State::kPreparing;  // The staging directory may be gone too.
+  return range_indexes;
 }
 
 }  // namespace rangesort::scheduler

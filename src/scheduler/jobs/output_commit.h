@@ -3,9 +3,12 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "scheduler/jobs/execution_context.h"
+#include "scheduler/jobs/range_verification.h"
 #include "scheduler/jobs/version_comparison.h"
 
 namespace rangesort::scheduler {
@@ -19,6 +22,7 @@ class OutputCommit {
     // published the output, so no task starts.
     kPreparing,
     kStaging,     // The job is not sealed, or some range has no accepted file.
+    kVerifying,   // The accepted files are being read.
     kChecking,    // The staged files and the input are being listed.
     kComparing,   // Input files with another version are being read.
     kDeciding,    // The commit record is not durable yet.
@@ -31,7 +35,11 @@ class OutputCommit {
   State get_state() const { return state_; }
   // In kPublished, the manifest's description of a job whose log lacks the commit.
   const std::optional<proto::JobRecord>& get_published_job() const { return published_job_; }
-  Stage* find_comparison() { return comparison_ ? &*comparison_ : nullptr; }
+  // Returns null unless the commit runs tasks.
+  Stage* find_stage();
+  bool has_long_verification() const {
+    return verification_ && verification_->get_duration() > kPolicy.progress_timeout;
+  }
   // Makes every transition that is possible now. Returns the ranges whose files it revoked.
   std::vector<uint32_t> advance();
   // A reduce fails if its staging directory was deleted.
@@ -40,10 +48,11 @@ class OutputCommit {
  private:
   // Returns true if the operation succeeded and the job has more to do.
   bool handle_result(const OutputResult& result);
+  void advance_verification();
   void handle_check(const OutputResult& check);
   void decide_commit(const VersionComparison& comparison);
   void withdraw_commit(bool clears_committed_urls);
-  void revoke_ranges(const std::vector<uint32_t>& range_indexes);
+  std::vector<uint32_t> revoke_damaged_ranges();
 
   ExecutionContext& job_;
   State state_ = State::kPreparing;
@@ -54,6 +63,9 @@ class OutputCommit {
   bool is_only_decision_ = false;
   std::optional<proto::JobRecord> published_job_;
   proto::LateFiles late_files_;  // Of the last check.
+  std::set<std::string> verified_urls_;
+  RangeDamage damage_;  // Of the ranges to revoke after the next check.
+  std::optional<RangeVerification> verification_;
   std::optional<VersionComparison> comparison_;
   std::optional<SteadyTime> listing_expiry_time_;  // Of the last check.
   std::map<uint32_t, size_t> revocation_counts_;   // By range.

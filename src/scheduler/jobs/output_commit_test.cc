@@ -113,6 +113,62 @@ TEST_F(OutputCommitTest, ListingIsRepeatedAfterAnOutageOfTheInput) {
   answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
 }
 
+class RangeVerificationTest : public OutputCommitTest {
+ protected:
+  RangeVerificationTest() { answers_verify_tasks = false; }
+
+  // Returns once the task of range 1 is the only one.
+  void verify_first_range() {
+    run_to_check();
+    finish_task(take_task(proto::VERIFY_TASK), {});
+    EXPECT_FALSE(operation.has_value());
+  }
+};
+
+TEST_F(RangeVerificationTest, UnreadableRangeIsRevokedAndOnlyItsReplacementIsRead) {
+  verify_first_range();
+  fail_attempts(proto::VERIFY_TASK, proto::TaskFailure::INPUT_UNREADABLE);
+  answer_operation(Kind::kCheck);
+  EXPECT_FALSE(get_job().commit_decided());
+  answer_operation(Kind::kPrepare);
+  finish_reduce();
+  const proto::Task task = take_task(proto::VERIFY_TASK);
+  EXPECT_EQ(task.verify().file().url(), get_job().accepted_files().at(1).url());
+  finish_task(task, {});
+  answer_operation(Kind::kCheck);
+  EXPECT_TRUE(get_job().commit_decided());
+}
+
+TEST_F(RangeVerificationTest, DeniedReadFailsTheJobAndKeepsItsRanges) {
+  verify_first_range();
+  fail_attempts(proto::VERIFY_TASK, proto::TaskFailure::OUTPUT_UNWRITABLE);
+  EXPECT_EQ(get_job().error().code(), "output_unwritable");
+  EXPECT_EQ(get_job().accepted_files().size(), 2);
+}
+
+TEST_F(RangeVerificationTest, JobWithAHigherPriorityDoesNotWaitForItsEnd) {
+  add_queued_job(/*priority=*/1);
+  run_to_check();
+  run_for(kPolicy.progress_timeout + kPolicy.tick_interval);
+  EXPECT_EQ(get_job().state(), proto::QUEUED);
+}
+
+TEST_F(RangeVerificationTest, SuccessorReadsOnlyFilesThatTheDecisionLacks) {
+  get_job().set_commit_decided(true);
+  get_job().add_committed_url_hashes(get_url_hash(0));
+  run_to_check();
+  ASSERT_EQ(tasks.size(), 1);
+  EXPECT_EQ(take_task(proto::VERIFY_TASK).attempt().index(), 1);
+}
+
+TEST_F(RangeVerificationTest, ResumedJobReadsItsDecidedFilesAgain) {
+  get_job().set_commit_decided(true);
+  get_job().set_state(proto::QUEUED);
+  for (const uint32_t index : {0, 1}) get_job().add_committed_url_hashes(get_url_hash(index));
+  run_to_check();
+  EXPECT_EQ(tasks.size(), 2);
+}
+
 class VersionComparisonTest : public OutputCommitTest {
  protected:
   void start_comparison(const proto::InputFile& modified_file) {

@@ -245,6 +245,7 @@ class CommitFixture : public testing::Test {
   }
 
   uint32_t max_task_count = 4;
+  bool answers_verify_tasks = true;                  // If false, they are added to `tasks`.
   std::optional<OutputOperation> operation;          // In flight.
   std::deque<proto::Task> tasks;                     // Assigned, and not yet taken.
   std::map<uint64_t, proto::StoredRun> stored_runs;  // The worker's, by name.
@@ -254,6 +255,11 @@ class CommitFixture : public testing::Test {
   static constexpr SessionId kSessionId = 1;
 
   void deliver_message(const proto::CoordinatorMessage& message) {
+    if (message.task().has_verify() && answers_verify_tasks) {
+      proto::WorkerMessage reply;
+      *reply.mutable_result()->mutable_attempt() = message.task().attempt();
+      return scheduler_->handle_worker_message(kSessionId, reply);
+    }
     if (message.has_task()) tasks.push_back(message.task());
     if (message.has_abort_attempt_id()) aborted_attempt_ids.push_back(message.abort_attempt_id());
     for (const uint64_t name : message.run_deletion().run_names()) stored_runs.erase(name);

@@ -1,0 +1,103 @@
+"""Storage damages an accepted range, and keeps its size and version."""
+
+import itertools
+import pathlib
+
+import pytest
+
+from support.gated_job import GatedJob
+from support.records import create_job, make_records
+from support.s3_proxy import Reply, insert_s3_proxy
+
+RANGE_COUNT = 4
+
+on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
+
+
+def flip_bit(content, offset):
+    content = bytearray(content)
+    content[offset] ^= 1
+    return bytes(content)
+
+
+def run_to_last_range(cluster, *options, faults=""):
+    """Returns the job, and the staged key of its first range."""
+    job = create_job(cluster.storage, make_records(40_000), "--ranges", RANGE_COUNT, *options)
+    gated = GatedJob(cluster, "reduce.start", RANGE_COUNT, job)
+    gated.add_workers(1, faults=faults)
+    gated.submit()
+    gated.wait_for_status(lambda status: status["reduces"]["completed"] == RANGE_COUNT - 1)
+    return gated, next(key for key in cluster.storage.list_files(job.output) if "/part-" in key)
+
+
+def check_one_range_is_rewritten(gated, damaged_key):
+    gated.gate.open()
+    gated.cluster.wait_for_job(gated.job_id, timeout_seconds=300)
+    assert damaged_key not in gated.cluster.storage.list_files(gated.job.output)
+    status = gated.run_to_success()
+    [event] = gated.list_events("range_revoked")
+    assert damaged_key in event["message"]
+    assert (status["maps"]["reruns"], gated.count_starts("reduce")) == (0, RANGE_COUNT + 1)
+
+
+def make_corrupting_action(offset):
+    def corrupt_reply(request):
+        reply = request.fetch_reply()
+        request.send_reply(Reply(reply.status, flip_bit(reply.body, offset), reply.headers))
+
+    return corrupt_reply
+
+
+@on_s3
+def test_range_that_is_damaged_before_the_commit_is_not_published(cluster, storage, minio_server):
+    """MinIO answers as in an outage, so each of three attempts retries for 30 s."""
+    gated, key = run_to_last_range(cluster)
+    version = storage.get_version(key)
+    drive_directory = pathlib.Path(minio_server.process.log_path).parent / "data"
+    [drive_path] = (drive_directory / storage.bucket / key).glob("*/part.1")
+    drive_path.write_bytes(flip_bit(drive_path.read_bytes(), 1000))
+    assert storage.get_version(key) == version
+    check_one_range_is_rewritten(gated, key)
+
+
+@on_s3
+@pytest.mark.parametrize("compression, suffix",
+                         [("none", ""), ("zstd", ""), ("none", ".checksums")])
+def test_file_with_other_content_is_rewritten(cluster, minio_server, compression, suffix):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    gated, key = run_to_last_range(cluster, "--compression", compression,
+                                   faults="reduce.inline_checksums=eio" if suffix else "")
+    proxy.add_rule(rf"^GET \S*/{key}{suffix}\n", itertools.repeat(make_corrupting_action(-10)))
+    check_one_range_is_rewritten(gated, key + suffix)
+
+
+@on_s3
+def test_corruption_of_one_read_discards_no_range(cluster, minio_server):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    gated, key = run_to_last_range(cluster)
+    proxy.add_rule(rf"^GET \S*/{key}\n", [make_corrupting_action(-10)])
+    gated.check_repeated_work(gated.run_to_success())
+    [event] = gated.list_events("task_failed")
+    assert "expected checksum=" in event["message"]
+
+
+def test_worker_that_cannot_read_the_ranges_discards_none(cluster):
+    gated = GatedJob(cluster, "verify.start", 1)
+    gated.add_workers(1)
+    gated.run_to_gate()
+    faulty_worker = cluster.start_worker(faults="verify.start=eio")
+    faulty_worker.wait_for_fault("verify.start", "eio")
+    gated.check_repeated_work(gated.run_to_success())
+
+
+def test_verification_outlasts_the_loss_of_every_process(cluster):
+    gated = GatedJob(cluster, "verify.start", 2)
+    cluster.reserve_standby_address()
+    [worker] = gated.add_workers(1)
+    assert gated.run_to_gate()["phase"] == "commit"
+    cluster.sync_state_log()
+    worker.kill()
+    cluster.coordinators[0].restart()
+    gated.wait_for_status(lambda status: "no worker" in (status["blocked_reason"] or ""))
+    cluster.start_worker(faults=gated.faults)
+    gated.check_repeated_work(gated.run_to_success())
