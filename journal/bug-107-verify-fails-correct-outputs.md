@@ -24,6 +24,8 @@ The model tester "copies" (find 7, on 5b6589e) showed that a merge failed agains
 
 A fix (49183aa) left a file out if the input had its content more often than the output, up to the number of skipped copies that the merge inherited. The model tester "final" showed that it then accepted a merge that lacked a night: once the copy was removed, the original was taken for it (find 2). It also still failed a merge whose copy had a holder of release 1.0 (find 7). A wrong acceptance is worse than a false failure, so that fix was undone.
 
+The model tester "clients2" found two wrong acceptances that these fixes had caused, on e733443. An output below its input was listed as that input, so it was compared with itself (find 3); that is refused again, unless the listing skips it. And unmoved URLs in another order were taken for moved ones, so a late file with an omitted file's name was ignored (find 7); a URL that both lists have is no longer mapped. `test_output_is_not_compared_with_itself` (three of four cases) and `test_input_urls_in_another_order_hide_no_late_file` failed there.
+
 ## Cost
 
 None beyond that of bug 19. An archive with another layout still needs its omitted files left out of `--input`.

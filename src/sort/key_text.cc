@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
@@ -13,9 +14,8 @@
 namespace rangesort::sort {
 namespace {
 
-bool has_hex_prefix(std::string_view text) {
-  return text.starts_with("0x") || text.starts_with("0X");
-}
+// Upper-case ids may start with "0X", so that is text.
+bool has_hex_prefix(std::string_view text) { return text.starts_with("0x"); }
 
 // `bytes` holds the field as it is stored in a record.
 std::string format_stored_bytes(const KeyField& field, const std::string& bytes) {
@@ -31,7 +31,8 @@ Result<std::string> parse_bytes(const KeyField& field, const std::string& text) 
   std::string bytes = text;
   if (has_hex_prefix(text)) {
     const std::string digits = text.substr(2);
-    if (digits.size() % 2 != 0 || !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+    if (digits.empty() || digits.size() % 2 != 0 ||
+        !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
       return make_error(StatusCode::kInvalidArgument,
                         "key value \"{}\": expected an even number of hex digits after 0x", text);
     }
@@ -51,7 +52,7 @@ Result<std::string> parse_integer(const KeyField& field, const std::string& text
   const auto signed_max = static_cast<int64_t>(unsigned_max / 2);
   uint64_t value = 0;
   bool is_valid = false;
-  if (has_hex_prefix(text)) {
+  if (absl::StartsWithIgnoreCase(text, "0x")) {
     is_valid = absl::SimpleHexAtoi(text, &value) && value <= unsigned_max;
   } else if (field.is_signed()) {
     int64_t signed_value = 0;
@@ -125,7 +126,8 @@ std::string_view find_plain_text(std::string_view bytes) {
   const bool is_plain = std::ranges::all_of(text, [](char character) {
     return character >= ' ' && character <= '~' && character != ',';
   });
-  return is_plain && !has_hex_prefix(text) ? text : std::string_view();
+  // Releases up to 1.2 take "0X" for hex too.
+  return is_plain && !has_hex_prefix(text) && !text.starts_with("0X") ? text : std::string_view();
 }
 
 std::vector<std::string> format_key_fields(const RecordLayout& layout, std::string_view key) {

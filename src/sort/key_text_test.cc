@@ -32,7 +32,10 @@ TEST(KeyTextTest, ParsesPrefixes) {
   const std::pair<std::string, std::string> test_cases[] = {
       {"", ""},
       {"ab", "6162"},
-      {"0X0aFF", "0aff"},
+      {"0x0aFF", "0aff"},
+      {"0X", "3058"},
+      {"0X12", "30583132"},
+      {"ab,0XFFFF", "616200007fff"},
       {"ab,-1", "616200007fff"},
       {"ab,0xffff", "616200007fff"},
       {"abcd, 1, 1", "616263648001fe"},
@@ -50,7 +53,8 @@ TEST(KeyTextTest, RefusesInvalidValuesWithCause) {
       {"a,-32769", "-32768 to 32767"}, {"a,0x10000", "-32768 to 32767"},
       {"a,", "expected an integer"},   {"a,1.5", "expected an integer"},
       {"a,0x", "expected an integer"}, {"a,0,-1", "0 to 255"},
-      {"a,0,256", "0 to 255"},         {"a,0,0,0", "value_count=4"},
+      {"a,0,256", "0 to 255"},         {"0x", "hex digits"},
+      {"a,0,0,0", "value_count=4"},
   };
   for (const auto& [text, expected_message] : test_cases) {
     const Status status = sort::parse_key_prefix(make_layout(), text).status();

@@ -20,14 +20,19 @@ std::string get_literal_prefix(const std::string& url) {
 }
 
 // Returns the URLs of the omitted files, also as they are if each of the job's input URLs was moved
-// to the one at its index in `input_urls`.
+// to the one at its index in `input_urls`. A URL that both lists have was not moved.
 std::set<std::string> list_omitted_urls(const output::Manifest& manifest,
                                         std::span<const std::string> input_urls) {
+  const std::set<std::string_view> old_urls(manifest.input_urls.begin(), manifest.input_urls.end());
+  const std::set<std::string_view> new_urls(input_urls.begin(), input_urls.end());
   std::set<std::string> urls;
   for (const output::OmittedFile& file : manifest.omitted_files) {
     urls.insert(file.url);
     if (input_urls.size() != manifest.input_urls.size()) continue;
     for (size_t index = 0; index < input_urls.size(); ++index) {
+      if (old_urls.contains(input_urls[index]) || new_urls.contains(manifest.input_urls[index])) {
+        continue;
+      }
       const std::string prefix = get_literal_prefix(manifest.input_urls[index]);
       if (file.url == prefix || storage::is_below_url(file.url, prefix)) {
         urls.insert(get_literal_prefix(input_urls[index]) + file.url.substr(prefix.size()));
@@ -58,8 +63,7 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   proto::JobRequest request;
   request.mutable_input_urls()->Add(options.input_urls.begin(), options.input_urls.end());
   // A late output must not exclude its own files. One that was archived below its input is not
-  // where
-  // --exclude-sorted looks, and the listing would refuse it as a job's output.
+  // where --exclude-sorted looks, and the listing would refuse it as a job's output.
   const bool is_below_input = std::ranges::any_of(options.input_urls, [&](const std::string& url) {
     return storage::is_below_url(options.output_url, url) ||
            input::is_matched_by_glob(url, options.output_url);
@@ -72,6 +76,12 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   if (list.ok()) *request.mutable_input_options() = std::move(list->options);
   remove_deleted_outputs(*request.mutable_input_options(), report);
   RS_ASSIGN_OR_RETURN(input::InputListing listing, input::list_inputs(request));
+  for (const proto::InputFile& file : listing.files) {
+    if (!storage::is_below_url(file.url(), options.output_url)) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "output={} is inside the input: name only its job's input in --input",
+                      options.output_url);
+  }
   std::ranges::move(listing.notices, std::back_inserter(report.notices));
 
   const std::set<std::string> omitted_urls = list_omitted_urls(manifest, options.input_urls);

@@ -91,6 +91,30 @@ def test_output_that_was_archived_below_its_input_is_verified(tree):
     assert verify_output(tree, "in/_sorted", "in")["input_record_count"] == 50
 
 
+@pytest.mark.parametrize("input_name", ["archive", "archive/day", "archive/*", "links/*"])
+def test_output_is_not_compared_with_itself(tree, input_name):
+    tree.write_files("in/b.dat")
+    tree.sort(["in"], "day", ["in/a.dat", "in/b.dat"], SKIP)
+    archive_input(tree)
+    root = tree.storage.root
+    (root / "day").rename(root / "archive/day")
+    (root / "links").mkdir()
+    (root / "links/day").symlink_to(root / "archive/day")
+    tree.storage.delete_file("archive/b.dat")
+    report = verify_output(tree, "archive/day", input_name, expected_status=2)
+    assert "is inside the input" in report["error"]["message"]
+
+
+def test_input_urls_in_another_order_hide_no_late_file(tree):
+    tree.write_files("in/b.dat.gz", "south/c.dat", record_count=1000)
+    tree.storage.write_file("in/b.dat.gz", tree.storage.read_file("in/b.dat.gz")[:-9])
+    tree.sort(["in", "south"], "day", ["in/a.dat", "south/c.dat"], ["--max-bad-files", 1])
+    assert verify_output(tree, "day", "south", "in")["ok"]
+    tree.write_files("south/b.dat.gz")
+    [problem] = verify_output(tree, "day", "south", "in", expected_status=1)["problems"]
+    assert "but the input has record_count=1100" in problem
+
+
 def test_deleted_excluded_output_matters_only_for_the_files_that_it_held(tree):
     tree.sort(["in"], "day", ["in/a.dat"])
     tree.write_files("next/b.dat")
