@@ -1,8 +1,6 @@
 # Bug 72: a worker exceeds its memory limit
 
-State: open
-
-Known issue: A worker can exceed `--memory` plus 32 MiB with tens of thousands of ranges, with `zstd --long` streams, or if it holds most runs of a large cluster, so its container may be killed. Give the container more memory.
+State: fixed
 
 Found by the model tester "datapath" (finds 3, 4 and 10), on 2b3457f.
 
@@ -16,8 +14,16 @@ Three allocations are outside the arena. Each worker keeps several copies of all
 
 ## Fix
 
-Not attempted yet.
+- **Cuts.** `partition/cut_memory.h` limits the cuts that a worker holds to 6 MiB plus a 64th of a slot; the worker takes what exceeds the 6 MiB from its read cache. Hints beyond that are thinned evenly, which any hints allow, and a larger count query is divided into rounds. With a key of 256 bytes and workers of 16 MiB, the peak was 55 MiB for 20,000 ranges and 107 MiB for 100,000. It is now 41 MiB for 20,000. A first limit of 8 MiB gave 44 and 45 MiB for the two, too near the allowed 48.
+- **Samples of a query.** The budget of a round follows the holder with the most runs, not the number of connected workers.
+- **Window.** A sample of zstd input uses a quarter of its slot and discards the other pages, so the window on the heap replaces them. Putting the window in the arena was rejected: the sample could wait for the memory of maps that wait for its cuts.
+
+Refusing many ranges was rejected, since more `--memory` would not have helped: it all goes to the arena. Reserving the cuts' memory in the arena was rejected, since a task with a large window may need two thirds of it.
+
+## Cost
+
+Rounds of rebalancing in the job with 20,000 ranges: 24 before, 32 after. Jobs within the limit, about 15,000 cuts for small workers and a key of 28 bytes, and 55,000 for slots of 1 GiB, keep their hints. A zstd sample makes its worker fault its slot in again, once for each job. A job that 1.2 has already sampled keeps its hints.
 
 ## Tests
 
-Expected failures in `tests/known_bugs/test_known_processes.py`: `test_memory_limit_holds_with_many_ranges_and_a_long_key`, `test_memory_limit_holds_on_the_holder_of_every_run_during_rebalancing`, `test_memory_limit_holds_while_streams_with_a_large_window_are_sampled`. The last two are marked `large`. None covers the workers that were listed as lost with 1,000,000 ranges, which was seen once.
+`tests/faults/test_worker_memory.py`. Three tests were expected failures, and the small form for the window peaks 11 MiB higher on 2b3457f. `FinishesWithFewCutsPerRound` checks the balance of eleven distributions with 7 cuts in each query. The three original scripts pass. The lost workers with 1,000,000 ranges, seen once, were not examined.

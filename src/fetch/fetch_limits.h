@@ -45,12 +45,13 @@ class FetchLimits {
                     descriptor_count_ / 4);
   }
 
-  // Returns the size of the ReadCache: the memory of the connections that are not open, and 8 MiB
-  // of the allowance above --memory, which holds the slices that 12 reducers are receiving.
-  uint64_t get_read_cache_bytes(uint64_t tls_connection_count) const {
+  // Returns the size of the ReadCache: the memory of the connections that are not open, less
+  // `other_bytes`, and 8 MiB of the allowance above --memory, which holds the slices that 12
+  // reducers are receiving.
+  uint64_t get_read_cache_bytes(uint64_t tls_connection_count, uint64_t other_bytes = 0) const {
     const uint64_t idle_bytes = get_idle_bytes();
     return 8 * kMiB + idle_bytes -
-           std::min(idle_bytes, tls_connection_count * kIdleConnectionBytes);
+           std::min(idle_bytes, tls_connection_count * kIdleConnectionBytes + other_bytes);
   }
 
   // Returns the limit on concurrent requests of each of `batch_count` reducers.

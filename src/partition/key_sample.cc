@@ -8,6 +8,7 @@
 #include "base/memory_layout.h"
 #include "base/s3_url.h"
 #include "partition/boundary_placement.h"
+#include "partition/cut_memory.h"
 #include "partition/planner.h"
 #include "partition/value_bounds.h"
 #include "proto/input_file.h"
@@ -203,7 +204,12 @@ proto::Partitioning KeySample::choose_partitioning() const {
 
   std::ranges::sort(cuts);
   cuts.erase(std::unique(cuts.begin(), cuts.end()), cuts.end());
-  for (const sort::Cut& cut : cuts) *partitioning.add_cuts() = sort::make_cut_message(cut);
+  const uint64_t hint_count =
+      std::min(cuts.size(), get_max_cut_count(job_.plan().slot_bytes(), key_size));
+  for (uint64_t index = 1; index <= hint_count; ++index) {
+    *partitioning.add_cuts() =
+        sort::make_cut_message(cuts[index * (cuts.size() + 1) / (hint_count + 1) - 1]);
+  }
   return partitioning;
 }
 

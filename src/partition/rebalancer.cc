@@ -96,6 +96,11 @@ bool Rebalancer::add_answer(const proto::TaskResult& answer) {
 }
 
 bool Rebalancer::try_finish_round() {
+  if (!deferred_cuts_.empty()) {
+    store_ranks(round_kind_ == RoundKind::kExactCounts ? exact_ranks_ : ranks_);
+    count_deferred_cuts();
+    return true;
+  }
   switch (round_kind_) {
     case RoundKind::kStrides:
       choose_record_stride();
@@ -433,7 +438,10 @@ void Rebalancer::start_sample_round() {
   uint64_t total_count = 0;
   for (const Gap& gap : gaps_) {
     const uint64_t size = gap.upper->second - gap.lower->second;
-    if ((min_total_count += std::min(size, kMinSamplesPerGap)) > max_count) break;
+    if ((min_total_count += std::min(size, kMinSamplesPerGap)) > max_count ||
+        2 * (sample_counts.size() + 1) > parameters_.max_cuts_per_round) {
+      break;
+    }
     const uint64_t tolerance = std::ranges::min(gap.targets, {}, &Target::tolerance).tolerance;
     sample_counts.push_back(
         std::min({std::max(size / (tolerance / 8 + 1), kMinSamplesPerGap), size,
@@ -531,11 +539,20 @@ void Rebalancer::start_count_round(RoundKind kind) {
   std::ranges::sort(proposed_cuts_);
   proposed_cuts_.erase(std::unique(proposed_cuts_.begin(), proposed_cuts_.end()),
                        proposed_cuts_.end());
-  counts_.assign(proposed_cuts_.size() + 1, 0);
+  deferred_cuts_ = std::exchange(proposed_cuts_, {});
   query_.Clear();
   query_.set_record_stride(kind == RoundKind::kExactCounts ? 1 : record_stride_);
-  query_.set_cuts(encode_cuts(proposed_cuts_));
   round_kind_ = kind;
+  count_deferred_cuts();
+}
+
+void Rebalancer::count_deferred_cuts() {
+  const auto first =
+      deferred_cuts_.end() - std::min(deferred_cuts_.size(), parameters_.max_cuts_per_round);
+  std::move(first, deferred_cuts_.end(), std::back_inserter(proposed_cuts_));
+  deferred_cuts_.erase(first, deferred_cuts_.end());
+  counts_.assign(proposed_cuts_.size() + 1, 0);
+  query_.set_cuts(encode_cuts(proposed_cuts_));
 }
 
 void Rebalancer::move_boundaries_to_value_edges(std::vector<RankedCut>& boundaries,

@@ -48,6 +48,7 @@ class Rebalancer {
     uint32_t key_size;
     uint32_t value_size;  // Size of the first key field.
     uint64_t max_samples_per_round;
+    uint64_t max_cuts_per_round = UINT64_MAX;  // At least 2.
   };
 
   // `hints` are increasing cuts at which blocks of many runs end. There may be none.
@@ -117,6 +118,7 @@ class Rebalancer {
   void propose_cuts(const Gap& gap, const std::vector<sort::Cut>& samples);
   void propose_value_edges(const sort::Cut& position);
   void start_count_round(RoundKind kind);
+  void count_deferred_cuts();
   void move_boundaries_to_value_edges(std::vector<RankedCut>& boundaries,
                                       const MoveCheck& can_move) const;
   void confirm_boundaries();
@@ -148,7 +150,8 @@ class Rebalancer {
   RoundKind round_kind_ = RoundKind::kStrides;
   proto::Query query_;
   std::vector<sort::Cut> proposed_cuts_;
-  std::vector<uint64_t> counts_;  // The sums of the answers.
+  std::vector<sort::Cut> deferred_cuts_;  // Increasing; left for further rounds of this kind.
+  std::vector<uint64_t> counts_;          // The sums of the answers.
   std::deque<Gap> gaps_;
   std::vector<SampleAnswer> sample_answers_;
   size_t sampled_gap_count_ = 0;  // The first of gaps_, which the answers are for.

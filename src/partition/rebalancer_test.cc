@@ -77,6 +77,10 @@ Outcome run_rebalancer(const ModelJob& job, std::vector<sort::Cut> hints,
     outcome.exact_round_count += rebalancer.get_query().record_stride() == 1 ? 1 : 0;
     if (outcome.round_count == 1)
       outcome.first_record_stride = rebalancer.get_query().record_stride();
+    std::vector<sort::Cut> cuts;
+    partition::CutDecoder(rebalancer.get_query().cuts(), parameters.key_size)
+        .read_cuts(UINT64_MAX, cuts);
+    EXPECT_LE(cuts.size(), parameters.max_cuts_per_round);
     job.run_query_round(rebalancer, index_stride, random);
   }
   outcome.record_stride = rebalancer.get_record_stride();
@@ -207,6 +211,15 @@ TEST_P(RebalancerPropertyTest, FinishesWithFewSamplesPerRound) {
   partition::Rebalancer::Parameters parameters = job.get_rebalancer_parameters();
   parameters.max_samples_per_round = 1;
   check_job(job, parameters, 200, random);
+}
+
+TEST_P(RebalancerPropertyTest, FinishesWithFewCutsPerRound) {
+  Random random(1);
+  const ModelJob job = create_job(random, 30'000, 20, 30, {3, {16 * kMiB, 1}});
+  partition::Rebalancer::Parameters parameters = job.get_rebalancer_parameters();
+  parameters.max_cuts_per_round = 7;
+  check_job(job, parameters, 200, random);
+  check_job(job, parameters, 200, random, /*index_stride=*/32);
 }
 
 INSTANTIATE_TEST_SUITE_P(Distributions, RebalancerPropertyTest, testing::ValuesIn(kDistributions),

@@ -44,7 +44,14 @@ Status read_sample(const proto::SampleTask& task, const sort::RecordLayout& layo
     return Status();
   };
   // A window on the heap is resident only as far as it is used, so no window makes a sample wait
-  // for the memory of maps that wait for its cuts.
+  // for the memory of maps that wait for its cuts. A sample is at most half a slot, and the window
+  // replaces the pages that are discarded here.
+  std::span<std::byte> records = memory.records;
+  if (!memory.decompression.decoder_workspace.empty()) {
+    records = records.first(std::max(2 * kMiB, round_up(records.size() / 4, kPageBytes)));
+    discard_pages(memory.records.subspan(records.size()));
+    discard_pages(memory.decompression.decoder_workspace);
+  }
   const input::ReadOptions options = {.format = {record_size},
                                       .memory = {.buffer = memory.decompression.buffer},
                                       .is_sample = true};
@@ -52,9 +59,8 @@ Status read_sample(const proto::SampleTask& task, const sort::RecordLayout& layo
                             {add_records, [](int, const auto&, const Status&) { return Status(); },
                              std::bind_front(&TaskContext::set_progress, &context)});
   context.set_activity(Activity::kInputRead);
-  RS_RETURN_IF_ERROR(reader.read_all_records(memory.records));
-  result.set_stored_fraction(
-      run::estimate_stored_fraction(first_records, record_size, memory.records));
+  RS_RETURN_IF_ERROR(reader.read_all_records(records));
+  result.set_stored_fraction(run::estimate_stored_fraction(first_records, record_size, records));
   return absl::OkStatus();
 }
 

@@ -15,6 +15,13 @@ Status make_abort_error(size_t size_bytes) {
 
 }  // namespace
 
+void discard_pages(std::span<std::byte> memory) {
+  void* start = memory.data();
+  size_t size_bytes = memory.size();
+  if (std::align(kPageBytes, kPageBytes, start, size_bytes) == nullptr) return;
+  RS_CHECK(::madvise(start, size_bytes / kPageBytes * kPageBytes, MADV_DONTNEED) == 0);
+}
+
 Result<std::unique_ptr<TaskArena>> TaskArena::create(size_t size_bytes) {
   RS_CHECK(size_bytes > 0 && size_bytes % kPageBytes == 0);
   RS_ASSIGN_OR_RETURN(AlignedBuffer buffer, AlignedBuffer::allocate(size_bytes));
@@ -112,7 +119,7 @@ size_t TaskArena::lend_idle_memory(size_t max_bytes, std::chrono::nanoseconds id
     return 0;
   }
   if (!std::exchange(on_reclaim_, std::move(on_reclaim))) {
-    RS_CHECK(::madvise(buffer_.data(), size_bytes, MADV_DONTNEED) == 0);
+    discard_pages(buffer_.get_span().first(size_bytes));
   }
   return size_bytes;
 }
@@ -142,7 +149,7 @@ Result<TaskArena::Lease> TaskArena::prepare_lease(Lease lease, size_t size_bytes
   if (lease->on_reclaim_) lease->on_reclaim_();
   if (lease->ranges_.size() == 1) return lease;
   for (const std::span<std::byte> range : lease->ranges_) {
-    RS_CHECK(::madvise(range.data(), range.size(), MADV_DONTNEED) == 0);
+    discard_pages(range);
   }
   RS_ASSIGN_OR_RETURN(lease->separate_mapping_, AlignedBuffer::allocate(size_bytes));
   return lease;

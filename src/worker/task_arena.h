@@ -18,6 +18,9 @@
 
 namespace rangesort::worker {
 
+// Makes the whole pages in `memory`, which is part of an arena, no longer resident.
+void discard_pages(std::span<std::byte> memory);
+
 // The memory that a worker's tasks share. It is mapped once, because the first access to a page is
 // expensive. Task memory is leased first-fit from the bottom and output buffers from the top, so
 // tasks of one size never fragment it. If others do, a lease is mapped separately, and as many

@@ -13,6 +13,7 @@
 #include "fetch/fetch_limits.h"
 #include "net/socket.h"
 #include "net/tls_socket.h"
+#include "partition/cut_memory.h"
 #include "sort/byte_hash.h"
 #include "sort/cut_message.h"
 #include "storage/retry_status.h"
@@ -122,8 +123,8 @@ Status WorkerService::create_components() {
   };
   const MemoryLayout& layout = memory_layout_;
   const fetch::FetchLimits limits(layout.serving_bytes, net::raise_open_file_limit());
-  const auto get_read_cache_bytes = [limits] {
-    return limits.get_read_cache_bytes(net::TlsSocket::get_instance_count());
+  const auto get_read_cache_bytes = [this, limits] {
+    return limits.get_read_cache_bytes(net::TlsSocket::get_instance_count(), excess_cut_bytes_);
   };
   const auto borrow_arena_bytes = [this] {
     return arena_->lend_idle_memory(run::ReadCache::kMaxBorrowedBytes, kMinIdleDuration,
@@ -272,6 +273,10 @@ Status WorkerService::apply_context(const proto::JobContext& context) {
     plan_ = std::make_shared<const run::RunPlan>(run::RunPlan{
         run_set_->get_layout(), cuts_hash, sort::read_cut_messages(context.partitioning().cuts())});
   }
+  excess_cut_bytes_ = std::max(partition::get_cut_memory_bytes(plan_->partition_cuts.size(),
+                                                               plan_->layout.get_key_size()),
+                               partition::kCutAllowanceBytes) -
+                      partition::kCutAllowanceBytes;
   runs_->activate_set({run_set_->get_id(), plan_, job_ ? job_->ranks : nullptr});
   run_set_->set_plan(context.has_partitioning() ? plan_ : nullptr);
   if (context.requests_inventory()) request_inventory();

@@ -55,6 +55,7 @@ class WorkerService final : private SessionHandler {
   const net::ClusterSecret secret_;
   const MemoryLayout memory_layout_;
   const std::string incarnation_;
+  std::atomic<uint64_t> excess_cut_bytes_ = 0;  // Taken from the read cache.
   std::vector<net::Address> coordinator_addresses_;
   std::optional<net::Address> listen_address_;
   std::optional<net::Address> advertise_address_;

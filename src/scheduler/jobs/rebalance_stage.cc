@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "base/sizes.h"
+#include "partition/cut_memory.h"
 #include "sort/cut_message.h"
 
 namespace rangesort::scheduler {
@@ -20,20 +22,34 @@ constexpr uint64_t kMaxQueryBytesInFlight = 64 * kMiB;
 // Progress is a half after this many rounds. Good hints need two, and useless ones about seven.
 constexpr double kHalfProgressRoundCount = 3;
 
+// Each holder supplies samples in proportion to its records, so the largest decides.
+uint64_t compute_sample_bytes(const RunTable& runs, uint32_t run_count) {
+  std::map<WorkerIndex, uint32_t> run_counts;
+  uint32_t max_run_count = 1;
+  for (uint32_t run_id = 0; run_id < run_count; ++run_id) {
+    if (const auto holder = runs.find_best_holder(runs.get_name(run_id))) {
+      max_run_count = std::max(max_run_count, ++run_counts[*holder]);
+    }
+  }
+  const uint64_t holder_count = std::max<uint64_t>(run_counts.size(), 1);
+  return std::min({kSampleBytesPerHolder * run_count / max_run_count,
+                   kSampleBytesPerHolder * holder_count, kMaxSampleBytes});
+}
+
 // With the hints, this is all that rebalancing takes from the job.
 partition::Rebalancer::Parameters create_parameters(const ExecutionContext& job,
-                                                    const proto::Plan& plan, uint64_t record_count,
-                                                    uint32_t run_count) {
-  const uint64_t holder_count =
-      std::min<uint64_t>(job.cluster.workers.get_connected_count(), run_count);
-  const uint64_t sample_bytes = std::min(holder_count * kSampleBytesPerHolder, kMaxSampleBytes);
+                                                    const RunTable& runs, const proto::Plan& plan,
+                                                    uint64_t record_count, uint32_t run_count) {
+  const uint64_t sample_bytes = compute_sample_bytes(runs, run_count);
   return {.record_count = record_count,
           .range_count = plan.range_count(),
           .window_capacity = plan.window_capacity(),
           .run_count = run_count,
           .key_size = job.layout.get_key_size(),
           .value_size = job.layout.get_first_field_size(),
-          .max_samples_per_round = sample_bytes / (job.layout.get_key_size() + kCutOverheadBytes)};
+          .max_samples_per_round = sample_bytes / (job.layout.get_key_size() + kCutOverheadBytes),
+          .max_cuts_per_round =
+              partition::get_max_cut_count(plan.slot_bytes(), job.layout.get_key_size())};
 }
 
 }  // namespace
@@ -42,7 +58,7 @@ RebalanceStage::RebalanceStage(ExecutionContext& job, MapStage& maps, const prot
                                uint64_t record_count, uint32_t run_count)
     : job_(job),
       maps_(maps),
-      parameters_(create_parameters(job, plan, record_count, run_count)),
+      parameters_(create_parameters(job, maps.get_runs(), plan, record_count, run_count)),
       rebalancer_(parameters_, sort::read_cut_messages(job.job.partitioning().cuts())) {
   if (!rebalancer_.is_finished()) start_round();
 }

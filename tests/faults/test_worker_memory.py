@@ -1,17 +1,15 @@
-"""Open bugs: workers that exceed their memory."""
+"""A worker's memory limit, where cuts, samples or a decoder's window are large."""
 
 import numpy as np
 import pytest
 
 from support.compressors import compress_zstd
-from support.known_bug import expect_bug, mark_known_bug
 from support.records import Job, create_job, make_random_records, make_records
 
 MIB = 2**20
 RSS_OVERHEAD_BYTES = 32 * MIB
 
 
-@mark_known_bug(72)
 def test_memory_limit_holds_with_many_ranges_and_a_long_key(cluster):
     gate = cluster.create_gate()
     workers = cluster.start(2, faults=gate.make_rule("reduce.start", 20))
@@ -19,12 +17,9 @@ def test_memory_limit_holds_with_many_ranges_and_a_long_key(cluster):
                                            "--ranges", 20_000, key="0:256", file_count=1))
     cluster.wait_for_status(job_id, lambda _: cluster.count_faults("reduce.start", "block"))
     peak_bytes = max(worker.get_peak_rss_bytes() for worker in workers)
-    with expect_bug():
-        assert peak_bytes <= 16 * MIB + RSS_OVERHEAD_BYTES
+    assert peak_bytes <= 16 * MIB + RSS_OVERHEAD_BYTES
 
 
-@mark_known_bug(72)
-@pytest.mark.large
 def test_memory_limit_holds_on_the_holder_of_every_run_during_rebalancing(cluster):
     records = make_random_records(5_000_000)
     records[:, :4] = np.arange(len(records), dtype=">u4").view(np.uint8).reshape(-1, 4)
@@ -32,11 +27,27 @@ def test_memory_limit_holds_on_the_holder_of_every_run_during_rebalancing(cluste
     workers = cluster.start(32)
     cluster.run_job(Job(cluster.storage, records, key="0:64", options=("--ranges", 500)))
     peak_bytes = max(worker.get_peak_rss_bytes() for worker in workers)
-    with expect_bug():
-        assert peak_bytes <= 16 * MIB + RSS_OVERHEAD_BYTES
+    assert peak_bytes <= 16 * MIB + RSS_OVERHEAD_BYTES
 
 
-@mark_known_bug(72)
+def test_window_of_a_sampled_stream_replaces_pages_of_the_arena(cluster):
+    records = np.zeros((100_000, 4096), np.uint8)
+    records[:, :10] = make_random_records(len(records), 10)
+    cluster.storage.write_file("input/a.dat.zst", compress_zstd(records.tobytes(), "--long=24"))
+    gate = cluster.create_gate()
+    gate.open()
+    [worker] = cluster.start(1, memory="64MiB", faults=gate.make_rule("map.start"))
+    # The first job makes the worker's arena resident.
+    cluster.run_job(create_job(cluster.storage, make_random_records(1_000_000), key="0:10",
+                               directory="first", output="first-output"))
+    peak_bytes = worker.get_peak_rss_bytes()
+    gate.close()
+    job_id = cluster.submit_job(Job(cluster.storage, records, key="0:10"))
+    cluster.wait_for_status(job_id, lambda status: status["phase"] not in ("plan", "sample"))
+    # The sample has 12 MiB.
+    assert worker.get_peak_rss_bytes() <= peak_bytes + 6 * MIB
+
+
 @pytest.mark.large
 def test_memory_limit_holds_while_streams_with_a_large_window_are_sampled(cluster):
     for index in range(2):
@@ -53,5 +64,4 @@ def test_memory_limit_holds_while_streams_with_a_large_window_are_sampled(cluste
     job_id = cluster.submit_job(Job(cluster.storage, records, key="0:10",
                                     options=("--compression", "zstd")))
     cluster.wait_for_status(job_id, lambda status: status["phase"] not in ("plan", "sample"))
-    with expect_bug():
-        assert worker.get_peak_rss_bytes() <= 256 * MIB + RSS_OVERHEAD_BYTES
+    assert worker.get_peak_rss_bytes() <= 256 * MIB + RSS_OVERHEAD_BYTES
