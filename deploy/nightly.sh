@@ -717,7 +717,10 @@ check_night() {
       fi
     done
   else
-    for option in "${name_options[@]}"; do options+=("$(shift_date "$1" "$option")"); done
+    for option in "${name_options[@]}"; do
+      # A pattern that is meant for tonight must not hide a night without an output.
+      if (($1 == 0)) || [[ $option == --include=* ]]; then options+=("$(shift_date "$1" "$option")"); fi
+    done
   fi
   options+=(--allow-empty=false)
   is_input_intact=true

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: If a source of an output of 1.0 is moved within its night's input, and is compressed or gets a new modification time, a late job sorts it again and warns only of `removed_sources`; move such files out of the input, or pass `--exclude` for them. While the input of an output of 1.0 in `--exclude-sorted` is unreachable (an absent mount, an S3 outage), a job with new files is not accepted, and the nightly command exits with 3; restore that input and repeat the command.
+Known issue: While the input of an output of 1.0 in `--exclude-sorted` is unreachable (an absent mount, an S3 outage), a job with new files is not accepted, and the nightly command exits with 3; restore that input and repeat the command.
 
 Found by the model tester "operator" (find 13), on 2b3457f.
 
@@ -24,10 +24,10 @@ The model tester "proof" found two faults of that fix on 7398888. A compressed c
 
 The model tester "copies" found two more gaps on 5b6589e (find 5). Only a file with a readable source's size and exact head was compared, so a grown copy, or one with a corrected first record, was sorted again; the heads are now compared by the usual rule, whatever the sizes. And a moved source that was also compressed escaped the refusal by size, which used the estimate; such a file is now decompressed for its size. Of an unreadable source, nothing but size and time is known, so a copy of another size is a distinct file.
 
-The model tester "final" found two faults that are open:
+The model tester "final" found two more faults:
 
-- Find 1, which the last change caused: the head of every source of 1.0 is read, so an outage of a preceding night's input blocks tonight's job, even if no file has a source's size. Release 1.2 publishes it. Ignoring the outage, also for sources of other sizes only, was rejected: a grown or cut copy would then be sorted twice.
-- Find 4, also in 1.2: a missing source whose URL is below the input counts as removed, and never as moved, so the refusal by size does not apply. Its compressed copy, or one with a new time, is sorted again.
+- Find 1, open, which the last change caused: the head of every source of 1.0 is read, so an outage of a preceding night's input blocks tonight's job, even if no file has a source's size. Release 1.2 publishes it. Ignoring the outage, also for sources of other sizes only, was rejected: a grown or cut copy would then be sorted twice. The input list cannot decide: a night whose new file repeats the start of an unreachable source, and one whose file has other records, have equal lists, sizes and times. Only a search for the file's records in the ranges of 1.0 could, and was not built. The fault delays the job, and gives no wrong result.
+- Find 4, also in 1.2, fixed: a missing source whose URL is below the input counted only as removed, so its compressed copy, or one with a new time, was sorted again. The refusal by size now applies to it too.
 
 ## Cost
 
@@ -35,4 +35,4 @@ Only with sources of 1.0: each listing reads the heads of all of them if there i
 
 ## Tests
 
-`test_copied_input_of_release_1_0_is_compared_with_the_originals` failed on 1.2 with 150 records for 50, and `test_moved_input_of_release_1_0_with_other_times_is_refused` with exit status 0. Both also sort a distinct file of equal size. `test_compressed_copy_of_a_source_of_release_1_0_is_skipped` and `test_new_file_with_the_size_of_a_readable_source_of_release_1_0_is_sorted` failed after the first fix. The five cases of `test_copies_of_release_1_0.py` failed after the second, with exit status 0. The scripts of those testers pass. The two open finds have expected failures in `tests/known_bugs/test_known_earlier_outputs.py`.
+`test_copied_input_of_release_1_0_is_compared_with_the_originals` failed on 1.2 with 150 records for 50, and `test_moved_input_of_release_1_0_with_other_times_is_refused` with exit status 0. Both also sort a distinct file of equal size. `test_compressed_copy_of_a_source_of_release_1_0_is_skipped` and `test_new_file_with_the_size_of_a_readable_source_of_release_1_0_is_sorted` failed after the first fix. The five cases of `test_copies_of_release_1_0.py` failed after the second, with exit status 0. The scripts of those testers pass. `test_source_that_moved_within_its_input_is_refused` got status 0 before the repair of find 4. Find 1 has an expected failure in `tests/known_bugs/test_known_earlier_outputs.py`.

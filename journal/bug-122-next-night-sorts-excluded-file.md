@@ -32,6 +32,8 @@ The tester "window" also found that a dated `--config` path made nights without 
 
 The model tester "operator2" found three more regressions. A late output of 1.2 may record another night's pattern (find 1), so the patterns of its first output apply instead. A list of 1.2 does not show whose a pattern was; the changelog says to repeat a command that meant it. The script needed `HOME` (find 4), and consumed a `--config` that is a pipe (find 5); it now copies such a file. Rule 3 covers its find 6. A night's `--exclude-sorted` outputs are inherited and recorded too, while they exist (find 11). An `input_list` in tonight's configuration no longer enters other nights' checks (find 12).
 
+`test_nightly_weeks.py` now gives each night its own pattern. It found that tonight's `--exclude` argument hid a preceding night without an output, with status 0. That check now has only the configured patterns (`test_pattern_on_the_command_line_hides_no_missed_night`).
+
 ## Cost
 
 Three new options of `submit`, and an optional member of the input list. For each other night, the script's host reads the input lists of its first and last output, and those between if the first has patterns. A repeat with patterns reads them too, and takes two dry runs if the night has a late output. A new pattern costs an empty job, even if it matches nothing.

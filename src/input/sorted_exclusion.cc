@@ -292,13 +292,14 @@ class SortedExclusion {
         if (entry != unmatched_files_.end()) {
           if (selection_.bad_files.contains(entry->second->url())) continue;
           refuse_changed_file(*entry->second, {&source, 0, output.output_url}, "has");
-        } else if (found_contents_.contains(get_content_key(source))) {
           continue;
-        } else if (is_selected(request_, source.url())) {
-          (*selection_.provenance.add_removed_sources() = source).clear_digest();
-        } else if (!source.has_digest() && is_same_night(output.output_url) &&
-                   (has_compressed_file || file_sizes.contains(source.size_bytes())) &&
-                   !moved_sources.contains(source.size_bytes())) {
+        }
+        if (found_contents_.contains(get_content_key(source))) continue;
+        const bool is_removed = is_selected(request_, source.url());
+        if (is_removed) (*selection_.provenance.add_removed_sources() = source).clear_digest();
+        if (!source.has_digest() && (is_removed || is_same_night(output.output_url)) &&
+            (has_compressed_file || file_sizes.contains(source.size_bytes())) &&
+            !moved_sources.contains(source.size_bytes())) {
           // match_files has compared the files with each source that is still readable.
           const Status status = storage::check_readable(
               storage::make_input_file({source.url(), source.size_bytes(), source.version()}));

@@ -3,12 +3,15 @@
 The oracle knows which records it delivered, and reads the range files without rangesort.
 - Always, no record is in two outputs.
 - After exit status 0, each file in the window is in one output, in its present version.
+- No output has a file that its night excludes. Each night has its own pattern, which matches
+  files that the other nights must sort.
 - Any other status needs a cause that the manual leaves to the operator.
 
 RANGESORT_NIGHTLY_TEST_SEEDS=FIRST-LAST replaces the seeds.
 """
 
 import collections
+import contextlib
 import datetime
 import itertools
 import json
@@ -27,6 +30,7 @@ DAY_COUNT = 14
 DATES = [str(datetime.date(2027, 3, 24) + datetime.timedelta(day)) for day in range(DAY_COUNT)]
 APRIL_FIRST = DATES.index("2027-04-01")
 MAX_EVENT_AGE_DAYS = 5
+NAME_TAGS = "abc"
 INPUT_EVENTS = ["late", "resent", "late_copy", "corrected", "withdrawn", "moved", "bad"]
 NIGHT_KINDS = ["plain", "empty", "missed", "failed", "concurrent", "interrupted", "repeated",
                "prepared", "copies"]
@@ -119,6 +123,9 @@ class Schedule:
     def __init__(self, cluster, seed):
         self.cluster = cluster
         self.random = random.Random(seed)
+        # A generator of its own keeps the exclusions independent of the other events.
+        self.tag_random = random.Random(f"tags-{seed}")
+        self.excluded_tags = [self.tag_random.choice(["", *NAME_TAGS]) for _ in DATES]
         self.input_events = (event for _ in itertools.count()
                              for event in self.random.sample(INPUT_EVENTS, len(INPUT_EVENTS)))
         self.gate = cluster.create_gate()
@@ -141,10 +148,30 @@ class Schedule:
 
     def deliver_file(self, day, content_id=None, extension=None, is_truncated=False):
         self.file_count += 1
-        name = f"{self.file_count}.{extension or self.random.choice(['dat', 'dat.gz'])}"
+        tag = self.tag_random.choice(NAME_TAGS.replace(self.excluded_tags[day], ""))
+        name = f"{self.file_count}.{tag}.{extension or self.random.choice(['dat', 'dat.gz'])}"
         content_id = self.oracle.create_content() if content_id is None else content_id
         self.oracle.write_file(day, name, content_id, is_truncated)
         print(f"  wrote {DATES[day]}/{name} content_id={content_id} is_truncated={is_truncated}")
+
+    def get_options(self, day):
+        return ("--exclude", f"*.{self.excluded_tags[day]}.*") if self.excluded_tags[day] else ()
+
+    @contextlib.contextmanager
+    def add_excluded_files(self, day):
+        """The oracle does not know their records, so it refuses an output that has them."""
+        outputs = self.nights.list_outputs()
+        paths = [f"scans/{DATES[other]}/excluded.{self.excluded_tags[other]}.dat"
+                 for other in list_window_days(day)
+                 if self.excluded_tags[other] and self.oracle.files[other]
+                 and (other == day or DATES[other] in outputs)]
+        for index, path in enumerate(paths):
+            records = make_records(3, seed=100_001 + 2 * index)
+            self.nights.storage.write_file(path, records.tobytes())
+        self.counts["excluded"] += len(paths)
+        yield
+        for path in paths:
+            self.nights.storage.delete_file(path)
 
     def choose_file(self, copy_day=None):
         """Returns a good, unmerged file whose copies all lie within the window of `copy_day`."""
@@ -206,7 +233,9 @@ class Schedule:
 
     def run_command(self, day):
         covered_days = self.list_covered_days(day)
-        result = self.nights.sort_day(DATES[day], expected_status=None)
+        with self.add_excluded_files(day):
+            result = self.nights.sort_day(DATES[day], *self.get_options(day),
+                                          expected_status=(0, 1, 2, 4))
         self.check_result(day, covered_days, result.returncode, result.stderr)
         return result
 
@@ -215,14 +244,14 @@ class Schedule:
         covered_days = self.list_covered_days(first_day)
         block_count = self.cluster.count_faults("reduce.start", "block")
         self.gate.close()
-        first = self.nights.start_day(DATES[first_day])
+        first = self.nights.start_day(DATES[first_day], *self.get_options(first_day))
         wait_until(lambda: self.cluster.count_faults("reduce.start", "block") > block_count
                    or not first.is_running(), "the first command is blocked or has ended")
         if first.is_running():
             self.record_event("interrupted" if is_interrupted else "concurrent", DATES[first_day])
             if is_interrupted:
                 first.kill()
-        second = self.nights.start_day(DATES[second_day])
+        second = self.nights.start_day(DATES[second_day], *self.get_options(second_day))
         wait_until(second.read_log, "the second command waits")
         self.gate.open()
         first_status, second_status = first.wait_for_exit(), second.wait_for_exit()
@@ -301,7 +330,7 @@ class Schedule:
             # Only a map reads as far as the end of this file.
             self.deliver_file(today, self.oracle.create_content(2000), "dat.gz", is_truncated=True)
         if kind == "prepared":
-            self.nights.sort_day(DATES[today], "--prepare", expected_status=None)
+            self.nights.sort_day(DATES[today], "--prepare", *self.get_options(today))
         # Every month ends with a file that both months have.
         if today == APRIL_FIRST:
             self.deliver_file(today - 1)
@@ -347,5 +376,5 @@ def test_each_file_of_weeks_of_nights_is_in_one_output(cluster, seed):
     schedule.run_weeks()
     if "RANGESORT_NIGHTLY_TEST_SEEDS" not in os.environ:
         assert not {*INPUT_EVENTS, *NIGHT_KINDS, "sorted_again", "merged", "status_0", "status_2",
-                    "status_4"} - set(schedule.counts), "the seed lacks these events"
+                    "status_4", "excluded"} - set(+schedule.counts), "the seed lacks these events"
         assert seed % 2 or schedule.counts["status_1"], "without --max-bad-files, a job fails"

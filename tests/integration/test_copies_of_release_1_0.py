@@ -1,5 +1,7 @@
 """--exclude-sorted applies the rule for duplicates to sources that have no recorded digest."""
 
+import os
+
 import numpy as np
 import pytest
 
@@ -38,3 +40,16 @@ def test_moved_and_compressed_source_is_refused(tree, extension):
     records = tree.records["in/a.dat"]
     tree.storage.delete_directory("in")
     check_only_copy_is_refused(tree, f"a.dat.{extension}", records, "may have changed")
+
+
+@pytest.mark.parametrize("name", ["a.dat", "a.dat.gz"])
+def test_source_that_moved_within_its_input_is_refused(tree, name):
+    path, options = f"in/done/{name}", ["--exclude-sorted", tree.get_url("day")]
+    tree.write_records(path, tree.records["in/a.dat"])
+    os.utime(tree.storage.root / path, (1_000_000_000, 1_000_000_000))
+    tree.storage.delete_file("in/a.dat")
+    tree.check_refusal(["in"], f"{tree.get_url(path)}: may have changed", options=options,
+                       output="late")
+    tree.storage.delete_file(path)
+    tree.write_files(path, record_count=201)
+    tree.sort(["in"], "late", [path], options)

@@ -61,6 +61,12 @@ def test_patterns_on_the_command_line_apply_to_their_night_alone(nights):
     nights.check_outputs()
 
 
+def test_pattern_on_the_command_line_hides_no_missed_night(nights):
+    nights.deliver_file(DAYS[1], "b.dat")
+    result = nights.sort_day(DAYS[1], "--exclude", "a.dat", expected_status=4)
+    assert f"{DAYS[0]} is not sorted" in result.stderr
+
+
 def test_new_patterns_and_header_prefix_of_the_config_apply_to_every_night(nights):
     nights.sort_day(DAYS[0])
     nights.deliver_file(DAYS[0], "b.dat", b"HDR".ljust(64))
@@ -184,7 +190,7 @@ def test_late_output_without_the_pattern_ends_an_exclusion(cluster, nights):
     nights.deliver_file(DAYS[0], "b2.dat")
     nights.sort_day(DAYS[1])
     nights.check_outputs()
-    nights.sort_day(DAYS[0], "--exclude", "b*", expected_status=None)
+    nights.sort_day(DAYS[0], "--exclude", "b*")
     nights.check_outputs()
 
 
@@ -213,10 +219,10 @@ def test_repeat_does_not_restore_an_ended_exclusion_of_a_late_file(cluster, nigh
     nights.sort_day(DAYS[0], "--exclude", "b*")
     for name in names:
         nights.deliver_file(DAYS[0], name)
-    result = nights.sort_day(DAYS[0], "--exclude", "b*", expected_status=None)
+    result = nights.sort_day(DAYS[0], "--exclude", "b*", expected_status=4)
     nights.sort_day(DAYS[1])
     nights.check_outputs()
-    assert result.returncode == 4 and "#end-an-exclusion" in result.stderr
+    assert "#end-an-exclusion" in result.stderr
 
 
 def sort_day_directory(nights, directory, day, output, expected_status=0):
@@ -540,8 +546,8 @@ def test_night_waits_until_an_output_with_unknown_sources_is_deleted(nights, nam
     nights.sort_day(DAYS[0])
     truncate_metadata(nights, name)
     nights.copy_file(f"{DAYS[0]}/a.dat", f"{DAYS[1]}/copy.dat")
-    result = nights.sort_day(DAYS[1], expected_status=None)
-    assert result.returncode in (1, 2) and f"{DAYS[0]}/{name}" in result.stderr
+    result = nights.sort_day(DAYS[1], expected_status=(1, 2))
+    assert f"{DAYS[0]}/{name}" in result.stderr
     assert nights.list_outputs() == [DAYS[0]]
     nights.delete_output(DAYS[0])
     for day in DAYS[:2]:

@@ -251,7 +251,7 @@ def test_unreadable_output_stops_only_the_jobs_that_exclude_it(nights):
     (nights.storage.root / "sorted").mkdir()
     (nights.storage.root / "sorted" / DAYS[0]).symlink_to(DAYS[0])
     sort_new_file(nights, DAYS[4])
-    assert DAYS[0] in sort_new_file(nights, DAYS[3], expected_status=None).stderr
+    assert DAYS[0] in sort_new_file(nights, DAYS[3], expected_status=1).stderr
     assert nights.list_outputs() == [DAYS[4]]
 
 

@@ -1,7 +1,6 @@
 """Open bugs in jobs and verifications that depend on earlier outputs or on earlier jobs' mounts."""
 
 import json
-import os
 
 import pytest
 
@@ -82,22 +81,6 @@ def test_absent_input_mount_of_a_night_of_release_1_0_does_not_block_the_next(cl
         ["next"], "next-day", options=["--exclude-sorted", tree.get_url("day")]))
     with expect_bug():
         assert exit_status == 0
-
-
-@mark_known_bug(35)
-@pytest.mark.parametrize("name", ["a.dat", "a.dat.gz"])
-def test_source_of_release_1_0_that_moved_within_its_input_is_not_sorted_again(tree, name):
-    tree.write_files("in/a.dat")
-    tree.write_files("in/b.dat", record_count=60)
-    convert_input_list_to_release_1_0(tree.sort(["in"], "day", ["in/a.dat", "in/b.dat"]))
-    tree.write_records(f"in/done/{name}", tree.records["in/a.dat"])
-    os.utime(tree.storage.root / "in/done" / name, (1_000_000_000, 1_000_000_000))
-    tree.storage.delete_file("in/a.dat")
-    tree.submit(tree.create_job(["in"], "day-late-1",
-                                options=["--exclude-sorted", tree.get_url("day")]),
-                expected_status=None)
-    with expect_bug():
-        assert not (tree.storage.root / "day-late-1/_manifest.json").exists()
 
 
 @mark_known_bug(171)

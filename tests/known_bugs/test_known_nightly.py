@@ -14,7 +14,7 @@ def test_damaged_input_list_does_not_prevent_the_next_night(cluster, storage):
     nights.sort_day("2027-03-01")
     path = "sorted/2027-03-01/_inputs.json"
     storage.write_file(path, storage.read_file(path)[:-5])
-    assert path in nights.sort_day("2027-03-02", expected_status=None).stderr
+    assert path in nights.sort_day("2027-03-02", expected_status=(1, 2)).stderr
     with expect_bug():
         assert "2027-03-02" in nights.list_outputs()
 

@@ -135,7 +135,7 @@ def test_failed_night_keeps_its_ranges_after_the_next_night_is_published(cluster
     cluster.wait_for_workers()
     nights.deliver_file(DAY, "late.dat")
     nights.deliver_file(NEXT_DAY, "a.dat")
-    nights.sort_day(NEXT_DAY, expected_status=None)
+    nights.sort_day(NEXT_DAY, expected_status=4)
     assert nights.list_outputs() == [NEXT_DAY]
     attempt_count = cluster.get_status(gated.job_id)["reduces"]["attempts"]
     nights.sort_day(DAY, "--ranges", RANGE_COUNT)

@@ -78,10 +78,10 @@ def test_night_is_complete_once_its_misfiled_file_is_sorted_in_its_own_night(clu
     nights, content = prepare_night_and_remove_file(cluster)
     storage.write_file("scans/2027-02-28/b.dat", content)
     for day in ("2027-02-28", "2027-03-01"):
-        nights.sort_day(day, expected_status=None)
+        nights.sort_day(day, expected_status=(0, 4))
     nights.check_outputs()
     with expect_bug():
-        assert nights.sort_day("2027-03-01", expected_status=None).returncode == 0
+        assert nights.sort_day("2027-03-01", expected_status=(0, 4)).returncode == 0
 
 
 @mark_known_bug(170)
@@ -89,10 +89,10 @@ def test_night_is_complete_once_its_restored_file_is_sorted(cluster, storage):
     nights, content = prepare_night_and_remove_file(cluster)
     nights.sort_day("2027-03-01", expected_status=4)
     storage.write_file("scans/2027-03-01/b.dat", content)
-    nights.sort_day("2027-03-01", expected_status=None)
+    nights.sort_day("2027-03-01", expected_status=(0, 4))
     nights.check_outputs()
     with expect_bug():
-        assert nights.sort_day("2027-03-01", expected_status=None).returncode == 0
+        assert nights.sort_day("2027-03-01", expected_status=(0, 4)).returncode == 0
 
 
 @mark_known_bug(7)

@@ -1,5 +1,6 @@
 """Runs deploy/nightly.sh against a test's cluster."""
 
+import re
 import subprocess
 
 from support.cluster import BINARY, REPOSITORY
@@ -13,6 +14,7 @@ SYSTEM_PATH = "/usr/sbin:/usr/bin:/sbin:/bin"
 SEARCH_PATH = f"{BINARY.parent}:{SYSTEM_PATH}"
 COMPRESSORS_BY_EXTENSION = {"dat": bytes, "gz": compress_gzip, "zst": compress_zstd}
 PARCEL_COUNT = 500
+STAGING_PATTERN = re.compile(r"/\.[^/]+\.rangesort-[0-9a-f]{16}/")
 
 
 def get_nightly_arguments(address, job):
@@ -21,11 +23,14 @@ def get_nightly_arguments(address, job):
 
 
 def run_nightly(cluster, job, expected_status=0, **environment):
+    """`expected_status` is an exit status, or a tuple of those that are right."""
     result = subprocess.run(
         [SCRIPT, *get_nightly_arguments(cluster.coordinator_addresses[0], job)],
         env={**cluster.environment, "PATH": SEARCH_PATH, **environment},
         capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-    assert expected_status in (None, result.returncode), result.stderr
+    statuses = expected_status if isinstance(expected_status, tuple) else (expected_status,)
+    assert result.returncode in statuses, f"exit_status={result.returncode}: {result.stderr}"
+    assert f"{SCRIPT}: line " not in result.stderr, "the shell reports an error"
     return result
 
 
@@ -70,17 +75,19 @@ class Nights:
     def sort_day(self, day, *options, **arguments):
         return run_nightly(self.cluster, self.make_job(day, *options), **arguments)
 
-    def start_day(self, day, **environment):
-        return start_nightly(self.cluster, self.make_job(day), f"nightly-{day}", **environment)
+    def start_day(self, day, *options, **environment):
+        return start_nightly(self.cluster, self.make_job(day, *options), f"nightly-{day}",
+                             **environment)
 
     def delete_output(self, name):
         self.storage.delete_file(f"sorted/{name}/_manifest.json")
         self.storage.delete_directory(f"sorted/{name}")
 
     def list_outputs(self):
+        """Includes hidden outputs, but not one that a job assembles in its staging directory."""
         return sorted(path.removeprefix("sorted/").removesuffix("/_manifest.json")
                       for path in self.storage.list_files("sorted")
-                      if path.endswith("/_manifest.json") and "/." not in path)
+                      if path.endswith("/_manifest.json") and not STAGING_PATTERN.search(path))
 
     def list_output_urls(self):
         return [self.storage.get_url(f"sorted/{name}") for name in self.list_outputs()]
