@@ -42,8 +42,9 @@ Result<proto::InputOptions> make_input_options(const JobOptions& options, const 
   RS_ASSIGN_OR_RETURN(const auto inclusions,
                       paths.resolve_patterns("--include", options.include_patterns));
   input_options.mutable_include_patterns()->Add(inclusions.begin(), inclusions.end());
-  RS_ASSIGN_OR_RETURN(const std::vector<std::string> excluded_urls,
-                      resolve_excluded_urls(options.excluded_output_urls, output_url));
+  RS_ASSIGN_OR_RETURN(
+      const std::vector<std::string> excluded_urls,
+      resolve_excluded_urls(options.excluded_output_urls, output_url, options.duplicate_files));
   input_options.mutable_excluded_output_urls()->Add(excluded_urls.begin(), excluded_urls.end());
   if (options.header_prefix.size() > options.header_bytes) {
     return make_error(StatusCode::kInvalidArgument,

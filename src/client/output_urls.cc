@@ -7,6 +7,7 @@
 #include "base/late_output.h"
 #include "base/parallel.h"
 #include "client/job_options.h"
+#include "input/excluded_outputs.h"
 #include "input/file_names.h"
 #include "input/url_expansion.h"
 #include "output/record_selection.h"
@@ -215,6 +216,8 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
       if (match.staging_url.empty() && !match.is_hidden) {
         outputs.urls.push_back(match.url);
         outputs.job_ids.emplace_back();
+        std::string target_url = storage::normalize_url(match.url).value_or(match.url);
+        if (target_url != match.url) outputs.link_urls.push_back(std::move(target_url));
         ++match_count;
         continue;
       }
@@ -242,12 +245,26 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
 }
 
 Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::string>& arguments,
-                                                       const std::string& own_output_url) {
+                                                       const std::string& own_output_url,
+                                                       proto::DuplicatePolicy duplicate_files) {
   RS_ASSIGN_OR_RETURN(OutputUrls outputs,
                       resolve_output_urls("--exclude-sorted", arguments, own_output_url));
   if (std::ranges::any_of(outputs.job_ids, [](const auto& job_id) { return !job_id.empty(); })) {
     return make_error(StatusCode::kInvalidArgument, "--exclude-sorted takes no URL with {}",
                       kPinInfix);
+  }
+  // The coordinator looks for late outputs only beside the paths in `urls`.
+  proto::JobRequest request;
+  request.set_output_url(own_output_url);
+  request.mutable_input_options()->set_duplicate_files(duplicate_files);
+  for (const std::string& link_url : outputs.link_urls) {
+    RS_ASSIGN_OR_RETURN(const auto late_outputs, input::find_late_outputs(link_url, request));
+    for (const input::ListedOutput& output : late_outputs) {
+      RS_ASSIGN_OR_RETURN(std::string url, storage::normalize_url(output.url));
+      if (url != own_output_url && std::ranges::count(outputs.urls, url) == 0) {
+        outputs.urls.push_back(std::move(url));
+      }
+    }
   }
   // A staging marker is no exemption: a prepared, failed or expired job lists its input again.
   if (outputs.warnings.empty() || check_manifest_exists(own_output_url).ok()) {

@@ -6,13 +6,15 @@
 #include <vector>
 
 #include "base/status.h"
+#include "proto/job.pb.h"
 
 namespace rangesort::client {
 
 struct OutputUrls {
   std::vector<std::string> urls;
   std::vector<std::string> job_ids;  // For each of `urls`; empty unless its argument is pinned.
-  // The arguments that are symbolic links, unresolved. Late outputs are named after either path.
+  // The other path of each of `urls` that involves a symbolic link: an argument unresolved, or the
+  // target of a glob's match. Late outputs are named after either path.
   std::vector<std::string> link_urls;
   std::set<std::string> linked_late_urls;  // The targets of those that are named OUTPUT-late-N.
   std::vector<std::string> warnings;       // One for each output that a glob leaves out.
@@ -34,10 +36,12 @@ Result<OutputUrls> resolve_output_urls(std::string_view option_name,
                                        const std::vector<std::string>& arguments,
                                        const std::string& own_output_url = "");
 
-// As resolve_output_urls, for the outputs whose files a job must not sort again. Refuses a glob
-// that leaves out another output, unless `own_output_url` is published.
+// As resolve_output_urls, for the outputs whose files a job must not sort again, and the late
+// outputs beside their other paths. Refuses a glob that leaves out another output, unless
+// `own_output_url` is published.
 Result<std::vector<std::string>> resolve_excluded_urls(const std::vector<std::string>& arguments,
-                                                       const std::string& own_output_url);
+                                                       const std::string& own_output_url,
+                                                       proto::DuplicatePolicy duplicate_files);
 
 // Returns a warning for each finished OUTPUT-late-N that is not in `outputs`, although OUTPUT
 // is. If the parent of OUTPUT cannot be listed, finds only OUTPUT-late-1.
