@@ -22,6 +22,14 @@ An attempt is hung if it is stalled, or has not ended 30 s after its abort (`Att
 
 `workers` shows hung attempts as a `problem`. After 30 s without progress, `blocked_reason` names the first required task and its worker, or says why none can take it. It stays empty if a worker could take the task now, so that the simulator notices a wait without a cause.
 
+The simulator then got disks that hang permanently, and found three more waits of this kind:
+
+- A map tried one hung worker after another, each with twice the timeout (seed 245: 12 minutes for four attempts). A worker whose disk probe has taken 30 s is now the last choice for maps.
+- The verdict "stalled" expired after 60 s, so a query alternated between two hung holders (seed 349). It now lasts while the probe is late.
+- An unreadable file waited for the result of a second host, on which its map hung (seed 1728). Such a host no longer counts (`TaskSet::is_hung_on`).
+
+Rejected: giving no maps to a worker with a late probe. The probing thread also deletes runs, which can take minutes on healthy disks.
+
 Rejected: marking the worker slow while an attempt hangs. That also affects backups and the other workers of its host, and a slow worker still outranks one that has failed the task. Also rejected: closing its session. It would reconnect with the same attempts.
 
 ## Cost
@@ -31,3 +39,7 @@ A task can wait 30 s for a worker whose disk has just hung. If a task fails on a
 ## Tests
 
 `HungWorkerTest` in `src/scheduler/capacity_test.cc`. Before the fix, the map was never assigned, the failing jobs kept running, and `blocked_reason` was empty. Both forms of the original script pass.
+
+`simulator --capacity-faults` finds the bug with `tests/planted_bugs/wait_for_hung_worker.patch`: 18 of seeds 1 to 400 fail, 14 of them without progress and without a `blocked_reason` (2, 127, 128, 136, 211 and others). Seeds 1 to 2,000 pass without the patch. The new faults have runs of their own, so the other seeds draw the same faults as before.
+
+At first, any number of disks could hang. Each stall of a majority waits out the documented 5 minutes, and several in a row exceeded the simulator's 900 s, so at most half of them hang now.

@@ -27,3 +27,5 @@ None.
 ## Tests
 
 `ShortageTest.DrainingWorkerDoesNotCountAsLargeEnoughToDecode` and `test_job_names_the_memory_that_only_a_draining_worker_has`. Before the fix, the job had no `blocked_reason` and did not fail, and the drain did not end. The original script passes.
+
+`simulator --capacity-faults` finds the bug with `tests/planted_bugs/wait_for_draining_worker.patch`: 38 of seeds 1 to 400 fail without progress and without a `blocked_reason` (13, 16, 23, 25, 35 and others).

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`ShortageTest.DrainOfTheLargeWorkerStartsTheTimeoutForANewPlan` has accepted ranges, and checks the 15 minutes from both sides. Before the fix, the plan was discarded at once.
+`ShortageTest.DrainOfTheLargeWorkerStartsTheTimeoutForANewPlan` has accepted ranges, and checks the 15 minutes from both sides. Before the fix, the plan was discarded at once. The original script passes.

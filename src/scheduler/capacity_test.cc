@@ -90,6 +90,42 @@ TEST(HungWorkerTest, JobWithoutAnotherWorkerNamesIt) {
   }
 }
 
+TEST(HungWorkerTest, WorkerWhoseDiskProbeHangsGetsNoMap) {
+  Scenario scenario(3);
+  scenario.workers[0].heartbeat.set_is_scratch_probe_late(true);
+  scenario.workers[0].has_hung_maps = true;
+  scenario.run_for(35s);
+  scenario.kill_worker(1);
+  scenario.run_for(1500ms);
+  EXPECT_EQ(scenario.count_map_reruns(), 2);
+  for (const auto& [attempt_id, task] : scenario.workers[0].tasks) {
+    EXPECT_NE(task.identity.kind(), proto::MAP_TASK);
+  }
+}
+
+TEST(HungWorkerTest, HolderStaysStalledUntilItsDiskAnswers) {
+  Scenario scenario(4);
+  scenario.workers[0].heartbeat.set_is_scratch_probe_late(true);
+  scenario.workers[0].busy_fraction = 1;
+  scenario.workers[0].serving_rate = 0;
+  scenario.run_for(40s);
+  scenario.workers[0].busy_fraction = 0;
+  scenario.run_for(3min);
+  EXPECT_THAT(scenario.get_worker_status(0).problem(), HasSubstr("delivers no runs"));
+  scenario.workers[0].heartbeat.set_is_scratch_probe_late(false);
+  scenario.run_for(25s);
+  EXPECT_EQ(scenario.get_worker_status(0).problem(), "");
+}
+
+TEST(HungWorkerTest, UnreadableFileDoesNotWaitForAHostOnWhichItsMapHangs) {
+  Scenario scenario(2, 2, 1000, /*workers_per_host=*/1);
+  scenario.workers[0].has_hung_maps = true;
+  scenario.workers[1].map_failure = Failure::INPUT_UNREADABLE;
+  scenario.lose_run(2);
+  scenario.run_for(1min);
+  EXPECT_GT(scenario.count_events("job_unsealed"), 0);
+}
+
 TEST(ShortageTest, DrainingWorkerDoesNotCountAsLargeEnoughToDecode) {
   for (const bool is_replaced : {false, true}) {
     Scenario scenario(3);

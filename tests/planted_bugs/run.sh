@@ -43,6 +43,7 @@ check_planted_bug() {
 # Every check is one of the default tests.
 seeds=(ctest --test-dir build -j "${CTEST_PARALLEL_LEVEL:-$(nproc)}" --output-on-failure
   --stop-on-failure --no-tests=error -R simulation/seed)
+capacity_seeds=("${seeds[@]/simulation\/seed/simulation/capacity_seed}")
 pytest=(/usr/bin/python3 -m pytest -c tests/pytest.ini)
 git init --quiet
 cmake -B build -G Ninja -DRANGESORT_BUILD_TESTS=ON >output.log 2>&1 || exit_with_error "configure"
@@ -54,6 +55,9 @@ check_planted_bug accept_provisional_runs 'FAILED seed=[0-9]+: I1' "${seeds[@]}"
 check_planted_bug keep_provisional_runs 'FAILED seed=[0-9]+: a dropped run stayed' "${seeds[@]}"
 # Workers keep the ranks of the earlier seal, and so wait for runs that no longer exist.
 check_planted_bug hash_splits_into_seal 'FAILED seed=[0-9]+: I8: a job did not finish' "${seeds[@]}"
+silent_wait='FAILED seed=[0-9]+: a job made no progress'
+check_planted_bug wait_for_hung_worker "$silent_wait" "${capacity_seeds[@]}"
+check_planted_bug wait_for_draining_worker "$silent_wait" "${capacity_seeds[@]}"
 check_planted_bug ignore_lease 'FAILED seed=1: a standby replaced' \
   build/tests/simulation/simulator --scenario idle-standby
 check_planted_bug keep_fenced_records 'FAILED.*RecordsQueuedBeforeFencing' \

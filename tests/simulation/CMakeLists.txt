@@ -2,12 +2,17 @@ add_executable(simulator
   event_loop.cc fault_injector.cc faults.cc fiber.cc input_checker.cc input_injector.cc
   invariant_checker.cc loss_monitor.cc model_client.cc model_coordinator.cc model_fetch.cc
   model_input.cc model_network.cc model_split_reader.cc model_storage.cc model_task.cc
-  model_worker.cc scenarios.cc seeded_run.cc simulated_runtime.cc simulator.cc waste_checker.cc world.cc)
+  model_worker.cc progress_checker.cc scenarios.cc seeded_run.cc simulated_runtime.cc simulator.cc
+  waste_checker.cc world.cc)
 target_link_libraries(simulator PRIVATE rangesort_coordinator rangesort_worker rangesort_test_doubles)
 # Any change of the scheduler or the model gives a seed another run, so a failed seed becomes a
 # scenario that asserts its fault.
 foreach(first_seed RANGE 1 2000 100)
   add_test(NAME simulation/seed_${first_seed} COMMAND simulator --seed ${first_seed} --count 100)
+endforeach()
+foreach(first_seed RANGE 1 400 100)
+  add_test(NAME simulation/capacity_seed_${first_seed}
+           COMMAND simulator --capacity-faults --seed ${first_seed} --count 100)
 endforeach()
 add_test(NAME simulation/scenarios COMMAND simulator --scenario all)
 # The budget covers the ranges of one end, or one range of each, depending on the seed.

@@ -1,5 +1,7 @@
 #include "fault_injector.h"
 
+#include <absl/strings/match.h>
+
 #include "model_client.h"
 
 namespace rangesort::simulation {
@@ -7,18 +9,28 @@ namespace {
 
 // Half of the versions after which a file counts as changed, whatever its content.
 constexpr uint32_t kMaxReplacementCount = 4;
+// Exceeds the timeout of a shortage, so that the job's own reaction comes first.
+constexpr int64_t kOperatorIntervalMs = 45'000;
+constexpr int64_t kHangDurationMs = 365LL * 24 * 3600 * 1000;
 
 bool is_state_file(const storage::MemoryStorage::Files::value_type& file) {
   return file.first.starts_with(kStateUrl);
 }
 
+size_t count_hung_disks(const World& world) {
+  return std::ranges::count_if(
+      world.workers, [](const auto& worker) { return worker->get_hardware().is_disk_hung; });
+}
+
 }  // namespace
 
-FaultInjector::FaultInjector(World& world)
+FaultInjector::FaultInjector(World& world, bool has_capacity_faults)
     : world_(world),
       loop_(world.loop),
-      mode_(loop_.draw_percent(75) ? Group::kAny
-                                   : loop_.draw_choice({Group::kCrash, Group::kOverload})),
+      has_capacity_faults_(has_capacity_faults),
+      mode_(has_capacity_faults || loop_.draw_percent(75)
+                ? Group::kAny
+                : loop_.draw_choice({Group::kCrash, Group::kOverload})),
       max_gap_ms_(int64_t{500} << loop_.draw_integer(0, 4)) {
   const std::initializer_list<Fault> faults = {
       {"crash_workers", Group::kCrash, &FaultInjector::crash_workers},
@@ -69,7 +81,26 @@ FaultInjector::FaultInjector(World& world)
       faults_.push_back({"roll_back_state", Group::kAny, &FaultInjector::roll_back_state});
     }
   }
+  if (has_capacity_faults) add_capacity_faults();
   schedule_next_fault();
+}
+
+void FaultInjector::add_capacity_faults() {
+  // Other faults often end a wait by chance, which hides that it has no limit.
+  if (loop_.draw_percent(50)) faults_.clear();
+  const int64_t kind = loop_.draw_integer(0, 2);
+  if (kind != 0) {
+    faults_.push_back({"hang_disk", Group::kAny, &FaultInjector::hang_disk});
+    // Makes the run's holder the last choice for its map.
+    faults_.push_back({"delete_run", Group::kAny, &FaultInjector::delete_run});
+    hang_disk();
+  }
+  if (kind != 1) {
+    faults_.push_back({"drain_large_worker", Group::kAny, &FaultInjector::drain_large_worker});
+    for (const auto& [url, version] : world_.input.get_versions()) {
+      if (loop_.draw_percent(50)) world_.large_window_urls.insert(url);
+    }
+  }
 }
 
 void FaultInjector::schedule_next_fault() {
@@ -116,6 +147,20 @@ void FaultInjector::stop_faults() {
     saturate_all_processors(world_, 1);
   }
   for (const auto& other : world_.workers) other->get_hardware().max_scheduling_delay_ms = 0;
+  if (has_capacity_faults_) replace_drained_worker();
+}
+
+// An operator starts worker 0 again once it has exited. While it drains, the operator replaces it
+// only if a job's blocked_reason names a cause. A task that fits no worker must fail its job.
+void FaultInjector::replace_drained_worker() {
+  ModelWorker& worker = *world_.workers.front();
+  const std::string& reason = world_.blocked_reason;
+  if (world_.losses.is_drained(worker) && !reason.empty() &&
+      (count_hung_disks(world_) > 0 || !absl::StrContains(reason, "no worker can run"))) {
+    worker.kill_process(/*is_silent=*/false);
+  }
+  worker.start_process();
+  loop_.schedule_action(kOperatorIntervalMs, [this] { replace_drained_worker(); });
 }
 
 int64_t FaultInjector::draw_duration_ms() {
@@ -241,9 +286,25 @@ void FaultInjector::fill_state_volume() {
   world_.coordinator_storage.fill_state_volume(draw_duration_ms());
 }
 
+void FaultInjector::hang_disk() {
+  ModelWorker& worker = draw_worker();
+  // I8 requires one healthy worker. Each stall of a majority delays a job by 5 minutes.
+  if (worker.get_node() == 0 || 2 * (count_hung_disks(world_) + 1) > world_.workers.size()) return;
+  worker.get_hardware().is_disk_hung = true;
+  worker.get_hardware().disk.stall_for(kHangDurationMs);
+}
+
 void FaultInjector::drain_worker() {
   ModelWorker& worker = draw_worker();
-  if (worker.get_node() == 0) return;  // I8 requires one worker that takes tasks.
+  if (worker.get_node() != 0) request_drain(worker);  // I8 requires one worker that takes tasks.
+}
+
+void FaultInjector::drain_large_worker() {
+  ModelWorker& worker = draw_worker();
+  request_drain(worker.is_large() ? worker : *world_.workers.front());
+}
+
+void FaultInjector::request_drain(ModelWorker& worker) {
   proto::ClientRequest request;
   request.set_drain_worker_id(worker.get_disk().worker_id);
   world_.clients.front()->send_request(request);

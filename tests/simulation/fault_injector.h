@@ -8,7 +8,9 @@ namespace rangesort::simulation {
 // all of them would rarely let a job reach the states in which one kind matters.
 class FaultInjector {
  public:
-  explicit FaultInjector(World& world);
+  // Capacity faults are disks that hang permanently, files that only large workers can decode, and
+  // drains of those workers. They come on top of a mix of the other faults, in runs of their own.
+  FaultInjector(World& world, bool has_capacity_faults);
 
   // Whether the only faults are loads that affect all workers alike.
   bool has_only_overloads() const { return mode_ == Group::kOverload; }
@@ -26,6 +28,7 @@ class FaultInjector {
     void (FaultInjector::*inject)();
   };
 
+  void add_capacity_faults();
   void inject_fault();
   void schedule_next_fault();
   void back_up_disks();
@@ -37,6 +40,8 @@ class FaultInjector {
   ModelCoordinator& draw_coordinator();
   Node draw_node();
   void restart_later(ModelWorker& worker, int64_t delay_ms);
+  void request_drain(ModelWorker& worker);
+  void replace_drained_worker();
 
   void replace_input(bool keeps_content);
 
@@ -55,7 +60,9 @@ class FaultInjector {
   void stall_worker_disks();
   void fill_scratch();
   void fill_state_volume();
+  void hang_disk();
   void drain_worker();
+  void drain_large_worker();
   void reset_session();
   void cut_one_link();
   void partition_network();
@@ -70,6 +77,7 @@ class FaultInjector {
 
   World& world_;
   EventLoop& loop_;
+  const bool has_capacity_faults_;
   const Group mode_;
   const int64_t max_gap_ms_;
   uint32_t replacement_count_ = 0;

@@ -52,6 +52,7 @@ void LossMonitor::handle_record(const proto::LogRecord& record) {
   for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {
     drained_incarnations_.insert(incarnation);
     for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
+    check_large_workers();
   }
   const bool stops_job = record.has_state_change() &&
                          record.state_change().state() != proto::RUNNING &&
@@ -98,6 +99,20 @@ void LossMonitor::handle_timer() {
   find_stalled_attempts();
   find_slow_holders();
   for (Node node = 0; node < workers_.size(); ++node) update_worker(node);
+  check_large_workers();
+}
+
+bool LossMonitor::is_drained(const ModelWorker& worker) const {
+  return drained_incarnations_.contains(worker.get_incarnation());
+}
+
+void LossMonitor::check_large_workers() {
+  const auto is_usable = [&](const auto& worker) {
+    return worker->is_large() && worker->get_process()->is_alive && !is_drained(*worker) &&
+           workers_[worker->get_node()].absent_epochs.empty() &&
+           !worker->get_hardware().disk.is_stalled();
+  };
+  if (std::ranges::none_of(world_.workers, is_usable)) has_lost_large_workers_ = true;
 }
 
 // A reducer that cannot reach half of the holders is isolated, even if the fault is theirs.
@@ -156,6 +171,7 @@ void LossMonitor::find_stalled_attempts() {
     const size_t previous_count = stalled_attempts.size();
     for (const ModelTask& task : worker->get_tasks()) {
       Progress& progress = attempt_progress[task.get_task().attempt().attempt_id()];
+      if (task.get_progress() > progress.fraction) world_.task_progress_ms = now_ms;
       if (progress.time_ms == 0 || task.get_progress() > progress.fraction) {
         progress = {task.get_progress(), now_ms};
       } else if (now_ms - progress.time_ms + kHeartbeatDelayMs >= kStallTimeoutMs) {
@@ -215,7 +231,7 @@ void LossMonitor::update_worker(Node node) {
   } else if (model.get_hardware().disk.is_stalled() || model.has_pending_read()) {
     worker.stall.extend_outage(now_ms, kSampleIntervalMs);
   }
-  const bool has_lost_runs = drained_incarnations_.contains(model.get_incarnation()) ||
+  const bool has_lost_runs = is_drained(model) ||
                              worker.inbound_outage.has_lasted(now_ms, kWorkLossTimeoutMs) ||
                              worker.stall.has_lasted(now_ms, kStallTimeoutMs);
   const bool has_lost_attempts = has_lost_runs || worker.is_cut_off_by_holders ||

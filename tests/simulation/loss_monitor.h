@@ -15,6 +15,7 @@
 
 namespace rangesort::simulation {
 
+class ModelWorker;
 struct World;
 
 class LossMonitor {
@@ -42,6 +43,9 @@ class LossMonitor {
 
   // Whether it is draining, or has been unreachable or stalled for the timeout.
   bool has_lost_runs(Node node) const { return workers_[node].has_lost_runs; }
+  bool is_drained(const ModelWorker& worker) const;
+  // Whether at some time no large worker could take tasks.
+  bool has_lost_large_workers() const { return has_lost_large_workers_; }
 
  private:
   struct Outage {
@@ -74,6 +78,7 @@ class LossMonitor {
   void handle_timer();
   void update_worker(Node node);
   void find_slow_holders();
+  void check_large_workers();
   void find_unreachable_holders();
   void update_absence(Node node);
   void find_isolated_reducers();
@@ -83,6 +88,7 @@ class LossMonitor {
 
   World& world_;
   std::set<std::string> drained_incarnations_;
+  bool has_lost_large_workers_ = false;
   std::vector<WorkerHistory> workers_;
 };
 

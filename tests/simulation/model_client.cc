@@ -95,7 +95,10 @@ void ModelClient::handle_job_reply(const proto::ClientReply& reply) {
       absl::StrContains(error.message(), kInjectedFailure) ||
           world_.input_checker.explains_error(error, *options_.input_options) ||
           (proto::has_code(error, proto::ErrorCode::kScratchExhausted) &&
-           world_.event_counts.contains("fill_scratch")),
+           world_.event_counts.contains("fill_scratch")) ||
+          (proto::has_code(error, proto::ErrorCode::kPlanImpossible) &&
+           world_.large_window_urls.contains(error.path()) &&
+           world_.losses.has_lost_large_workers()),
       "I8: a recoverable fault failed a job:", error.message());
   if (!error.bad_files().empty()) exclude_named_files(error.message());
 }

@@ -151,6 +151,7 @@ void ModelCoordinator::observe_effects(const scheduler::Scheduler& scheduler,
                                        const std::vector<scheduler::Effect>& effects) {
   // The check takes time linear in the tasks, so it does not follow every heartbeat.
   if (world_.loop.draw_percent(effects.empty() ? 2 : 25)) scheduler.check_invariants();
+  progress_checker_.check_running_job(scheduler);
   for (const scheduler::Effect& effect : effects) {
     if (const auto* append = std::get_if<scheduler::AppendRecord>(&effect)) {
       observe_record(append->record);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "coordinator/coordinator_loop.h"
+#include "progress_checker.h"
 #include "world.h"
 
 namespace rangesort::simulation {
@@ -90,6 +91,7 @@ class ModelCoordinator final : private rpc::MessageServer, private coordinator::
   int64_t election_ms_ = 0;
   proto::PersistentState state_;  // After the effects observed so far.
   std::map<Node, WorkerSession> worker_sessions_;
+  ProgressChecker progress_checker_{world_};
 };
 
 }  // namespace rangesort::simulation

@@ -114,6 +114,7 @@ Status ModelTask::run_verify() {
 Status ModelTask::run_map() {
   const proto::MapTask& map = task_.map();
   RS_RETURN_IF_ERROR(acquire_memory());
+  RS_RETURN_IF_ERROR(check_window_sizes());
   ModelSplitReader reader(world_.input, map);
   if (draw_modification()) reader.modify_last_record();
   while (!reader.has_ended()) {
@@ -143,6 +144,18 @@ Status ModelTask::run_map() {
   return {};
 }
 
+Status ModelTask::check_window_sizes() {
+  for (const proto::Extent& extent : task_.map().extents()) {
+    if (worker_.is_large() || !world_.large_window_urls.contains(extent.file().url())) continue;
+    const MemoryLayout layout = compute_memory_layout(kLargeWorkerMemoryBytes, 1);
+    result_.mutable_failure()->set_path(extent.file().url());
+    result_.mutable_failure()->set_required_arena_bytes(
+        layout.slot_count * (layout.slot_bytes + layout.output_buffer_bytes));
+    return fail_task(proto::TaskFailure::ARENA_TOO_SMALL, "the zstd window exceeds the arena");
+  }
+  return {};
+}
+
 // Returns whether this map reads other content under the version of a logged result.
 bool ModelTask::draw_modification() {
   const proto::MapTask& map = task_.map();
@@ -169,7 +182,8 @@ Status ModelTask::write_run(std::vector<Record> records, ModelSplitReader& reade
   RS_RETURN_IF_ERROR(wait_for_cuts());
   for (int piece = 0; piece < kPieceCount; ++piece) {
     Reservation write = hardware.disk.reserve_work(size_bytes / kPieceCount);
-    if (world_.shape.has_write_cache) write = hardware.processor.reserve_work(size_bytes / 10);
+    if (world_.shape.has_write_cache && !hardware.is_disk_hung)
+      write = hardware.processor.reserve_work(size_bytes / 10);
     RS_RETURN_IF_ERROR(wait_for_work({write}, progress_share / kPieceCount));
   }
   if (is_aborted_ && !worker_.get_disk().runs.contains(run_set_->get_id())) {

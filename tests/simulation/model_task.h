@@ -45,6 +45,7 @@ class ModelTask {
   Status run_sample();
   Status run_verify();
   Status run_map();
+  Status check_window_sizes();
   bool draw_modification();
   Status write_run(std::vector<Record> records, ModelSplitReader& reader, double progress_share);
   Status wait_for_cuts();

@@ -359,6 +359,7 @@ void ModelWorker::start_task(proto::Task task) {
     proto::WorkerMessage message;
     proto::TaskResult& result = *message.mutable_result() = running->run_task();
     memory_.tasks.erase(running);
+    if (!result.has_failure()) world_.task_progress_ms = world_.loop.get_time();
     if (result.has_range_file()) {
       memory_.unacknowledged_results[result.attempt().attempt_id()] = result;
     }

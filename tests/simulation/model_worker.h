@@ -55,6 +55,7 @@ struct Hardware {
   int64_t outbound_blocked_until_ms = 0;
   int64_t inbound_blocked_until_ms = 0;
   bool has_power = true;
+  bool is_disk_hung = false;  // It never answers again, and even cached writes block.
 };
 
 // The process and its session. Follows the contract in proto/worker.proto.
@@ -73,6 +74,7 @@ class ModelWorker {
   const ProcessPointer& get_process() const { return process_; }
   const std::string& get_incarnation() const { return memory_.incarnation; }
   bool has_session() const { return memory_.session && memory_.session->is_open; }
+  bool is_large() const { return memory_bytes_ >= kLargeWorkerMemoryBytes; }
   Disk& get_disk() { return disk_; }
   Hardware& get_hardware() { return hardware_; }
   Arena& get_arena() { return memory_.arena; }

@@ -128,7 +128,7 @@ WorldShape draw_shape(uint64_t seed, EventLoop& loop) {
   return shape;
 }
 
-void run_with_random_faults(World& world) {
+void run_with_random_faults(World& world, bool has_capacity_faults) {
   EventLoop& loop = world.loop;
   InvariantChecker& checker = world.checker;
   if (world.shape.worker_count >= kMinLargeWorkerCount) world.record_event("large_cluster");
@@ -138,11 +138,11 @@ void run_with_random_faults(World& world) {
            std::ranges::all_of(world.clients, &ModelClient::has_succeeded);
   };
 
-  FaultInjector injector(world);
+  FaultInjector injector(world, has_capacity_faults);
   std::optional<InputInjector> input_injector;
   if (world.shape.has_changing_input) {
     input_injector.emplace(world);
-    world.has_only_input_changes = loop.draw_percent(25);
+    world.has_only_input_changes = !has_capacity_faults && loop.draw_percent(25);
     if (world.has_only_input_changes) injector.stop_faults();
   }
   const int64_t fault_end_ms = loop.get_time() + loop.draw_integer(2000, 60'000);

@@ -10,7 +10,7 @@ namespace rangesort::simulation {
 WorldShape draw_shape(uint64_t seed, EventLoop& loop);
 
 // Runs jobs under random faults, then stops the faults and checks completion and cleanup.
-void run_with_random_faults(World& world);
+void run_with_random_faults(World& world, bool has_capacity_faults);
 
 // Waits for paused processes, late writes and cleanup, and checks that nothing is left over.
 void check_cleanup(World& world);

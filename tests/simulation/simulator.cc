@@ -16,6 +16,7 @@ struct Options {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   std::string scenario_name;
+  bool has_capacity_faults = false;
   bool is_traced = false;
 };
 
@@ -39,7 +40,7 @@ uint64_t run_seeds(const Options& options, const Scenario* scenario) {
     if (scenario != nullptr) {
       run_scenario(world, *scenario);
     } else {
-      run_with_random_faults(world);
+      run_with_random_faults(world, options.has_capacity_faults);
     }
     for (const auto& [name, count] : world.event_counts) event_counts[name] += count;
     if (!world.checker.has_violation()) continue;
@@ -79,6 +80,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--count", options.seed_count, "The number of consecutive seeds");
   app.add_option("--scenario", options.scenario_name, "One of the scenarios below, or all")
       ->check(CLI::IsMember(names).description(""));
+  app.add_flag("--capacity-faults", options.has_capacity_faults,
+               "Also hang disks permanently, and drain the workers that can decode a file");
   app.add_flag("--trace", options.is_traced, "Print every fault, task and event");
 }
 

@@ -1,6 +1,5 @@
 #include "world.h"
 
-#include "base/memory_layout.h"
 #include "model_client.h"
 #include "model_coordinator.h"
 #include "model_worker.h"
@@ -21,8 +20,9 @@ World::World(uint64_t seed, bool prints_trace, absl::FunctionRef<WorldShape(Even
     }
     const bool is_large =
         index == 0 ? shape.large_worker_percent > 0 : loop.draw_percent(shape.large_worker_percent);
-    workers.push_back(std::make_unique<ModelWorker>(
-        *this, index, hosts.size() - 1, kMinWorkerMemoryBytes / 4 * (is_large ? 5 : 4)));
+    workers.push_back(
+        std::make_unique<ModelWorker>(*this, index, hosts.size() - 1,
+                                      is_large ? kLargeWorkerMemoryBytes : kMinWorkerMemoryBytes));
     hosts.back().workers.push_back(workers.back().get());
   }
   for (int64_t index = 0; index < shape.coordinator_count; ++index) {

@@ -3,8 +3,10 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 
+#include "base/memory_layout.h"
 #include "event_loop.h"
 #include "input_checker.h"
 #include "invariant_checker.h"
@@ -27,6 +29,8 @@ inline constexpr double kStoreBytesPerMs = 20'000;
 inline constexpr double kProcessorBytesPerMs = 25'000;
 inline constexpr double kDiskBytesPerMs = 30'000;
 inline constexpr double kDiskSeekMs = 0.2;
+
+inline constexpr uint64_t kLargeWorkerMemoryBytes = kMinWorkerMemoryBytes / 4 * 5;
 
 inline constexpr const char* kInjectedFailure = "injected task failure";
 
@@ -97,6 +101,10 @@ struct World {
   bool discards_sample = false;
   bool has_commit_started = false;
   bool has_job_failed = false;
+  // Files with a zstd window that only a large worker can decode.
+  std::set<std::string> large_window_urls;
+  std::string blocked_reason;        // Of the running job, as a leader last reported it.
+  int64_t task_progress_ms = 0;      // When an attempt last progressed or succeeded.
   uint64_t max_slice_count = 0;      // Runs times ranges, of any seal.
   uint64_t state_restore_count = 0;  // A restore takes longer than any request in transit.
 };

@@ -12,6 +12,10 @@ void ServingMonitor::add_heartbeat(WorkerIndex index, const proto::Heartbeat& he
   if (!std::exchange(holder.is_probe_late, heartbeat.is_scratch_probe_late())) {
     holder.probe_late_since = last.time;
   }
+  // Another chance would only cost the next reader its timeout.
+  if (holder.is_probe_late && last.time < holder.stalled_until) {
+    holder.stalled_until = std::max(holder.stalled_until, last.time + kPolicy.session_timeout);
+  }
   std::deque<Sample>& samples = holder.samples;
   // After a gap, the whole worker or the coordinator may have been paused, so its timeouts restart.
   // Its samples stay: if late heartbeats hid saturated holders, the others would look slow.
@@ -149,6 +153,12 @@ const ServingMonitor::Holder& ServingMonitor::get_holder(WorkerIndex index) cons
 std::optional<ServingMonitor::Slowness> ServingMonitor::get_slowness(WorkerIndex index) const {
   const Holder& holder = get_holder(index);
   return context_.get_now() < holder.slow_until ? std::optional(holder.slowness) : std::nullopt;
+}
+
+bool ServingMonitor::is_probe_hung(WorkerIndex index) const {
+  const Holder& holder = get_holder(index);
+  return holder.is_probe_late &&
+         context_.get_now() - holder.probe_late_since > kPolicy.progress_timeout;
 }
 
 bool ServingMonitor::is_delivering(WorkerIndex index) const {

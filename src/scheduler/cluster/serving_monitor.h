@@ -44,6 +44,8 @@ class ServingMonitor {
   bool is_delivering(WorkerIndex index) const;
   // Whether reducers now wait for a holder that has not been replaced.
   bool is_delaying_reducers() const { return is_delaying_reducers_; }
+  // Whether its scratch disk has not answered its probe for progress_timeout.
+  bool is_probe_hung(WorkerIndex index) const;
 
  private:
   struct Sample {

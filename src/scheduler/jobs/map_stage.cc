@@ -140,7 +140,8 @@ Rating MapStage::rate_worker(const Worker& worker, uint32_t index) const {
   const Health& health = job_.cluster.health.get_health(worker.index);
   // The new run would be lost from the start, and its map would run again.
   if (health.runs == Availability::kLost) return Rating::kSuspended;
-  if (health.runs == Availability::kAtRisk || job_.cluster.workers.has_unroutable_address(worker)) {
+  if (health.runs == Availability::kAtRisk || job_.cluster.workers.has_unroutable_address(worker) ||
+      job_.cluster.health.get_serving().is_probe_hung(worker.index)) {
     return Rating::kLastResort;
   }
   const uint64_t running_count = std::ranges::count_if(
@@ -289,7 +290,7 @@ void MapStage::handle_run_lost(const Worker& worker, RunName name, const std::st
 
 bool MapStage::has_other_host(uint32_t index) const {
   return std::ranges::any_of(job_.cluster.workers.get_workers(), [&](const Worker& worker) {
-    return is_usable_worker(job_.cluster, worker) &&
+    return is_usable_worker(job_.cluster, worker) && !tasks_.is_hung_on(worker, index) &&
            !task_states_[index].unreadable_host_indexes.contains(worker.host_index) &&
            rate_worker(worker, index) != Rating::kUnable;
   });

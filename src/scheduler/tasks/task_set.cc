@@ -93,6 +93,14 @@ bool TaskSet::lacks_arena(const Worker& worker, uint32_t task_index) const {
          worker.hello.arena_bytes() < failure->second.required_arena_bytes();
 }
 
+bool TaskSet::is_hung_on(const Worker& worker, uint32_t task_index) const {
+  const ServingMonitor& serving = cluster_.health.get_serving();
+  return (serving.is_stalled(worker.index) && serving.is_probe_hung(worker.index)) ||
+         std::ranges::any_of(get_attempts(task_index), [&](const Attempt* attempt) {
+           return attempt->worker_index == worker.index && cluster_.attempts.is_hung(*attempt);
+         });
+}
+
 bool TaskSet::can_take_tasks(const Worker& worker) const {
   return worker.is_connected() && !worker.draining && slots_.fits_arena(worker) &&
          !slots_.is_blocked(worker);
@@ -444,8 +452,7 @@ bool TaskSet::has_failed_on_all_workers(uint32_t task_index) const {
   return failures.count >= kPolicy.max_task_failures && std::ranges::all_of(attempts, is_hung) &&
          std::ranges::all_of(cluster_.workers.get_workers(), [&](const Worker& worker) {
            return !can_take_tasks(worker) || lacks_arena(worker, task_index) ||
-                  failures.workers.contains(worker.index) ||
-                  std::ranges::count(attempts, worker.index, &Attempt::worker_index) != 0 ||
+                  failures.workers.contains(worker.index) || is_hung_on(worker, task_index) ||
                   cluster_.health.get_history(worker.index, policy_.kind)
                           .consecutive_failure_count >= kPolicy.max_consecutive_failures ||
                   policy_.rate_worker(worker, task_index) == Rating::kUnable;
