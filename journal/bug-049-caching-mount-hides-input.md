@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Known issue: A listing cache beneath another mount, or in a FUSE mount without a subtype, can hide a new input file, and sshfs with an attribute timeout above 20 s a change of a named file, from a job that succeeds; turn that cache off, or use the bucket's `s3://` URL. On sshfs with its cache, a listing can also wait 20 s for each directory that another program polls; mount with `dir_cache=no`.
+Known issue: A listing cache beneath another mount, or in a FUSE mount without a subtype, can hide a new input file, and sshfs with an attribute timeout above 20 s a change of a named file, from a job that succeeds; turn that cache off, or use the bucket's `s3://` URL.
 
 Known from journal/audit-of-environments.md, and reproduced by the model tester "known" (K1), on 2b3457f.
 
@@ -20,13 +20,13 @@ Only sshfs was known, only by the prefix of a URL, and its wait was a constant.
 
 The first version measured the timeout at the mount's root. The model tester "patterns" broke it: one `mkdir` there gave a timeout of 3 s and a night without a file (find 1), concurrent commands took each other's expiries and were refused (4), and an unreadable root was refused (9). A lower limit of 21 s was rejected, because a longer timeout could still be measured too short. The nightly command also withheld `--include MOUNT_POINT` from the other nights (5); it now passes on an absolute pattern that is a mount point on its host.
 
-The model tester "options" found a regression of the second version: the guard waits for one directory at a time, so eight directories that another program polled took 175 s instead of 23 s. It is not fixed; probing all waiting directories together should fix it. `test_known_sshfs_waits.py` is its expected failure, marked `large`.
+The model tester "options" found a regression of the second version: the guard waits for one directory at a time, so eight directories that another program polled took 175 s instead of 23 s. A first listing now only collects the cached directories. The guard probes them together, 64 at a time, and the input is listed once more. That listing waits for any further directory by itself, so that a growing tree cannot repeat it without end. `tests/faults/test_sshfs_waits.py`, marked `large`, was the expected failure.
 
 The rest has no fix in a client: an overlay's entry in the mount table does not say what is beneath it, and a cached listing equals a current one.
 
 ## Cost
 
-One path resolution for each listed directory. On sshfs with a cache, each directory is opened once more, and a listing waits up to 20 s more for each concurrent reader of a directory. A long timeout may be refused only at the seal, if the first listing found the cache empty. A correctly configured mount of another FUSE type needs `--include`.
+One path resolution for each listed directory. On sshfs with a cache, each directory is opened once more, and if another reader has filled the cache, a listing waits up to 20 s more for each 64 such directories, and is repeated. A long timeout may be refused only at the seal, if the first listing found the cache empty. A correctly configured mount of another FUSE type needs `--include`.
 
 ## Tests
 

@@ -46,7 +46,7 @@ class PosixReader final : public DirectoryReader {
 
   Result<Entries> read_entries(const std::string& directory_url, const EntryQuery& query) override {
     if (const storage::ListingCacheGuard* guard = budget_.get_cache_guard()) {
-      RS_RETURN_IF_ERROR(guard->wait_for_directory(directory_url));
+      RS_RETURN_IF_ERROR(guard->check_directory(directory_url));
     }
     Status status;
     const auto is_selected = [&](const std::string& name) {

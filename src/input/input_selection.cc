@@ -133,16 +133,21 @@ Status expand_urls(const proto::JobRequest& request, InputSelection& selection,
   }
   const absl::flat_hash_set<std::string_view> prefix_urls(request.prefix_urls().begin(),
                                                           request.prefix_urls().end());
-  ListingBudget budget(context.stop_token, context.cache_guard);
-  std::vector<UrlExpansion> expansions(distinct_urls.size());
-  RS_RETURN_IF_ERROR(
-      run_in_parallel(expansions.size(), kListingConcurrency, [&](size_t index, size_t) -> Status {
-        const std::string& url = *distinct_urls[index];
-        RS_ASSIGN_OR_RETURN(
-            expansions[index],
-            expand_url(prefix_urls.contains(url) ? url + '/' : url, request, budget));
-        return absl::OkStatus();
-      }));
+  std::vector<UrlExpansion> expansions;
+  for (bool is_stale = true; is_stale;) {
+    ListingBudget budget(context.stop_token, context.cache_guard);
+    expansions = std::vector<UrlExpansion>(distinct_urls.size());
+    RS_RETURN_IF_ERROR(run_in_parallel(
+        expansions.size(), kListingConcurrency, [&](size_t index, size_t) -> Status {
+          const std::string& url = *distinct_urls[index];
+          RS_ASSIGN_OR_RETURN(
+              expansions[index],
+              expand_url(prefix_urls.contains(url) ? url + '/' : url, request, budget));
+          return absl::OkStatus();
+        }));
+    if (context.cache_guard == nullptr) break;
+    RS_ASSIGN_OR_RETURN(is_stale, context.cache_guard->wait_for_stale_directories());
+  }
   check_patterns_above(request.input_options(), distinct_urls, expansions, refusals);
   const bool has_any_matches = std::ranges::any_of(expansions, has_matches);
   for (size_t index = 0; index < expansions.size(); ++index) {

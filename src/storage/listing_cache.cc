@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <list>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -34,6 +35,15 @@ constexpr std::chrono::seconds kDefaultCacheAge{21};
 constexpr std::chrono::milliseconds kProbeInterval{50};
 // Three periods of the default dcache_timeout. Another reader of the directory may take an expiry.
 constexpr std::chrono::seconds kMaxProbeDuration{65};
+constexpr size_t kMaxProbeCount = 64;  // Each holds a descriptor.
+
+struct DirectoryProbe {
+  std::string path;
+  std::string mount_point;
+  FileDescriptor directory;
+  Clock::time_point deadline;  // For the lock, and then for the expiry.
+  bool has_started = false;
+};
 
 // The mount table omits the cache's options, but only a listing from the server has the types of
 // its entries. That listing fills the cache. Returns nothing for a listing without even ".".
@@ -81,7 +91,7 @@ Status ListingCacheGuard::wait_for_urls(const proto::JobRequest& request) const 
   return {};
 }
 
-Status ListingCacheGuard::wait_for_directory(const std::string& path) const {
+Status ListingCacheGuard::check_directory(const std::string& path) const {
   RS_ASSIGN_OR_RETURN(const std::shared_ptr<const MountTable> table, read_mount_table());
   RS_ASSIGN_OR_RETURN(const std::string real_path, normalize_url(path));
   const std::string mount_point = table->find_mount_point(real_path);
@@ -90,7 +100,13 @@ Status ListingCacheGuard::wait_for_directory(const std::string& path) const {
   const std::string& type = mount->second.type;
   if (type == kSshfsType) {
     RS_ASSIGN_OR_RETURN(const bool has_cache, wait_for_default_timeout(mount_point));
-    return has_cache ? wait_for_server_listing(real_path, mount_point) : Status();
+    if (!has_cache) return {};
+    RS_ASSIGN_OR_RETURN(const bool is_current, probe_directory(real_path));
+    if (is_current) return {};
+    if (!is_first_listing_) return wait_for_server_listings({{real_path, mount_point}});
+    const MutexLock lock(&mutex_);
+    stale_directories_[real_path] = mount_point;
+    return {};
   }
   if (!type.starts_with("fuse.") || std::ranges::count(kCoherentFuseTypes, type) > 0 ||
       is_accepted_(mount_point)) {
@@ -116,26 +132,51 @@ Result<bool> ListingCacheGuard::wait_for_default_timeout(const std::string& moun
   return true;
 }
 
+Result<bool> ListingCacheGuard::wait_for_stale_directories() const {
+  std::map<std::string, std::string> pending;
+  {
+    const MutexLock lock(&mutex_);
+    pending.swap(stale_directories_);
+  }
+  if (pending.empty()) return false;
+  is_first_listing_ = false;
+  RS_RETURN_IF_ERROR(wait_for_server_listings(std::move(pending)));
+  return true;
+}
+
 // Only one reader sees each expiry, so processes take turns by a lock, which is local to this host.
 // Its holder may be paused, or be another program, so the wait for it has a limit.
-Status ListingCacheGuard::wait_for_server_listing(const std::string& path,
-                                                  const std::string& mount_point) const {
-  RS_ASSIGN_OR_RETURN(bool is_current, probe_directory(path));
-  if (is_current) return {};
-  RS_ASSIGN_OR_RETURN(const FileDescriptor directory, open_file(path, O_RDONLY | O_DIRECTORY));
-  Clock::time_point deadline = Clock::now() + kMaxProbeDuration;
-  while (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0 && Clock::now() < deadline) {
+Status ListingCacheGuard::wait_for_server_listings(
+    std::map<std::string, std::string> pending) const {
+  std::list<DirectoryProbe> probes;
+  while (!pending.empty() || !probes.empty()) {
     RS_RETURN_IF_ERROR(sleep_until(Clock::now() + kProbeInterval));
+    while (!pending.empty() && probes.size() < kMaxProbeCount) {
+      const auto entry = pending.extract(pending.begin());
+      // The probe or the next listing reports an error.
+      Result<FileDescriptor> directory = open_file(entry.key(), O_RDONLY | O_DIRECTORY);
+      probes.push_back({entry.key(), entry.mapped(),
+                        std::move(directory).value_or(FileDescriptor()),
+                        Clock::now() + kMaxProbeDuration});
+    }
+    for (auto probe = probes.begin(); probe != probes.end();) {
+      if (!probe->has_started && (::flock(probe->directory.get(), LOCK_EX | LOCK_NB) == 0 ||
+                                  errno != EWOULDBLOCK || Clock::now() >= probe->deadline)) {
+        probe->has_started = true;
+        probe->deadline = Clock::now() + kMaxProbeDuration;
+      }
+      RS_ASSIGN_OR_RETURN(const bool is_current,
+                          probe->has_started ? probe_directory(probe->path) : Result<bool>(false));
+      if (!is_current && probe->has_started && Clock::now() >= probe->deadline) {
+        return make_cache_error(probe->mount_point,
+                                fmt::format("the cache of sshfs did not expire in {} s for path={}",
+                                            kMaxProbeDuration.count(), probe->path),
+                                "mount it with dir_cache=no");
+      }
+      probe = is_current ? probes.erase(probe) : std::next(probe);
+    }
   }
-  for (deadline = Clock::now() + kMaxProbeDuration; Clock::now() < deadline;) {
-    RS_ASSIGN_OR_RETURN(is_current, probe_directory(path));
-    if (is_current) return {};
-    RS_RETURN_IF_ERROR(sleep_until(Clock::now() + kProbeInterval));
-  }
-  return make_cache_error(mount_point,
-                          fmt::format("the cache of sshfs did not expire in {} s for path={}",
-                                      kMaxProbeDuration.count(), path),
-                          "mount it with dir_cache=no");
+  return {};
 }
 
 // Returns whether the cache's listing of `path` is newer than this object.

@@ -2,6 +2,7 @@
 // bypasses or invalidates without writing. Such a listing can lack input files.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <map>
@@ -29,22 +30,30 @@ class ListingCacheGuard {
   // Call it first. Covers the attributes of the named files and of the excluded outputs.
   Status wait_for_urls(const proto::JobRequest& request) const;
 
-  // Call it before reading each POSIX directory.
-  Status wait_for_directory(const std::string& path) const;
+  // Call it before reading each POSIX directory. In the first listing, that read may be stale.
+  Status check_directory(const std::string& path) const;
+
+  // Call it after the first listing. If that may have been stale, waits for all such directories
+  // together and returns true: the caller must then list once more.
+  Result<bool> wait_for_stale_directories() const;
 
  private:
   // Returns whether the sshfs at `mount_point` has a cache.
   Result<bool> wait_for_default_timeout(const std::string& mount_point) const;
-  Status wait_for_server_listing(const std::string& path, const std::string& mount_point) const;
+  // `pending` has the mount point of each directory.
+  Status wait_for_server_listings(std::map<std::string, std::string> pending) const;
   Result<bool> probe_directory(const std::string& path) const;
   Status sleep_until(std::chrono::steady_clock::time_point time) const;
 
   const std::function<bool(const std::string&)> is_accepted_;
   const std::stop_token stop_token_;
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  mutable std::atomic<bool> is_first_listing_ = true;
   mutable Mutex mutex_;
   mutable std::map<std::string, bool> has_cache_ ABSL_GUARDED_BY(mutex_);  // By mount point.
   mutable std::set<std::string> current_directories_ ABSL_GUARDED_BY(mutex_);
+  // The mount point of each.
+  mutable std::map<std::string, std::string> stale_directories_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rangesort::storage

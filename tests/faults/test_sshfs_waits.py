@@ -1,4 +1,4 @@
-"""An open bug: the waits for cached sshfs directories that another program polls add up."""
+"""The waits for cached sshfs directories that another program polls."""
 
 import time
 
@@ -6,14 +6,12 @@ import pytest
 
 from support.fuse_mounts import mount_storage
 from support.inputs import InputTree
-from support.known_bug import expect_bug, mark_known_bug
-from support.process import Process
+from support.process import Process, wait_until
 
 DIRECTORY_COUNT = 8
 CACHE_TIMEOUT_SECONDS = 20
 
 
-@mark_known_bug(49)
 @pytest.mark.large
 def test_listing_waits_once_for_directories_that_expire_at_different_times(cluster):
     tree = InputTree(cluster)
@@ -31,7 +29,6 @@ def test_listing_waits_once_for_directories_that_expire_at_different_times(clust
     time.sleep(5)
     job = tree.create_job(["input"], options=("--dry-run",))
     submit = cluster.start_process("submit", *cluster.get_coordinator_option(), *job.get_options())
-    time.sleep(4 * CACHE_TIMEOUT_SECONDS)
-    with expect_bug():
-        assert not submit.is_running()
+    wait_until(lambda: not submit.is_running(), "the listing ends",
+               timeout_seconds=4 * CACHE_TIMEOUT_SECONDS)
     assert submit.wait_for_exit() == 0
