@@ -22,6 +22,16 @@ The rest has no fix in a client. A delayed takeover can replace a segment with r
 
 The model tester "window" (find 8) showed a second remaining case: a third coordinator takes over before the successor's first lease. The next segment then has the third one's random epoch id, and no copy of the successor's is left. It fails as loudly, and has no test of its own.
 
+### What has no fix
+
+| | History A | History B |
+|---|---|---|
+| Events | Leader L confirms a job in segment N, and dies. The delayed PUT of takeover T replaces N. | L dies before it receives a job. The PUT of T creates N. |
+| The store afterwards | Segments to N − 1, and T's epoch at N | The same bytes |
+| Right result | The job exists | No job exists |
+
+Equally, a manifest that a delayed PUT replaced after its job had ended has the bytes that it would have if that PUT had come first, and no process is left to compare. If a segment follows N, the checksum shows the replacement, and the coordinator stops.
+
 ## Cost
 
 One encoding of about 70 bytes for each replayed segment. No request, and no format change.

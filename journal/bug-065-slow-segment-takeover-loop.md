@@ -1,8 +1,6 @@
 # Bug 65: a slow log segment causes takeovers without end
 
-State: open
-
-Known issue: If one state log write takes over 3 s, as a large `--input-list` can on a slow store, the leader and the standby replace each other, and the job is never accepted. Stop the standby until it is, or name directories with `--input`.
+State: fixed
 
 Found by the model tester "coordinator" (find 11), on 2b3457f.
 
@@ -16,8 +14,14 @@ A leader writes no lease during a segment, and `LogDriver::watch_leader` (`src/s
 
 ## Fix
 
-Not attempted yet.
+A leader that is fenced during a write adds three times that write's duration to its own takeover timeout, until it leads again. Its successor can then write the same records. The extension is at most 1 s for each 64 KiB of the records, so a leader that was only paused during a small write takes over as quickly as before.
+
+Rejected: leases beside the segment, which would keep a leader whose write hangs, and segments in parts, which need a new format version.
+
+## Cost
+
+A slow segment still causes one takeover for each standby. That standby's next takeover is later by the extension. No request, and no format change.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_coordinator.py`: `test_segment_that_takes_longer_than_the_takeover_timeout_is_written`. It covers S3, not a slow POSIX mount.
+`test_segment_that_takes_longer_than_the_takeover_timeout_is_written` fails on e733443. `coordinator/large_record_takeover_loop.py` and its sshfs variant pass.

@@ -10,6 +10,7 @@
 #include "base/fault_injection.h"
 #include "base/logging.h"
 #include "base/random_id.h"
+#include "base/sizes.h"
 #include "storage/retry_status.h"
 
 namespace rangesort::state_log {
@@ -21,6 +22,7 @@ constexpr auto kMinRetryDelay = 20ms;
 constexpr auto kMaxRetryDelay = 1000ms;
 constexpr auto kLateWriteThreshold = 5s;
 constexpr auto kMaxTakeoverExtension = 60s;
+constexpr uint64_t kMinWriteBytesPerSecond = 64 * kKiB;
 // A slow poll counts once for each poll_interval that it takes, up to this: a listing of a large,
 // busy store takes a second. A takeover still needs four polls, in which a live leader can write.
 constexpr int64_t kMaxPollWeight = 3;
@@ -233,13 +235,22 @@ void LogDriver::finish_write(size_t record_count, uint64_t confirmation) {
 
 Status LogDriver::write_records(std::vector<proto::LogRecord> records) {
   const std::set<std::string_view> points = get_fault_points(records);
-  return retry_write([&]() -> Status {
+  uint64_t size_bytes = 0;
+  for (const proto::LogRecord& record : records) size_bytes += record.ByteSizeLong();
+  const SteadyTime start_time = get_steady_time();
+  Status status = retry_write([&]() -> Status {
     RS_RETURN_IF_ERROR(points.empty() ? inject_fault("coordinator.lease")
                                       : inject_faults("before", points));
     // After an error the log retries these records itself.
     RS_RETURN_IF_ERROR(log_.append_records(std::exchange(records, {})));
     return inject_faults("after", points);
   });
+  // A segment that outlasts the takeover timeout is fenced. The successor will write the same
+  // records, so it gets the time for that. Only the size tells such a write from a pause.
+  fenced_write_extension_ =
+      std::min<SteadyTime::duration>(is_fenced(status) ? 3 * (get_steady_time() - start_time) : 0s,
+                                     std::chrono::seconds(size_bytes / kMinWriteBytesPerSecond));
+  return status;
 }
 
 Status LogDriver::retry_write(const std::function<Status()>& write) {
@@ -265,7 +276,8 @@ Status LogDriver::measure_write(const std::function<Status()>& write) {
 uint32_t LogDriver::get_takeover_poll_count() const {
   const auto extension = std::min<SteadyTime::duration>(3 * std::ranges::min(last_write_durations_),
                                                         kMaxTakeoverExtension);
-  return options_.takeover_poll_count + extension / options_.poll_interval;
+  return options_.takeover_poll_count +
+         std::max(extension, fenced_write_extension_) / options_.poll_interval;
 }
 
 void LogDriver::start_epoch() {

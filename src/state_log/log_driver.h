@@ -95,6 +95,7 @@ class LogDriver {
 
   StateLog log_;                                                // Used only by the driver's thread.
   std::array<SteadyTime::duration, 2> last_write_durations_{};  // Likewise.
+  SteadyTime::duration fenced_write_extension_{};               // Likewise.
   const LogDriverOptions options_;
   BackgroundThreads& threads_;
   const std::function<void()> on_progress_;

@@ -14,6 +14,10 @@ namespace http = boost::beast::http;
 
 constexpr size_t kReadBytes = 16 * kKiB;
 constexpr size_t kMaxHeaderBytes = 64 * kKiB;
+// Such a body is sent in one write with its header, so that a pause of this process cannot separate
+// them: MinIO locks the key from the header on, which for a log segment blocks a standby's
+// takeover.
+constexpr size_t kMaxJoinedBodyBytes = 1024 * kKiB;
 // Each proxy on the path may add one. Without a bound, they could postpone the timeout forever.
 constexpr int kMaxInterimReplyCount = 16;
 
@@ -141,7 +145,11 @@ Status write_request(HttpStream& stream, std::string_view target,
     header +=
         fmt::format("content-length: {}\r\n", request.body.size() + request.streamed_body_bytes);
   }
-  RS_RETURN_IF_ERROR(stream.write_fully(header + "\r\n"));
+  header += "\r\n";
+  if (!request.stream_body && request.body.size() <= kMaxJoinedBodyBytes) {
+    return stream.write_fully(header.append(request.body));
+  }
+  RS_RETURN_IF_ERROR(stream.write_fully(header));
   return request.stream_body ? request.stream_body(stream) : stream.write_fully(request.body);
 }
 
