@@ -1,8 +1,6 @@
 # Bug 60: finished jobs grow the state until the coordinator aborts
 
-State: open
-
-Known issue: Finished jobs keep their `--input-list` in the state, and at 2 GiB (1,000 jobs of 30,000 URLs each) the coordinator aborts after every start. Name directories with `--input` instead; to recover, start with an empty `--state`.
+State: fixed
 
 Found by the model testers "coordinator" (find 3) and "design" (find D5), on 2b3457f.
 
@@ -16,8 +14,22 @@ Each finished job added its list to the state. Once a snapshot exceeded 2 GiB, t
 
 ## Fix
 
-Not attempted yet. A fix that evicts jobs by size must first ignore the records of evicted jobs, which replay turns into empty queued jobs.
+`proto/job_history` trims the history whenever a job is added, and when a snapshot is read. Replay uses the same function, so an earlier release's oversized state shrinks while it is opened.
+
+- A released job keeps a hash of its input URLs. Only the link to a late output and the request tag compared them.
+- Cleaned-up jobs take at most 128 MiB, which bounds file lists, events and S3 hashes alike. The oldest leave first, and the newest stays.
+- A record of a job that has left the history is ignored. It used to create an empty queued job.
+
+Jobs that can still run cannot be erased, so a state above 1 GiB refuses new jobs, but continues and cancels its own. If it still outgrows protobuf's 2 GiB, the snapshot is skipped with a warning, and the segments stay.
+
+Rejected: clearing each list at the release. `status` shows the file lists of finished jobs, and a new list would need a new exception.
+
+## Cost
+
+Each new job measures the state twice. With very large file lists, the history has fewer than 1,000 jobs. `JobRecord.input_urls_hash` is a new optional field; the format version is unchanged.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_coordinator.py`: `test_state_does_not_keep_the_input_lists_of_finished_jobs`. It checks the growth with ten jobs. It does not reach the abort, and does not cover the other lists.
+`test_state_does_not_keep_the_input_lists_of_finished_jobs` fails on e733443. `JobHistoryTest` covers a year of large jobs and the records of erased ones, `JobAdmissionTest.FullStateRefusesOnlyNewJobs` the refusal and its ordinary case, and `StateLogTest.StateAboveTheLimitOfASnapshotStaysInItsSegments` the skipped snapshot. These use the new limits, so they do not compile on the earlier code.
+
+Once, outside CI: a script appended 19 cancelled jobs with 2.2 GB of URLs to a log in which 1.2 had accepted a job. The coordinator opened it with 2.6 GB of memory, finished that job, and wrote a snapshot of 117 MB, which a restart read. `coordinator/state_growth_crash.py` passes.

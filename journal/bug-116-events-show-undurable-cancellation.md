@@ -1,8 +1,6 @@
 # Bug 116: events shows a cancellation that a restart takes back
 
-State: open
-
-Known issue: While the state log cannot be written, `events` can list `job_cancelled` for a job that continues after a coordinator restart. Rely on the exit status of `cancel`, and repeat it until it is 0.
+State: fixed
 
 Found by the model tester "leads" (find 9), on 2b3457f.
 
@@ -16,8 +14,14 @@ The store stalled during `cancel`, and the coordinator was killed. The job was p
 
 ## Fix
 
-Not attempted yet.
+`JobRegistry` remembers the event count and the phase of a job at each end or expiry, until that is durable. Meanwhile `events` and the API stop before that event, and `status` shows that phase, as it already showed the earlier state.
+
+Rejected: showing only durable events of every type. The others report what did happen, and explain an outage of the log.
+
+## Cost
+
+None.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_coordinator.py`: `test_events_show_no_cancellation_that_a_restart_takes_back`. It does not cover the API, or the wrong `phase` that `status` showed meanwhile.
+`test_events_show_no_cancellation_that_a_restart_takes_back` fails on e733443. `leads/events_show_undurable_cancellation.py` passes. The API uses the same function, and has no test of its own.

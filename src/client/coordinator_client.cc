@@ -34,6 +34,14 @@ bool is_resumable(const proto::JobStatus& job) {
   return job.state() == proto::FAILED || job.state() == proto::PREPARED;
 }
 
+Status make_stale_outcome_error(const net::Address& address, const proto::JobStatus& job) {
+  return make_error(StatusCode::kUnavailable, "coordinator={} may have been replaced{}",
+                    net::format_address(address),
+                    job.has_error() ? fmt::format(", and if not, the job has failed with {}: {}",
+                                                  job.error().code(), job.error().message())
+                                    : "");
+}
+
 }  // namespace
 
 Result<CoordinatorClient> CoordinatorClient::create(const ClientOptions& options,
@@ -66,8 +74,7 @@ Result<proto::ClientReply> CoordinatorClient::send_request(proto::ClientRequest 
       Status error = reply.ok() ? extract_error(*reply) : reply.status();
       if (error.ok() && reply->may_be_stale() && request.has_wait() && addresses_.size() > 1 &&
           std::ranges::any_of(reply->jobs(), is_resumable)) {
-        error = make_error(StatusCode::kUnavailable, "coordinator={} may have been replaced",
-                           net::format_address(addresses_[address_index_]));
+        error = make_stale_outcome_error(addresses_[address_index_], reply->jobs(0));
       }
       if (error.ok()) {
         if (!reply->may_be_stale()) return reply;

@@ -6,6 +6,8 @@ namespace rangesort::proto {
 
 void apply_format2_record(const LogRecord& record, PersistentState& state) {
   const JobRecord& update = record.format2_update();
+  // The job has left the history.
+  if (!update.has_request() && find_job(state, update.job_id()) == nullptr) return;
   JobRecord& job = find_or_add_job(state, update.job_id());
   if (update.has_error()) job.clear_error();
   if (record.format2_replaces_late_files()) {

@@ -8,14 +8,12 @@
 
 #include "base/status.h"
 #include "proto/format2_log.h"
+#include "proto/job_history.h"
 #include "proto/output_file.h"
 #include "proto/pinned_inputs.h"
 
 namespace rangesort::proto {
 namespace {
-
-// Years of nightly jobs. Every snapshot of the log repeats their events.
-constexpr int kMaxRetainedJobs = 1000;
 
 uint64_t sum_stored_bytes(const MappedSplit& split) {
   uint64_t sum = 0;
@@ -64,14 +62,13 @@ void apply_state_change(const StateChange& change, JobRecord& job) {
 }
 
 // Covers what decides which records a successful job publishes, and in which format.
-uint64_t hash_request(const JobRequest& request) {
+uint64_t hash_request(const JobRequest& request, uint64_t input_urls_hash) {
   JobRequest identity;
-  *identity.mutable_input_urls() = request.input_urls();
   *identity.mutable_input_options() = request.input_options();
   identity.set_compression(request.compression());
   identity.set_allow_empty(request.allow_empty());
   const std::string bytes = identity.SerializeAsString();
-  return XXH3_64bits(bytes.data(), bytes.size());
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), input_urls_hash);
 }
 
 void apply_request_change(const RequestChange& change, JobRecord& job) {
@@ -262,17 +259,15 @@ void update_known_workers(const LogRecord& record, PersistentState& state) {
 }  // namespace
 
 uint64_t compute_request_tag(const JobRecord& job, const JobRequest& request) {
-  const uint64_t hash = hash_request(request);
-  return hash == hash_request(job.request()) ? job.request_tag() : hash;
+  const uint64_t hash = hash_request(request, hash_input_urls(request));
+  return hash == hash_request(job.request(), hash_input_urls(job)) ? job.request_tag() : hash;
 }
 
 JobRecord& find_or_add_job(PersistentState& state, std::string_view job_id) {
   if (const JobRecord* job = find_job(state, job_id)) return const_cast<JobRecord&>(*job);
-  auto& jobs = *state.mutable_jobs();
-  const auto oldest = std::ranges::find_if(jobs, &JobRecord::cleaned_up);
-  if (jobs.size() >= kMaxRetainedJobs && oldest != jobs.end()) jobs.erase(oldest);
-  JobRecord& job = *jobs.Add();
+  JobRecord& job = *state.add_jobs();
   job.set_job_id(std::string(job_id));
+  trim_job_history(state);
   return job;
 }
 
@@ -303,7 +298,10 @@ void release_job(JobRecord& job) {
 
 void apply_log_record(const LogRecord& record, PersistentState& state) {
   if (record.has_format2_update()) apply_format2_record(record, state);
-  if (!record.job_id().empty()) apply_job_change(record, find_or_add_job(state, record.job_id()));
+  // The writer of the record may have kept a job that has left this history.
+  if (!record.job_id().empty() && (record.has_creation() || find_job(state, record.job_id()))) {
+    apply_job_change(record, find_or_add_job(state, record.job_id()));
+  }
   if (record.has_joined_worker_id()) state.add_worker_ids(record.joined_worker_id());
   update_known_workers(record, state);
   for (const auto& [worker_id, incarnation] : record.drained_incarnations()) {

@@ -48,6 +48,7 @@ class Scheduler::Implementation {
     } else if (execution != nullptr && job.state() == proto::QUEUED) {
       execution->get_statistics().fill_queued_status(status);
     }
+    registry.fill_pending_end(job, status);
     return status;
   }
 
@@ -169,7 +170,7 @@ void Scheduler::handle_request(RequestId request_id, const proto::ClientRequest&
         return false;
       case Request::kEventsJobId: {
         RS_ASSIGN_OR_RETURN(const auto* job, self.find_durable_job(request.events_job_id()));
-        *effect.reply.mutable_events() = job->events();
+        *effect.reply.mutable_events() = self.registry.list_durable_events(*job);
         return true;
       }
       case Request::kDrainWorkerId:
@@ -287,7 +288,7 @@ std::optional<proto::JobDetails> Scheduler::get_job_details(const std::string& j
   if (!job.ok()) return std::nullopt;
   const proto::JobDetails* recent = implementation_->dispatcher.find_details(job_id);
   proto::JobDetails details = recent == nullptr ? proto::JobDetails() : *recent;
-  *details.mutable_events() = (*job)->events();
+  *details.mutable_events() = implementation_->registry.list_durable_events(**job);
   return details;
 }
 

@@ -14,7 +14,9 @@
 #include <set>
 #include <utility>
 
+#include "base/logging.h"
 #include "base/sizes.h"
+#include "proto/job_history.h"
 #include "proto/persistent_state.h"
 #include "state_log/state_log_format.h"
 #include "storage/storage_errors.h"
@@ -192,11 +194,20 @@ std::optional<LogCompaction> StateLog::take_compaction() {
   const uint64_t interval =
       std::max(options_.snapshot_interval, snapshot_bytes_ / kSnapshotBytesPerSegment);
   if (!is_leader_ || head_.number() < snapshot_number_ + interval) return {};
-  return make_compaction();
+  Result<LogCompaction> compaction = make_compaction();
+  if (compaction.ok()) return *std::move(compaction);
+  log_warning("state log compaction failed: {}", get_message(compaction.status()));
+  return std::nullopt;
 }
 
-LogCompaction StateLog::make_compaction() {
+Result<LogCompaction> StateLog::make_compaction() {
   snapshot_number_ = head_.number();
+  if (const size_t size_bytes = head_.ByteSizeLong(); size_bytes > options_.max_snapshot_bytes) {
+    return storage::make_storage_error(
+        StatusCode::kResourceExhausted, directory_url_,
+        "the state has size_bytes={}, but a snapshot holds at most {}; finish or cancel jobs",
+        size_bytes, options_.max_snapshot_bytes);
+  }
   std::string snapshot = encode_log_segment(head_);
   snapshot_bytes_ = snapshot.size();
   return LogCompaction{storage_,
@@ -263,6 +274,7 @@ Status StateLog::replay_listing(const Listing& listing, bool verify_head) {
                                          "corrupt state log: the snapshot has number={}",
                                          head_.number());
     }
+    proto::trim_job_history(*head_.mutable_state());  // Release 1.2 and earlier had no size limit.
   }
 
   // The next segment's previous_checksum verifies the head; without one, the head is read again.
@@ -409,7 +421,8 @@ Status StateLog::repair_log() {
   if (!listing.ok() ||
       listing->find_missing_segment(listing->snapshot_number, head_.number()) != 0) {
     RS_RETURN_IF_ERROR(check_log_identity());
-    RS_RETURN_IF_ERROR(make_compaction().write_snapshot().status());
+    RS_ASSIGN_OR_RETURN(LogCompaction compaction, make_compaction());
+    RS_RETURN_IF_ERROR(compaction.write_snapshot().status());
   }
   is_repair_due_ = false;
   return {};

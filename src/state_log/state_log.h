@@ -22,6 +22,8 @@ struct StateLogOptions {
   // Whether the leader makes sure before every segment that the directory holds its log. A path can
   // lead to another directory at any time, as after a remount on a file server; a bucket cannot.
   bool checks_log_identity = false;
+  // A larger state gets no snapshot, and stays in its segments. Protobuf's limit, less the header.
+  uint64_t max_snapshot_bytes = INT32_MAX - 16;
 };
 
 // Returns whether `status` means that another coordinator leads. The caller becomes a standby;
@@ -108,7 +110,7 @@ class StateLog {
   Result<std::optional<proto::LogSegment>> find_segment(uint64_t number);
   Status check_log_identity();
   Status repair_log();
-  LogCompaction make_compaction();
+  Result<LogCompaction> make_compaction();
   Status write_queued_records();
   Status check_leadership() const;
 

@@ -11,8 +11,10 @@ using Names = std::vector<std::string>;
 
 Status append_name(StateLog& log, const std::string& name) {
   proto::LogRecord record;
-  record.set_job_id("job");
-  record.set_rejected_attempt_id(name);  // A repeated record would show twice.
+  proto::JobRecord& update = *record.mutable_format2_update();  // It also creates the job.
+  update.set_job_id("job");
+  update.mutable_request();
+  update.add_rejected_attempt_ids(name);  // A repeated record would show twice.
   return log.append_records({record});
 }
 
@@ -174,6 +176,17 @@ TEST_P(StateLogTest, SnapshotsOfALargeStateAreRarer) {
 LogCompaction prepare_compaction(StateLog& leader) {
   for (int index = 0; index < 3; ++index) EXPECT_EQ(append_name(leader, "old"), Status());
   return leader.take_compaction().value();
+}
+
+TEST_P(StateLogTest, StateAboveTheLimitOfASnapshotStaysInItsSegments) {
+  LogDirectory directory;
+  StateLog log(&directory.storage, "/state", {.snapshot_interval = 4, .max_snapshot_bytes = 1000});
+  ASSERT_EQ(log.take_over("first"), Status());
+  directory.confirmed_names = {std::string(1000, 'x')};
+  ASSERT_EQ(append_name(log, directory.confirmed_names[0]), Status());
+  directory.append_and_compact(log, 10);
+  EXPECT_EQ(directory.storage.list_files("/state")->size(), log.get_segment_number());
+  EXPECT_EQ(get_names(directory.start_leader("second")), directory.confirmed_names);
 }
 
 TEST_P(StateLogTest, LateCompactionLeavesAnotherLogInItsDirectoryAlone) {

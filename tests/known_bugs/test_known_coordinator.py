@@ -1,10 +1,8 @@
 """Open bugs of the state log, of the commit, and of commands that are repeated."""
 
-import itertools
 import os
 import shutil
 import subprocess
-import time
 from pathlib import Path
 
 import numpy as np
@@ -12,14 +10,12 @@ import pytest
 
 from support.checker import check_output
 from support.compressors import make_compressible_records
-from support.gated_job import GatedJob
 from support.inputs import InputTree
 from support.known_bug import expect_bug, mark_known_bug
 from support.namespace import Namespace
 from support.nightly import Nights
 from support.process import wait_until
 from support.records import KEY, Job, create_job, make_random_records, make_records
-from support.s3_proxy import insert_s3_proxy
 
 on_s3 = pytest.mark.parametrize("storage", ["s3"], indirect=True)
 
@@ -41,34 +37,9 @@ def write_input_list(cluster, directory, file_count, seed=1):
     return list_path
 
 
-def write_list_of_long_paths(cluster, file_count):
-    return write_input_list(cluster, cluster.directory.joinpath(*["d" * 200] * 15), file_count)
-
-
 def get_cpu_ticks(process):
     fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
     return int(fields[11]) + int(fields[12])
-
-
-@mark_known_bug(60)
-def test_state_does_not_keep_the_input_lists_of_finished_jobs(cluster):
-    """At 2 GiB, no snapshot can be encoded, and the coordinator aborts after every start."""
-    job_count = 10
-    list_path = write_list_of_long_paths(cluster, 1000)
-    cluster.start_coordinator()
-    for index in range(job_count):
-        status = cluster.run_client("submit", "--input-list", list_path, "--key", KEY, "--detach",
-                                    "--output", cluster.storage.get_url(f"output-{index}"))
-        cluster.run_client("cancel", status["job_id"])
-    state_directory = cluster.storage.root / "state"
-    old_paths = {path for path in state_directory.iterdir() if path.stat().st_size > 10**6}
-    assert old_paths
-    wait_until(lambda: cluster.sync_state_log() or not any(map(Path.exists, old_paths)),
-               "a snapshot replaces the segments of the jobs")
-    cluster.coordinators[0].kill()
-    state_bytes = sum(path.stat().st_size for path in state_directory.iterdir())
-    with expect_bug():
-        assert state_bytes < job_count * list_path.stat().st_size / 2
 
 
 @mark_known_bug(64)
@@ -86,31 +57,6 @@ def test_output_in_an_unreadable_directory_does_not_block_the_cluster(cluster):
     assert "EACCES" in str(statuses[0]["error"])
     with expect_bug():
         assert statuses[1].get("state") != "running", statuses[1]["blocked_reason"]
-
-
-@mark_known_bug(65)
-@on_s3
-def test_segment_that_takes_longer_than_the_takeover_timeout_is_written(cluster, minio_server):
-    def delay_request(request):
-        time.sleep(5)
-        request.forward_request()
-
-    proxy = insert_s3_proxy(cluster, minio_server)
-    rule = proxy.add_rule(r"(?is)^PUT \S*/state/.*\ncontent-length: \d{7}",
-                          itertools.repeat(delay_request))
-    cluster.reserve_standby_address()
-    cluster.start_coordinator()
-    cluster.sync_state_log()
-    cluster.start_coordinator("--standby")
-    submit = cluster.start_process(
-        "submit", *cluster.get_coordinator_option(), "--key", KEY, "--detach",
-        "--input-list", write_list_of_long_paths(cluster, 400),
-        "--output", cluster.storage.get_url("output"))
-    wait_until(lambda: not submit.is_running() or cluster.read_logs().count("became leader") > 4,
-               "the job is accepted, or the coordinators fence each other")
-    assert rule.match_count > 0
-    with expect_bug():
-        assert not submit.is_running() and submit.wait_for_exit() == 0
 
 
 @mark_known_bug(70)
@@ -147,24 +93,6 @@ def test_duplicate_check_of_many_similar_files_disconnects_no_worker(cluster):
                         options=("--record-terminator", "none")), timeout_seconds=600)
     with expect_bug():
         assert worker.read_log().count("coordinator_connected") == 1
-
-
-@mark_known_bug(79)
-def test_waiting_submit_reports_a_failure_while_the_log_is_unwritable(cluster):
-    log_gate, map_gate = cluster.create_gate(), cluster.create_gate()
-    log_gate.open()
-    cluster.reserve_standby_address()
-    coordinator = cluster.start_coordinator(faults=log_gate.make_rule("create.write"))
-    [worker] = cluster.start(1, faults=f"{map_gate.make_rule('map.start')},scratch.write=eio")
-    job = create_job(cluster.storage, make_records(1000), "--timeout", "20s")
-    submit = cluster.start_process("submit", *cluster.get_coordinator_option(), *job.get_options())
-    worker.wait_for_fault("map.start", "block")
-    log_gate.close()
-    map_gate.open()
-    coordinator.wait_for_log("job_failed")
-    submit.wait_for_exit()
-    with expect_bug():
-        assert "EIO" in submit.read_log()
 
 
 @mark_known_bug(97)
@@ -220,25 +148,6 @@ def test_file_that_cannot_be_read_is_not_reported_as_changed(cluster):
     result = tree.submit(job, expected_status=None)
     with expect_bug():
         assert b"input_changed" not in result.stdout
-
-
-@mark_known_bug(116)
-def test_events_show_no_cancellation_that_a_restart_takes_back(cluster):
-    gate = cluster.create_gate()
-    gate.open()
-    coordinator = cluster.start_coordinator(faults=gate.make_rule("create.write"))
-    gated = GatedJob(cluster, job=create_job(cluster.storage, make_records(1000)))
-    gated.submit()
-    gate.close()
-    coordinator.wait_for_fault("create.write", "block")
-    cancel = cluster.start_process("cancel", gated.job_id, *cluster.get_coordinator_option())
-    coordinator.wait_for_log("job_cancelled")
-    events = gated.list_events("job_cancelled")
-    cancel.kill()
-    coordinator.restart()
-    assert cluster.get_status(gated.job_id)["state"] != "cancelled"
-    with expect_bug():
-        assert events == []
 
 
 @mark_known_bug(121)

@@ -1,12 +1,13 @@
-"""An open bug that delays the takeover by a standby."""
+"""Open bugs that delay the takeover by a standby or a restarted coordinator."""
 
+import itertools
 import socket
 
 import pytest
 
 from support.known_bug import expect_bug, mark_known_bug
 from support.process import split_address, wait_until
-from support.s3_proxy import insert_s3_proxy
+from support.s3_proxy import insert_s3_proxy, make_error_action
 
 SEGMENT_PATTERN = r"^PUT \S*\.segment"
 
@@ -45,3 +46,23 @@ def test_incomplete_put_of_a_paused_leader_does_not_delay_the_takeover(cluster, 
     with expect_bug():
         wait_until(lambda: "became leader" in standby.read_log(), "the standby leads",
                    timeout_seconds=10)
+
+
+@mark_known_bug(79)
+@pytest.mark.parametrize("storage", ["s3"], indirect=True)
+def test_unreadable_last_segment_does_not_block_the_next_coordinator(cluster, minio_server):
+    proxy = insert_s3_proxy(cluster, minio_server)
+    gate = cluster.create_gate()
+    coordinator = cluster.start_coordinator(faults=gate.make_rule("coordinator.lease", 2))
+    coordinator.wait_for_fault("coordinator.lease")
+    proxy.add_rule(r"^GET \S*/0*2\.segment",
+                   itertools.repeat(make_error_action(503, "SlowDownRead")))
+    coordinator.restart()
+
+    def has_taken_over():
+        return coordinator.read_log().count("became leader") > 1
+
+    wait_until(lambda: has_taken_over() or "SlowDownRead" in coordinator.read_log(),
+               "the coordinator leads, or retries the segment")
+    with expect_bug():
+        wait_until(has_taken_over, "the coordinator leads", timeout_seconds=3)

@@ -238,6 +238,15 @@ bool exceeds_pinned_bytes(const proto::JobRecord& job, std::span<const proto::In
   return listed_bytes > pinned_bytes;
 }
 
+Status check_state_size(const Context& context) {
+  const uint64_t size_bytes = context.get_state().ByteSizeLong();
+  if (size_bytes <= context.get_options().max_state_bytes) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the coordinator's state has size_bytes={}, and takes no new job above {}: "
+                    "finish or cancel some queued, prepared or failed jobs",
+                    size_bytes, context.get_options().max_state_bytes);
+}
+
 }  // namespace
 
 Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submission) {
@@ -255,6 +264,7 @@ Result<const proto::JobRecord*> JobAdmission::admit_submission(Submission& submi
   if (!is_in_use) {
     RS_RETURN_IF_ERROR(submission.inputs.status());
     RS_RETURN_IF_ERROR(submission.output_status);
+    RS_RETURN_IF_ERROR(check_state_size(context_));
     return create_job(submission, latest);
   }
   const proto::JobRecord& job = *latest;

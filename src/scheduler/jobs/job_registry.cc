@@ -6,6 +6,7 @@
 #include "base/refusal_reason.h"
 #include "partition/mapped_input.h"
 #include "proto/job_error.h"
+#include "proto/job_history.h"
 #include "proto/persistent_state.h"
 
 namespace rangesort::scheduler {
@@ -121,28 +122,58 @@ void JobRegistry::end_job(const proto::JobRecord& job, proto::JobState state,
   change.set_state(state);
   change.set_end_unix_ms(convert_to_unix_ms(context_.get_now()));
   if (error) {
-    context_.record_event(
-        job, state == proto::FAILED ? LifecycleEvent::kFailed : LifecycleEvent::kCancelled,
-        fmt::format("{}: {}", error->code(), error->message()));
+    record_end_event(job,
+                     state == proto::FAILED ? LifecycleEvent::kFailed : LifecycleEvent::kCancelled,
+                     fmt::format("{}: {}", error->code(), error->message()));
     *change.mutable_error() = *std::move(error);
   } else {
     const LifecycleEvent event = state == proto::SUCCEEDED  ? LifecycleEvent::kSucceeded
                                  : state == proto::PREPARED ? LifecycleEvent::kPrepared
                                                             : LifecycleEvent::kCancelled;
-    context_.record_event(job, event, fmt::format("output={}", job.request().output_url()));
+    record_end_event(job, event, fmt::format("output={}", job.request().output_url()));
   }
   set_job_state(job, std::move(change));
   if (state == proto::SUCCEEDED) record_late_output(job.request());
   if (job.released()) release_job(job);
 }
 
+void JobRegistry::record_end_event(const proto::JobRecord& job, LifecycleEvent type,
+                                   std::string message) {
+  pending_ends_.push_back({job.job_id(), job.events_size(), job.phase()});
+  context_.record_event(job, type, std::move(message));
+  context_.run_when_durable([this] { pending_ends_.pop_front(); });
+}
+
+google::protobuf::RepeatedPtrField<proto::JobEvent> JobRegistry::list_durable_events(
+    const proto::JobRecord& job) const {
+  const auto end = std::ranges::find(pending_ends_, job.job_id(), &PendingEnd::job_id);
+  if (end == pending_ends_.end()) return job.events();
+  return {job.events().begin(),
+          job.events().begin() + std::min(end->event_count, job.events_size())};
+}
+
+void JobRegistry::fill_pending_end(const proto::JobRecord& job, proto::JobStatus& status) const {
+  const auto end = std::ranges::find(pending_ends_, job.job_id(), &PendingEnd::job_id);
+  if (end == pending_ends_.end() || proto::is_unfinished(job.state())) return;
+  status.set_phase(end->phase);
+  if (!context_.is_log_blocked() || !proto::is_unfinished(status.state())) return;
+  std::string reason =
+      "state storage is unavailable: " + get_message(context_.get_storage_error(job.job_id()));
+  if (job.state() == proto::FAILED) {
+    reason += fmt::format("; unless another coordinator takes over, the job then fails with {}: {}",
+                          job.error().code(), job.error().message());
+  }
+  status.set_blocked_reason(reason);
+}
+
 void JobRegistry::record_late_output(const proto::JobRequest& request) {
   const auto& excluded_urls = request.input_options().excluded_output_urls();
+  const uint64_t urls_hash = proto::hash_input_urls(request);
   for (const proto::JobRecord& job : context_.get_state().jobs()) {
     const std::string& url = job.request().output_url();
     if (job.state() == proto::SUCCEEDED && url != request.output_url() &&
         std::ranges::count(excluded_urls, get_first_output_url(url)) > 0 &&
-        std::ranges::equal(job.request().input_urls(), request.input_urls())) {
+        proto::hash_input_urls(job) == urls_hash) {
       proto::LogRecord record;
       record.set_late_output_url(request.output_url());
       context_.update_job(job, std::move(record));
@@ -210,7 +241,7 @@ void JobRegistry::maintain_jobs() {
               Duration(context_.get_options().retain_failed_ms)) {
         continue;
       }
-      context_.record_event(job, LifecycleEvent::kExpired, "its runs and staged files are deleted");
+      record_end_event(job, LifecycleEvent::kExpired, "its runs and staged files are deleted");
       if (job.state() == proto::PREPARED) {
         proto::StateChange change;
         change.set_state(proto::CANCELLED);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -43,8 +44,22 @@ class JobRegistry {
   std::optional<proto::JobState> get_durable_state(const proto::JobRecord& job) const;
   // Whether the job has durably ended, and any cleanup has been tried.
   bool is_final_state_durable(const proto::JobRecord& job) const;
+  // Leaves out the events from an end of the job that is not durable yet.
+  google::protobuf::RepeatedPtrField<proto::JobEvent> list_durable_events(
+      const proto::JobRecord& job) const;
+  // During such an end, sets the phase before it, and says why the job waits for the log.
+  void fill_pending_end(const proto::JobRecord& job, proto::JobStatus& status) const;
 
  private:
+  // A job before an end that a restart would take back.
+  struct PendingEnd {
+    std::string job_id;
+    int event_count;
+    proto::Phase phase;
+  };
+
+  // Call it just before the state change, which then is in the same segment.
+  void record_end_event(const proto::JobRecord& job, LifecycleEvent type, std::string message);
   void record_durable_state(const proto::JobRecord& job);
   // Creates the staging directories of queued jobs, so that a glob finds their outputs unfinished.
   void stage_queued_jobs();
@@ -56,6 +71,7 @@ class JobRegistry {
   std::map<std::string, proto::JobState> durable_states_;
   std::set<uint64_t> released_run_set_ids_;  // Durably released.
   std::set<std::string> unstaged_job_ids_;   // Durably queued.
+  std::deque<PendingEnd> pending_ends_;      // In the order of the log.
   StagingCleanup cleanup_;
   Instant next_expiry_check_time_;
 };

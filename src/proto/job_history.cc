@@ -1,0 +1,56 @@
+#include "proto/job_history.h"
+
+#include <xxhash.h>
+
+namespace rangesort::proto {
+namespace {
+
+void drop_input_urls(JobRecord& job) {
+  job.set_input_urls_hash(hash_input_urls(job));
+  JobRequest& request = *job.mutable_request();
+  request.clear_input_urls();
+  request.clear_prefix_urls();
+  request = JobRequest(request);  // Cleared fields keep their memory; a copy does not.
+}
+
+}  // namespace
+
+void trim_job_history(PersistentState& state, HistoryLimits limits) {
+  auto& jobs = *state.mutable_jobs();
+  size_t size_bytes = 0;
+  int cleaned_up_count = 0;
+  for (JobRecord& job : jobs) {
+    if (job.released() && !job.request().input_urls().empty()) drop_input_urls(job);
+    if (!job.cleaned_up()) continue;
+    size_bytes += job.ByteSizeLong();
+    ++cleaned_up_count;
+  }
+  for (auto job = jobs.begin(); job != jobs.end();) {
+    if (jobs.size() <= limits.max_job_count &&
+        (size_bytes <= limits.max_size_bytes || cleaned_up_count == 1)) {
+      return;
+    }
+    if (job->cleaned_up()) {
+      size_bytes -= job->ByteSizeLong();
+      --cleaned_up_count;
+      job = jobs.erase(job);
+    } else {
+      ++job;
+    }
+  }
+}
+
+uint64_t hash_input_urls(const JobRequest& request) {
+  uint64_t hash = 0;
+  for (const std::string& url : request.input_urls()) {
+    hash = XXH3_64bits_withSeed(url.data(), url.size(), hash);
+  }
+  return hash;
+}
+
+uint64_t hash_input_urls(const JobRecord& job) {
+  return job.request().input_urls().empty() ? job.input_urls_hash()
+                                            : hash_input_urls(job.request());
+}
+
+}  // namespace rangesort::proto
