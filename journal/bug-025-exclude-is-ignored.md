@@ -27,6 +27,8 @@ The model tester "patterns" broke the first version twice:
 
 The model tester "copies" noted that a pattern above all typed inputs is refused if a link takes one of them elsewhere, which 1.2 sorted. That refusal stays, and is documented: it names the pattern and the way on.
 
+The model tester "clients2" (find 9, on e733443) showed that a pattern does not match the target of a link below an input directory, although a sentence that came with this fix said so. The sentence was wrong, and is corrected. Matching targets would silently drop input that 1.2 sorts: `--exclude 03-02` beside a link `latest -> 03-02` keeps the link today, and would skip both. A pattern that skips nothing gets a notice.
+
 ## Cost
 
 No further storage request. The client resolves two more paths at most for each input without `..`, and compares each pattern with each linked input. A long `--input-list` would show it.

@@ -26,6 +26,8 @@ A fix (49183aa) left a file out if the input had its content more often than the
 
 The model tester "clients2" found two wrong acceptances that these fixes had caused, on e733443. An output below its input was listed as that input, so it was compared with itself (find 3); that is refused again, unless the listing skips it. And unmoved URLs in another order were taken for moved ones, so a late file with an omitted file's name was ignored (find 7); a URL that both lists have is no longer mapped. `test_output_is_not_compared_with_itself` (three of four cases) and `test_input_urls_in_another_order_hide_no_late_file` failed there.
 
+Its find 11 was a refusal of a month whose nights had omitted more files than the merge's own `--max-bad-files`. The listing now allows as many as the manifest names; `test_merge_is_verified_with_the_bad_files_that_its_nights_omitted` failed before.
+
 ## Cost
 
 None beyond that of bug 19. An archive with another layout still needs its omitted files left out of `--input`.

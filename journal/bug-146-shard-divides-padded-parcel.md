@@ -22,6 +22,8 @@ The sort order is unchanged: the parcel's scans are in time order within each pa
 
 The model tester "readers" (find 7) showed that a blank id was exempt. It is now a text like any other. `examples/total_scans.py` compares raw ids, and still writes a row for each padding.
 
+The model tester "clients2" (find 10, on e733443) divided an id that has spaces and then a NUL byte, as `snprintf` writes it. A boundary now steps back over every mixture of the two paddings. `test_shard_does_not_divide_a_parcel_with_spaces_and_then_nul_bytes` failed before.
+
 ## Cost
 
 For a `bytes` field, one key read for each boundary, and two or three more searches in each output, mostly in cached blocks.

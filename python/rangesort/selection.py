@@ -148,21 +148,29 @@ def _locate_shard_start(intervals: list[Interval], deciding_outputs: Sequence[Ou
         return [interval.positions.stop for interval in intervals]
     value = min(values)
     first_value = _get_first_padding(field, value)
-    # Another shard may start at a value between the two paddings.
-    if first_value != value and all(
-            interval.output.find_prefix(first_value, interval.positions).stop
-            == interval.output.find_lower_bound(value, interval.positions)
-            for interval in deciding):
-        value = first_value
+    while value != first_value:
+        preceding = _find_preceding_value(value, deciding)
+        # Another shard may start at a further value between two paddings.
+        if preceding >= value or (preceding > first_value
+                                  and _get_first_padding(field, preceding) != first_value):
+            break
+        value = max(preceding, first_value)
     return [interval.output.find_lower_bound(value, interval.positions) for interval in intervals]
+
+
+def _find_preceding_value(value: bytes, intervals: list[Interval]) -> bytes:
+    """Returns the greatest first key field below `value` in `intervals`, or b""."""
+    ends = [interval.output.find_lower_bound(value, interval.positions) for interval in intervals]
+    return max((interval.output.read_key(end - 1)[:len(value)]
+                for interval, end in zip(intervals, ends) if end > interval.positions.start),
+               default=b"")
 
 
 def _get_first_padding(field: KeyField, value: bytes) -> bytes:
     """`key` and text columns take a text for one value, whether spaces or NUL bytes pad it. Returns
     the normalized `value` with the padding that sorts first, or as it is if it is no such text."""
-    mask, first_padding, last_padding = ((0xff, b" ", b"\0") if field.is_descending
-                                         else (0, b"\0", b" "))
-    text = bytes(byte ^ mask for byte in value).rstrip(last_padding)
+    mask, first_padding = (0xff, b" ") if field.is_descending else (0, b"\0")
+    text = bytes(byte ^ mask for byte in value).rstrip(b" \0")
     if field.is_integer or any(byte < ord(" ") for byte in text):
         return value
     return bytes(byte ^ mask for byte in text.ljust(len(value), first_padding))

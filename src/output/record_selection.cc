@@ -170,30 +170,43 @@ Result<std::vector<uint64_t>> find_field_boundary(Intervals candidates, uint64_t
 std::string get_first_padding(const sort::KeyField& field, const std::string& value) {
   if (field.is_integer()) return value;
   const auto apply_mask = [&](char byte) -> char { return field.descending ? ~byte : byte; };
-  const char last_padding = apply_mask(field.descending ? '\0' : ' ');
-  std::string text = value.substr(0, value.find_last_not_of(last_padding) + 1);
+  std::string text =
+      value.substr(0, value.find_last_not_of({apply_mask('\0'), apply_mask(' ')}) + 1);
   const auto is_control = [&](char byte) { return static_cast<uint8_t>(apply_mask(byte)) < ' '; };
   if (std::ranges::any_of(text, is_control)) return value;
   text.resize(value.size(), apply_mask(field.descending ? ' ' : '\0'));
   return text;
 }
 
-// Moves `value` back to its other padding, unless a further value of `intervals` is between them,
-// where another shard may start.
-Status include_first_padding(const sort::KeyField& field, const Intervals& intervals,
-                             std::span<RecordLocator> locators, std::string& value) {
-  std::string first_value = get_first_padding(field, value);
-  if (first_value == value) return absl::OkStatus();
-  std::atomic<bool> has_value_between = false;
+// Returns the greatest first key field below `value` in `intervals`, or an empty string.
+Result<std::string> find_preceding_value(const std::string& value, const Intervals& intervals,
+                                         std::span<RecordLocator> locators) {
+  std::vector<std::string> keys(intervals.size());
   RS_RETURN_IF_ERROR(visit_intervals(intervals, [&](size_t index) -> Status {
     const auto& [output_index, positions] = intervals[index];
     RecordLocator& locator = locators[output_index];
-    RS_ASSIGN_OR_RETURN(const uint64_t begin, locator.find_upper_bound(first_value, positions));
     RS_ASSIGN_OR_RETURN(const uint64_t end, locator.find_lower_bound(value, positions));
-    if (begin < end) has_value_between = true;
+    if (end == positions.begin) return absl::OkStatus();
+    RS_ASSIGN_OR_RETURN(keys[index], locator.read_key(end - 1));
     return absl::OkStatus();
   }));
-  if (!has_value_between) value = std::move(first_value);
+  return std::ranges::max(keys).substr(0, value.size());
+}
+
+// Moves `value` back over its other paddings, but not over a further value of `intervals`, where
+// another shard may start.
+Status include_first_padding(const sort::KeyField& field, const Intervals& intervals,
+                             std::span<RecordLocator> locators, std::string& value) {
+  const std::string first_value = get_first_padding(field, value);
+  while (value != first_value) {
+    RS_ASSIGN_OR_RETURN(const std::string preceding,
+                        find_preceding_value(value, intervals, locators));
+    if (preceding >= value ||
+        (preceding > first_value && get_first_padding(field, preceding) != first_value)) {
+      break;
+    }
+    value = std::max(preceding, first_value);
+  }
   return absl::OkStatus();
 }
 

@@ -75,6 +75,9 @@ Result<VerifiedInput> list_named_input(const VerifyOptions& options,
   RS_RETURN_IF_ERROR(keep_outage(list.status()));
   if (list.ok()) *request.mutable_input_options() = std::move(list->options);
   remove_deleted_outputs(*request.mutable_input_options(), report);
+  // A merge inherits more omitted files than it may omit. Any other bad file is a problem below.
+  request.mutable_input_options()->set_max_bad_file_count(std::max<uint64_t>(
+      request.input_options().max_bad_file_count(), manifest.omitted_files.size()));
   RS_ASSIGN_OR_RETURN(input::InputListing listing, input::list_inputs(request));
   for (const proto::InputFile& file : listing.files) {
     if (!storage::is_below_url(file.url(), options.output_url)) continue;

@@ -64,6 +64,16 @@ def test_shard_does_not_divide_a_parcel_with_two_paddings(cluster, key, has_late
     assert sum(len({record[:20].rstrip(b" \0") for record in shard}) for shard in shards) == 15
 
 
+@pytest.mark.parametrize("key", ["0:20", "0:20:bytes:desc"])
+def test_shard_does_not_divide_a_parcel_with_spaces_and_then_nul_bytes(cluster, key):
+    ids = [f"JD{number}".encode().ljust(width).ljust(20, b"\0")
+           for number in range(15) for width in (0, 12, 19, 20)]
+    records = make_id_records(ids, 3)
+    shards = read_shards(cluster, [get_output_url(publish_records(cluster, records, 1, key=key))], 7)
+    assert b"".join(itertools.chain(*shards)) == sort_records(records, key).tobytes()
+    assert sum(len({record[:20].rstrip(b" \0") for record in shard}) for shard in shards) == 15
+
+
 def test_value_between_two_paddings_is_in_one_shard(cluster):
     records = make_id_records([b"JD".ljust(20, padding) for padding in (b"\0", b"\1", b" ")], 1)
     url = get_output_url(publish_records(cluster, records, 1))

@@ -75,6 +75,13 @@ def test_archived_input_with_an_omitted_file_is_verified(tree, suffix):
     assert report["ok"] and "omitted_files" in report["warnings"][0]
 
 
+def test_merge_is_verified_with_the_bad_files_that_its_nights_omitted(tree):
+    tree.storage.write_file("in/b.dat", b"short")
+    tree.sort(["in"], "day", ["in/a.dat"], ["--max-bad-files", 1])
+    tree.sort(["day"], "month", ["in/a.dat"])
+    assert verify_output(tree, "month", "in")["input_record_count"] == 50
+
+
 def test_late_output_is_verified_with_the_input_of_its_job(tree):
     tree.sort(["in"], "day", ["in/a.dat"])
     for index in (1, 2):
