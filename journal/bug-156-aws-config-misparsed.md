@@ -1,8 +1,6 @@
 # Bug 156: the program misparses two forms of the AWS configuration
 
-State: open
-
-Known issue: The program finds no S3 credentials if `credential_process` has `;` or `#` after a space, or the profile's name is quoted. Put the command in a script, and use a profile name without spaces.
+State: fixed
 
 Found by the model tester "connectors" (find 19), on 2b3457f.
 
@@ -16,8 +14,12 @@ Found by the model tester "connectors" (find 19), on 2b3457f.
 
 ## Fix
 
-Not attempted yet.
+Quotes in a section's name are removed, and `credential_process` keeps its whole value, as in botocore. Other values still lose a trailing comment, which 1.2 accepted.
+
+## Cost
+
+A `; comment` after `credential_process` is now part of the command. A `# comment` still works, since a shell runs it.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_s3_clients.py`: `test_program_accepts_the_aws_configuration_that_botocore_accepts`. It covers the semicolon and the quoted name, not `#` or a tab.
+Both cases of `test_program_accepts_the_aws_configuration_that_botocore_accepts` were expected failures.

@@ -36,6 +36,7 @@ Result<AwsEnvironment::Profile> read_section(const std::string& path,
     const size_t separator = line.find_first_of("=:");
     if (absl::ConsumePrefix(&line, "[")) {
       std::string name(line.substr(0, line.find(']')));
+      std::erase_if(name, [](char character) { return character == '"' || character == '\''; });
       absl::RemoveExtraAsciiWhitespace(&name);
       is_in_section = name == section_name;
     } else if (is_in_section && separator != absl::string_view::npos &&
@@ -43,8 +44,11 @@ Result<AwsEnvironment::Profile> read_section(const std::string& path,
       const std::string name = absl::AsciiStrToLower(strip_whitespace(line.substr(0, separator)));
       const std::string value = strip_whitespace(line.substr(separator + 1));
       const bool is_nested = !outer_prefix.empty() && indentation > outer_indentation;
+      // A command has no comment, as in botocore.
       entries[is_nested ? outer_prefix + name : name] =
-          value.substr(0, std::min({value.find(" #"), value.find(" ;"), value.find('\t')}));
+          name == "credential_process"
+              ? value
+              : value.substr(0, std::min({value.find(" #"), value.find(" ;"), value.find('\t')}));
       if (is_nested) continue;
       outer_prefix = value.empty() ? name + "." : "";
       outer_indentation = indentation;

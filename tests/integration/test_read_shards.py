@@ -69,7 +69,8 @@ def test_shard_does_not_divide_a_parcel_with_spaces_and_then_nul_bytes(cluster, 
     ids = [f"JD{number}".encode().ljust(width).ljust(20, b"\0")
            for number in range(15) for width in (0, 12, 19, 20)]
     records = make_id_records(ids, 3)
-    shards = read_shards(cluster, [get_output_url(publish_records(cluster, records, 1, key=key))], 7)
+    url = get_output_url(publish_records(cluster, records, 1, key=key))
+    shards = read_shards(cluster, [url], 7)
     assert b"".join(itertools.chain(*shards)) == sort_records(records, key).tobytes()
     assert sum(len({record[:20].rstrip(b" \0") for record in shard}) for shard in shards) == 15
 

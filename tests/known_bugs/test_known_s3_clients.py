@@ -88,7 +88,6 @@ def test_python_retries_as_long_as_the_program(cluster, output_url, proxy):
         assert result == RECORD_COUNT
 
 
-@mark_known_bug(156)
 @pytest.mark.parametrize("profile, section, command", [
     ("night", "profile night", 'sh -c "true ; cat {}"'),
     ("night sort", "profile 'night sort'", "cat {}")], ids=["semicolon", "quoted_profile"])
@@ -103,6 +102,5 @@ def test_program_accepts_the_aws_configuration_that_botocore_accepts(
     for name, value in variables.items():
         monkeypatch.setenv(name, value)
     assert read_with_python(output_url) == RECORD_COUNT
-    result = cluster.run_command("read", output_url, environment=variables, expected_status=None)
-    with expect_bug():
-        assert result.returncode == 0, result.stderr
+    result = cluster.run_command("read", output_url, environment=variables)
+    assert len(result.stdout) == RECORD_COUNT * 100
