@@ -29,7 +29,23 @@ repetition could publish it.
 The late outputs that a named output implies are pinned too. The first fix missed them (model tester
 "identity", find 9; `test_late_job_fails_once_an_earlier_late_output_is_deleted`).
 
+The model tester "core2" found two more faults (finds 1, 7 and 8):
+
+- A commit that waited for the log, a comparison or its output published with checks of any age. A
+  publication now starts within 2 s of a check, or the check is repeated. After a repetition, the
+  next wait may be twice as long as the last, so that a slow log cannot prevent the commit. A change
+  during the publication itself, which on S3 retries for 30 s, is still not seen.
+- The withdrawal retained the files on S3, in case a manifest had been written and moved. An old
+  leader then published the cancelled job, or the files stayed for ever and failed every glob.
+  `cancel` and expiry now delete them, which stops that leader. No trace tells the two cases apart,
+  so this gives up a manifest that was moved before its job reported success, if its excluded output
+  is gone too. An old leader that resumes before the `cancel` still publishes, with its earlier
+  checks, and `cancel` then reports the success.
+
 ## Cost
+
+A commit that waits over 2 s lists the input and the output again, compares changed files again, and
+logs another decision.
 
 At the submission, one more listing for each named output, and one more read of its manifest and of
 those of its late outputs; at the commit, one read of each. Deleting an excluded output now fails a
@@ -42,3 +58,7 @@ job until its commit, as it already did until its seal. The request gains an opt
 `test_late_job_keeps_its_ranges_if_the_new_night_lacks_its_files` covers the recovery. The original
 script passes with the restored backup. Its two `--running` forms wait for a second job, which the
 nightly command now submits only after the late job has ended; without that wait, both pass.
+
+`test_late_job_fails_if_its_night_is_deleted_while_its_decision_waits` and
+`test_old_leader_does_not_publish_a_superseded_job_that_was_cancelled` found a published output
+before the later fixes.

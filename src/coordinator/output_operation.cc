@@ -63,7 +63,7 @@ Result<std::optional<output::Manifest>> find_manifest(storage::OutputStorage& st
   return *std::move(manifest);
 }
 
-// A job whose output may be visible must not fail, so the scheduler has to repeat the operation.
+// The output may be visible, so the scheduler has to repeat the operation and keep the decision.
 OutputResult make_unknown_result(const Status& cause) {
   return {.status = change_error_code(cause, StatusCode::kUnavailable)};
 }
@@ -117,9 +117,9 @@ OutputResult confirm_manifest(storage::OutputStorage& storage, const proto::JobR
     if (!*published || (*published)->job_id() != job.job_id()) return result;
     result.published_job = *std::move(published);
   }
-  const Status status = storage.sync_output(output_url);
-  if (!status.ok()) return make_unknown_result(status);
-  return {.manifest = ManifestState::kPublished, .published_job = std::move(result.published_job)};
+  return {.status = storage.sync_output(output_url),
+          .manifest = ManifestState::kPublished,
+          .published_job = std::move(result.published_job)};
 }
 
 OutputResult prepare_staging(storage::OutputStorage& storage, const proto::JobRecord& job) {

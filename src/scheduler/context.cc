@@ -40,6 +40,17 @@ const char* get_event_name(LifecycleEvent type) {
 
 }  // namespace
 
+// A pause of the coordinator counts against no operation.
+void Context::set_time(int64_t now_ms) {
+  const Instant now{Duration(now_ms)};
+  const Duration gap = now - std::exchange(now_, now);
+  if (gap <= kPolicy.max_tick_gap) return;
+  for (auto& [job_id, state] : output_states_) {
+    state.start_time += gap;
+    if (state.first_error_time) *state.first_error_time += gap;
+  }
+}
+
 void Context::send_message(SessionId session_id, proto::CoordinatorMessage message) {
   add_effect(SendMessage{session_id,
                          std::make_shared<const proto::CoordinatorMessage>(std::move(message))});
@@ -105,9 +116,17 @@ std::optional<OutputResult> Context::poll_output_operation(
     std::optional<SteadyTime> listing_expiry_time) {
   OutputState& state = output_states_[job.job_id()];
   if (state.result && state.kind == kind) {
+    if (state.has_unknown_publication) return std::exchange(state.result, std::nullopt);
     return std::move(output_states_.extract(job.job_id()).mapped().result);
   }
+  // No size predicts how long a listing of the input takes.
+  if (state.in_flight && now_ - state.start_time > kPolicy.storage_outage_timeout &&
+      (kind != state.kind || kind != OutputOperation::Kind::kListInput)) {
+    return OutputResult{.status = make_overdue_error(state), .was_repeated = true};
+  }
   if (state.in_flight || now_ < state.retry_time) return std::nullopt;
+  if (now_ - state.retry_time > kPolicy.storage_outage_gap) state.first_error_time.reset();
+  state.start_time = now_;
   state.kind = kind;
   state.in_flight = true;
   state.result.reset();
@@ -161,22 +180,41 @@ const proto::JobRecord* Context::find_latest_job(const std::string& output_url) 
 void Context::handle_output_result(const std::string& job_id, OutputResult result) {
   OutputState& state = output_states_.at(job_id);
   state.in_flight = false;
-  const bool waits_for_input = result.status.ok() && now_ - state.first_error_time.value_or(now_) <
-                                                         kPolicy.storage_outage_timeout;
-  const Status error = waits_for_input ? result.input_changes.status() : result.status;
-  if (absl::IsUnavailable(error)) {
+  const Status error = result.status.ok() ? result.input_changes.status() : result.status;
+  if (absl::IsUnavailable(error) &&
+      now_ - state.first_error_time.value_or(now_) < kPolicy.storage_outage_timeout) {
     state.last_error = error;
     state.pending_listing = std::move(result.pending_listing);
     if (!state.first_error_time) state.first_error_time = now_;
     state.retry_time = now_ + kPolicy.output_retry_delay;
-  } else {
-    state.result.emplace(std::move(result)).was_repeated = !state.last_error.ok();
+    state.has_unknown_publication |= state.kind == OutputOperation::Kind::kPublish;
+    return;
   }
+  state.has_unknown_publication &= state.kind == OutputOperation::Kind::kCheck &&
+                                   result.status.ok() &&
+                                   result.manifest == OutputResult::Manifest::kAbsent;
+  state.retry_time = now_;
+  state.result.emplace(std::move(result)).was_repeated = !state.last_error.ok();
+}
+
+bool Context::has_output_operation(const std::string& job_id) const {
+  const auto state = output_states_.find(job_id);
+  return state != output_states_.end() && (state->second.in_flight || state->second.result);
+}
+
+Status Context::make_overdue_error(const OutputState& state) const {
+  return make_error(StatusCode::kUnavailable, "{} has not ended after seconds={}",
+                    state.kind == OutputOperation::Kind::kListInput ? "the listing of the input"
+                                                                    : "an operation on the output",
+                    std::chrono::floor<std::chrono::seconds>(now_ - state.start_time).count());
 }
 
 Status Context::get_storage_error(const std::string& job_id) const {
-  const auto state = output_states_.find(job_id);
-  return log_error_.ok() && state != output_states_.end() ? state->second.last_error : log_error_;
+  const auto entry = output_states_.find(job_id);
+  if (!log_error_.ok() || entry == output_states_.end()) return log_error_;
+  const OutputState& state = entry->second;
+  const bool is_overdue = state.in_flight && now_ - state.start_time > kPolicy.progress_timeout;
+  return is_overdue && state.last_error.ok() ? make_overdue_error(state) : state.last_error;
 }
 
 }  // namespace rangesort::scheduler

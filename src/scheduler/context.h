@@ -37,7 +37,7 @@ class Context {
   // Returns the last job that was created for `output_url`, or null.
   const proto::JobRecord* find_latest_job(const std::string& output_url) const;
   Instant get_now() const { return now_; }
-  void set_time(int64_t now_ms) { now_ = Instant(Duration(now_ms)); }
+  void set_time(int64_t now_ms);
 
   void add_effect(Effect effect) { effects_.push_back(std::move(effect)); }
   std::vector<Effect> take_effects() { return std::exchange(effects_, {}); }
@@ -62,12 +62,15 @@ class Context {
   void handle_log_durable(uint64_t sequence);
 
   // Starts the operation unless the job has one in flight, and returns its result in a later
-  // call. An operation with an unknown outcome is repeated, and never returns a result. So is a
-  // kCheck whose listing finds the input unavailable, until kPolicy.storage_outage_timeout.
+  // call. An operation with an unknown outcome is repeated, and so is a kCheck whose listing finds
+  // the input unavailable, until kPolicy.storage_outage_timeout. That timeout also ends the wait
+  // for an operation in flight, with kUnavailable, except a kListInput's wait for its own.
   std::optional<OutputResult> poll_output_operation(
       const proto::JobRecord& job, OutputOperation::Kind kind,
       std::optional<SteadyTime> listing_expiry_time = {});
   void handle_output_result(const std::string& job_id, OutputResult result);
+  // Whether an operation of the job is in flight, or its result has not been polled.
+  bool has_output_operation(const std::string& job_id) const;
 
   // Whether a client has submitted or awaited a job in this epoch.
   bool has_client() const { return has_client_; }
@@ -75,19 +78,23 @@ class Context {
 
   void set_log_error(const Status& status) { log_error_ = status; }
   bool is_log_blocked() const { return !log_error_.ok(); }
-  // Returns why the log or the job's output operation is being retried, if either is.
+  // Returns why the log or the job's output operation is being retried or overdue, if either is.
   Status get_storage_error(const std::string& job_id) const;
 
  private:
   struct OutputState {
     OutputOperation::Kind kind{};
     bool in_flight = false;
+    bool has_unknown_publication = false;  // The errors then outlast a repeated kCheck.
+    Instant start_time;
     Instant retry_time;
     std::optional<OutputResult> result;
     Status last_error;
     std::optional<Instant> first_error_time;
     std::optional<PendingListing> pending_listing;
   };
+
+  Status make_overdue_error(const OutputState& state) const;
 
   void append_event(const proto::JobRecord& job, std::string type, std::string message);
 

@@ -135,8 +135,11 @@ Status create_directories(const std::string& path, const std::string& target_pat
     if (error && error.value() != ENOENT) return make_errno_error(error.value(), "stat", path);
     return make_storage_error(StatusCode::kInvalidArgument, path, "not a directory");
   }
-  // Its creator may have crashed before syncing. That is possible only where we can write.
-  return ::access(parent_path.c_str(), R_OK | W_OK) == 0 ? sync_directory(parent_path) : Status();
+  // Its creator may have crashed before syncing. That is possible only where we can write. The
+  // commit syncs the parent of a staging directory, so that must fail before any work.
+  return is_staging_directory(path) || ::access(parent_path.c_str(), R_OK | W_OK) == 0
+             ? sync_directory(parent_path)
+             : Status();
 }
 
 Status assemble_output(const PublishRequest& request, const std::string& assembly_path) {

@@ -123,6 +123,40 @@ def test_late_job_fails_once_its_night_is_superseded(cluster, storage, change):
     check_no_output(late.job)
 
 
+def test_late_job_fails_if_its_night_is_deleted_while_its_decision_waits(cluster, storage):
+    log_gate = cluster.create_gate()
+    log_gate.open()
+    leader = cluster.start_coordinator(faults=log_gate.make_rule("create.write"))
+    _, late = start_late_job(cluster)
+    cluster.sync_state_log()
+    log_gate.close()
+    late.gate.open()
+    late.wait_for_status(lambda status: status["phase_seconds"].get("commit", 0) > 4)
+    assert leader.count_faults("create.write", "block") > 0
+    storage.delete_directory("night")
+    log_gate.open()
+    assert late.run_to_failure()["code"] == "input_changed"
+    cluster.run_client("cancel", late.job_id)
+
+
+@pytest.mark.all_storages
+def test_old_leader_does_not_publish_a_superseded_job_that_was_cancelled(cluster, storage):
+    night = create_job(storage, make_records(1000), output="night")
+    sort_locally(cluster, night)
+    records = make_records(1000, seed=7)
+    storage.write_file("input/late.dat", records.tobytes())
+    late = Job(storage, records, output="night-late-1",
+               options=("--exclude-sorted", storage.get_url("night")))
+    leader, job_id = pause_leader_in_publication(cluster, late, "publish.manifest")
+    storage.delete_directory("night")
+    cluster.start_coordinator()
+    assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "input_changed"
+    assert cluster.run_client("cancel", job_id)["cleaned_up"]
+    leader.resume()
+    assert leader.terminate() == 0  # It first finishes its storage operations.
+    assert storage.list_files(late.output) == []
+
+
 def test_late_job_keeps_its_ranges_if_the_new_night_lacks_its_files(cluster, storage):
     night, late = start_late_job(cluster)
     storage.delete_directory("night")

@@ -42,23 +42,6 @@ def get_cpu_ticks(process):
     return int(fields[11]) + int(fields[12])
 
 
-@mark_known_bug(64)
-def test_output_in_an_unreadable_directory_does_not_block_the_cluster(cluster):
-    drop_capabilities(cluster)
-    job = create_job(cluster.storage, make_records(1000), "--timeout", "10s", output="drop/output")
-    directory = cluster.storage.root / "drop"
-    directory.mkdir()
-    directory.chmod(0o333)
-    cluster.start(1)
-    try:
-        statuses = [cluster.run_job(job, expected_status=None) for _ in range(2)]
-    finally:
-        directory.chmod(0o755)
-    assert "EACCES" in str(statuses[0]["error"])
-    with expect_bug():
-        assert statuses[1].get("state") != "running", statuses[1]["blocked_reason"]
-
-
 @mark_known_bug(70)
 def test_input_list_with_exclude_sorted_costs_about_as_much_as_a_directory(cluster):
     """Compares CPU time, which the machine's load hardly changes. The list takes 20 times more."""

@@ -108,11 +108,16 @@ std::vector<uint32_t> OutputCommit::advance() {
     return {};
   }
   if (state_ == State::kDeciding) state_ = State::kPublishing;
+  if (state_ == State::kPublishing) repeat_outdated_check();
   if (state_ != State::kChecking && state_ != State::kPublishing) return {};
 
   const auto result =
       context.poll_output_operation(job, state_ == State::kChecking ? Kind::kCheck : Kind::kPublish,
                                     std::exchange(listing_expiry_time_, std::nullopt));
+  if (state_ == State::kPublishing && context.has_output_operation(job.job_id())) {
+    has_started_publication_ = true;
+    max_check_age_ = kPolicy.max_check_age;
+  }
   if (!result) return {};
   if (state_ == State::kPublishing && is_only_publisher_ && !result->was_repeated &&
       result->manifest != OutputResult::Manifest::kPublished) {
@@ -134,6 +139,18 @@ void OutputCommit::advance_verification() {
   TaskSet& tasks = *verification_->find_tasks();
   if (damage_.empty() && tasks.get_required_count() > 0) return tasks.assign_tasks();
   verification_.reset();
+  state_ = State::kChecking;
+}
+
+// The input or an excluded output may have changed while the commit waited for a comparison, the
+// log or the output. The next wait may be twice as long, so that a slow cluster publishes too.
+void OutputCommit::repeat_outdated_check() {
+  const Duration age = job_.context.get_now() - check_time_;
+  if (age <= max_check_age_ || job_.context.has_output_operation(job_.job.job_id())) return;
+  max_check_age_ = 2 * age;
+  if (is_only_publisher_ && !has_started_publication_) {
+    withdraw_commit(/*clears_committed_urls=*/is_only_decision_);
+  }
   state_ = State::kChecking;
 }
 
@@ -165,7 +182,10 @@ bool OutputCommit::handle_result(const OutputResult& result) {
     *record.mutable_retained_files() = result.retained_files;
     job_.context.update_job(job_.job, std::move(record));
   } else if (!result.status.ok()) {
-    job_.error = proto::convert_to_job_error(proto::ErrorCode::kOutputUnwritable, result.status);
+    job_.error = proto::convert_to_job_error(absl::IsUnavailable(result.status)
+                                                 ? proto::ErrorCode::kStorageUnavailable
+                                                 : proto::ErrorCode::kOutputUnwritable,
+                                             result.status);
   }
   return state_ != State::kPublished && !job_.error;
 }
@@ -185,8 +205,12 @@ void OutputCommit::handle_check(const OutputResult& check) {
                     "if its files were sorted again or withdrawn, or else repeat its command",
                     get_message(change)),
         get_attached_path(change));
-    // No repetition could publish this decision, and the job could never be cancelled.
-    if (job_.job.commit_decided()) withdraw_commit(/*clears_committed_urls=*/false);
+    // No repetition could publish this decision, and the job could never be cancelled. Only the
+    // deletion of its files stops an earlier publisher. Those of an earlier publication stay.
+    if (job_.job.commit_decided()) {
+      withdraw_commit(
+          /*clears_committed_urls=*/is_only_decision_ || job_.job.publication_index() == 0);
+    }
     return;
   }
   // The seal has confirmed the input, so this listing only informs the user.
@@ -201,6 +225,7 @@ void OutputCommit::handle_check(const OutputResult& check) {
                                   get_message(check.input_changes.status()));
   }
   listing_expiry_time_ = check.listing_expiry_time;
+  check_time_ = job_.context.get_now();
   comparison_.emplace(job_, check.input_changes.value_or(input::InputChanges()).modified_files);
   state_ = State::kComparing;
   advance();
@@ -209,6 +234,7 @@ void OutputCommit::handle_check(const OutputResult& check) {
 void OutputCommit::decide_commit(const VersionComparison& comparison) {
   const proto::JobRecord& job = job_.job;
   is_only_publisher_ = !job.commit_decided();
+  has_started_publication_ = false;
   is_only_decision_ = job.committed_url_hashes().empty();
   proto::LogRecord late_record;
   proto::LogRecord record;

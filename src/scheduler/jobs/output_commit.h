@@ -49,6 +49,7 @@ class OutputCommit {
   // Returns true if the operation succeeded and the job has more to do.
   bool handle_result(const OutputResult& result);
   void advance_verification();
+  void repeat_outdated_check();
   void handle_check(const OutputResult& check);
   void decide_commit(const VersionComparison& comparison);
   void withdraw_commit(bool clears_committed_urls);
@@ -61,6 +62,9 @@ class OutputCommit {
   bool is_only_publisher_ = false;
   // False if files of an earlier commit record may have been published.
   bool is_only_decision_ = false;
+  bool has_started_publication_ = false;  // Since the last decision.
+  Instant check_time_;
+  Duration max_check_age_ = kPolicy.max_check_age;
   std::optional<proto::JobRecord> published_job_;
   proto::LateFiles late_files_;  // Of the last check.
   std::set<std::string> verified_urls_;

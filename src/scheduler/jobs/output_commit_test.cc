@@ -113,6 +113,67 @@ TEST_F(OutputCommitTest, ListingIsRepeatedAfterAnOutageOfTheInput) {
   answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
 }
 
+TEST_F(OutputCommitTest, CheckIsRepeatedAfterAWaitForTheLogButNotForEver) {
+  run_to_check();
+  for (const Kind next_kind : {Kind::kCheck, Kind::kPublish}) {
+    set_log_blocked(true);
+    answer_operation(Kind::kCheck);
+    run_for(2 * kPolicy.max_check_age);
+    set_log_blocked(false);
+    ASSERT_EQ(operation.value().kind, next_kind);
+  }
+  answer_operation(Kind::kPublish, {.status = absl::PermissionDeniedError("rejected")});
+  EXPECT_TRUE(try_cancel_job());
+}
+
+TEST_F(OutputCommitTest, RetriedPublicationNamesFilesThatArrivedDuringTheOutage) {
+  run_to_publication();
+  run_for(2 * kPolicy.max_check_age);
+  answer_operation(Kind::kPublish, {.status = absl::UnavailableError("outage")});
+  run_for(kPolicy.output_retry_delay);
+  answer_operation(Kind::kCheck, {.input_changes = input::InputChanges{{"late"}}});
+  EXPECT_THAT(operation.value().job.late_files(), ElementsAre("late"));
+  answer_operation(Kind::kPublish, {.status = absl::PermissionDeniedError("rejected")});
+  EXPECT_EQ(get_job().error().code(), "commit_unknown");
+}
+
+TEST_F(OutputCommitTest, PublicationThatStaysUnavailableEndsTheJob) {
+  const Duration attempt_duration = std::chrono::seconds(30);
+  run_to_publication();
+  for (Duration time{}; time < kPolicy.storage_outage_timeout; time += attempt_duration) {
+    ASSERT_EQ(get_job().state(), proto::RUNNING);
+    answer_operation(Kind::kPublish, {.status = absl::UnavailableError("outage")});
+    run_for(attempt_duration);
+    if (operation.value().kind == Kind::kCheck) answer_operation(Kind::kCheck);
+  }
+  answer_operation(Kind::kPublish, {.status = absl::UnavailableError("outage")});
+  EXPECT_EQ(get_job().error().code(), "commit_unknown");
+}
+
+TEST_F(OutputCommitTest, PublicationThatHangsEndsTheJob) {
+  run_to_publication();
+  run_for(kPolicy.storage_outage_timeout);
+  EXPECT_EQ(get_job().state(), proto::RUNNING);
+  run_for(kPolicy.tick_interval);
+  EXPECT_EQ(get_job().error().code(), "commit_unknown");
+}
+
+TEST_F(OutputCommitTest, PauseOfTheCoordinatorEndsNoPublication) {
+  run_to_publication();
+  pause_coordinator(2 * kPolicy.storage_outage_timeout);
+  run_for(kPolicy.tick_interval);
+  answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});
+  EXPECT_EQ(get_job().state(), proto::SUCCEEDED);
+}
+
+TEST_F(OutputCommitTest, HungCheckDoesNotDelayAJobWithAHigherPriority) {
+  add_queued_job(/*priority=*/1);
+  run_to_check();
+  operation.reset();  // The other job will start its own.
+  run_for(kPolicy.progress_timeout + kPolicy.tick_interval);
+  EXPECT_EQ(get_job().state(), proto::QUEUED);
+}
+
 class RangeVerificationTest : public OutputCommitTest {
  protected:
   RangeVerificationTest() { answers_verify_tasks = false; }
@@ -208,6 +269,10 @@ TEST_F(VersionComparisonTest, OtherDigestKeepsTheEarlierContentAndSaysSo) {
 
 TEST_F(VersionComparisonTest, FileThatCannotBeComparedCountsAsChanged) {
   start_comparison(create_file(1, "resent"));
+  fail_attempts(proto::DIGEST_TASK, proto::TaskFailure::INPUT_UNREADABLE);
+  // The attempts have outdated the check.
+  answer_operation(Kind::kCheck,
+                   {.input_changes = input::InputChanges{{}, {create_file(1, "resent")}}});
   fail_attempts(proto::DIGEST_TASK, proto::TaskFailure::INPUT_UNREADABLE);
   EXPECT_EQ(get_job().changed_files_size(), 1);
   answer_operation(Kind::kPublish, {.manifest = Manifest::kPublished});

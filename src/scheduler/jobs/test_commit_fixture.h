@@ -174,6 +174,8 @@ class CommitFixture : public testing::Test {
     scheduler_->check_invariants();
   }
 
+  void pause_coordinator(Duration duration) { now_ms_ += duration.count(); }
+
   void send_message(const proto::WorkerMessage& message) {
     scheduler_->handle_worker_message(kSessionId, message);
     apply_effects();

@@ -1,0 +1,25 @@
+# Bug 176: a hung mount at the seal gives no `blocked_reason`, and `cancel` hangs
+
+State: fixed
+
+Found by the model tester "core2" (find 6), on e733443.
+
+## Symptom
+
+The coordinator's input mount hung before the maps ended. The job stayed in `rebalance` without a reason, and `cancel` did not return.
+
+## Cause
+
+Only an operation that had returned an error counted as a wait for storage. A job has one operation in flight, so the cleanup waited for the listing, and `cancel` for the cleanup.
+
+## Fix
+
+`Context::get_storage_error` also reports any operation that has not ended after 30 s. The job then has a `blocked_reason` and can be suspended, and no reply waits for its cleanup.
+
+## Cost
+
+A listing that is merely slow shows as blocked after 30 s, and a cleanup that takes longer continues after the reply.
+
+## Tests
+
+`OutputCommitTest.HungCheckDoesNotDelayAJobWithAHigherPriority` depends on the same report. The original script passes.
