@@ -1,8 +1,6 @@
 # Bug 75: a worker is listed as drained while its disk holds records
 
-State: open
-
-Known issue: A worker that dies at the end of its drain, or cannot delete from its scratch disk, is listed as `drained` although its runs remain. Check its `--scratch` for `*.run` files, or erase the disk, before giving up the host.
+State: fixed
 
 Found by the model testers "history" (find H5), "design" and "core" (find 10), on 2b3457f.
 
@@ -16,8 +14,14 @@ A host froze just before `drain` and then died, or its disk was read-only. `work
 
 ## Fix
 
-Not attempted yet.
+The worker answers `exit` with a `DrainResult` after the deletion, and waits for the coordinator to close the session. Only a result without an error makes it `drained`. A failed listing, `lstat` or `unlink` is an error, and so is a scratch directory that was unmounted or moved. The worker then exits with status 1, and is listed as `lost` with the path and the cause as its `problem`.
+
+Rejected: keeping such a worker `draining` and retrying. A disk that has turned read-only does not recover, so a script that waits for the drain would never end.
+
+## Cost
+
+One new message in the protocol. If the session breaks during the deletion, the worker is listed as `lost` although its disk is empty. A service manager restarts a worker that exits with status 1.
 
 ## Tests
 
-Expected failure in `tests/known_bugs/test_known_capacity.py`: `test_worker_that_cannot_delete_its_runs_is_not_listed_as_drained`. It covers the read-only disk, not the crash or the failed listing.
+`tests/faults/test_drain_confirmation.py`. On 2b3457f, the workers with a read-only or unmounted disk were `drained`. The crash needs a new fault point, so its test was seen to fail with only the old rule for the state restored. Both original scripts pass.

@@ -52,6 +52,12 @@ void Dispatcher::handle_worker_message(SessionId session_id, const proto::Worker
     worker->heartbeat = message.heartbeat();
     return cluster_.attempts.store_progress(*worker, message.heartbeat());
   }
+  if (message.has_drain_result()) {
+    worker->drain_result = message.drain_result();
+    context_.add_effect(CloseSession{session_id});
+    return remove_worker(
+        *worker, worker->is_drained() ? "it has deleted its runs" : message.drain_result().error());
+  }
   if (message.has_result()) handle_result(*worker, message.result());
   if (execution_) execution_->handle_worker_message(*worker, message);
 }
@@ -173,9 +179,9 @@ void Dispatcher::remove_worker(Worker& worker, std::string_view reason) {
   if (execution_) execution_->handle_worker_disconnected(worker);
   if (is_reconnecting) return;
   report_worker_event(
-      worker.was_told_to_exit ? "worker_drained" : "worker_lost",
+      worker.is_drained() ? "worker_drained" : "worker_lost",
       fmt::format("worker_id={} address={}: {}", worker.get_id(), worker.hello.address(), reason));
-  if (execution_ && !worker.was_told_to_exit) execution_->record_lost_worker();
+  if (execution_ && !worker.is_drained()) execution_->record_lost_worker();
 }
 
 void Dispatcher::handle_session_closed(SessionId session_id) {

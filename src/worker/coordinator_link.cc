@@ -81,7 +81,7 @@ class CoordinatorLink {
         std::this_thread::sleep_for(backoff_.take_delay());
       }
     }
-    return absl::OkStatus();
+    return drain_status_;
   }
 
  private:
@@ -123,11 +123,27 @@ class CoordinatorLink {
       proto::CoordinatorMessage message;
       RS_RETURN_IF_ERROR(
           connection.receive_message(message, milliseconds(welcome.silence_timeout_ms())));
-      if (message.has_exit()) return handler_.handle_message(std::move(message));
+      if (message.has_exit()) {
+        finish_drain(connection, std::move(message), milliseconds(welcome.silence_timeout_ms()));
+        return absl::OkStatus();
+      }
       if (message.has_log_blocked() && has_successor(address)) {
         return make_error(StatusCode::kUnavailable, "another coordinator has taken over");
       }
       RS_RETURN_IF_ERROR(handler_.handle_message(std::move(message)));
+    }
+  }
+
+  // Waits until the coordinator closes the session, since closing it first could discard the
+  // result.
+  void finish_drain(rpc::MessageConnection& connection, proto::CoordinatorMessage message,
+                    milliseconds silence_timeout) {
+    drain_status_ = handler_.handle_message(std::move(message));
+    proto::WorkerMessage reply;
+    reply.mutable_drain_result()->set_error(drain_status_.ok() ? "" : get_message(drain_status_));
+    outbox_.add_message(std::move(reply));
+    for (proto::CoordinatorMessage ignored;
+         connection.receive_message(ignored, silence_timeout).ok();) {
     }
   }
 
@@ -160,6 +176,7 @@ class CoordinatorLink {
   SessionHandler& handler_;
   const std::stop_token stop_token_;
   uint64_t highest_epoch_ = 0;
+  Status drain_status_;
   Clock::time_point next_leader_query_time_;
   size_t failure_count_ = 0;                         // Since the last Welcome.
   Backoff backoff_{kMinRetryDelay, kMaxRetryDelay};  // Between rounds over all addresses.

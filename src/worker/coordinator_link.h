@@ -22,13 +22,14 @@ class SessionHandler {
   // Called on another thread than the other methods.
   virtual proto::WorkerMessage create_heartbeat() const = 0;
 
-  // An error ends the session.
+  // An error ends the session. The result for `exit` is sent to the coordinator.
   virtual Status handle_message(proto::CoordinatorMessage message) = 0;
 };
 
 // Keeps a session with whichever of `addresses` leads, and sends it the messages of `outbox` and
 // heartbeats. Refuses a coordinator whose epoch is below an earlier one. Returns OK on a stop
-// request or when told to exit; returns an error only if no retry can fix it.
+// request, and the handler's result when told to exit. Other errors are those that no retry can
+// fix.
 Status run_coordinator_link(const std::vector<net::Address>& addresses,
                             const net::ClusterSecret& secret, Outbox& outbox,
                             SessionHandler& handler, const std::stop_token& stop_token);

@@ -37,24 +37,27 @@ struct OwnedFile {
   uint64_t run_name = 0;
 };
 
-std::vector<std::string> list_names(const std::string& directory_path) {
-  return storage::read_directory(directory_path).value_or(std::vector<std::string>());
+std::vector<std::string> list_names(const std::string& directory_path, Status& first_error) {
+  Result<std::vector<std::string>> names = storage::read_directory(directory_path);
+  first_error.Update(names.status());
+  return std::move(names).value_or(std::vector<std::string>());
 }
 
 // Returns the runs and temporary files of a subdirectory. A run of release 1.1, whose second number
 // is a decimal run id, counts as temporary.
-std::vector<OwnedFile> list_owned_files(const std::string& directory_path) {
+std::vector<OwnedFile> list_owned_files(const std::string& directory_path, Status& first_error) {
   std::vector<OwnedFile> files;
-  for (const std::string& name : list_names(directory_path)) {
+  for (const std::string& name : list_names(directory_path, first_error)) {
     static const std::regex kNamePattern(
         R"(([0-9a-f]{16})-(?:([0-9a-f]{16})|[0-9]{1,9})-[0-9a-f]{16}\.run|[0-9a-f]{16}\.tmp)");
     OwnedFile file{storage::join_url(directory_path, name)};
     std::smatch match;
     struct stat attributes {};
-    if (!std::regex_match(name, match, kNamePattern) ||
-        ::lstat(file.path.c_str(), &attributes) != 0 || !S_ISREG(attributes.st_mode)) {
-      continue;
+    if (!std::regex_match(name, match, kNamePattern)) continue;
+    if (::lstat(file.path.c_str(), &attributes) != 0 && errno != ENOENT) {
+      first_error.Update(make_errno_error(errno, "lstat", file.path));
     }
+    if (!S_ISREG(attributes.st_mode)) continue;
     file.size_bytes = attributes.st_size;
     file.modification_time = std::chrono::system_clock::from_time_t(attributes.st_mtime);
     file.is_run = match[2].matched;
@@ -65,6 +68,30 @@ std::vector<OwnedFile> list_owned_files(const std::string& directory_path) {
     files.push_back(std::move(file));
   }
   return files;
+}
+
+// Continues after an error, and returns the first one.
+Status delete_files_before(const std::string& directory_path, ScratchSpace::TimePoint cutoff) {
+  Status first_error;
+  for (const OwnedFile& file : list_owned_files(directory_path, first_error)) {
+    if (file.modification_time < cutoff && ::unlink(file.path.c_str()) != 0 && errno != ENOENT) {
+      first_error.Update(make_errno_error(errno, "unlink", file.path));
+    }
+  }
+  return first_error;
+}
+
+// Returns an error if the open `directory` still exists but is not at `path`, as after an unmount.
+Status check_directory_path(const FileDescriptor& directory, const std::string& path) {
+  struct stat expected {};
+  struct stat found {};
+  if (::fstat(directory.get(), &expected) != 0) return make_errno_error(errno, "fstat", path);
+  if (expected.st_nlink == 0 ||
+      (::stat(path.c_str(), &found) == 0 && found.st_dev == expected.st_dev &&
+       found.st_ino == expected.st_ino)) {
+    return absl::OkStatus();
+  }
+  return make_path_error(StatusCode::kNotFound, path, "path={} was unmounted or moved", path);
 }
 
 // Returns a closed descriptor if another worker holds the lock.
@@ -175,8 +202,9 @@ Result<ScratchSpace::LockedDirectory> ScratchSpace::lock_subdirectory(
 std::vector<ScratchSpace::RecoveredRun> ScratchSpace::recover_files() {
   const MutexLock lock(&mutex_);
   std::vector<RecoveredRun> runs;
+  Status ignored_error;  // A run that is not found is recomputed.
   for (const LockedDirectory& directory : directories_) {
-    for (const OwnedFile& owned : list_owned_files(directory.path)) {
+    for (const OwnedFile& owned : list_owned_files(directory.path, ignored_error)) {
       ScratchFile file(owned.path, owned.size_bytes, used_bytes_);
       if (!owned.is_run) continue;
       runs.push_back({owned.run_set_id, owned.run_name, owned.modification_time, std::move(file)});
@@ -230,27 +258,29 @@ Status ScratchSpace::extend_file(ScratchFile& file, uint64_t size_bytes) {
                          root_path, size_bytes, used_bytes - file.size_bytes_, limit_bytes_);
 }
 
-void ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {
+Status ScratchSpace::delete_abandoned_files(TimePoint cutoff) const {
+  Status first_error;
   for (const std::string& root_path : root_paths_) {
-    for (const std::string& name : list_names(root_path)) {
+    for (const std::string& name : list_names(root_path, first_error)) {
       if (!name.starts_with(kSubdirectoryPrefix)) continue;
       const std::string path = storage::join_url(root_path, name);
       if (!check_path_owners(path).ok()) continue;
       // The lock is released at once, so that a starting worker does not skip the subdirectory.
       if (!try_lock_directory(path).value_or(FileDescriptor()).is_open()) continue;
-      for (const OwnedFile& file : list_owned_files(path)) {
-        if (file.modification_time < cutoff) ::unlink(file.path.c_str());
-      }
+      first_error.Update(delete_files_before(path, cutoff));
     }
   }
+  return first_error;
 }
 
-void ScratchSpace::delete_all_files() {
-  delete_abandoned_files(TimePoint::max());
+Status ScratchSpace::delete_all_files() {
+  Status first_error = delete_abandoned_files(TimePoint::max());
   const MutexLock lock(&mutex_);
   for (const LockedDirectory& directory : directories_) {
-    for (const OwnedFile& file : list_owned_files(directory.path)) ::unlink(file.path.c_str());
+    first_error.Update(check_directory_path(directory.lock, directory.path));
+    first_error.Update(delete_files_before(directory.path, TimePoint::max()));
   }
+  return first_error;
 }
 
 void ScratchSpace::measure_capacity() {

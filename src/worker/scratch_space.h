@@ -83,10 +83,12 @@ class ScratchSpace {
   Status extend_file(ScratchFile& file, uint64_t size_bytes);
 
   // Deletes files older than `cutoff` in the subdirectories that no worker has locked.
-  void delete_abandoned_files(TimePoint cutoff) const;
+  // Continues after an error, and returns the first one.
+  Status delete_abandoned_files(TimePoint cutoff) const;
 
-  // Deletes the runs and temporary files of this worker, and all abandoned ones.
-  void delete_all_files();
+  // Deletes the runs and temporary files of this worker, and all abandoned ones. Returns an error
+  // if any may remain.
+  Status delete_all_files();
 
   // Asks the file systems for the value that get_free_bytes is based on.
   void measure_capacity();

@@ -120,12 +120,12 @@ TEST_F(ScratchSpaceTest, DeletesOnlyExpiredFilesOfAbsentWorkers) {
   const fs::path path =
       root_ / "rangesort-worker-1/0000000000000007-0000000000000003-0123456789abcdef.run";
   write_text_file(path);
-  space->delete_abandoned_files(system_clock::now() + hours(1));
+  EXPECT_TRUE(space->delete_abandoned_files(system_clock::now() + hours(1)).ok());
   EXPECT_TRUE(fs::exists(path)) << "locked";
   neighbor.reset();
-  space->delete_abandoned_files(system_clock::now() - hours(1));
+  EXPECT_TRUE(space->delete_abandoned_files(system_clock::now() - hours(1)).ok());
   EXPECT_TRUE(fs::exists(path)) << "not expired";
-  space->delete_abandoned_files(system_clock::now() + hours(1));
+  EXPECT_TRUE(space->delete_abandoned_files(system_clock::now() + hours(1)).ok());
   EXPECT_FALSE(fs::exists(path));
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/fault_injection.h"
 #include "base/logging.h"
 #include "base/random_id.h"
 #include "base/resource_limits.h"
@@ -180,7 +181,7 @@ void WorkerService::maintain_scratch() {
   const auto cutoff = std::chrono::system_clock::now() - options_.run_retention;
   runs_->delete_unused_runs(cutoff);
   if (++maintenance_count_ % kPeriodsPerDirectoryScan == 0) {
-    scratch_->delete_abandoned_files(cutoff);
+    scratch_->delete_abandoned_files(cutoff).IgnoreError();
   }
   scratch_->measure_capacity();
   scratch_->probe_disk();
@@ -251,8 +252,7 @@ Status WorkerService::handle_message(proto::CoordinatorMessage message) {
       delete_runs(message.run_deletion());
       break;
     case Message::kExit:
-      delete_scratch_data();
-      break;
+      return delete_scratch_data();
     default:
       break;
   }
@@ -334,11 +334,17 @@ void WorkerService::try_send_inventory() {
   inventory_request_.reset();
 }
 
-// Runs before the session closes, so the host can be removed as soon as it is listed as drained.
-void WorkerService::delete_scratch_data() {
+Status WorkerService::delete_scratch_data() {
+  RS_RETURN_IF_ERROR(inject_fault("scratch.drain"));
   deactivate_run_set();
   for (const uint64_t run_set_id : runs_->get_run_set_ids()) runs_->remove_set(run_set_id);
-  scratch_->delete_all_files();
+  const Status status = scratch_->delete_all_files();
+  if (status.ok()) return absl::OkStatus();
+  return make_path_error(
+      StatusCode::kDataLoss, get_attached_path(status),
+      "the drain may have left records in scratch: {}; delete its *.run and *.tmp files, or erase "
+      "the disk",
+      get_message(status));
 }
 
 void WorkerService::delete_runs(const proto::RunDeletion& deletion) {

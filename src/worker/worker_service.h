@@ -48,7 +48,7 @@ class WorkerService final : private SessionHandler {
   void deactivate_run_set();
   void request_inventory();
   void try_send_inventory();
-  void delete_scratch_data();
+  Status delete_scratch_data();
   void delete_runs(const proto::RunDeletion& deletion);
 
   const WorkerOptions options_;

@@ -54,22 +54,6 @@ def damage_run(worker):
     path.write_bytes(content)
 
 
-@mark_known_bug(75)
-def test_worker_that_cannot_delete_its_runs_is_not_listed_as_drained(cluster):
-    namespace = cluster.enter_context(Namespace("mount"))
-    disk = cluster.directory / "disk"
-    namespace.mount_tmpfs(disk, 100_000_000)
-    [worker] = cluster.start(1, scratch_directory=disk, prefix=namespace.prefix)
-    prepare_job(cluster, create_random_job(cluster, 10_000))
-    namespace.run_command("mount", "-o", "remount,ro,bind", disk)
-    drain_worker(cluster, worker)
-    wait_until(lambda: cluster.get_worker_status(worker)["state"] in ("drained", "lost"),
-               "the worker's session ends")
-    assert list(namespace.resolve_path(disk).glob("*/*.run"))
-    with expect_bug():
-        assert cluster.get_worker_status(worker)["state"] == "lost"
-
-
 @mark_known_bug(82)
 def test_lost_runs_of_a_stopped_job_take_no_scratch(cluster):
     [old_worker] = cluster.start(1, "--scratch-limit", "30MB")

@@ -117,6 +117,8 @@ void ModelWorker::handle_timer() {
   if (world_.loop.get_time() - memory_.last_message_ms > timeout_ms) close_session();
   if (has_session()) {
     send_heartbeat();
+  } else if (memory_.is_exiting) {
+    return kill_process(/*is_silent=*/false);
   } else {
     open_session();
   }
@@ -250,6 +252,7 @@ void ModelWorker::send_message(const proto::WorkerMessage& message) {
 void ModelWorker::handle_message(const std::shared_ptr<const proto::CoordinatorMessage>& message) {
   using Message = proto::CoordinatorMessage;
   memory_.last_message_ms = world_.loop.get_time();
+  if (memory_.is_exiting) return;
   switch (message->body_case()) {
     case Message::kWelcome:
       memory_.welcome = message->welcome();
@@ -277,7 +280,7 @@ void ModelWorker::handle_message(const std::shared_ptr<const proto::CoordinatorM
     case Message::kRunDeletion:
       return delete_runs(message->run_deletion());
     case Message::kExit:
-      return kill_process(/*is_silent=*/false);
+      return confirm_drain();
     case Message::kLogBlocked:
       if (has_successor()) close_session();
       return;
@@ -330,6 +333,15 @@ void ModelWorker::end_job() {
   }
   memory_.run_set.reset();
   memory_.job.reset();
+}
+
+// The runs stay, so that a restart also tests a worker that returns with old ones.
+void ModelWorker::confirm_drain() {
+  end_job();
+  memory_.is_exiting = true;
+  proto::WorkerMessage message;
+  message.mutable_drain_result();
+  send_message(message);
 }
 
 void ModelWorker::abort_attempt(const std::string& attempt_id) {

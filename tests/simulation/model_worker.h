@@ -116,6 +116,7 @@ class ModelWorker {
     proto::Welcome welcome;
     std::set<std::string> session_attempt_ids;
     int64_t last_message_ms = 0;
+    bool is_exiting = false;  // Once its session ends.
     std::shared_ptr<ActiveRunSet> run_set;
     std::shared_ptr<ActiveJob> job;
     Arena arena;
@@ -143,6 +144,7 @@ class ModelWorker {
   void set_ranks(const std::shared_ptr<const proto::RunRanks>& ranks);
   void delete_runs(const proto::RunDeletion& deletion);
   void end_job();
+  void confirm_drain();
   void start_task(proto::Task task);
   void check_task_fits(const proto::Task& task) const;
   void check_map_is_needed(const proto::MapTask& map) const;

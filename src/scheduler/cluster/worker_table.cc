@@ -66,6 +66,7 @@ Worker& WorkerTable::connect_worker(SessionId session_id, const proto::Hello& he
   worker.heartbeat.set_scratch_free_bytes(hello.scratch_free_bytes());
   worker.session_id = session_id;
   worker.was_told_to_exit = false;
+  worker.drain_result.reset();
   last_join_time_ = worker.join_time = context_.get_now();
   sessions_[session_id] = worker.index;
   departure_times_.erase(worker.get_id());
@@ -95,7 +96,7 @@ void WorkerTable::disconnect_worker(Worker& worker, bool is_reconnecting) {
     await_deadline_ = context_.get_now() + kPolicy.work_loss_timeout;
     return;
   }
-  log_departure(worker.get_id(), /*is_lost=*/!worker.was_told_to_exit);
+  log_departure(worker.get_id(), /*is_lost=*/!worker.is_drained());
 }
 
 uint64_t WorkerTable::log_departure(const std::string& worker_id, bool is_lost) {

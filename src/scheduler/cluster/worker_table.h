@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -25,9 +26,12 @@ struct Worker {
   Instant join_time;               // Of its last session.
   bool draining = false;
   bool was_told_to_exit = false;
+  std::optional<proto::DrainResult> drain_result;
 
   const std::string& get_id() const { return hello.worker_id(); }
   bool is_connected() const { return session_id != 0; }
+  // Whether it has confirmed the deletion of its runs.
+  bool is_drained() const { return drain_result && drain_result->error().empty(); }
 };
 
 // The members of the cluster and their sessions.

@@ -213,13 +213,14 @@ proto::WorkerStatus build_worker_status(const Cluster& cluster, const Worker& wo
   status.set_version(worker.hello.program_version());
   status.set_cpu_count(worker.hello.host_cpu_count());
   if (!worker.is_connected()) {
-    status.set_state(worker.was_told_to_exit ? proto::kWorkerDrained : proto::kWorkerLost);
+    status.set_state(worker.is_drained() ? proto::kWorkerDrained : proto::kWorkerLost);
   } else if (!cluster.is_responsive(worker.index)) {
     status.set_state(proto::kWorkerSuspect);
   } else {
     status.set_state(worker.draining ? proto::kWorkerDraining : proto::kWorkerAlive);
   }
-  status.set_problem(worker.heartbeat.storage_error());
+  status.set_problem(worker.drain_result ? worker.drain_result->error()
+                                         : worker.heartbeat.storage_error());
   if (status.problem().empty()) status.set_problem(cluster.health.describe_problem(worker.index));
   const AttemptTable::AttemptList& attempts = cluster.attempts.get_attempts_on(worker.index);
   const auto hung_count = std::ranges::count_if(

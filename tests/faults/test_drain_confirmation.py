@@ -1,0 +1,69 @@
+"""A worker is listed as drained only once it has confirmed that its runs are deleted."""
+
+import shutil
+
+import pytest
+
+from support.namespace import Namespace
+from support.process import wait_until
+from support.records import create_job, make_random_records
+
+
+def prepare_job(cluster):
+    job = create_job(cluster.storage, make_random_records(10_000), key="0:10")
+    assert cluster.run_client("submit", *job.get_options(), "--prepare")["state"] == "prepared"
+
+
+def drain_worker(cluster, worker):
+    cluster.run_client("drain", cluster.get_worker_status(worker)["worker_id"])
+
+
+def wait_for_session_end(cluster, worker):
+    wait_until(lambda: cluster.get_worker_status(worker)["state"] in ("drained", "lost"),
+               "the worker's session ends")
+    return cluster.get_worker_status(worker)
+
+
+@pytest.mark.parametrize("command, cause", [
+    (("mount", "-o", "remount,ro,bind"), "Read-only file system"),
+    (("umount", "--lazy"), "was unmounted or moved"),
+])
+def test_worker_that_cannot_delete_its_runs_is_listed_as_lost(cluster, command, cause):
+    namespace = cluster.enter_context(Namespace("mount"))
+    disk, mount_point = cluster.directory / "disk", cluster.directory / "mount"
+    disk.mkdir()
+    mount_point.mkdir()
+    namespace.run_command("mount", "--bind", disk, mount_point)
+    [worker] = cluster.start(1, scratch_directory=mount_point, prefix=namespace.prefix)
+    prepare_job(cluster)
+    namespace.run_command(*command, mount_point)
+    drain_worker(cluster, worker)
+    status = wait_for_session_end(cluster, worker)
+    assert list(disk.glob("*/*.run"))
+    assert status["state"] == "lost"
+    assert cause in status["problem"] and str(mount_point) in status["problem"]
+    assert worker.wait_for_exit() == 1
+    assert cause in worker.read_log()
+
+
+def test_worker_that_dies_before_it_deletes_its_runs_is_listed_as_lost(cluster):
+    [worker] = cluster.start(1, faults="scratch.drain=kill")
+    prepare_job(cluster)
+    drain_worker(cluster, worker)
+    worker.wait_for_kill("scratch.drain")
+    assert worker.list_run_files()
+    assert wait_for_session_end(cluster, worker)["state"] == "lost"
+
+
+@pytest.mark.parametrize("is_scratch_deleted", [False, True])
+def test_worker_without_remaining_runs_is_listed_as_drained(cluster, is_scratch_deleted):
+    [worker] = cluster.start(1)
+    prepare_job(cluster)
+    assert worker.list_run_files()
+    if is_scratch_deleted:
+        shutil.rmtree(worker.scratch_directory)
+    drain_worker(cluster, worker)
+    status = wait_for_session_end(cluster, worker)
+    assert status["state"] == "drained" and not status["problem"]
+    assert worker.list_run_files() == []
+    assert worker.wait_for_exit() == 0
