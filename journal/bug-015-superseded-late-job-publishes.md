@@ -29,18 +29,18 @@ repetition could publish it.
 The late outputs that a named output implies are pinned too. The first fix missed them (model tester
 "identity", find 9; `test_late_job_fails_once_an_earlier_late_output_is_deleted`).
 
-The model tester "core2" found two more faults (finds 1, 7 and 8):
+The model tester "core2" found two more faults (finds 1, 7, 8 and 10):
 
 - A commit that waited for the log, a comparison or its output published with checks of any age. A
   publication now starts within 2 s of a check, or the check is repeated. After a repetition, the
   next wait may be twice as long as the last, so that a slow log cannot prevent the commit. A change
   during the publication itself, which on S3 retries for 30 s, is still not seen.
-- The withdrawal retained the files on S3, in case a manifest had been written and moved. An old
-  leader then published the cancelled job, or the files stayed for ever and failed every glob.
-  `cancel` and expiry now delete them, which stops that leader. No trace tells the two cases apart,
-  so this gives up a manifest that was moved before its job reported success, if its excluded output
-  is gone too. An old leader that resumes before the `cancel` still publishes, with its earlier
-  checks, and `cancel` then reports the success.
+- The withdrawal of a decision kept the files, on S3 even after `cancel`, in case a manifest had been
+  written and moved. An old leader then published the failed or cancelled job, or the files stayed
+  for ever and failed every glob. Such a job's files are now deleted before its failure is reported,
+  which stops that leader; if it was faster, the cleanup finds its manifest, and the job succeeds. A
+  repeat starts a new job. No trace shows whether a manifest was written, so this gives up one that
+  was moved before its job reported success, if its excluded output is gone too.
 
 ## Cost
 
@@ -60,5 +60,5 @@ script passes with the restored backup. Its two `--running` forms wait for a sec
 nightly command now submits only after the late job has ended; without that wait, both pass.
 
 `test_late_job_fails_if_its_night_is_deleted_while_its_decision_waits` and
-`test_old_leader_does_not_publish_a_superseded_job_that_was_cancelled` found a published output
+`test_old_leader_does_not_publish_a_superseded_job` found a published output
 before the later fixes.

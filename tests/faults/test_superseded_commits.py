@@ -140,20 +140,22 @@ def test_late_job_fails_if_its_night_is_deleted_while_its_decision_waits(cluster
 
 
 @pytest.mark.all_storages
-def test_old_leader_does_not_publish_a_superseded_job_that_was_cancelled(cluster, storage):
+@pytest.mark.parametrize("point", ["publish.start", "publish.manifest"])
+def test_old_leader_does_not_publish_a_superseded_job(cluster, storage, point):
     night = create_job(storage, make_records(1000), output="night")
     sort_locally(cluster, night)
     records = make_records(1000, seed=7)
     storage.write_file("input/late.dat", records.tobytes())
     late = Job(storage, records, output="night-late-1",
                options=("--exclude-sorted", storage.get_url("night")))
-    leader, job_id = pause_leader_in_publication(cluster, late, "publish.manifest")
+    leader, job_id = pause_leader_in_publication(cluster, late, point)
     storage.delete_directory("night")
     cluster.start_coordinator()
     assert cluster.wait_for_job(job_id, expected_status=1)["error"]["code"] == "input_changed"
-    assert cluster.run_client("cancel", job_id)["cleaned_up"]
     leader.resume()
     assert leader.terminate() == 0  # It first finishes its storage operations.
+    check_no_output(late)
+    assert cluster.run_client("cancel", job_id)["cleaned_up"]
     assert storage.list_files(late.output) == []
 
 

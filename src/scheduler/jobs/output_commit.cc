@@ -207,7 +207,8 @@ void OutputCommit::handle_check(const OutputResult& check) {
         get_attached_path(change));
     // No repetition could publish this decision, and the job could never be cancelled. Only the
     // deletion of its files stops an earlier publisher. Those of an earlier publication stay.
-    if (job_.job.commit_decided()) {
+    needs_release_ = job_.job.commit_decided();
+    if (needs_release_) {
       withdraw_commit(
           /*clears_committed_urls=*/is_only_decision_ || job_.job.publication_index() == 0);
     }

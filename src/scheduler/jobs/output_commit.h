@@ -40,6 +40,8 @@ class OutputCommit {
   bool has_long_verification() const {
     return verification_ && verification_->get_duration() > kPolicy.progress_timeout;
   }
+  // Whether the failed job's files must be deleted at once, to stop an earlier publisher.
+  bool needs_release() const { return needs_release_; }
   // Makes every transition that is possible now. Returns the ranges whose files it revoked.
   std::vector<uint32_t> advance();
   // A reduce fails if its staging directory was deleted.
@@ -63,6 +65,7 @@ class OutputCommit {
   // False if files of an earlier commit record may have been published.
   bool is_only_decision_ = false;
   bool has_started_publication_ = false;  // Since the last decision.
+  bool needs_release_ = false;
   Instant check_time_;
   Duration max_check_age_ = kPolicy.max_check_age;
   std::optional<proto::JobRecord> published_job_;
